@@ -1,0 +1,1 @@
+"""Two-server secure training that is bit-identical to central training."""

@@ -1,0 +1,25 @@
+"""Errors that the command line prints as one line with the cause and the remedy."""
+
+
+class DuotrainError(Exception):
+    """Base class. The message never contains a value that promise P3 protects."""
+
+
+class ConfigError(DuotrainError):
+    """The job file, the consortium file, an identity or an option is invalid."""
+
+
+class DataError(DuotrainError):
+    """A data file is invalid. The message stays at the silo, because it may quote a cell."""
+
+
+class RangeError(DuotrainError):
+    """A value exceeded its fixed-point limit. The step is refused and is never retried."""
+
+
+class StorageError(DuotrainError):
+    """A state directory is locked, full, corrupt or belongs to another run."""
+
+
+class HaltError(DuotrainError):
+    """Continuing could break a promise, so the run needs an operator's decision."""
