@@ -1,0 +1,1 @@
+"""Identities, mutually authenticated TLS connections and typed frames."""

@@ -1,0 +1,158 @@
+"""A party's identity directory: its name, its storage key and its TLS keys.
+
+identity.json    the format version, the name and the storage key (mode 0600)
+key-N.pem        the TLS private key and certificate of rotation N (mode 0600)
+certificate.pem  the newest certificate, the only file that leaves the machine
+"""
+
+import os
+import secrets
+from dataclasses import dataclass, field
+from datetime import timedelta
+from pathlib import Path
+from typing import Annotated, Literal
+
+import msgspec
+
+from duotrain.config.consortium import check_party_name
+from duotrain.errors import ConfigError
+
+STORAGE_KEY_BYTES = 32
+DEFAULT_VALIDITY = timedelta(days=730)
+CERTIFICATE_FILE_NAME = "certificate.pem"
+_METADATA_FILE_NAME = "identity.json"
+_CERTIFICATE_HEADER = "-----BEGIN CERTIFICATE-----"
+
+
+class _Metadata(msgspec.Struct, forbid_unknown_fields=True):
+    version: Literal[1]
+    name: str
+    storage_key: Annotated[
+        bytes, msgspec.Meta(min_length=STORAGE_KEY_BYTES, max_length=STORAGE_KEY_BYTES)
+    ]
+
+
+@dataclass(frozen=True)
+class Credential:
+    """A PEM certificate and the path of the file that holds it with its private key."""
+
+    certificate: str
+    key_path: Path
+
+
+@dataclass(frozen=True)
+class Identity:
+    """A loaded identity directory. `credentials` has the newest first."""
+
+    name: str
+    directory: Path
+    storage_key: bytes = field(repr=False)
+    credentials: tuple[Credential, ...] = field(repr=False)
+
+    @property
+    def certificate(self) -> str:
+        """The newest certificate, in PEM format."""
+        return self.credentials[0].certificate
+
+
+def generate_identity(
+    name: str, directory: Path, validity: timedelta = DEFAULT_VALIDITY
+) -> Identity:
+    """Create an identity in `directory`. An existing identity is never overwritten."""
+    check_party_name(name)
+    if has_identity(directory):
+        raise ConfigError(
+            f"{directory} already holds an identity, whose storage key cannot be replaced; "
+            "use another directory, or rotate its certificate"
+        )
+    _add_credential(name, directory, validity)
+    # The metadata is written last, so an interrupted call leaves no identity and can be repeated.
+    metadata = _Metadata(1, name, secrets.token_bytes(STORAGE_KEY_BYTES))
+    _write_file(directory / _METADATA_FILE_NAME, msgspec.json.encode(metadata) + b"\n", 0o600)
+    return load_identity(directory)
+
+
+def has_identity(directory: Path) -> bool:
+    """Return whether `generate_identity` has completed in `directory`."""
+    return os.path.exists(directory / _METADATA_FILE_NAME)
+
+
+def load_identity(directory: Path) -> Identity:
+    """Read an identity. Refuse key files that other users can access."""
+    metadata_path = directory / _METADATA_FILE_NAME
+    try:
+        metadata = msgspec.json.decode(_read_private_file(metadata_path), type=_Metadata)
+    except (msgspec.MsgspecError, UnicodeError):
+        raise ConfigError(
+            f"{metadata_path} is corrupt or has another format version; restore it from a backup"
+        ) from None
+    key_paths = _find_key_paths(directory)
+    if not key_paths:
+        raise ConfigError(f"{directory} has no key-N.pem file; restore it from a backup")
+    credentials = tuple(_read_credential(key_paths[index]) for index in sorted(key_paths)[::-1])
+    return Identity(metadata.name, directory, metadata.storage_key, credentials)
+
+
+def rotate_certificate(directory: Path, validity: timedelta = DEFAULT_VALIDITY) -> Identity:
+    """Add a new TLS key and certificate. The storage key and the older TLS keys are kept.
+
+    A node uses its newest certificate that its consortium file lists, so it can still restart
+    while the new certificate is being distributed.
+    """
+    _add_credential(load_identity(directory).name, directory, validity)
+    return load_identity(directory)
+
+
+def _add_credential(name: str, directory: Path, validity: timedelta) -> None:
+    # Running nodes never create certificates, so they do not load cryptography.x509.
+    from duotrain.net.certificates import create_key_and_certificate
+
+    key, certificate = create_key_and_certificate(name, validity)
+    index = max(_find_key_paths(directory), default=0) + 1
+    _write_file(directory / f"key-{index}.pem", key + certificate, 0o600)
+    _write_file(directory / CERTIFICATE_FILE_NAME, certificate, 0o644)
+
+
+def _find_key_paths(directory: Path) -> dict[int, Path]:
+    paths = {path.stem.removeprefix("key-"): path for path in directory.glob("key-*.pem")}
+    return {int(index): path for index, path in paths.items() if index.isdecimal()}
+
+
+def _read_credential(key_path: Path) -> Credential:
+    _, header, body = _read_private_file(key_path).decode("latin-1").partition(_CERTIFICATE_HEADER)
+    if not header:
+        raise ConfigError(f"{key_path} holds no certificate; restore it from a backup")
+    return Credential(header + body, key_path)
+
+
+def _read_private_file(path: Path) -> bytes:
+    try:
+        if path.stat().st_mode & 0o077:
+            raise ConfigError(f"{path} is accessible to other users; run `chmod 600` on it")
+        return path.read_bytes()
+    except OSError as error:
+        raise ConfigError(
+            f"cannot read {path}: {error.strerror}; give the directory that `duotrain keygen` made"
+        ) from error
+
+
+def _write_file(path: Path, content: bytes, mode: int) -> None:
+    """Replace `path` atomically and durably. The file has `mode` from its creation."""
+    temporary_path = path.with_name(path.name + ".tmp")
+    try:
+        path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+        temporary_path.unlink(missing_ok=True)
+        with open(
+            os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, mode), "wb"
+        ) as file:
+            file.write(content)
+            file.flush()
+            os.fsync(file.fileno())
+        temporary_path.replace(path)
+        directory_descriptor = os.open(path.parent, os.O_RDONLY)
+        try:
+            os.fsync(directory_descriptor)
+        finally:
+            os.close(directory_descriptor)
+    except OSError as error:
+        raise ConfigError(f"cannot write {path}: {error.strerror}") from error
