@@ -1,0 +1,24 @@
+"""The settings that every node takes from its command line."""
+
+from dataclasses import dataclass
+from pathlib import Path
+
+from duotrain.config.consortium import Address, Consortium
+from duotrain.config.job import Job
+from duotrain.net.identity import Identity
+
+
+@dataclass(frozen=True)
+class NodeOptions:
+    """Settings of one coordinator, worker or silo process."""
+
+    job: Job
+    consortium: Consortium
+    identity: Identity
+    state_directory: Path
+    bind: Address | None = None
+    """The address to listen on. None means the address in the consortium file."""
+    stop_step: int | None = None
+    """The step after which the orchestrator releases the model. None means the job's last step."""
+    metrics_address: Address | None = None
+    """The address of the metrics and health endpoint. None disables the endpoint."""

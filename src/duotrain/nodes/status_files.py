@@ -1,0 +1,99 @@
+"""The monitoring files in a state directory.
+
+They are diagnostics: recovery never reads them and they are not synced to disk. They hold names,
+step numbers, durations and byte counts, and never a value that promise P3 protects.
+"""
+
+from collections.abc import Iterable
+from pathlib import Path
+from typing import Any, Literal
+
+import msgspec
+
+STATUS_FILE = "status.json"
+EVENTS_FILE = "events.jsonl"
+PROGRESS_FILE = "progress.jsonl"
+TIMING_FILE = "timing.jsonl"
+MAX_FILE_BYTES = 1 << 20
+"""A JSON Lines file of this size replaces its previous generation, `<name>.1`."""
+
+State = Literal[
+    "starting",
+    "preparing",
+    "connecting",
+    "recovering",
+    "training",
+    "waiting",
+    "finished",
+    "failed",
+    "stopped",
+]
+
+
+class NodeStatus(msgspec.Struct, kw_only=True):
+    """The content of status.json. Times are Unix seconds."""
+
+    version: Literal[1] = 1
+    party: str
+    role: str
+    state: State
+    detail: str
+    committed_step: int
+    total_steps: int
+    steps_per_minute: float
+    waiting_since: dict[str, float]
+    process_id: int
+    child_process_ids: list[int]
+    started_at: float
+    updated_at: float
+
+
+def write_atomically(path: Path, content: bytes) -> None:
+    """Replace `path` so that a concurrent reader sees either the old or the new content."""
+    temporary_path = path.with_name(path.name + ".tmp")
+    temporary_path.write_bytes(content)
+    temporary_path.replace(path)
+
+
+def read_node_status(state_directory: Path) -> NodeStatus | None:
+    """Return the last status that the node wrote, or None if it is missing or damaged."""
+    try:
+        return msgspec.json.decode((state_directory / STATUS_FILE).read_bytes(), type=NodeStatus)
+    except (OSError, msgspec.DecodeError):
+        return None
+
+
+def append_json_lines(path: Path, entries: Iterable[dict[str, Any]]) -> None:
+    """Append `entries` to `path`, and rotate the file once it reaches MAX_FILE_BYTES."""
+    encoder = msgspec.json.Encoder(enc_hook=_encode_other_type)
+    with path.open("ab") as file:
+        file.write(encoder.encode_lines(entries))
+        size_bytes = file.tell()
+    if size_bytes >= MAX_FILE_BYTES:
+        path.replace(path.with_name(path.name + ".1"))
+
+
+def read_json_lines(path: Path) -> list[dict[str, Any]]:
+    """Return the entries of both generations of `path`, oldest first.
+
+    A line that a crash or a full disk truncated is skipped.
+    """
+    entries = []
+    for generation in (path.with_name(path.name + ".1"), path):
+        try:
+            lines = generation.read_bytes().splitlines()
+        except FileNotFoundError:
+            continue
+        for line in lines:
+            try:
+                entries.append(msgspec.json.decode(line, type=dict[str, Any]))
+            except msgspec.DecodeError:
+                continue
+    return entries
+
+
+def _encode_other_type(value: object) -> object:
+    """Encode NumPy scalars as numbers. Other types, arrays included, give only their name."""
+    if getattr(value, "shape", None) == () and hasattr(value, "item"):
+        return value.item()
+    return f"<{type(value).__name__}>"
