@@ -1,0 +1,1 @@
+"""Arithmetic on additive secret shares, and the same arithmetic in plaintext."""

@@ -1,0 +1,161 @@
+"""The engine of the silo that owns a task's rows and deals its correlated randomness.
+
+Each server expands its masks from its own seed. To share a value, the dealer subtracts words of
+the secondary server's stream and sends the difference to the primary server, so the secondary
+receives nothing but its seed. Each method draws in the same order as its twin in server.py.
+
+Material goes out in phases. Phase 0 depends on the seeds alone. Phase i > 0 holds the owner's
+i-th inputs and the offsets that the program needs before the inputs after those.
+"""
+
+import math
+import operator
+from collections.abc import Callable, Sequence
+
+import numpy as np
+
+from duotrain.mpc.comparison import deal_comparison
+from duotrain.mpc.deferred import Deferred, Part, evaluate_part, remove_axis
+from duotrain.mpc.engine import Shape
+from duotrain.mpc.plain import sum_products
+from duotrain.mpc.tensors import Bits, DealerMasked, Owned, Secret, Shared, concatenate_secrets
+from duotrain.ring import kernels
+from duotrain.ring.prg import Stream
+from duotrain.ring.types import Words
+
+
+class DealerEngine:
+    """Runs a program without suspending, then hands out its material phase by phase."""
+
+    def __init__(self, streams: Sequence[Stream], primary_index: int) -> None:
+        self._streams = streams
+        self._pads = streams[1 - primary_index]
+        self._independent_material: list[Words] = []
+        self._inputs: list[Sequence[Words]] = []
+        self._pending_phases: list[list[tuple[Part, Words]]] = []
+        self._pending_outputs: list[tuple[Shared, Words]] = []
+
+    def take_independent_material(self) -> list[Words]:
+        material, self._independent_material = self._independent_material, []
+        return material
+
+    def take_input_material(self, inputs: Sequence[Words]) -> list[Words]:
+        """Bind the owner's next inputs and return that phase's material. Each pad is used once."""
+        self._inputs.append(inputs)
+        return [
+            np.subtract(evaluate_part(value), pad, out=pad)
+            for value, pad in self._pending_phases.pop(0)
+        ]
+
+    def take_output_correction(self) -> Words:
+        """Return what the owner adds to the primary's next message to get the revealed value."""
+        value, pad = self._pending_outputs.pop(0)
+        return np.add(evaluate_part(value.part), pad, out=pad)
+
+    def deal_bits(self, planes: Words) -> None:
+        pad = self._pads.draw_words(planes.shape)
+        self._independent_material.append(np.bitwise_xor(planes, pad, out=pad))
+
+    def draw_bit_masks(self, shape: Shape) -> Words:
+        return self._streams[0].draw_words(shape) ^ self._streams[1].draw_words(shape)
+
+    def add_constant(self, value: Secret, constant: int | Words) -> Secret:
+        return value.to_shared()
+
+    def concatenate(self, values: Sequence[Secret], axis: int = 0) -> Secret:
+        return concatenate_secrets(values, axis)
+
+    async def mask(self, value: Secret) -> Secret:
+        return value if isinstance(value, Owned) else await self._mask(value)
+
+    def matmul(self, left: Secret, right: Secret) -> Secret:
+        return _compute_offset(kernels.matmul, (left.shape[0], right.shape[1]), left, right)
+
+    def multiply(self, left: Secret, right: Secret) -> Secret:
+        shape = np.broadcast_shapes(left.shape, right.shape)
+        return _compute_offset(operator.mul, shape, left, right)
+
+    def sum_squares(self, value: Secret, axis: int) -> Secret:
+        shape = remove_axis(value.shape, axis)
+        return _compute_offset(lambda a, b: sum_products(a, b, axis), shape, value, value)
+
+    async def truncate(self, value: Secret, shift: int) -> Secret:
+        mask = evaluate_part((await self._mask(value)).part)
+        self._deal_borrow(mask, shift, 0)
+        self._deal_words(mask >> shift)
+        self._deal_words((mask >> 63) << (64 - shift))
+        return Shared(Deferred.from_zeros(value.shape))
+
+    async def is_positive(self, value: Secret, bit_count: int) -> Secret:
+        mask = evaluate_part((await self._mask(value)).part)
+        bit_mask = self._deal_borrow(mask, bit_count, (mask >> bit_count) & 1)
+        return Bits(Deferred.from_zeros(value.shape), bit_mask)
+
+    async def select(self, bits: Secret, value: Secret) -> Secret:
+        if not isinstance(bits, Bits):
+            raise TypeError(f"select needs the result of is_positive, not {bits!r}")
+        self._deal_words(bits.xor_term * evaluate_part((await self._mask(value)).part))
+        return Shared(Deferred.from_zeros(value.shape))
+
+    async def absorb_offset(self, value: Secret) -> Secret:
+        shared = value.to_shared()
+        if shared.has_offset:
+            if self._pending_phases:
+                self._deal_later(shared.part)
+            else:
+                self._deal_words(evaluate_part(shared.part))
+        return Shared(Deferred.from_zeros(value.shape))
+
+    async def receive_inputs(self, *shapes: Shape) -> list[Secret]:
+        phase_index, inputs = len(self._pending_phases), self._inputs
+        self._pending_phases.append([])
+
+        def receive_input(index: int, shape: Shape) -> Owned:
+            value = Deferred(shape, lambda: inputs[phase_index][index].reshape(shape))
+            self._deal_later(value)
+            return Owned(value)
+
+        return [receive_input(index, shape) for index, shape in enumerate(shapes)]
+
+    async def reveal(self, value: Secret) -> None:
+        self._pending_outputs.append((value.to_shared(), self._pads.draw_words(value.shape)))
+
+    async def _mask(self, value: Secret) -> DealerMasked:
+        if isinstance(value, DealerMasked):
+            return value
+        await self.absorb_offset(value)
+        mask = self._streams[0].draw_words(value.shape)
+        mask += self._streams[1].draw_words(value.shape)
+        return DealerMasked(Deferred.from_words(mask))
+
+    def _deal_words(self, value: Words) -> None:
+        pad = self._pads.draw_words(value.shape)
+        self._independent_material.append(np.subtract(value, pad, out=pad))
+
+    def _deal_later(self, value: Part) -> None:
+        self._pending_phases[-1].append((value, self._pads.draw_words(value.shape)))
+
+    def _deal_borrow(self, mask: Words, bit_count: int, flip: int | Words) -> Words:
+        """Deal for the bit `borrow XOR flip`, and return the mask under which it is opened."""
+        deal_comparison(self, mask, bit_count)
+        count = math.prod(mask.shape)
+        plane = self.draw_bit_masks((-(-count // 64),))
+        bit_mask = kernels.from_bit_plane(plane, count).reshape(mask.shape)
+        bit_mask ^= flip
+        self._deal_words(bit_mask)
+        return bit_mask
+
+
+def _compute_offset(
+    product: Callable[[Words, Words], Words], shape: Shape, left: Secret, right: Secret
+) -> Shared:
+    """Return the term of a product that the servers cannot compute."""
+    forms = {type(left), type(right)}
+    if forms not in ({DealerMasked}, {DealerMasked, Owned}):
+        raise TypeError(f"a product needs masked operands, not {left!r} and {right!r}")
+
+    def compute() -> Words:
+        offset = product(evaluate_part(left.part), evaluate_part(right.part))
+        return np.negative(offset, out=offset) if Owned in forms else offset
+
+    return Shared(Deferred(shape, compute), has_offset=True)

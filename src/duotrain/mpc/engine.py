@@ -1,0 +1,80 @@
+"""The operations that layers and optimizers are written against.
+
+A program is a coroutine that takes an `Engine`. The plain engine runs it on integers. On shares,
+three parties run the same program: one dealer and two servers. Its control flow must therefore
+depend on public values only. All arithmetic is modulo 2**64, and tensors carry no scale: the
+caller plans fraction bits and bounds statically.
+"""
+
+from collections.abc import Generator, Sequence
+from typing import Any, Protocol, Self, TypeVar
+
+from duotrain.ring.types import Words
+
+Shape = tuple[int, ...]
+
+Owner = Generator[Sequence[Words], Words, None]
+"""The rows' owner: it yields a program's inputs and is sent each revealed tensor in turn."""
+
+
+class Tensor(Protocol):
+    """The linear operations, which need no communication.
+
+    `.T`, `[]` and `reshape` keep a tensor masked or owned. The other operations return a shared
+    tensor, which needs `Engine.mask` before it enters a product.
+    """
+
+    @property
+    def shape(self) -> Shape: ...
+    @property
+    def T(self) -> Self: ...  # noqa: N802
+    def __getitem__(self, index: Any, /) -> Any: ...
+    def reshape(self, shape: Shape, /) -> Any: ...
+    def sum(self, axis: int, /) -> Any: ...
+    def __add__(self, other: Any, /) -> Any: ...
+    def __sub__(self, other: Any, /) -> Any: ...
+    def __mul__(self, public_factor: Any, /) -> Any: ...
+    def __neg__(self) -> Any: ...
+
+
+T = TypeVar("T", bound=Tensor)
+
+
+class Engine(Protocol[T]):
+    """Every result equals the plain engine's, whatever the masks are."""
+
+    def add_constant(self, value: T, constant: int | Words) -> T:
+        """Add a public constant that broadcasts to the shape of value."""
+
+    def concatenate(self, values: Sequence[T], axis: int = 0) -> T:
+        """Join tensors into a shared tensor."""
+
+    async def mask(self, value: T) -> T:
+        """Make value an operand for products, in one round. Masked and owned values pass as is."""
+
+    def matmul(self, left: T, right: T) -> T:
+        """Multiply two matrices: both masked, or one masked and one owned."""
+
+    def multiply(self, left: T, right: T) -> T:
+        """Multiply elementwise with broadcasting; the operands are as for `matmul`."""
+
+    def sum_squares(self, value: T, axis: int) -> T:
+        """Sum the squares of a masked tensor along axis. Only the sums are dealt."""
+
+    async def truncate(self, value: T, shift: int) -> T:
+        """Return (value + 2**(shift - 1)) >> shift, for abs(value) <= 2**62 - 2**shift."""
+
+    async def is_positive(self, value: T, bit_count: int) -> T:
+        """Return 1 where value > 0 and 0 elsewhere, for abs(value) < 2**bit_count <= 2**63."""
+
+    async def select(self, bits: T, value: T) -> T:
+        """Return bits * value, where bits is a result of `is_positive` with the same shape."""
+
+    async def absorb_offset(self, value: T) -> T:
+        """Return value in a form whose two server shares add up to it without the dealer."""
+
+    async def receive_inputs(self, *shapes: Shape) -> list[T]:
+        """Return the owner's next inputs as owned tensors."""
+
+    async def reveal(self, value: T) -> None:
+        """Send value to the owner. Neither server learns it."""

@@ -1,0 +1,75 @@
+"""The engine on plaintext integers: silo layers and the central reference run."""
+
+import contextlib
+from collections.abc import Coroutine, Sequence
+from typing import Any, TypeVar
+
+import numpy as np
+
+from duotrain.mpc.engine import Owner, Shape
+from duotrain.ring import kernels
+from duotrain.ring.types import Words
+
+Result = TypeVar("Result")
+
+
+def run_immediately(program: Coroutine[Any, Any, Result]) -> Result:
+    """Run a program that never suspends, as on the plain and dealer engines."""
+    try:
+        program.send(None)
+    except StopIteration as stop:
+        result: Result = stop.value
+        return result
+    program.close()
+    raise RuntimeError("the program suspended, so it needs an event loop")
+
+
+class PlainEngine:
+    """Defines the result of every operation. See `Engine` for the contracts."""
+
+    def __init__(self, owner: Owner | None = None) -> None:
+        self._owner = owner
+        self._inputs = () if owner is None else next(owner)
+
+    def add_constant(self, value: Words, constant: int | Words) -> Words:
+        return value + constant
+
+    def concatenate(self, values: Sequence[Words], axis: int = 0) -> Words:
+        return np.concatenate(values, axis)
+
+    async def mask(self, value: Words) -> Words:
+        return value
+
+    def matmul(self, left: Words, right: Words) -> Words:
+        return kernels.matmul(left, right)
+
+    def multiply(self, left: Words, right: Words) -> Words:
+        return left * right
+
+    def sum_squares(self, value: Words, axis: int) -> Words:
+        return sum_products(value, value, axis)
+
+    async def truncate(self, value: Words, shift: int) -> Words:
+        return kernels.round_shift(value, shift)
+
+    async def is_positive(self, value: Words, bit_count: int) -> Words:
+        return (value > 0).astype(np.int64)
+
+    async def select(self, bits: Words, value: Words) -> Words:
+        return bits * value
+
+    async def absorb_offset(self, value: Words) -> Words:
+        return value
+
+    async def receive_inputs(self, *shapes: Shape) -> list[Words]:
+        return [words.reshape(shape) for words, shape in zip(self._inputs, shapes, strict=True)]
+
+    async def reveal(self, value: Words) -> None:
+        if self._owner is None:
+            raise RuntimeError("reveal needs an engine with an owner")
+        with contextlib.suppress(StopIteration):
+            self._inputs = self._owner.send(value)
+
+
+def sum_products(left: Words, right: Words, axis: int) -> Words:
+    return np.asarray((left * right).sum(axis))

@@ -1,0 +1,182 @@
+"""The engine of one server. This file shows every word that a server sends during a task.
+
+Each of them includes a fresh draw from the sender's stream, which the receiver does not know.
+Each word from the dealer includes a fresh draw from the other server's stream. Each method draws
+in the same order as its twin in dealer.py.
+"""
+
+import math
+import operator
+from collections.abc import Callable, Sequence
+from typing import Protocol
+
+import numpy as np
+
+from duotrain.mpc.comparison import evaluate_comparison
+from duotrain.mpc.deferred import evaluate_part
+from duotrain.mpc.engine import Shape
+from duotrain.mpc.plain import sum_products
+from duotrain.mpc.tensors import Bits, Masked, Owned, Secret, Shared, concatenate_secrets
+from duotrain.ring import kernels
+from duotrain.ring.prg import Stream
+from duotrain.ring.types import Words
+
+
+class ServerLink(Protocol):
+    """One task's ordered channels. Received arrays are flat and belong to the receiver."""
+
+    def send_to_peer(self, words: Words) -> None: ...
+    async def receive_from_peer(self) -> Words: ...
+    def send_to_owner(self, words: Words) -> None: ...
+    async def receive_material(self, phase: int) -> Words: ...
+
+
+class ServerEngine:
+    """See `Engine` for the contracts and dealer.py for the phases of the material."""
+
+    def __init__(
+        self, server_index: int, primary_index: int, stream: Stream, link: ServerLink
+    ) -> None:
+        self.server_index = server_index
+        self.round_count = 0
+        self._is_primary = server_index == primary_index
+        self._stream = stream
+        self._link = link
+        self._phase = 0
+        self._material: dict[int, Words] = {}
+
+    async def take_bits(self, shape: Shape) -> Words:
+        return await self._take_dealt(shape, 0)
+
+    async def open_bits(self, shares: Words) -> tuple[Words, Words]:
+        """Return the bits XOR both servers' fresh masks, and this server's mask."""
+        mask = self._stream.draw_words(shares.shape)
+        own = shares ^ mask
+        own ^= await self._exchange(own)
+        return own, mask
+
+    def add_constant(self, value: Secret, constant: int | Words) -> Secret:
+        shared = value.to_shared()
+        if self.server_index != 0:
+            return shared
+        return Shared(evaluate_part(shared.part) + constant, shared.has_offset)
+
+    def concatenate(self, values: Sequence[Secret], axis: int = 0) -> Secret:
+        return concatenate_secrets(values, axis)
+
+    async def mask(self, value: Secret) -> Secret:
+        return value if isinstance(value, Owned) else await self._mask(value)
+
+    def matmul(self, left: Secret, right: Secret) -> Secret:
+        return _compute_product(kernels.matmul, left, right)
+
+    def multiply(self, left: Secret, right: Secret) -> Secret:
+        return _compute_product(operator.mul, left, right)
+
+    def sum_squares(self, value: Secret, axis: int) -> Secret:
+        return _compute_product(lambda a, b: sum_products(a, b, axis), value, value)
+
+    async def truncate(self, value: Secret, shift: int) -> Secret:
+        # Adding 2**62 makes the value a 63-bit unsigned number. The masked sum then wrapped
+        # exactly if the mask's top bit is 1 and its own is 0. The dealer's arithmetic shift of the
+        # mask assumes a wrap whenever the mask's top bit is 1, and `excess` undoes that.
+        public = (await self._mask(value)).public + (2**62 + 2 ** (shift - 1))
+        borrow = await self._compute_borrow(public, shift, 0)
+        mask_high = await self._take_dealt(value.shape, 0)
+        excess = await self._take_dealt(value.shape, 0)
+        excess &= public >> 63
+        excess -= mask_high
+        excess -= evaluate_part(borrow.part)
+        if self.server_index == 0:
+            excess += (public.view(np.uint64) >> np.uint64(shift)).view(np.int64)
+            excess -= 2 ** (62 - shift)
+        return Shared(excess)
+
+    async def is_positive(self, value: Secret, bit_count: int) -> Secret:
+        # value > 0 exactly if bit `bit_count` of value + 2**bit_count - 1 is set.
+        public = (await self._mask(value)).public + (2**bit_count - 1)
+        return await self._compute_borrow(public, bit_count, (public >> bit_count) & 1)
+
+    async def select(self, bits: Secret, value: Secret) -> Secret:
+        if not isinstance(bits, Bits):
+            raise TypeError(f"select needs the result of is_positive, not {bits!r}")
+        masked = await self._mask(value)
+        product = await self._take_dealt(value.shape, 0)
+        bit_share = evaluate_part(bits.part)
+        return Shared(
+            kernels.select_share(bits.xor_term, bit_share, masked.public, masked.part, product)
+        )
+
+    async def absorb_offset(self, value: Secret) -> Secret:
+        shared = value.to_shared()
+        if not shared.has_offset:
+            return shared
+        share = await self._take_dealt(value.shape, self._phase)
+        share += evaluate_part(shared.part)
+        return Shared(share)
+
+    async def receive_inputs(self, *shapes: Shape) -> list[Secret]:
+        self._phase += 1
+        return [Owned(await self._take_dealt(shape, self._phase)) for shape in shapes]
+
+    async def reveal(self, value: Secret) -> None:
+        # The primary combines the shares, so that the owner downloads one tensor. The secondary's
+        # pad, which the owner knows, hides the sum from the primary.
+        share = evaluate_part(value.to_shared().part)
+        self.round_count += 1
+        if self._is_primary:
+            padded = (await self._link.receive_from_peer()).reshape(value.shape)
+            self._link.send_to_owner(np.add(padded, share, out=padded))
+        else:
+            pad = self._stream.draw_words(value.shape)
+            self._link.send_to_peer(np.subtract(share, pad, out=pad))
+
+    async def _exchange(self, words: Words) -> Words:
+        self.round_count += 1
+        self._link.send_to_peer(words)
+        return (await self._link.receive_from_peer()).reshape(words.shape)
+
+    async def _take_dealt(self, shape: Shape, phase: int) -> Words:
+        if not self._is_primary:
+            return self._stream.draw_words(shape)
+        if phase not in self._material:
+            self._material[phase] = await self._link.receive_material(phase)
+        count, material = math.prod(shape), self._material[phase]
+        self._material[phase] = material[count:]
+        return material[:count].reshape(shape)
+
+    async def _mask(self, value: Secret) -> Masked:
+        if isinstance(value, Masked):
+            return value
+        share = evaluate_part((await self.absorb_offset(value)).part)
+        mask = self._stream.draw_words(value.shape)
+        public = np.add(share, mask, order="C")
+        public += await self._exchange(public)
+        return Masked(public, mask, self.server_index)
+
+    async def _compute_borrow(self, public: Words, bit_count: int, flip: int | Words) -> Bits:
+        """Return [public < mask] on the low bits, XOR flip, XOR the dealer's own flip."""
+        plane, _ = await self.open_bits(await evaluate_comparison(self, public, bit_count))
+        opened = kernels.from_bit_plane(plane, public.size).reshape(public.shape)
+        opened ^= flip
+        share = await self._take_dealt(public.shape, 0)
+        share *= 1 - 2 * opened
+        if self.server_index == 0:
+            share += opened
+        return Bits(share, opened)
+
+
+def _compute_product(
+    product: Callable[[Words, Words], Words], left: Secret, right: Secret
+) -> Shared:
+    """Return this server's share of a bilinear product, which lacks the dealer's offset."""
+    if isinstance(left, Owned) and isinstance(right, Masked):
+        share = product(evaluate_part(left.part), right.public)
+    elif isinstance(left, Masked) and isinstance(right, Owned):
+        share = product(left.public, evaluate_part(right.part))
+    elif isinstance(left, Masked) and isinstance(right, Masked):
+        share = product(left.get_share(), right.public)
+        share -= product(left.public, right.part)
+    else:
+        raise TypeError(f"a product needs masked operands, not {left!r} and {right!r}")
+    return Shared(share, has_offset=True)

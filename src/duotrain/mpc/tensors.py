@@ -1,0 +1,174 @@
+"""The forms of a secret tensor, as the dealer and the servers hold them.
+
+No `repr` shows a value.
+"""
+
+import operator
+from abc import ABC, abstractmethod
+from collections.abc import Callable, Sequence
+from typing import Any
+
+import numpy as np
+
+from duotrain.mpc.deferred import Deferred, Part, apply_function, apply_view, remove_axis
+from duotrain.mpc.engine import Shape
+from duotrain.ring.types import Words
+
+View = Callable[[Words], Words]
+
+
+class Secret(ABC):
+    """The linear operations, which every party applies to its own part."""
+
+    __slots__ = ("part",)
+    part: Part
+
+    @abstractmethod
+    def to_shared(self) -> "Shared": ...
+
+    @abstractmethod
+    def apply_view(self, view: View) -> "Secret": ...
+
+    def __repr__(self) -> str:
+        return f"{type(self).__name__}(shape={self.shape})"
+
+    @property
+    def shape(self) -> Shape:
+        return self.part.shape
+
+    @property
+    def T(self) -> "Secret":  # noqa: N802
+        return self.apply_view(np.transpose)
+
+    def __getitem__(self, index: Any) -> "Secret":
+        return self.apply_view(lambda words: words[index])
+
+    def reshape(self, shape: Shape) -> "Secret":
+        return self.apply_view(lambda words: words.reshape(shape))
+
+    def sum(self, axis: int) -> "Shared":
+        return apply_linear(
+            lambda words: np.asarray(words.sum(axis)), lambda: remove_axis(self.shape, axis), self
+        )
+
+    def __add__(self, other: "Secret") -> "Shared":
+        return apply_linear(operator.add, lambda: self._broadcast(other.shape), self, other)
+
+    def __sub__(self, other: "Secret") -> "Shared":
+        return apply_linear(operator.sub, lambda: self._broadcast(other.shape), self, other)
+
+    def __mul__(self, factor: int | Words) -> "Shared":
+        return apply_linear(
+            lambda words: words * factor, lambda: self._broadcast(np.shape(factor)), self
+        )
+
+    def __neg__(self) -> "Shared":
+        return self * -1
+
+    def _broadcast(self, shape: Shape) -> Shape:
+        return np.broadcast_shapes(self.shape, shape)
+
+
+class Shared(Secret):
+    """value = share 0 + share 1 + offset. Each server holds its share; the dealer, the offset.
+
+    Products leave an offset. It is dealt only when the servers need it, so the offsets of a sum
+    of products cost one tensor, and those of a value that goes to its owner cost nothing.
+    """
+
+    __slots__ = ("has_offset",)
+
+    def __init__(self, part: Part, has_offset: bool = False) -> None:
+        self.part = part
+        self.has_offset = has_offset
+
+    def to_shared(self) -> "Shared":
+        return self
+
+    def apply_view(self, view: View) -> "Shared":
+        return Shared(apply_view(view, self.part), self.has_offset)
+
+
+class Owned(Secret):
+    """value = share 0 + share 1. Each server holds its share; the dealer, the value."""
+
+    __slots__ = ()
+
+    def __init__(self, part: Part) -> None:
+        self.part = part
+
+    def to_shared(self) -> Shared:
+        is_dealer = isinstance(self.part, Deferred)
+        return Shared(Deferred.from_zeros(self.shape) if is_dealer else self.part)
+
+    def apply_view(self, view: View) -> "Owned":
+        return Owned(apply_view(view, self.part))
+
+
+class DealerMasked(Secret):
+    """The dealer's side of a masked tensor: the sum of the two masks."""
+
+    __slots__ = ()
+
+    def __init__(self, mask: Part) -> None:
+        self.part = mask
+
+    def to_shared(self) -> Shared:
+        return Shared(Deferred.from_zeros(self.shape))
+
+    def apply_view(self, view: View) -> "DealerMasked":
+        return DealerMasked(apply_view(view, self.part))
+
+
+class Masked(Secret):
+    """value = public - mask 0 - mask 1. Both servers hold public, and each its own mask."""
+
+    __slots__ = ("public", "server_index")
+    part: Words
+
+    def __init__(self, public: Words, mask: Words, server_index: int) -> None:
+        self.public = public
+        self.part = mask
+        self.server_index = server_index
+
+    def get_share(self) -> Words:
+        return self.public - self.part if self.server_index == 0 else -self.part
+
+    def to_shared(self) -> Shared:
+        return Shared(self.get_share())
+
+    def apply_view(self, view: View) -> "Masked":
+        return Masked(view(self.public), view(self.part), self.server_index)
+
+
+class Bits(Shared):
+    """Shared zeros and ones, where bit = opened XOR mask.
+
+    `xor_term` is the opened bit at a server and the mask bit at the dealer.
+    """
+
+    __slots__ = ("xor_term",)
+
+    def __init__(self, part: Part, xor_term: Words) -> None:
+        super().__init__(part)
+        self.xor_term = xor_term
+
+    def apply_view(self, view: View) -> "Bits":
+        return Bits(apply_view(view, self.part), view(self.xor_term))
+
+
+def apply_linear(
+    function: Callable[..., Words], get_shape: Callable[[], Shape], *values: Secret
+) -> Shared:
+    operands = [value.to_shared() for value in values]
+    part = apply_function(function, get_shape, *(operand.part for operand in operands))
+    return Shared(part, any(operand.has_offset for operand in operands))
+
+
+def concatenate_secrets(values: Sequence[Secret], axis: int) -> Shared:
+    def get_shape() -> Shape:
+        shape = list(values[0].shape)
+        shape[axis] = sum(value.shape[axis] for value in values)
+        return tuple(shape)
+
+    return apply_linear(lambda *parts: np.concatenate(parts, axis), get_shape, *values)

@@ -1,0 +1,112 @@
+"""Every operation on shares equals the plain result, for extreme values and extreme masks."""
+
+import numpy as np
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+from hypothesis.extra.numpy import arrays
+
+from duotrain.mpc.plain import PlainEngine, run_immediately
+from duotrain.ring.prg import Stream
+from mpc_harness import ExtremeStream, run_on_shares
+
+sharings = st.fixed_dictionaries(
+    {
+        "seed": st.integers(0, 2**32),
+        "primary_index": st.integers(0, 1),
+        "stream_type": st.sampled_from([Stream, ExtremeStream]),
+    }
+)
+sizes = st.integers(1, 9)
+
+
+def draw_words(data, shape, limit=2**63 - 1, edges=()):
+    edges = [v for e in (0, 1, limit, limit - 1, *edges) for v in (e, -e) if abs(v) <= limit]
+    elements = st.sampled_from(edges) | st.integers(-limit, limit)
+    return data.draw(arrays(np.int64, shape, elements=elements))
+
+
+def check_program(program, inputs, sharing):
+    expected = run_immediately(program(PlainEngine(), *inputs))
+    np.testing.assert_array_equal(run_on_shares(program, *inputs, **sharing), expected)
+    return expected
+
+
+@pytest.mark.parametrize("shift", [1, 2, 3, 4, 12, 16, 24, 37, 49, 61])
+@given(st.data(), sharings)
+def test_truncation_rounds_half_up(shift, data, sharing):
+    half = 2 ** (shift - 1)
+    values = draw_words(data, (3, 43), 2**62 - 2**shift, (half, half - 1, half + 1))
+    actual = check_program(lambda engine, x: engine.truncate(x, shift), [values], sharing)
+    assert actual.ravel().tolist() == [(int(v) + half) >> shift for v in values.flat]
+
+
+@pytest.mark.parametrize("bit_count", range(1, 64))
+@pytest.mark.parametrize("stream_type", [Stream, ExtremeStream])
+def test_sign_at_every_width(bit_count, stream_type):
+    limit = 2**bit_count - 1
+    generator = np.random.default_rng(bit_count)
+    random_values = generator.integers(-limit, limit, 500) >> generator.integers(0, bit_count, 500)
+    values = np.concatenate([random_values, np.repeat([0, 1, -1, limit, -limit], 60)])
+    sharing = {"stream_type": stream_type, "primary_index": bit_count % 2}
+    check_program(lambda engine, x: engine.is_positive(x, bit_count), [values], sharing)
+
+
+@given(st.data(), sizes, sizes, sharings)
+def test_select(data, row_count, width, sharing):
+    async def program(engine, condition, value):
+        return await engine.select((await engine.is_positive(condition, 63)).T, value.T)
+
+    check_program(program, [draw_words(data, (row_count, width)) for _ in range(2)], sharing)
+
+
+@given(st.data(), sizes, sizes, sizes, sharings)
+def test_products_and_linear_operations(data, row_count, depth, width, sharing):
+    async def program(engine, left, right, bias):
+        left, right, bias = [await engine.mask(value) for value in (left, right, bias)]
+        product = await engine.mask(engine.matmul(left, right) - bias * 3)
+        scaled = engine.add_constant(-engine.multiply(product, bias), 7)
+        squares = await engine.absorb_offset(engine.sum_squares(right.T, 1))
+        return engine.concatenate([scaled, (squares + product.sum(0)).reshape((1, width))])
+
+    shapes = [(row_count, depth), (depth, width), (1, width)]
+    check_program(program, [draw_words(data, shape) for shape in shapes], sharing)
+
+
+@given(st.data(), sizes, sizes, sharings)
+def test_owned_inputs_and_reveal(data, row_count, width, sharing):
+    rows, weights = draw_words(data, (row_count, width)), draw_words(data, (width, 2))
+    revealed = []
+
+    def run_owner():
+        revealed.append((yield [rows]))
+        revealed.append((yield [revealed[0] >> 3]))
+
+    async def program(engine, weights):
+        weights = await engine.mask(weights)
+        (inputs,) = await engine.receive_inputs(rows.shape)
+        outputs = await engine.mask(engine.matmul(inputs, weights))
+        await engine.reveal(outputs)
+        (gradient,) = await engine.receive_inputs(outputs.shape)
+        await engine.reveal(engine.matmul(gradient, weights.T))
+        return engine.matmul(outputs.T, gradient)
+
+    actual = run_on_shares(program, weights, owner=run_owner(), **sharing)
+    outputs = rows @ weights
+    np.testing.assert_array_equal(revealed[0], outputs)
+    np.testing.assert_array_equal(revealed[1], (outputs >> 3) @ weights.T)
+    np.testing.assert_array_equal(actual, outputs.T @ (outputs >> 3))
+
+
+def test_mean_rounding_error_is_near_zero():
+    values = np.random.default_rng(0).integers(-(2**40), 2**40, 1_000_000)
+    rounded = run_on_shares(lambda engine, x: engine.truncate(x, 16), values)
+    assert abs(np.mean(rounded - values / 2**16)) < 1e-3
+
+
+def test_product_of_unmasked_operands_is_a_type_error():
+    async def program(engine, value):
+        return engine.multiply(value, value)
+
+    with pytest.raises(TypeError, match=r"masked operands, not Shared\(shape=\(1,\)\)"):
+        run_on_shares(program, np.array([12345]))
