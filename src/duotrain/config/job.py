@@ -1,0 +1,410 @@
+"""The job that every party approves: its types, limits, loading and hash.
+
+Annotations hold the range of each value. `__post_init__` holds the rules that relate several
+values; msgspec adds the key's path to the ValueError that it raises.
+"""
+
+import hashlib
+import math
+import re
+from collections import Counter
+from collections.abc import Iterable
+from pathlib import Path
+from typing import Annotated, Literal
+
+import msgspec
+from msgspec import Meta
+
+from duotrain.config.job_parser import decode_job_text, read_job_text
+from duotrain.errors import ConfigError
+
+MAX_WIDTH = 4096
+MAX_CATEGORY_COUNT = 2**20
+MAX_LAYER_COUNT = 64
+MAX_PARAMETER_COUNT = 2**24
+MAX_BATCH_SIZE = 65536
+MAX_STEP_COUNT = 10**8
+MAX_CLASS_WEIGHT = 10_000
+
+Name = Annotated[str, Meta(min_length=1, max_length=256)]
+Width = Annotated[int, Meta(ge=1, le=MAX_WIDTH)]
+StepCount = Annotated[int, Meta(ge=1, le=MAX_STEP_COUNT)]
+Fraction = Annotated[float, Meta(ge=0, lt=1)]
+UnitInterval = Annotated[float, Meta(ge=0, le=1)]
+Epsilon = Annotated[float, Meta(ge=1e-12, le=1)]
+LearningRate = Annotated[float, Meta(gt=0, le=10)]
+ClassWeight = Annotated[float, Meta(gt=0, le=MAX_CLASS_WEIGHT)]
+PowerOfTwo = Annotated[int, Meta(ge=1, le=2**16)]
+
+_INTEGER_TEXT = re.compile(r"([+-]?)0*([0-9]+?)(?:\.0+)?")
+
+
+def normalize_category(value: str | int) -> str:
+    """Return the text that identifies a category, whichever type a file stored it as.
+
+    Exports turn the code "007" into 7 or 7.0, and true into TRUE, so these spellings are equal.
+    """
+    text = str(value).strip()
+    if match := _INTEGER_TEXT.fullmatch(text):
+        sign, digits = match.groups()
+        return f"-{digits}" if sign == "-" and digits != "0" else digits
+    return text.lower() if text.lower() in ("true", "false") else text
+
+
+def _require(condition: bool, message: str) -> None:
+    if not condition:
+        raise ValueError(message)
+
+
+def _require_distinct(values: Iterable[str], description: str) -> None:
+    for value, count in Counter(values).items():
+        _require(count == 1, f"{description} {value!r} is listed {count} times; list it once")
+
+
+class _Spec(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    pass
+
+
+class CategoricalSpec(_Spec, frozen=True):
+    """A hashed (`buckets`) or listed (`values`) column; one-hot unless `embedding_dim` is set."""
+
+    buckets: Annotated[int, Meta(ge=2, le=MAX_CATEGORY_COUNT)] | None = None
+    values: Annotated[tuple[str | int, ...], Meta(min_length=1)] | None = None
+    embedding_dim: Width | None = None
+
+    def __post_init__(self) -> None:
+        _require(
+            (self.buckets is None) != (self.values is None), "set exactly one of buckets and values"
+        )
+        values = [normalize_category(value) for value in self.values or ()]
+        _require("" not in values, "values contains empty text, which is null; remove it")
+        _require_distinct(values, "without leading zeros and spaces, the value")
+
+    @property
+    def category_count(self) -> int:
+        """A listed column has one more category, the last, for null and unlisted values."""
+        return self.buckets or len(self.values or ()) + 1
+
+    @property
+    def width(self) -> int:
+        """The number of model inputs that the column becomes."""
+        return self.embedding_dim or self.category_count
+
+
+class DataSpec(_Spec, frozen=True):
+    label: Name
+    numeric: tuple[Name, ...] = ()
+    log1p: tuple[Name, ...] = ()
+    standardize: bool = True
+    validation_fraction: Annotated[float, Meta(ge=0, le=0.9)] = 0.0
+    categorical: dict[Name, CategoricalSpec] = {}
+
+    def __post_init__(self) -> None:
+        _require_distinct(self.column_names, "among label, numeric and categorical, the column")
+        _require_distinct(self.log1p, "in log1p, the column")
+        for name in self.log1p:
+            _require(name in self.numeric, f"log1p names {name!r}; add it to numeric")
+        _require(self.input_width > 0, "no input column is declared; set numeric or categorical")
+        _require(
+            self.input_width <= MAX_WIDTH,
+            f"the columns make {self.input_width} model inputs and the limit is {MAX_WIDTH}; "
+            "set embedding_dim on large categoricals or declare fewer columns",
+        )
+
+    @property
+    def column_names(self) -> tuple[str, ...]:
+        """Every declared column: numeric, then categorical in sorted order, then the label."""
+        return (*self.numeric, *sorted(self.categorical), self.label)
+
+    @property
+    def input_width(self) -> int:
+        return len(self.numeric) + sum(spec.width for spec in self.categorical.values())
+
+
+class LinearSpec(_Spec, frozen=True, tag="linear"):
+    out_features: Width
+    bias: bool = True
+
+
+class ReluSpec(_Spec, frozen=True, tag="relu"):
+    pass
+
+
+class DropoutSpec(_Spec, frozen=True, tag="dropout"):
+    p: Annotated[float, Meta(ge=0, le=0.95)] = 0.5
+
+
+class LayerNormSpec(_Spec, frozen=True, tag="layer_norm"):
+    eps: Epsilon = 1e-5
+
+
+class TorchSpec(_Spec, frozen=True, tag="torch"):
+    factory: str
+    out_features: Width
+
+    def __post_init__(self) -> None:
+        _require(
+            re.fullmatch(r"\w+(\.\w+)*:\w+", self.factory) is not None,
+            f"factory is {self.factory!r}; write it as 'package.module:function'",
+        )
+
+
+LayerSpec = LinearSpec | ReluSpec | DropoutSpec | LayerNormSpec | TorchSpec
+Layers = Annotated[tuple[LayerSpec, ...], Meta(max_length=MAX_LAYER_COUNT)]
+
+
+class BceSpec(_Spec, frozen=True, tag="bce"):
+    pos_weight: ClassWeight = 1.0
+
+
+class FocalSpec(_Spec, frozen=True, tag="focal"):
+    alpha: UnitInterval = 0.25
+    gamma: Annotated[float, Meta(ge=0, le=8)] = 2.0
+
+
+class CrossEntropySpec(_Spec, frozen=True, tag="cross_entropy"):
+    weight: tuple[ClassWeight, ...] | None = None
+
+
+class MseSpec(_Spec, frozen=True, tag="mse"):
+    pass
+
+
+LossSpec = BceSpec | FocalSpec | CrossEntropySpec | MseSpec
+
+
+class ModelSpec(_Spec, frozen=True):
+    silo: Layers = ()
+    server: Layers = ()
+    loss: LossSpec = BceSpec()
+    warm_start: Annotated[str, Meta(min_length=1)] | None = None
+
+    def __post_init__(self) -> None:
+        for index, layer in enumerate(self.server):
+            _require(
+                isinstance(layer, LinearSpec | ReluSpec),
+                f"server[{index}] is {layer.__struct_config__.tag}, but only linear and relu "
+                "run on shares; move it to silo",
+            )
+        width = get_output_width(self.silo + self.server, 0)
+        _require(width > 0, "silo and server have no linear layer; add one")
+        if isinstance(self.loss, CrossEntropySpec):
+            _require(width >= 2, "cross_entropy needs one output per class; use bce for 1 output")
+            _require(
+                self.loss.weight is None or len(self.loss.weight) == width,
+                f"the last layer has {width} outputs; give loss.weight {width} entries",
+            )
+        else:
+            _require(
+                width == 1,
+                f"the last layer has {width} outputs, but {self.loss.__struct_config__.tag} "
+                "takes 1; set its out_features to 1",
+            )
+
+
+def get_output_width(layers: Iterable[LayerSpec], input_width: int) -> int:
+    widths = [layer.out_features for layer in layers if isinstance(layer, LinearSpec | TorchSpec)]
+    return widths[-1] if widths else input_width
+
+
+class SgdSpec(_Spec, frozen=True, tag="sgd"):
+    lr: LearningRate = 1e-3
+    momentum: Fraction = 0.0
+    nesterov: bool = False
+    weight_decay: UnitInterval = 0.0
+
+    def __post_init__(self) -> None:
+        _require(self.momentum > 0 or not self.nesterov, "nesterov needs a momentum above 0")
+
+
+class AdamSpec(_Spec, frozen=True, tag="adam"):
+    lr: LearningRate = 1e-3
+    betas: tuple[Fraction, Fraction] = (0.9, 0.999)
+    eps: Epsilon = 1e-8
+    weight_decay: UnitInterval = 0.0
+
+
+class AdamWSpec(_Spec, frozen=True, tag="adamw"):
+    lr: LearningRate = 1e-3
+    betas: tuple[Fraction, Fraction] = (0.9, 0.999)
+    eps: Epsilon = 1e-8
+    weight_decay: UnitInterval = 0.01
+
+
+OptimizerSpec = SgdSpec | AdamSpec | AdamWSpec
+
+
+class ScheduleSpec(_Spec, frozen=True):
+    """A linear warm-up, then a decay from `lr` to `end_factor * lr` unless `type` is constant."""
+
+    type: Literal["constant", "linear", "cosine"] = "constant"
+    warmup_steps: Annotated[int, Meta(ge=0, le=MAX_STEP_COUNT)] = 0
+    end_factor: UnitInterval = 0.0
+
+    def __post_init__(self) -> None:
+        _require(
+            self.type != "constant" or self.end_factor == 0,
+            "end_factor has no effect on a constant schedule; set type to linear or cosine",
+        )
+
+
+class TrainingSpec(_Spec, frozen=True):
+    batch_size: Annotated[int, Meta(ge=1, le=MAX_BATCH_SIZE)]
+    steps: StepCount
+    optimizer: OptimizerSpec = SgdSpec()
+    schedule: ScheduleSpec = ScheduleSpec()
+    max_grad_norm: Annotated[float, Meta(ge=1e-4, le=1e4)] | None = None
+    straggler_policy: Literal["wait", "defer"] = "wait"
+    max_deferred_steps: Annotated[int, Meta(ge=1, le=1000)] = 200
+    min_contributing_silos: Annotated[int, Meta(ge=1, le=10_000)] = 3
+    checkpoint_interval: StepCount = 50
+    export_interval: StepCount | None = None
+
+    def __post_init__(self) -> None:
+        _require(
+            self.schedule.warmup_steps <= self.steps,
+            f"schedule.warmup_steps is {self.schedule.warmup_steps}; "
+            f"it must be at most steps ({self.steps})",
+        )
+
+
+class EarlyStoppingSpec(_Spec, frozen=True):
+    """Stop after `patience` validations in a row that improve `metric` by at most `min_delta`."""
+
+    metric: Literal["loss", "average_precision", "roc_auc", "recall", "accuracy"] = "loss"
+    patience: StepCount = 5
+    min_delta: Annotated[float, Meta(ge=0, le=1e6)] = 0.0
+
+
+class ValidationSpec(_Spec, frozen=True):
+    interval: StepCount | None = None
+    false_positive_rate: Annotated[float, Meta(gt=0, lt=1)] = 0.01
+    early_stopping: EarlyStoppingSpec | None = None
+
+    def __post_init__(self) -> None:
+        _require(
+            self.early_stopping is None or self.interval is not None,
+            "early_stopping needs validation during training; set interval",
+        )
+
+
+class PrecisionSpec(_Spec, frozen=True):
+    weight_limit: PowerOfTwo | None = None
+    gradient_scale: PowerOfTwo | None = None
+
+    def __post_init__(self) -> None:
+        for key, value in msgspec.structs.asdict(self).items():
+            _require((value or 1).bit_count() == 1, f"{key} is {value}; use a power of two")
+
+
+class Job(_Spec, frozen=True, kw_only=True):
+    name: Name = "job"
+    mode: Literal["secure", "plaintext"] = "secure"
+    seed: Annotated[int, Meta(ge=0, le=2**63 - 1)] = 0
+    data: DataSpec
+    model: ModelSpec
+    training: TrainingSpec
+    validation: ValidationSpec = ValidationSpec()
+    precision: PrecisionSpec = PrecisionSpec()
+
+    def __post_init__(self) -> None:
+        for name, spec in self.data.categorical.items():
+            _require(
+                bool(self.model.silo) or spec.embedding_dim is None,
+                f"data.categorical.{name} sets embedding_dim, but an embedding is a silo weight "
+                "and model.silo = [] keeps every weight on shares; remove embedding_dim "
+                "to make the column one-hot",
+            )
+        parameter_count = self._count_parameters()
+        _require(
+            parameter_count <= MAX_PARAMETER_COUNT,
+            f"the model has {parameter_count} parameters and the limit is {MAX_PARAMETER_COUNT}; "
+            "reduce out_features, buckets or embedding_dim",
+        )
+        if stopping := self.validation.early_stopping:
+            metrics = _STOPPING_METRICS.get(type(self.model.loss), _BINARY_METRICS)
+            _require(
+                stopping.metric in metrics,
+                f"validation.early_stopping.metric is {stopping.metric}, which this loss does "
+                f"not report; use {' or '.join(metrics)}",
+            )
+
+    def _count_parameters(self) -> int:
+        categoricals = self.data.categorical.values()
+        count = sum(spec.category_count * (spec.embedding_dim or 0) for spec in categoricals)
+        width = self.data.input_width
+        for layer in self.model.silo + self.model.server:
+            if isinstance(layer, LinearSpec):
+                count += (width + layer.bias) * layer.out_features
+            elif isinstance(layer, LayerNormSpec):
+                count += 2 * width
+            width = get_output_width([layer], width)
+        return count
+
+    def get_cut_width(self) -> int:
+        """Return the width of the activations that a silo shares with the servers."""
+        return get_output_width(self.model.silo, self.data.input_width)
+
+    def get_output_width(self) -> int:
+        return get_output_width(self.model.server, self.get_cut_width())
+
+    def get_weight_limit(self) -> int:
+        """Return the limit on the L2 norm of one server unit's weights."""
+        default = 16 if isinstance(self.training.optimizer, SgdSpec) else 32
+        return self.precision.weight_limit or default
+
+    def get_gradient_scale(self) -> int:
+        """Return the power of two that multiplies gradient limits and divides their resolution."""
+        if self.precision.gradient_scale is not None:
+            return self.precision.gradient_scale
+        match self.model.loss:
+            case MseSpec():
+                return 16
+            case BceSpec(pos_weight=pos_weight):
+                largest_weight = pos_weight
+            case CrossEntropySpec(weight=weight):
+                largest_weight = max(weight or (1.0,))
+            case _:
+                largest_weight = 1.0
+        return 1 << (math.ceil(largest_weight / 16) - 1).bit_length()
+
+
+_BINARY_METRICS = ("loss", "average_precision", "roc_auc", "recall")
+_STOPPING_METRICS = {CrossEntropySpec: ("loss", "accuracy"), MseSpec: ("loss",)}
+
+
+def parse_job(text: str, source: str = "job") -> Job:
+    """Return the job that the TOML `text` describes. Error messages begin with `source`."""
+    return decode_job_text(text, Job, source)
+
+
+def load_job(path: Path | str) -> Job:
+    """Read and validate a job file. `model.warm_start` becomes an absolute path."""
+    path = Path(path)
+    job = parse_job(read_job_text(path), str(path))
+    if job.model.warm_start is None:
+        return job
+    return _replace_warm_start(job, str(path.absolute().parent / job.model.warm_start))
+
+
+def get_job_hash(job: Job) -> bytes:
+    """Return the SHA-256 of the job's content.
+
+    Comments, key order, explicit defaults and the location of the warm-start file do not change
+    it. That file's content does.
+    """
+    if (warm_start := job.model.warm_start) is not None:
+        try:
+            with open(warm_start, "rb") as file:
+                job = _replace_warm_start(job, hashlib.file_digest(file, "sha256").hexdigest())
+        except OSError as error:
+            raise ConfigError(
+                f"model.warm_start: cannot read {warm_start} ({error.strerror}); "
+                "give the path of an exported model, relative to the job file"
+            ) from error
+    return hashlib.sha256(b"duotrain job 1\n" + msgspec.json.encode(job, order="sorted")).digest()
+
+
+def _replace_warm_start(job: Job, warm_start: str) -> Job:
+    model = msgspec.structs.replace(job.model, warm_start=warm_start)
+    return msgspec.structs.replace(job, model=model)

@@ -1,0 +1,1 @@
+"""Data files, prepared features, virtual batches and synthetic data."""
