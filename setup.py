@@ -1,0 +1,27 @@
+"""Builds the native kernels. All other metadata is in pyproject.toml."""
+
+from pathlib import Path
+
+import numpy as np
+from setuptools import Extension, setup
+
+NATIVE_DIRECTORY = Path("src/duotrain/ring/native")
+
+
+def list_native_files(pattern: str) -> list[str]:
+    return sorted(str(path) for path in NATIVE_DIRECTORY.glob(pattern))
+
+
+setup(
+    ext_modules=[
+        Extension(
+            "duotrain.ring._native",
+            sources=list_native_files("*.c"),
+            depends=list_native_files("*.h"),
+            include_dirs=[np.get_include()],
+            # No -march flag: the instruction set is selected at run time. -fno-trapping-math
+            # lets loops with floating-point comparisons vectorize and changes no result.
+            extra_compile_args=["-O3", "-g0", "-Wextra", "-fno-trapping-math"],
+        )
+    ]
+)

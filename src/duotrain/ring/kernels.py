@@ -1,0 +1,51 @@
+"""Native kernels on words. `_native.pyi` documents each function.
+
+The functions are exported without Python wrappers, because a silo with a few rows per step pays
+mostly for call overhead. The instruction set is selected at import: the best that the processor
+supports, or the one that the environment variable DUOTRAIN_KERNELS names. All instruction sets
+return identical bits.
+"""
+
+import os
+
+from duotrain.errors import ConfigError
+from duotrain.ring._native import (
+    from_bit_plane,
+    get_instruction_set,
+    get_row_maxima,
+    get_row_norms,
+    list_instruction_sets,
+    matmul,
+    round_shift,
+    select_share,
+    set_instruction_set,
+    to_bit_planes,
+)
+
+__all__ = [
+    "from_bit_plane",
+    "get_instruction_set",
+    "get_row_maxima",
+    "get_row_norms",
+    "list_instruction_sets",
+    "matmul",
+    "round_shift",
+    "select_share",
+    "set_instruction_set",
+    "to_bit_planes",
+]
+
+
+def _apply_environment_override() -> None:
+    name = os.environ.get("DUOTRAIN_KERNELS")
+    if not name:
+        return
+    if name not in list_instruction_sets():
+        raise ConfigError(
+            f"DUOTRAIN_KERNELS={name} is not available on this processor; "
+            f"unset it or use one of: {', '.join(list_instruction_sets())}"
+        )
+    set_instruction_set(name)
+
+
+_apply_environment_override()

@@ -1,0 +1,34 @@
+/* Compiles every kernel for one instruction set.
+ *
+ * The including file defines:
+ *   TABLE, TABLE_NAME  the KernelTable's identifier and its name in Python
+ *   TARGET             the function attribute that enables the instruction set
+ *   LANE_COUNT         words per vector register
+ */
+#include "kernels.h"
+
+#define KERNEL TARGET static
+#define INLINE TARGET static inline __attribute__((always_inline))
+
+/* Loads and stores through this type need only word alignment. */
+typedef word Vector __attribute__((vector_size(8 * LANE_COUNT), aligned(8), may_alias));
+
+#include "bit_planes.h"
+#include "elementwise.h"
+#include "keyed.h"
+#include "matmul.h"
+
+const KernelTable TABLE = {
+    .name = TABLE_NAME,
+    .matmul = matmul,
+    .round_shift = round_shift,
+    .to_bit_planes = to_bit_planes,
+    .from_bit_plane = from_bit_plane,
+    .get_row_maxima = get_row_maxima,
+    .get_row_norms = get_row_norms,
+    .select_share = select_share,
+    .encode_scaled = encode_scaled,
+    .hash_words = hash_words,
+    .draw_row_uniforms = draw_row_uniforms,
+    .permute_indexes = permute_indexes,
+};

@@ -1,0 +1,57 @@
+/* Declarations shared by the Python bindings and the kernels. */
+#ifndef DUOTRAIN_KERNELS_H
+#define DUOTRAIN_KERNELS_H
+
+#include <stdbool.h>
+#include <stddef.h>
+#include <stdint.h>
+
+/* Unsigned, because overflow must wrap. Kernels cast to int64_t where the sign matters. */
+typedef uint64_t word;
+
+/* Strides count words, and may be zero or negative. */
+typedef struct {
+    const word *data;
+    ptrdiff_t row_count, column_count, row_stride, column_stride;
+} Matrix;
+
+/* The kernels compiled for one instruction set. Pointer arguments are C-contiguous arrays. */
+typedef struct {
+    const char *name;
+    /* Returns false if it cannot allocate its packing buffer. */
+    bool (*matmul)(Matrix a, Matrix b, word *output);
+    void (*round_shift)(const word *input, ptrdiff_t count, int shift, word *output);
+    void (*to_bit_planes)(const word *input, ptrdiff_t count, int bit_count, word *output);
+    void (*from_bit_plane)(const word *plane, ptrdiff_t count, word *output);
+    void (*get_row_maxima)(const word *input, ptrdiff_t row_count, ptrdiff_t width, word *output);
+    void (*get_row_norms)(const word *input, ptrdiff_t row_count, ptrdiff_t width, word *output);
+    void (*select_share)(const word *opened, const word *bit_share, const word *public_value,
+                         const word *mask_share, const word *product_share, ptrdiff_t count,
+                         word *output);
+    /* Returns false if an element is not finite or does not fit in 64 signed bits. */
+    bool (*encode_scaled)(const double *input, ptrdiff_t count, double scale, word *output);
+    void (*hash_words)(word key, const word *input, ptrdiff_t count, word *output);
+    void (*draw_row_uniforms)(word key, const word *row_indexes, ptrdiff_t row_count,
+                              ptrdiff_t width, double *output);
+    /* Returns false if a position is outside range(size). */
+    bool (*permute_indexes)(word key, const word *positions, ptrdiff_t count, word size,
+                            word *output);
+} KernelTable;
+
+extern const KernelTable portable_kernels;
+#ifdef __x86_64__
+extern const KernelTable avx2_kernels;
+extern const KernelTable avx512_kernels;
+#endif
+
+static inline ptrdiff_t get_minimum(ptrdiff_t left, ptrdiff_t right) {
+    return left < right ? left : right;
+}
+
+static inline ptrdiff_t divide_rounding_up(ptrdiff_t dividend, ptrdiff_t divisor) {
+    return (dividend + divisor - 1) / divisor;
+}
+
+static inline word get_magnitude(word value) { return (int64_t)value < 0 ? -value : value; }
+
+#endif

@@ -1,0 +1,323 @@
+/* Python bindings: argument checks, result allocation and instruction set selection.
+ * ../_native.pyi documents the functions.
+ */
+#define PY_SSIZE_T_CLEAN
+#define NPY_NO_DEPRECATED_API NPY_2_0_API_VERSION
+#include <Python.h>
+#include <numpy/arrayobject.h>
+
+#include "kernels.h"
+
+/* Below this many word operations, a kernel takes less time than reacquiring the GIL can. */
+#define GIL_RELEASE_THRESHOLD 32768
+
+#define RUN_KERNEL(operation_count, statement)                                       \
+    do {                                                                             \
+        PyThreadState *thread_state =                                                \
+            (operation_count) >= GIL_RELEASE_THRESHOLD ? PyEval_SaveThread() : NULL; \
+        statement;                                                                   \
+        if (thread_state) PyEval_RestoreThread(thread_state);                        \
+    } while (0)
+
+/* An array reference that is released when its variable goes out of scope. */
+#define SCOPED_ARRAY __attribute__((cleanup(release_array))) PyArrayObject
+
+static const KernelTable *supported_tables[3];
+static int supported_count;
+static const KernelTable *kernels;
+
+static void release_array(PyArrayObject **array) { Py_XDECREF(*array); }
+
+/* Copies `object` only if its type or layout differs. Lossy casts raise TypeError. */
+static int convert_array(PyObject *object, int type, int layout, PyArrayObject **array) {
+    PyArrayObject *candidate = (PyArrayObject *)object;
+    if (PyArray_CheckExact(object) && PyArray_TYPE(candidate) == type &&
+        PyArray_ISNOTSWAPPED(candidate) && PyArray_CHKFLAGS(candidate, layout))
+        *array = (PyArrayObject *)Py_NewRef(object);
+    else
+        *array = (PyArrayObject *)PyArray_FROM_OTF(object, type, layout);
+    return *array != NULL;
+}
+
+static int convert_words(PyObject *object, PyArrayObject **array) {
+    return convert_array(object, NPY_INT64, NPY_ARRAY_IN_ARRAY, array);
+}
+
+static int convert_strided_words(PyObject *object, PyArrayObject **array) {
+    return convert_array(object, NPY_INT64, NPY_ARRAY_ALIGNED, array);
+}
+
+static int convert_floats(PyObject *object, PyArrayObject **array) {
+    return convert_array(object, NPY_FLOAT64, NPY_ARRAY_IN_ARRAY, array);
+}
+
+/* Keys are reduced modulo 2**64. */
+static int convert_key(PyObject *object, word *key) {
+    *key = PyLong_AsUnsignedLongLongMask(object);
+    return !PyErr_Occurred();
+}
+
+static bool check_range(const char *name, Py_ssize_t value, Py_ssize_t low, Py_ssize_t high) {
+    if (low <= value && value <= high) return true;
+    PyErr_Format(PyExc_ValueError, "%s must be in %zd..%zd, got %zd", name, low, high, value);
+    return false;
+}
+
+static bool check_matrix(const char *name, PyArrayObject *array) {
+    if (PyArray_NDIM(array) == 2) return true;
+    PyErr_Format(PyExc_ValueError, "%s must have 2 dimensions, got %d", name, PyArray_NDIM(array));
+    return false;
+}
+
+static void *get_data(PyObject *array) { return PyArray_DATA((PyArrayObject *)array); }
+
+static PyObject *create_vector(npy_intp count) { return PyArray_SimpleNew(1, &count, NPY_INT64); }
+
+static PyObject *create_matrix(npy_intp row_count, npy_intp column_count, int type) {
+    npy_intp shape[] = {row_count, column_count};
+    return PyArray_SimpleNew(2, shape, type);
+}
+
+static PyObject *create_words_like(PyArrayObject *array) {
+    return PyArray_SimpleNew(PyArray_NDIM(array), PyArray_DIMS(array), NPY_INT64);
+}
+
+static Matrix view_matrix(PyArrayObject *array) {
+    return (Matrix){
+        .data = PyArray_DATA(array),
+        .row_count = PyArray_DIM(array, 0),
+        .column_count = PyArray_DIM(array, 1),
+        .row_stride = PyArray_STRIDE(array, 0) / (npy_intp)sizeof(word),
+        .column_stride = PyArray_STRIDE(array, 1) / (npy_intp)sizeof(word),
+    };
+}
+
+static PyObject *matmul(PyObject *Py_UNUSED(module), PyObject *arguments) {
+    SCOPED_ARRAY *a = NULL, *b = NULL;
+    if (!PyArg_ParseTuple(arguments, "O&O&:matmul", convert_strided_words, &a,
+                          convert_strided_words, &b) ||
+        !check_matrix("a", a) || !check_matrix("b", b))
+        return NULL;
+    Matrix left = view_matrix(a), right = view_matrix(b);
+    if (left.column_count != right.row_count)
+        return PyErr_Format(PyExc_ValueError, "a has %zd columns but b has %zd rows",
+                            left.column_count, right.row_count);
+    PyObject *result = create_matrix(left.row_count, right.column_count, NPY_INT64);
+    if (!result) return NULL;
+    bool succeeded;
+    RUN_KERNEL((double)PyArray_SIZE(a) * right.column_count,
+               succeeded = kernels->matmul(left, right, get_data(result)));
+    if (succeeded) return result;
+    Py_DECREF(result);
+    return PyErr_NoMemory();
+}
+
+static PyObject *round_shift(PyObject *Py_UNUSED(module), PyObject *arguments) {
+    SCOPED_ARRAY *a = NULL;
+    int shift;
+    if (!PyArg_ParseTuple(arguments, "O&i:round_shift", convert_words, &a, &shift) ||
+        !check_range("shift", shift, 1, 63))
+        return NULL;
+    npy_intp count = PyArray_SIZE(a);
+    PyObject *result = create_words_like(a);
+    if (!result) return NULL;
+    RUN_KERNEL(count, kernels->round_shift(PyArray_DATA(a), count, shift, get_data(result)));
+    return result;
+}
+
+static PyObject *to_bit_planes(PyObject *Py_UNUSED(module), PyObject *arguments) {
+    SCOPED_ARRAY *a = NULL;
+    int bit_count;
+    if (!PyArg_ParseTuple(arguments, "O&i:to_bit_planes", convert_words, &a, &bit_count) ||
+        !check_range("bit_count", bit_count, 0, 64))
+        return NULL;
+    npy_intp count = PyArray_SIZE(a);
+    PyObject *result = create_matrix(bit_count, divide_rounding_up(count, 64), NPY_INT64);
+    if (!result) return NULL;
+    RUN_KERNEL(count, kernels->to_bit_planes(PyArray_DATA(a), count, bit_count, get_data(result)));
+    return result;
+}
+
+static PyObject *from_bit_plane(PyObject *Py_UNUSED(module), PyObject *arguments) {
+    SCOPED_ARRAY *plane = NULL;
+    Py_ssize_t count;
+    if (!PyArg_ParseTuple(arguments, "O&n:from_bit_plane", convert_words, &plane, &count) ||
+        !check_range("count", count, 0, 64 * PyArray_SIZE(plane)))
+        return NULL;
+    PyObject *result = create_vector(count);
+    if (!result) return NULL;
+    RUN_KERNEL(count, kernels->from_bit_plane(PyArray_DATA(plane), count, get_data(result)));
+    return result;
+}
+
+static PyObject *reduce_rows(PyObject *argument,
+                             void (*kernel)(const word *, ptrdiff_t, ptrdiff_t, word *)) {
+    SCOPED_ARRAY *a = NULL;
+    if (!convert_words(argument, &a) || !check_matrix("a", a)) return NULL;
+    npy_intp row_count = PyArray_DIM(a, 0), width = PyArray_DIM(a, 1);
+    PyObject *result = create_vector(row_count);
+    if (!result) return NULL;
+    RUN_KERNEL(row_count * width, kernel(PyArray_DATA(a), row_count, width, get_data(result)));
+    return result;
+}
+
+static PyObject *get_row_maxima(PyObject *Py_UNUSED(module), PyObject *argument) {
+    return reduce_rows(argument, kernels->get_row_maxima);
+}
+
+static PyObject *get_row_norms(PyObject *Py_UNUSED(module), PyObject *argument) {
+    return reduce_rows(argument, kernels->get_row_norms);
+}
+
+static PyObject *select_share(PyObject *Py_UNUSED(module), PyObject *arguments) {
+    SCOPED_ARRAY *opened = NULL, *bit = NULL, *public_value = NULL, *mask = NULL, *product = NULL;
+    if (!PyArg_ParseTuple(arguments, "O&O&O&O&O&:select_share", convert_words, &opened,
+                          convert_words, &bit, convert_words, &public_value, convert_words, &mask,
+                          convert_words, &product))
+        return NULL;
+    npy_intp count = PyArray_SIZE(public_value);
+    if (PyArray_SIZE(opened) != count || PyArray_SIZE(bit) != count ||
+        PyArray_SIZE(mask) != count || PyArray_SIZE(product) != count)
+        return PyErr_Format(PyExc_ValueError, "all operands must have the size of public, %zd",
+                            count);
+    PyObject *result = create_words_like(public_value);
+    if (!result) return NULL;
+    RUN_KERNEL(count, kernels->select_share(PyArray_DATA(opened), PyArray_DATA(bit),
+                                            PyArray_DATA(public_value), PyArray_DATA(mask),
+                                            PyArray_DATA(product), count, get_data(result)));
+    return result;
+}
+
+static PyObject *encode_scaled(PyObject *Py_UNUSED(module), PyObject *arguments) {
+    SCOPED_ARRAY *floats = NULL;
+    double scale;
+    if (!PyArg_ParseTuple(arguments, "O&d:encode_scaled", convert_floats, &floats, &scale))
+        return NULL;
+    npy_intp count = PyArray_SIZE(floats);
+    PyObject *result = create_words_like(floats);
+    if (!result) return NULL;
+    bool is_valid;
+    RUN_KERNEL(count, is_valid = kernels->encode_scaled(PyArray_DATA(floats), count, scale,
+                                                        get_data(result)));
+    if (is_valid) return result;
+    Py_DECREF(result);
+    Py_RETURN_NONE;
+}
+
+static PyObject *hash_words(PyObject *Py_UNUSED(module), PyObject *arguments) {
+    SCOPED_ARRAY *words = NULL;
+    word key;
+    if (!PyArg_ParseTuple(arguments, "O&O&:hash_words", convert_key, &key, convert_words, &words))
+        return NULL;
+    npy_intp count = PyArray_SIZE(words);
+    PyObject *result = create_words_like(words);
+    if (!result) return NULL;
+    RUN_KERNEL(count, kernels->hash_words(key, PyArray_DATA(words), count, get_data(result)));
+    return result;
+}
+
+static PyObject *draw_row_uniforms(PyObject *Py_UNUSED(module), PyObject *arguments) {
+    SCOPED_ARRAY *row_indexes = NULL;
+    word key;
+    Py_ssize_t width;
+    if (!PyArg_ParseTuple(arguments, "O&O&n:draw_row_uniforms", convert_key, &key, convert_words,
+                          &row_indexes, &width))
+        return NULL;
+    npy_intp row_count = PyArray_SIZE(row_indexes);
+    PyObject *result = create_matrix(row_count, width, NPY_FLOAT64);
+    if (!result) return NULL;
+    RUN_KERNEL(row_count * width, kernels->draw_row_uniforms(key, PyArray_DATA(row_indexes),
+                                                             row_count, width, get_data(result)));
+    return result;
+}
+
+static PyObject *permute_indexes(PyObject *Py_UNUSED(module), PyObject *arguments) {
+    SCOPED_ARRAY *positions = NULL;
+    word key;
+    Py_ssize_t size;
+    if (!PyArg_ParseTuple(arguments, "O&O&n:permute_indexes", convert_key, &key, convert_words,
+                          &positions, &size) ||
+        !check_range("size", size, 0, PY_SSIZE_T_MAX))
+        return NULL;
+    npy_intp count = PyArray_SIZE(positions);
+    PyObject *result = create_words_like(positions);
+    if (!result) return NULL;
+    bool is_valid;
+    RUN_KERNEL(count, is_valid = kernels->permute_indexes(key, PyArray_DATA(positions), count, size,
+                                                          get_data(result)));
+    if (is_valid) return result;
+    Py_DECREF(result);
+    return PyErr_Format(PyExc_ValueError, "positions must be in range(%zd)", size);
+}
+
+static PyObject *list_instruction_sets(PyObject *Py_UNUSED(module), PyObject *Py_UNUSED(unused)) {
+    PyObject *names = PyList_New(supported_count);
+    for (int index = 0; names && index < supported_count; index++) {
+        PyObject *name = PyUnicode_FromString(supported_tables[index]->name);
+        if (name)
+            PyList_SET_ITEM(names, index, name);
+        else
+            Py_CLEAR(names);
+    }
+    return names;
+}
+
+static PyObject *get_instruction_set(PyObject *Py_UNUSED(module), PyObject *Py_UNUSED(unused)) {
+    return PyUnicode_FromString(kernels->name);
+}
+
+static PyObject *set_instruction_set(PyObject *Py_UNUSED(module), PyObject *arguments) {
+    const char *name;
+    if (!PyArg_ParseTuple(arguments, "s:set_instruction_set", &name)) return NULL;
+    for (int index = 0; index < supported_count; index++) {
+        if (strcmp(name, supported_tables[index]->name) == 0) {
+            kernels = supported_tables[index];
+            Py_RETURN_NONE;
+        }
+    }
+    return PyErr_Format(PyExc_ValueError, "instruction set %s is not supported", name);
+}
+
+static void detect_instruction_sets(void) {
+    supported_count = 0;
+#ifdef __x86_64__
+    if (__builtin_cpu_supports("avx512f") && __builtin_cpu_supports("avx512dq") &&
+        __builtin_cpu_supports("avx512vl"))
+        supported_tables[supported_count++] = &avx512_kernels;
+    if (__builtin_cpu_supports("avx2") && __builtin_cpu_supports("fma"))
+        supported_tables[supported_count++] = &avx2_kernels;
+#endif
+    supported_tables[supported_count++] = &portable_kernels;
+    kernels = supported_tables[0];
+}
+
+static PyMethodDef methods[] = {
+    {"matmul", matmul, METH_VARARGS, NULL},
+    {"round_shift", round_shift, METH_VARARGS, NULL},
+    {"to_bit_planes", to_bit_planes, METH_VARARGS, NULL},
+    {"from_bit_plane", from_bit_plane, METH_VARARGS, NULL},
+    {"get_row_maxima", get_row_maxima, METH_O, NULL},
+    {"get_row_norms", get_row_norms, METH_O, NULL},
+    {"select_share", select_share, METH_VARARGS, NULL},
+    {"encode_scaled", encode_scaled, METH_VARARGS, NULL},
+    {"hash_words", hash_words, METH_VARARGS, NULL},
+    {"draw_row_uniforms", draw_row_uniforms, METH_VARARGS, NULL},
+    {"permute_indexes", permute_indexes, METH_VARARGS, NULL},
+    {"list_instruction_sets", list_instruction_sets, METH_NOARGS, NULL},
+    {"get_instruction_set", get_instruction_set, METH_NOARGS, NULL},
+    {"set_instruction_set", set_instruction_set, METH_VARARGS, NULL},
+    {NULL, NULL, 0, NULL},
+};
+
+static struct PyModuleDef module_definition = {
+    PyModuleDef_HEAD_INIT,
+    .m_name = "duotrain.ring._native",
+    .m_size = -1,
+    .m_methods = methods,
+};
+
+PyMODINIT_FUNC PyInit__native(void) {
+    import_array();
+    detect_instruction_sets();
+    return PyModule_Create(&module_definition);
+}

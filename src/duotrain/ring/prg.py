@@ -1,0 +1,78 @@
+"""Seeds and the cryptographic pseudorandom generator that expands them into masks and shares."""
+
+import hashlib
+import operator
+import secrets
+from dataclasses import dataclass, field
+from typing import Self, SupportsIndex
+
+import numpy as np
+from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
+
+from duotrain.ring.types import Words
+
+SEED_BYTES = 32
+FINGERPRINT_BYTES = 16
+
+Label = str | bytes | SupportsIndex
+
+_ZERO_BYTES = memoryview(bytes(1 << 16))
+
+
+@dataclass(frozen=True, slots=True)
+class Seed:
+    """A 256-bit key. Derivation, fingerprints and streams use it in separate BLAKE2b domains."""
+
+    key: bytes = field(repr=False)
+
+    def __post_init__(self) -> None:
+        if len(self.key) != SEED_BYTES:
+            raise ValueError(f"a seed key must have {SEED_BYTES} bytes, got {len(self.key)}")
+
+    @classmethod
+    def generate(cls) -> Self:
+        """Return a new seed from the operating system's random number generator."""
+        return cls(secrets.token_bytes(SEED_BYTES))
+
+    def derive(self, *labels: Label) -> "Seed":
+        """Return a child seed. Distinct label sequences give independent seeds."""
+        message = b"".join(map(_encode_label, labels))
+        return Seed(_compute_keyed_hash(self, b"derive", SEED_BYTES, message))
+
+    def get_fingerprint(self) -> bytes:
+        """Return a one-way identifier of this seed that is safe to log."""
+        return _compute_keyed_hash(self, b"fingerprint", FINGERPRINT_BYTES)
+
+
+class Stream:
+    """The AES-256 counter-mode keystream of a seed, read sequentially as words."""
+
+    __slots__ = ("_encryptor",)
+
+    def __init__(self, seed: Seed) -> None:
+        key = _compute_keyed_hash(seed, b"stream", SEED_BYTES)
+        self._encryptor = Cipher(
+            algorithms.AES(key), modes.CTR(bytes(12) + b"\0\0\0\2")
+        ).encryptor()
+
+    def draw_words(self, shape: int | tuple[int, ...]) -> Words:
+        """Return the next words of the keystream as a new writable array."""
+        words = np.empty(shape, dtype=np.int64)
+        output = words.reshape(-1).view(np.uint8).data
+        for offset in range(0, len(output), len(_ZERO_BYTES)):
+            self._encryptor.update_into(_ZERO_BYTES[: len(output) - offset], output[offset:])
+        return words
+
+
+def _compute_keyed_hash(seed: Seed, domain: bytes, size: int, message: bytes = b"") -> bytes:
+    return hashlib.blake2b(message, key=seed.key, person=domain, digest_size=size).digest()
+
+
+def _encode_label(label: Label) -> bytes:
+    """Prefix `label` with its type and length, so that concatenated labels are unambiguous."""
+    if isinstance(label, str):
+        encoded = label.encode()
+        return b"s%d:%b" % (len(encoded), encoded)
+    if isinstance(label, bytes):
+        return b"b%d:%b" % (len(label), label)
+    return b"i%d;" % operator.index(label)
