@@ -89,13 +89,13 @@ def test_owned_inputs_and_reveal(data, row_count, width, sharing):
         await engine.reveal(outputs)
         (gradient,) = await engine.receive_inputs(outputs.shape)
         await engine.reveal(engine.matmul(gradient, weights.T))
-        return engine.matmul(outputs.T, gradient)
+        return engine.matmul(outputs.T, gradient) + engine.sum_squares(gradient, 0)
 
     actual = run_on_shares(program, weights, owner=run_owner(), **sharing)
     outputs = rows @ weights
     np.testing.assert_array_equal(revealed[0], outputs)
     np.testing.assert_array_equal(revealed[1], (outputs >> 3) @ weights.T)
-    np.testing.assert_array_equal(actual, outputs.T @ (outputs >> 3))
+    np.testing.assert_array_equal(actual, outputs.T @ (outputs >> 3) + ((outputs >> 3) ** 2).sum(0))
 
 
 def test_mean_rounding_error_is_near_zero():

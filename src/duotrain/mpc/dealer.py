@@ -151,11 +151,11 @@ def _compute_offset(
 ) -> Shared:
     """Return the term of a product that the servers cannot compute."""
     forms = {type(left), type(right)}
-    if forms not in ({DealerMasked}, {DealerMasked, Owned}):
+    if not forms <= {DealerMasked, Owned}:
         raise TypeError(f"a product needs masked operands, not {left!r} and {right!r}")
 
     def compute() -> Words:
         offset = product(evaluate_part(left.part), evaluate_part(right.part))
-        return np.negative(offset, out=offset) if Owned in forms else offset
+        return np.negative(offset, out=offset) if len(forms) == 2 else offset
 
     return Shared(Deferred(shape, compute), has_offset=True)

@@ -53,7 +53,7 @@ class Engine(Protocol[T]):
         """Make value an operand for products, in one round. Masked and owned values pass as is."""
 
     def matmul(self, left: T, right: T) -> T:
-        """Multiply two matrices: both masked, or one masked and one owned."""
+        """Multiply two matrices, each masked or owned."""
 
     def multiply(self, left: T, right: T) -> T:
         """Multiply elementwise with broadcasting; the operands are as for `matmul`."""

@@ -13,7 +13,7 @@ from typing import Protocol
 import numpy as np
 
 from duotrain.mpc.comparison import evaluate_comparison
-from duotrain.mpc.deferred import evaluate_part
+from duotrain.mpc.deferred import evaluate_part, remove_axis
 from duotrain.mpc.engine import Shape
 from duotrain.mpc.plain import sum_products
 from duotrain.mpc.tensors import Bits, Masked, Owned, Secret, Shared, concatenate_secrets
@@ -68,13 +68,15 @@ class ServerEngine:
         return value if isinstance(value, Owned) else await self._mask(value)
 
     def matmul(self, left: Secret, right: Secret) -> Secret:
-        return _compute_product(kernels.matmul, left, right)
+        return _compute_product(kernels.matmul, (left.shape[0], right.shape[1]), left, right)
 
     def multiply(self, left: Secret, right: Secret) -> Secret:
-        return _compute_product(operator.mul, left, right)
+        shape = np.broadcast_shapes(left.shape, right.shape)
+        return _compute_product(operator.mul, shape, left, right)
 
     def sum_squares(self, value: Secret, axis: int) -> Secret:
-        return _compute_product(lambda a, b: sum_products(a, b, axis), value, value)
+        shape = remove_axis(value.shape, axis)
+        return _compute_product(lambda a, b: sum_products(a, b, axis), shape, value, value)
 
     async def truncate(self, value: Secret, shift: int) -> Secret:
         # Adding 2**62 makes the value a 63-bit unsigned number. The masked sum then wrapped
@@ -167,10 +169,12 @@ class ServerEngine:
 
 
 def _compute_product(
-    product: Callable[[Words, Words], Words], left: Secret, right: Secret
+    product: Callable[[Words, Words], Words], shape: Shape, left: Secret, right: Secret
 ) -> Shared:
     """Return this server's share of a bilinear product, which lacks the dealer's offset."""
-    if isinstance(left, Owned) and isinstance(right, Masked):
+    if isinstance(left, Owned) and isinstance(right, Owned):
+        share = np.zeros(shape, np.int64)
+    elif isinstance(left, Owned) and isinstance(right, Masked):
         share = product(evaluate_part(left.part), right.public)
     elif isinstance(left, Masked) and isinstance(right, Owned):
         share = product(left.public, evaluate_part(right.part))

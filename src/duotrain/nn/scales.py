@@ -1,0 +1,199 @@
+"""Plans the server layers' fixed-point scales, and with them the proof that nothing wraps.
+
+All bounds are in integer units. They follow from limits that each step checks before it commits:
+
+- The owner scales each row, with its bias input, to an L2 norm of at most `input_norm`.
+- The weights of each unit, and those that leave each input, have a limited L2 norm.
+- The L2 norms of the rows' loss gradients are limited, one by one and in their sum.
+- In a truncating plan, each hidden activation row and each hidden gradient has a limited norm.
+
+A check is sound only if the checked value has not wrapped, so each one is planned from the bound
+that the earlier checks give. If all of them pass, then by induction no value has wrapped.
+"""
+
+import math
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from duotrain.config.job import Job, LinearSpec
+from duotrain.errors import ConfigError
+from duotrain.nn.layers import Layer, Linear, Relu, Rescale, add_linear_parameters
+from duotrain.nn.parameters import ParameterLayout
+
+WEIGHT_NORM_BITS = 20  # The weight limit, in integer units.
+GRADIENT_SUM_BOUND = 2.0**61  # What the optimizer accepts.
+PRODUCT_BOUND = 2.0**61.9  # What truncation and comparison accept.
+NORM_BOUND = 2.0**31.4  # A norm below this has a square below 2**63.
+
+LAZY_INPUT_BITS = 15
+LAZY_MIN_GRADIENT_BITS = 7
+TRUNCATING_INPUT_BITS = 14
+HIDDEN_NORM_LIMIT = 2.0**23
+
+# The least room for a row's loss gradient times its activation norm, at gradient_scale 1.
+ROW_GRADIENT_ROOM = 2.0**13
+MEAN_GRADIENT_ROOM = 32.0
+
+
+class NormCheck(NamedTuple):
+    """The check passes if the squares of the values, rounded by shift, sum to at most limit."""
+
+    shift: int
+    limit: int
+
+
+def plan_norm_check(limit: float, prior_bound: float, element_count: int) -> NormCheck:
+    """Plan a check that proves norm <= limit, for a norm that is known to be <= prior_bound."""
+    shift = max(0, math.ceil(math.log2(prior_bound / NORM_BOUND)))
+    rounding_error = math.sqrt(element_count) / 2 if shift else 0
+    coarse_limit = min(limit / 2**shift - rounding_error, NORM_BOUND)
+    if coarse_limit < rounding_error:
+        raise ConfigError(
+            "the server layers do not fit the 64-bit budget; lower lr or precision.gradient_scale, "
+            "raise batch_size, or use narrower server layers"
+        )
+    return NormCheck(shift, math.floor(coarse_limit**2))
+
+
+@dataclass
+class ServerPlan:
+    """The layers, and the scales of what enters and leaves them.
+
+    A row that its owner multiplied by `unit` gives logits times unit * 2**output_bits. A loss
+    gradient times 2**loss_gradient_bits / unit gives a cut gradient with cut_gradient_bits more
+    fraction bits, and weight gradients with gradient_fraction_bits.
+    """
+
+    input_norm: float
+    layout: ParameterLayout = field(default_factory=ParameterLayout)
+    layers: list[Layer] = field(default_factory=list)
+    linears: list[Linear] = field(default_factory=list)
+    output_width: int = 0
+    output_bits: int = 0
+    loss_gradient_bits: int = 0
+    cut_gradient_bits: int = 0
+    gradient_fraction_bits: int = 0
+    row_gradient_limit: float = 0
+    gradient_sum_limit: float = 0
+    activation_checks: dict[Linear, NormCheck] = field(default_factory=dict)
+    gradient_checks: dict[Linear, NormCheck] = field(default_factory=dict)
+
+
+def get_weight_fraction_bits(job: Job) -> int:
+    return WEIGHT_NORM_BITS - (job.get_weight_limit().bit_length() - 1)
+
+
+def get_outgoing_limit(layer: Linear) -> float:
+    """Return the limit on the L2 norm of the weights that leave one input."""
+    return 2.0**WEIGHT_NORM_BITS * max(1, math.sqrt(layer.out_features / layer.in_features))
+
+
+def _get_matrix_norm(layer: Linear) -> float:
+    return 2.0**WEIGHT_NORM_BITS * math.sqrt(layer.out_features)
+
+
+def plan_server_layers(job: Job, input_width: int, needs_cut_gradient: bool) -> ServerPlan:
+    """Use no per-row truncation if the bits allow it, else one after each hidden linear layer."""
+    plan, bounds = _plan_forward(job, input_width, needs_cut_gradient, truncates=False)
+    if max(bounds) <= PRODUCT_BOUND:
+        _plan_lazy_backward(job, plan, bounds, input_width)
+        resolution_bits = plan.loss_gradient_bits - LAZY_INPUT_BITS
+        if resolution_bits + math.log2(job.get_gradient_scale()) >= LAZY_MIN_GRADIENT_BITS:
+            return plan
+    plan, bounds = _plan_forward(job, input_width, needs_cut_gradient, truncates=True)
+    _plan_truncating_backward(job, plan, max(bounds[:-1], default=plan.input_norm), input_width)
+    return plan
+
+
+def _plan_forward(
+    job: Job, input_width: int, needs_cut_gradient: bool, truncates: bool
+) -> tuple[ServerPlan, list[float]]:
+    """Return the plan and a bound on the elements that enter each linear layer or leave the last."""
+    weight_bits = get_weight_fraction_bits(job)
+    plan = ServerPlan(2.0 ** (TRUNCATING_INPUT_BITS if truncates else LAZY_INPUT_BITS))
+    widths = [spec.out_features for spec in job.model.server if isinstance(spec, LinearSpec)]
+    width, norm, element_bound = input_width, plan.input_norm, plan.input_norm
+    bounds = []
+    for index, spec in enumerate(job.model.server):
+        if not isinstance(spec, LinearSpec):
+            plan.layers.append(Relu(math.floor(element_bound).bit_length()))
+            continue
+        name = f"server.{index}"
+        indexes = add_linear_parameters(plan.layout, name, width, spec.out_features, spec.bias)
+        needs_input_gradient = needs_cut_gradient or bool(plan.linears)
+        layer = Linear(
+            name, indexes, width, spec.out_features, spec.bias, plan.output_bits,
+            needs_input_gradient,
+        )  # fmt: skip
+        if plan.linears:
+            unit_bound = plan.input_norm * 2.0**plan.output_bits
+            if truncates:
+                # The limit leaves the next layer's check free of a rounding of its own.
+                gain = _get_matrix_norm(layer) / 2**weight_bits
+                limit = min(HIDDEN_NORM_LIMIT, 0.99 * NORM_BOUND / gain)
+                plan.activation_checks[layer] = plan_norm_check(limit, norm, width)
+                norm = element_bound = limit
+            norm, element_bound = math.hypot(norm, unit_bound), max(element_bound, unit_bound)
+        bounds.append(element_bound)
+        plan.layers.append(layer)
+        plan.linears.append(layer)
+        width, element_bound = spec.out_features, norm * 2.0**WEIGHT_NORM_BITS
+        if truncates and len(plan.linears) < len(widths):
+            plan.layers.append(Rescale(weight_bits, weight_bits))
+            element_bound = element_bound / 2**weight_bits + 1
+        else:
+            plan.output_bits += weight_bits
+        norm = element_bound * math.sqrt(width)
+    plan.output_width = width
+    return plan, [*bounds, element_bound]
+
+
+def _plan_lazy_backward(
+    job: Job, plan: ServerPlan, input_bounds: Sequence[float], input_width: int
+) -> None:
+    """Bound every gradient by a multiple of its row's loss gradient norm."""
+    element_gain = norm_gain = 1.0
+    sum_limit = row_limit = GRADIENT_SUM_BOUND / plan.input_norm
+    for layer, input_bound in reversed(list(zip(plan.linears, input_bounds, strict=False))):
+        sum_limit = min(sum_limit, GRADIENT_SUM_BOUND / (input_bound * element_gain))
+        if layer.needs_input_gradient:
+            element_gain = norm_gain * get_outgoing_limit(layer)
+            norm_gain *= _get_matrix_norm(layer)
+            row_limit = min(row_limit, PRODUCT_BOUND / element_gain)
+    _set_loss_gradient_scale(job, plan, row_limit, sum_limit, input_width)
+    plan.cut_gradient_bits = plan.output_bits
+    hidden_bits = plan.linears[-1].unit_shift if plan.linears else 0
+    plan.gradient_fraction_bits = plan.loss_gradient_bits + hidden_bits
+
+
+def _plan_truncating_backward(
+    job: Job, plan: ServerPlan, input_bound: float, input_width: int
+) -> None:
+    """Bound each weight gradient by Cauchy-Schwarz over the batch."""
+    batch_size, weight_bits = job.training.batch_size, get_weight_fraction_bits(job)
+    sum_limit = GRADIENT_SUM_BOUND / input_bound
+    outgoing_limit = max(map(get_outgoing_limit, plan.linears))
+    limit = min(sum_limit / math.sqrt(max(batch_size, 4096)), PRODUCT_BOUND / outgoing_limit)
+    _set_loss_gradient_scale(job, plan, limit, sum_limit, input_width)
+    batch_norm = math.sqrt(plan.row_gradient_limit * plan.gradient_sum_limit)
+    for layer, above in reversed(list(zip(plan.linears, plan.linears[1:], strict=False))):
+        element_count = batch_size * layer.out_features
+        prior_bound = batch_norm * _get_matrix_norm(above) / 2**weight_bits
+        prior_bound += math.sqrt(element_count)
+        plan.gradient_checks[layer] = plan_norm_check(limit, prior_bound, element_count)
+        batch_norm = limit
+    plan.cut_gradient_bits = weight_bits
+    plan.gradient_fraction_bits = plan.loss_gradient_bits
+
+
+def _set_loss_gradient_scale(
+    job: Job, plan: ServerPlan, row_limit: float, sum_limit: float, input_width: int
+) -> None:
+    """Use the finest scale at which both limits leave the room that training needs."""
+    sum_room = max(MEAN_GRADIENT_ROOM, math.sqrt(2 * input_width)) * job.training.batch_size
+    steps_per_unit = min(row_limit / ROW_GRADIENT_ROOM, sum_limit / max(sum_room, 2.0**15))
+    scale = steps_per_unit * plan.input_norm / job.get_gradient_scale()
+    plan.loss_gradient_bits = math.frexp(scale)[1] - 1
+    plan.gradient_sum_limit = sum_limit
+    plan.row_gradient_limit = min(row_limit, sum_limit, 2.0**62 / job.training.batch_size)

@@ -1,0 +1,168 @@
+"""The server layers: their passes and range checks on any engine, and the owner's encoding.
+
+Linear and ReLU layers commute with a positive factor on a row, if its bias input takes the factor
+too. So the owner scales each row to the same norm, and a heavy tail costs no headroom.
+"""
+
+import math
+from typing import NamedTuple
+
+import numpy as np
+
+from duotrain.config.job import Job
+from duotrain.errors import RangeError
+from duotrain.mpc.engine import Engine, T
+from duotrain.nn.layers import Tape, drop_bits
+from duotrain.nn.optimizers.server import ServerOptimizer
+from duotrain.nn.scales import (
+    WEIGHT_NORM_BITS,
+    NormCheck,
+    get_outgoing_limit,
+    get_weight_fraction_bits,
+    plan_norm_check,
+    plan_server_layers,
+)
+from duotrain.ring.fixed import decode_fixed
+from duotrain.ring.kernels import get_row_norms, round_shift
+from duotrain.ring.types import Floats, Words
+
+ACTIVATION_FRACTION_BITS = 16
+GRADIENT_REMEDY = "raise precision.gradient_scale, lower lr or apply log1p to heavy-tailed columns"
+
+
+class Guard(NamedTuple):
+    """A sum over the batch that must not exceed limit, and the error message if it does."""
+
+    limit: int
+    message: str
+
+
+class ServerModel:
+    """Guard values are ordered as `guards`: weights, activations, then gradients."""
+
+    def __init__(self, job: Job, input_width: int, needs_cut_gradient: bool) -> None:
+        self.input_width = input_width
+        self.needs_cut_gradient = needs_cut_gradient
+        self.plan = plan = plan_server_layers(job, input_width, needs_cut_gradient)
+        self.layout = plan.layout
+        weight_bits, weight_limit = get_weight_fraction_bits(job), job.get_weight_limit()
+        largest_limit = max(map(get_outgoing_limit, plan.linears), default=2**WEIGHT_NORM_BITS)
+        self.optimizer = ServerOptimizer(
+            job, plan.gradient_fraction_bits, weight_bits, largest_limit / 2**weight_bits
+        )
+        weight_bound = self.optimizer.weight_bound * 2**weight_bits + 1
+        self._weight_checks = [
+            [
+                plan_norm_check(limit, weight_bound * math.sqrt(count), count)
+                for limit, count in (
+                    (2**WEIGHT_NORM_BITS, layer.in_features + 1),
+                    (get_outgoing_limit(layer), layer.out_features),
+                )
+            ]
+            for layer in plan.linears
+        ]
+        self.weight_guards = [
+            Guard(
+                0,
+                f"the weights of {layer.name} exceed the norm limit {weight_limit}; "
+                "lower lr, add weight_decay or raise precision.weight_limit",
+            )
+            for layer in plan.linears
+        ]
+        self.forward_guards = [
+            Guard(0, f"the inputs of {layer.name} exceed their limit; lower lr or add weight_decay")
+            for layer in plan.activation_checks
+        ]
+        self.backward_guards = [
+            Guard(
+                math.floor(plan.gradient_sum_limit),
+                f"the batch's loss gradients exceed the server layers' limit; {GRADIENT_REMEDY}",
+            ),
+            *(
+                Guard(check.limit, f"the gradient of {layer.name} is too large; {GRADIENT_REMEDY}")
+                for layer, check in plan.gradient_checks.items()
+            ),
+        ]
+
+    async def measure_weights(self, engine: Engine[T], weights: T) -> T:
+        """Return the value of each weight guard: the count of norms above their limits."""
+        weights = await engine.mask(weights)
+        counts = []
+        for layer, checks in zip(self.plan.linears, self._weight_checks, strict=True):
+            matrix = layer.get_matrix(weights)
+            views = (matrix.T, matrix[: layer.in_features])
+            pairs = zip(views, checks, strict=True)
+            counts.append([await _compute_excess(engine, *pair) for pair in pairs])
+        return await _count_positive(engine, [engine.concatenate(pair) for pair in counts])
+
+    async def measure_activations(self, tape: Tape[T]) -> list[T]:
+        """Return these rows' terms of the forward guards."""
+        checks = self.plan.activation_checks
+        excesses = [
+            await _compute_excess(tape.engine, inputs, checks[layer])
+            for layer, inputs in zip(self.plan.linears, tape.linear_inputs, strict=True)
+            if layer in checks
+        ]
+        return [await _count_positive(tape.engine, excesses)] if excesses else []
+
+    async def measure_gradients(self, tape: Tape[T]) -> list[T]:
+        """Return these rows' terms of the backward guards, but for the first."""
+        gradients = {operands.layer: operands.output_gradient for operands in tape.linear_operands}
+        return [
+            await _sum_row_squares(tape.engine, gradients[layer].reshape((1, -1)), check)
+            for layer, check in self.plan.gradient_checks.items()
+        ]
+
+    def encode_activations(self, activations: Words) -> tuple[Words, Words]:
+        """Return the rows scaled to the planned norm, and the column of their factors."""
+        one = 2.0**ACTIVATION_FRACTION_BITS
+        norms = get_row_norms(activations).astype(np.float64)
+        norm_before_rounding = self.plan.input_norm - math.sqrt(self.input_width)
+        unit = (norm_before_rounding * one / np.sqrt(norms * norms + one * one)).astype(np.int64)
+        if not unit.all():
+            raise RangeError(
+                "a row's cut-layer activations exceed their limit; "
+                "lower lr or apply log1p to heavy-tailed columns"
+            )
+        unit = unit[:, None]
+        return round_shift(activations * unit, ACTIVATION_FRACTION_BITS), unit
+
+    def decode_logits(self, outputs: Words, unit: Words) -> Floats:
+        return decode_fixed(outputs, self.plan.output_bits) / unit
+
+    def encode_loss_gradient(
+        self, gradient: Floats, unit: Words, dither: Floats
+    ) -> tuple[Words, Words]:
+        """Round without bias, by dither in [0, 1). Also return the first backward guard's term."""
+        limit = self.plan.row_gradient_limit
+        scaled = np.floor(np.ldexp(gradient, self.plan.loss_gradient_bits) / unit + dither)
+        words = np.clip(scaled, -2 * limit, 2 * limit).astype(np.int64)
+        norms = get_row_norms(words)
+        if norms.max() > limit:
+            raise RangeError(
+                f"a row's loss gradient exceeds the server layers' limit; {GRADIENT_REMEDY}"
+            )
+        return words, norms.sum(keepdims=True)
+
+    def decode_cut_gradient(self, gradient: Words, unit: Words) -> Floats:
+        fraction_bits = self.plan.loss_gradient_bits + self.plan.cut_gradient_bits
+        return np.multiply(gradient, decode_fixed(unit, fraction_bits))
+
+
+async def _sum_row_squares(engine: Engine[T], matrix: T, check: NormCheck) -> T:
+    return engine.sum_squares(await engine.mask(await drop_bits(engine, matrix, check.shift)), 1)
+
+
+async def _compute_excess(engine: Engine[T], matrix: T, check: NormCheck) -> T:
+    return engine.add_constant(await _sum_row_squares(engine, matrix, check), -check.limit)
+
+
+async def _count_positive(engine: Engine[T], vectors: list[T]) -> T:
+    """Count each vector's positive elements, with one comparison for all."""
+    bits = await engine.is_positive(engine.concatenate(vectors), 63)
+    counts, start = [], 0
+    for vector in vectors:
+        stop = start + vector.shape[0]
+        counts.append(bits[start:stop].reshape((1, -1)).sum(1))
+        start = stop
+    return engine.concatenate(counts)
