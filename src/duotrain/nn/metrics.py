@@ -1,0 +1,161 @@
+"""Validation metrics, computed from a summary that adds exactly over any cut of the rows.
+
+A summary is a few multi-word sums, followed by one logit histogram per ranked class. The servers
+add the silos' summaries on shares, and every silo derives identical metrics from the total.
+"""
+
+import math
+from fractions import Fraction
+
+import numpy as np
+
+from duotrain import exact_math
+from duotrain.config.job import CrossEntropySpec, Job, MseSpec
+from duotrain.nn.histograms import (
+    RankingCurve,
+    build_ranking_curve,
+    count_logits,
+    get_histogram_size,
+)
+from duotrain.nn.losses import compute_losses, compute_scores
+from duotrain.ring.types import Floats, Words
+
+# Each sum has 7 limbs of 30 bits: terms from 2**-60 to 2**150, over at most 2**33 rows.
+_LIMB_BITS = 30
+_LIMB_COUNT = 7
+_SUM_FRACTION_BITS = 60
+# With up to 8 histograms the bins are 2**-7 wide near logit 0. More classes get coarser bins, which
+# keeps a summary within 2**17 words.
+_MAX_RESOLUTION_BITS = 9
+_RESOLUTION_BITS_BUDGET = 12
+_CURVE_POINT_COUNT = 200
+
+
+def get_summary_size(job: Job) -> int:
+    """Return the number of words in a summary."""
+    histogram_size = get_histogram_size(_get_resolution_bits(job))
+    return len(_get_sum_names(job)) * _LIMB_COUNT + _get_histogram_count(job) * histogram_size
+
+
+def summarize_scores(job: Job, logits: Floats, labels: Floats) -> Words:
+    """Return the summary of the rows with these [n, k] `logits` and [n] `labels`."""
+    loss = job.model.loss
+    terms = {"row_count": np.ones(len(labels)), "loss": compute_losses(loss, logits, labels)}
+    ranked_columns: list[tuple[Floats, Words]] = []
+    if isinstance(loss, MseSpec):
+        terms["absolute_error"] = np.abs(logits[:, 0] - labels)
+        terms["label"] = labels
+        terms["squared_label"] = np.square(labels)
+    elif isinstance(loss, CrossEntropySpec):
+        terms["correct"] = (logits.argmax(axis=1) == labels).astype(np.float64)
+        probabilities = compute_scores(loss, logits)
+        log_odds = exact_math.log(probabilities) - exact_math.log1p(-probabilities)
+        for class_index, column in enumerate(log_odds.T):
+            ranked_columns.append((column, (labels == class_index).astype(np.int64)))
+    else:
+        ranked_columns.append((logits[:, 0], (labels > 0).astype(np.int64)))
+    resolution_bits = _get_resolution_bits(job)
+    return np.concatenate(
+        [_sum_limbs(terms[name]) for name in _get_sum_names(job)]
+        + [count_logits(*column, resolution_bits) for column in ranked_columns]
+    )
+
+
+def compute_metrics(job: Job, summary: Words) -> dict[str, float]:
+    """Return the metrics of a summary, or of a sum of summaries.
+
+    A metric that the rows do not define is absent, such as "roc_auc" without a positive row.
+    With several classes, the ranking metrics are means over the one-against-rest problems.
+    """
+    sums = _decode_sums(job, summary)
+    row_count = sums["row_count"]
+    metrics: dict[str, float] = {"row_count": int(row_count)}
+    if not row_count:
+        return metrics
+    metrics["loss"] = float(sums["loss"] / row_count)
+    if isinstance(job.model.loss, MseSpec):
+        metrics["mean_absolute_error"] = float(sums["absolute_error"] / row_count)
+        label_variation = sums["squared_label"] - sums["label"] ** 2 / row_count
+        # Each squared label was rounded to float64 and to the sums' resolution.
+        if label_variation > sums["squared_label"] / 2**50 + row_count / 2**_SUM_FRACTION_BITS:
+            metrics["r2"] = float(1 - sums["loss"] / label_variation)
+        return metrics
+    curves = _build_curves(job, summary)
+    if isinstance(job.model.loss, CrossEntropySpec):
+        metrics["accuracy"] = float(sums["correct"] / row_count)
+    else:
+        metrics["positive_count"] = int(curves[0].true_positives[-1])
+    if curves := [curve for curve in curves if curve.has_both_classes]:
+        rate = job.validation.false_positive_rate
+        values_by_name = {
+            "average_precision": [curve.compute_average_precision() for curve in curves],
+            "roc_auc": [curve.compute_roc_auc() for curve in curves],
+            "recall": [curve.compute_recall(rate) for curve in curves],
+        }
+        metrics |= {
+            name: math.fsum(values) / len(curves) for name, values in values_by_name.items()
+        }
+    return metrics
+
+
+def get_curve(job: Job, summary: Words) -> dict[str, list[float]]:
+    """Return at most 200 points of the precision-recall curve, in order of increasing recall.
+
+    With several classes, the curve pools all one-against-rest decisions. Both lists are empty
+    for mean squared error, and unless there are positive and negative rows.
+    """
+    if _get_histogram_count(job):
+        curve = build_ranking_curve(_get_histograms(job, summary).sum(axis=0))
+        if curve.has_both_classes:
+            levels = np.arange(1, _CURVE_POINT_COUNT + 1) / _CURVE_POINT_COUNT
+            indexes = np.unique(np.searchsorted(curve.recall, levels))
+            return {
+                "recall": curve.recall[indexes].round(5).tolist(),
+                "precision": curve.precision[indexes].round(5).tolist(),
+            }
+    return {"recall": [], "precision": []}
+
+
+def _get_sum_names(job: Job) -> tuple[str, ...]:
+    if isinstance(job.model.loss, MseSpec):
+        return ("row_count", "loss", "absolute_error", "label", "squared_label")
+    if isinstance(job.model.loss, CrossEntropySpec):
+        return ("row_count", "loss", "correct")
+    return ("row_count", "loss")
+
+
+def _get_histogram_count(job: Job) -> int:
+    return 0 if isinstance(job.model.loss, MseSpec) else job.get_output_width()
+
+
+def _get_resolution_bits(job: Job) -> int:
+    class_bits = (job.get_output_width() - 1).bit_length()
+    return min(_MAX_RESOLUTION_BITS, _RESOLUTION_BITS_BUDGET - class_bits)
+
+
+def _get_histograms(job: Job, summary: Words) -> Words:
+    return summary[len(_get_sum_names(job)) * _LIMB_COUNT :].reshape(_get_histogram_count(job), -1)
+
+
+def _build_curves(job: Job, summary: Words) -> list[RankingCurve]:
+    return [build_ranking_curve(histogram) for histogram in _get_histograms(job, summary)]
+
+
+def _sum_limbs(values: Floats) -> Words:
+    """Split each value into signed limbs and sum each limb. Every operation here is exact."""
+    sums = np.empty(_LIMB_COUNT, dtype=np.int64)
+    remaining = np.trunc(values * 2.0**_SUM_FRACTION_BITS)
+    for index in range(_LIMB_COUNT):
+        quotients = np.trunc(remaining * 2.0**-_LIMB_BITS)
+        sums[index] = (remaining - quotients * 2.0**_LIMB_BITS).astype(np.int64).sum()
+        remaining = quotients
+    return sums
+
+
+def _decode_sums(job: Job, summary: Words) -> dict[str, Fraction]:
+    sums = {}
+    for sum_index, name in enumerate(_get_sum_names(job)):
+        limbs = summary[sum_index * _LIMB_COUNT : (sum_index + 1) * _LIMB_COUNT].tolist()
+        total = sum(limb << (_LIMB_BITS * index) for index, limb in enumerate(limbs))
+        sums[name] = Fraction(total, 1 << _SUM_FRACTION_BITS)
+    return sums
