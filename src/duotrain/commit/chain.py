@@ -1,0 +1,96 @@
+"""The rules of the chain: which record may follow which, and which payloads are retained."""
+
+from collections.abc import Iterable, Iterator, Sequence
+from typing import NamedTuple
+
+from duotrain.commit.errors import InvalidChainError
+from duotrain.commit.record import (
+    EMPTY_CHAIN_HASH,
+    PayloadName,
+    RecordHeader,
+    decode_header,
+    hash_encoded_record,
+)
+
+
+class Entry(NamedTuple):
+    """A record in memory. The per-silo fields stay encoded, at about one byte per value."""
+
+    header: RecordHeader
+    encoded: bytes
+    record_hash: bytes
+    committed_at: float
+
+
+class StoredChain(NamedTuple):
+    """The verified content of a server's database.
+
+    Attributes:
+        confirmed_count: Length of the prefix of `entries` that both servers are known to hold.
+            At most one entry follows it: the orchestrator's unacknowledged decision.
+        prune_index: Index of the newest verified checkpoint record, or 0.
+    """
+
+    entries: list[Entry]
+    confirmed_count: int
+    prune_index: int
+
+
+def create_entry(encoded: bytes, committed_at: float) -> Entry:
+    return Entry(decode_header(encoded), encoded, hash_encoded_record(encoded), committed_at)
+
+
+def get_head_hash(head: Entry | None) -> bytes:
+    return EMPTY_CHAIN_HASH if head is None else head.record_hash
+
+
+def check_links(parent: Entry | None, entries: Iterable[Entry]) -> None:
+    """Raise InvalidChainError unless `entries` continue the chain that ends at `parent`."""
+    for entry in entries:
+        header = entry.header
+        index = 0 if parent is None else parent.header.index + 1
+        step = 0 if parent is None else parent.header.step + (header.kind == "step")
+        if header.index != index or header.parent_hash != get_head_hash(parent):
+            raise InvalidChainError(f"record {index} is missing or has the wrong parent_hash")
+        if header.step != step:
+            raise InvalidChainError(f"record {index} has step {header.step}, expected {step}")
+        if parent is not None and header.job_hash != parent.header.job_hash:
+            raise InvalidChainError(f"record {index} has a different job_hash than its parent")
+        if (header.kind == "setup") != (index == 0):
+            raise InvalidChainError(f"record {index} cannot have kind {header.kind!r}")
+        names = {"released", "state"} if header.kind in ("setup", "step") else {"released"}
+        if header.payload_digests.keys() != names:
+            raise InvalidChainError(f"record {index} must have the payloads {sorted(names)}")
+        parent = entry
+
+
+def find_retained_payloads(
+    entries: Sequence[Entry], prune_index: int
+) -> Iterator[tuple[Entry, PayloadName]]:
+    """Yield, newest first, the payloads that a server with these confirmed `entries` must hold.
+
+    A payload that is not retained never becomes retained when the chain or `prune_index` grows,
+    so `entries` may omit the records that an earlier call did not yield.
+    """
+    has_state = has_export = False
+    for entry in reversed(entries):
+        header = entry.header
+        if "state" in header.payload_digests and not has_state:
+            has_state = True
+            yield entry, "state"
+        is_newest_export = header.kind == "export" and not has_export
+        has_export |= is_newest_export
+        if (
+            header.index >= prune_index
+            or header.kind in ("setup", "validation")
+            or is_newest_export
+        ):
+            yield entry, "released"
+
+
+def find_retained_digests(entries: Sequence[Entry], prune_index: int) -> dict[bytes, Entry]:
+    """Map the digest of each retained payload to a record that names it."""
+    return {
+        entry.header.payload_digests[name]: entry
+        for entry, name in find_retained_payloads(entries, prune_index)
+    }

@@ -1,0 +1,30 @@
+"""Everything that a server's store reads or writes. The simulation substitutes this class."""
+
+from pathlib import Path
+
+from duotrain.commit.database import ChainDatabase
+from duotrain.commit.files import DirectoryLock, set_aside, translate_os_errors
+from duotrain.commit.payload_files import PayloadFiles
+from duotrain.commit.rewind import read_rewind_hash
+
+
+class ServerDisk:
+    """A server's state directory, locked until `unlock`."""
+
+    def __init__(self, state_directory: Path) -> None:
+        self.state_directory = state_directory
+        self._lock = DirectoryLock(state_directory)
+        self.database = ChainDatabase(state_directory)
+        self.payloads = PayloadFiles(state_directory)
+
+    def read_rewind_hash(self) -> bytes | None:
+        return read_rewind_hash(self.state_directory)
+
+    def set_aside_chain(self) -> None:
+        """Move the closed database and its payloads to damaged/, leaving an empty directory."""
+        with translate_os_errors(self.state_directory):
+            # The payloads go first: without the database they would count as unreferenced.
+            set_aside(self.state_directory, [self.payloads.directory, *self.database.paths])
+
+    def unlock(self) -> None:
+        self._lock.release()

@@ -1,0 +1,19 @@
+"""Errors of the commit package that a node handles instead of exiting."""
+
+from duotrain.errors import DuotrainError, StorageError
+
+
+class SessionError(DuotrainError):
+    """The session with the other server ended. Close its connection and open a new session."""
+
+
+class DiskFullError(StorageError):
+    """A write failed for lack of space. Nothing was lost, and the operation can be retried."""
+
+
+class PrunedPayloadError(DuotrainError):
+    """The payload is no longer retained. Replay from `Ledger.get_replay_records` instead."""
+
+
+class InvalidChainError(StorageError):
+    """Stored or received records are undecodable or do not form a hash chain."""

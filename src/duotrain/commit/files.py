@@ -1,0 +1,95 @@
+"""File system primitives for state directories: fsync, locking and error translation."""
+
+import errno
+import fcntl
+import os
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
+from itertools import count
+from pathlib import Path
+from typing import ClassVar
+
+from duotrain.commit.errors import DiskFullError
+from duotrain.errors import StorageError
+
+LOCK_FILE_NAME = "state.lock"
+DAMAGED_DIRECTORY_NAME = "damaged"
+
+
+def create_disk_full_error(path: Path) -> DiskFullError:
+    return DiskFullError(f"The disk that holds {path} is full; free some space to continue.")
+
+
+@contextmanager
+def translate_os_errors(path: Path) -> Iterator[None]:
+    """Raise DiskFullError or StorageError, naming `path`, in place of an OSError."""
+    try:
+        yield
+    except OSError as error:
+        if error.errno in (errno.ENOSPC, errno.EDQUOT):
+            raise create_disk_full_error(path) from error
+        raise StorageError(
+            f"Cannot access {path} ({error.strerror}); check its permissions and its disk."
+        ) from error
+
+
+def sync_path(path: Path) -> None:
+    """Make the content of a file, or the entries of a directory, durable."""
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
+
+
+def create_directory(directory: Path) -> None:
+    """Create `directory` and its missing ancestors durably."""
+    if not directory.is_dir():
+        create_directory(directory.parent)
+        directory.mkdir(exist_ok=True)
+        sync_path(directory.parent)
+
+
+def set_aside(state_directory: Path, paths: Iterable[Path]) -> None:
+    """Move the existing `paths` into a new numbered subdirectory of damaged/."""
+    candidates = (state_directory / DAMAGED_DIRECTORY_NAME / str(number) for number in count(1))
+    destination = next(candidate for candidate in candidates if not candidate.exists())
+    create_directory(destination)
+    for path in paths:
+        if path.exists():
+            path.rename(destination / path.name)
+    sync_path(destination)
+    sync_path(state_directory)
+
+
+class DirectoryLock:
+    """Exclusive use of a state directory, which is created if it is missing.
+
+    A POSIX record lock is not inherited by child processes, so a killed node can restart while
+    its children are still exiting. It does not exclude its own process; `_held_paths` does.
+    """
+
+    _held_paths: ClassVar[set[Path]] = set()
+
+    def __init__(self, state_directory: Path) -> None:
+        self._path = state_directory.resolve() / LOCK_FILE_NAME
+        conflict = StorageError(
+            f"The state directory {state_directory} is in use by another node; "
+            "stop that node or choose another directory."
+        )
+        if self._path in self._held_paths:
+            raise conflict
+        with translate_os_errors(state_directory):
+            create_directory(self._path.parent)
+            self._file = self._path.open("ab")
+            try:
+                fcntl.lockf(self._file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            except (BlockingIOError, PermissionError):
+                self._file.close()
+                raise conflict from None
+        self._held_paths.add(self._path)
+
+    def release(self) -> None:
+        if not self._file.closed:
+            self._file.close()
+            self._held_paths.remove(self._path)

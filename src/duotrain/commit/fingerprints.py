@@ -1,0 +1,46 @@
+"""An append-only log of root seed fingerprints, from which `audit` proves that none repeats."""
+
+import os
+import re
+from contextlib import suppress
+from pathlib import Path
+
+from duotrain.commit.files import create_directory, translate_os_errors
+from duotrain.ring.prg import Seed
+
+FINGERPRINT_FILE_NAME = "fingerprints.v1.log"
+# A torn entry has no newline, so the pattern skips it and still matches the next entry.
+_ENTRY_PATTERN = re.compile(rb"([0-9a-f]{32})\n")
+
+
+class FingerprintLog:
+    """Appends with one O_APPEND write per seed, so any number of processes can share the file.
+
+    Log a seed only in the process that creates it. Uniqueness comes from the operating system's
+    randomness and not from this file, so appends are not fsynced and a failed one is dropped.
+    """
+
+    def __init__(self, state_directory: Path) -> None:
+        path = state_directory / FINGERPRINT_FILE_NAME
+        with translate_os_errors(path):
+            create_directory(state_directory)
+            self._descriptor = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o644)
+
+    def generate_seed(self) -> Seed:
+        """Return a logged seed of fresh operating-system randomness."""
+        seed = Seed.generate()
+        self.append_seed(seed)
+        return seed
+
+    def append_seed(self, seed: Seed) -> None:
+        with suppress(OSError):
+            os.write(self._descriptor, f"{seed.get_fingerprint().hex()}\n".encode())
+
+    def close(self) -> None:
+        os.close(self._descriptor)
+
+
+def read_fingerprints(path: Path) -> list[str]:
+    """Return the complete entries of a fingerprint log, in hexadecimal."""
+    with translate_os_errors(path):
+        return [entry.decode() for entry in _ENTRY_PATTERN.findall(path.read_bytes())]

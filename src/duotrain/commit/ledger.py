@@ -1,0 +1,268 @@
+"""A coordinator's interface to the chain.
+
+    ledger = Ledger(state_directory, job_hash, storage_key, server_index)
+    # For each connection to the other server, before any of its messages is handled:
+    session = ledger.open_session(connection.send)
+    # Pass each LedgerMessage to session.handle_message, and call session.close() on disconnection.
+    await ledger.synchronize()
+    # For each attempt, on both servers:
+    digests = {"state": await ledger.stage(state), "released": await ledger.stage(released)}
+    await ledger.commit(ledger.create_record("step", attempt, digests, seed_hashes, row_counts))
+
+After it cancels an attempt, the orchestrator calls `synchronize` again before it reads `head`:
+if `commit` had been called, that completes the commit on both servers. The helper's head can
+therefore advance without its own `commit`, so start every attempt from `head`.
+
+On SessionError or DiskFullError, close the connection and reconnect. Other errors are final.
+"""
+
+import asyncio
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from pathlib import Path
+from typing import NoReturn, SupportsInt
+
+import numpy as np
+
+from duotrain.commit.chain import Entry, find_retained_payloads, get_head_hash
+from duotrain.commit.disk import ServerDisk
+from duotrain.commit.errors import PrunedPayloadError, SessionError
+from duotrain.commit.host import Proposal
+from duotrain.commit.record import (
+    PayloadName,
+    Record,
+    RecordKind,
+    RosterEntry,
+    decode_record,
+    encode_record,
+    hash_encoded_record,
+)
+from duotrain.commit.session import SendFunction, Session
+from duotrain.commit.silo_head import SiloHead
+from duotrain.commit.store import RecoveryCallback, Store
+from duotrain.errors import HaltError
+from duotrain.ring.types import Words
+
+
+class Ledger:
+    """One server's chain. Its readers see only confirmed records, which both servers hold.
+
+    Create it on the running event loop. `on_recovery(action, detail)` is called on that loop for
+    each repair, such as copied records or a corrupt file that was set aside.
+    """
+
+    def __init__(
+        self,
+        state_directory: Path,
+        job_hash: bytes,
+        storage_key: bytes,
+        server_index: int,
+        on_recovery: RecoveryCallback = lambda action, detail: None,
+        open_disk: Callable[[Path], ServerDisk] = ServerDisk,
+    ) -> None:
+        self._loop = asyncio.get_running_loop()
+        self._job_hash = job_hash
+        self._is_orchestrator = server_index == 0
+        self._on_recovery = on_recovery
+        self._store = Store(
+            open_disk(state_directory), job_hash, storage_key, server_index, self._report_recovery
+        )
+        # One thread runs the store's methods in the order of their calls.
+        self._executor = ThreadPoolExecutor(max_workers=1, thread_name_prefix="ledger")
+        self._session: Session | None = None
+
+    def close(self) -> None:
+        """End the session, finish the write in progress and unlock the state directory."""
+        if self._session is not None:
+            self._session.close()
+        self._executor.shutdown(cancel_futures=True)
+        self._store.close()
+
+    def open_session(self, send: SendFunction) -> Session:
+        """Start synchronizing over a new connection, and fence the previous session."""
+        if self._session is not None:
+            self._session.fail(SessionError("A newer connection replaced this session."))
+        self._session = Session(
+            send, self._store, self._executor, self._is_orchestrator, self._on_recovery
+        )
+        return self._session
+
+    async def synchronize(self) -> None:
+        """Return once both servers hold the same chain with all its retained payloads.
+
+        Later calls in a session send nothing unless a commit is unacknowledged.
+        """
+        await self._get_session().wait_until_synchronized(should_settle_commit=True)
+
+    def stage(self, payload: Words) -> asyncio.Future[bytes]:
+        """Start to store a copy of `payload` durably. The future's result is its digest."""
+        words = np.array(payload, dtype=np.int64, order="C").reshape(-1)
+        words.flags.writeable = False
+        return self._loop.run_in_executor(self._executor, self._store.stage_payload, words)
+
+    def create_record(
+        self,
+        kind: RecordKind,
+        attempt: bytes,
+        payload_digests: Mapping[PayloadName, bytes],
+        seed_hashes: Sequence[bytes],
+        row_counts: Iterable[SupportsInt] = (),
+        debts: Iterable[SupportsInt] = (),
+        roster: Iterable[RosterEntry] = (),
+    ) -> Record:
+        """Return the successor of `head`, or `head` if the helper already copied `attempt`."""
+        head = self._store.get_head()
+        if head is not None and head.header.attempt == attempt:
+            return decode_record(head.encoded)
+        debt_counts = tuple(map(int, debts))
+        return Record(
+            job_hash=self._job_hash,
+            index=0 if head is None else head.header.index + 1,
+            kind=kind,
+            step=0 if head is None else head.header.step + (kind == "step"),
+            attempt=attempt,
+            parent_hash=get_head_hash(head),
+            payload_digests=dict(payload_digests),
+            seed_hashes=(seed_hashes[0], seed_hashes[1]),
+            row_counts=tuple(map(int, row_counts)),
+            debts=debt_counts if any(debt_counts) else (),
+            roster=tuple(roster),
+        )
+
+    async def commit(self, record: Record) -> None:
+        """Return once both servers durably hold `record`, whose payloads must be staged.
+
+        On the orchestrator, cancellation does not stop the commit.
+        """
+        session = self._get_session()
+        session.check_open()
+        encoded = encode_record(record)
+        record_hash = hash_encoded_record(encoded)
+        if record.index >= self.record_count:
+            session.submit_event(Proposal(record.attempt, encoded, record_hash))
+            await session.wait_until(lambda: record.index < self.record_count)
+        if self.get_record_hash(record.index) != record_hash:
+            self._fail_session(f"Another attempt committed record {record.index}.")
+
+    @property
+    def record_count(self) -> int:
+        return self._store.confirmed_count
+
+    @property
+    def head(self) -> Record | None:
+        entry = self._store.get_head()
+        return None if entry is None else decode_record(entry.encoded)
+
+    @property
+    def head_hash(self) -> bytes:
+        """The hash of `head`, or EMPTY_CHAIN_HASH."""
+        return get_head_hash(self._store.get_head())
+
+    @property
+    def prune_index(self) -> int:
+        """The index of the newest checkpoint record that was passed to `prune`, or 0."""
+        return self._store.prune_index
+
+    def get_record(self, index: int) -> Record:
+        return decode_record(self._get_entry(index).encoded)
+
+    def get_record_hash(self, index: int) -> bytes:
+        return self._get_entry(index).record_hash
+
+    def get_latest(self, *kinds: RecordKind) -> Record | None:
+        """Return the newest record of any of `kinds`; ("setup", "step") has the newest state."""
+        entries = self._store.entries
+        for index in reversed(range(self.record_count)):
+            if entries[index].header.kind in kinds:
+                return self.get_record(index)
+        return None
+
+    def get_replay_records(self, start_index: int) -> list[Record]:
+        """Return the records from `start_index` on whose "released" payload is retained.
+
+        Applied in order, they take a silo that has applied the earlier records to the head. Where
+        pruned step records are missing, a checkpoint record precedes the next step record.
+        """
+        prune_index = self.prune_index
+        entries = self._store.entries[start_index : self.record_count]
+        retained = list(find_retained_payloads(entries, prune_index))
+        return [decode_record(e.encoded) for e, name in reversed(retained) if name == "released"]
+
+    async def read_payload(self, record: Record, name: PayloadName) -> Words:
+        """Return a payload as a read-only 1-D array. A recent one is returned without waiting.
+
+        A missing or corrupt file ends the session, so that the next one copies it from the peer.
+        """
+        digest = record.payload_digests[name]
+        payload = self._store.staged_payloads.get(digest)
+        if payload is None:
+            read_file = partial(self._store.read_payload, digest)
+            payload = await self._loop.run_in_executor(self._executor, read_file)
+        if payload is not None:
+            payload.flags.writeable = False
+            return payload
+        entries = self._store.entries[record.index : self.record_count]
+        if (self._get_entry(record.index), name) in find_retained_payloads(
+            entries, self.prune_index
+        ):
+            self._fail_session(f"The {name} payload of record {record.index} must be copied again.")
+        raise PrunedPayloadError(f"The {name} payload of record {record.index} has been pruned.")
+
+    async def prune(self, checkpoint_index: int) -> None:
+        """Remove the payloads that a checkpoint replaces, once a second silo has verified it."""
+        if self._get_entry(checkpoint_index).header.kind != "checkpoint":
+            raise ValueError(f"record {checkpoint_index} is not a checkpoint")
+        await self._loop.run_in_executor(
+            self._executor, self._store.prune_payloads, checkpoint_index
+        )
+
+    async def check_silo_head(self, head: SiloHead | None, silo_name: str = "a silo") -> None:
+        """Raise HaltError if the silo has seen a record that the servers no longer hold.
+
+        Call it before serving the silo. It waits only for the session's first synchronization
+        and, on a contradiction, for one round trip to the peer.
+        """
+        session = self._get_session()
+        await session.wait_until_synchronized(should_settle_commit=False)
+        if head is None or self._is_consistent(head, session):
+            return
+        # The peer may have moved on with a second copy of this server, which is no data loss.
+        await session.probe_peer()
+        if not self._is_consistent(head, session):
+            own_head = self._store.get_head()
+            raise HaltError(
+                f"The servers lack record {head.index} (step {head.step}), which {silo_name} saw "
+                f"committed; restore a newer backup on either server or, to continue from step "
+                f"{0 if own_head is None else own_head.header.step}, run `duotrain rewind "
+                f"STATE_DIR --to {self.head_hash.hex()}` on both servers and on every silo."
+            )
+
+    def _is_consistent(self, head: SiloHead, session: Session) -> bool:
+        # The helper may release a record that is still pending on the orchestrator.
+        entries = self._store.entries
+        if any(e.record_hash == head.record_hash for e in entries[head.index : head.index + 1]):
+            return True
+        if head.rewind_hash is None or head.rewind_hash != session.machine.rewind_hash:
+            return False
+        return head.rewind_hash == self.head_hash or any(
+            head.rewind_hash == entry.header.parent_hash for entry in entries
+        )
+
+    def _get_entry(self, index: int) -> Entry:
+        if not 0 <= index < self.record_count:
+            raise IndexError(f"index {index} is outside the {self.record_count} confirmed records")
+        return self._store.entries[index]
+
+    def _get_session(self) -> Session:
+        if self._session is None:
+            raise SessionError("The other server has not connected yet.")
+        return self._session
+
+    def _fail_session(self, reason: str) -> NoReturn:
+        error = SessionError(reason)
+        self._get_session().fail(error)
+        raise error
+
+    def _report_recovery(self, action: str, detail: str) -> None:
+        self._loop.call_soon_threadsafe(self._on_recovery, action, detail)

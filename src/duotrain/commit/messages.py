@@ -1,0 +1,95 @@
+"""Messages between the two servers' ledgers. All of their content is public or masked."""
+
+from typing import get_args
+
+import msgspec
+
+
+class _Message(msgspec.Struct, frozen=True, tag=True):
+    """The tag is the class name."""
+
+
+class ChainSummary(_Message, frozen=True):
+    """Starts a synchronization. The orchestrator sends its own, and the helper replies.
+
+    Attributes:
+        head_hash: Hash of the last of the `confirmed_count` confirmed records.
+        pending_record: The encoded record after those, if its payloads are intact.
+        rewind_hash: The record from which this server's operator approved to continue.
+    """
+
+    confirmed_count: int
+    head_hash: bytes
+    pending_record: bytes | None
+    pending_committed_at: float
+    prune_index: int
+    rewind_hash: bytes | None
+
+
+class ChainRecordsRequest(_Message, frozen=True):
+    start_index: int
+
+
+class ChainRecords(_Message, frozen=True):
+    """The first `size_bytes` of the array are a MessagePack list of (record, committed_at)."""
+
+    size_bytes: int
+
+
+class ChainPayloadRequest(_Message, frozen=True):
+    digest: bytes
+
+
+class ChainPayload(_Message, frozen=True):
+    """The array is the payload, unless the sender has no intact copy."""
+
+    digest: bytes
+    is_available: bool
+
+
+class ChainSynchronized(_Message, frozen=True):
+    """The sender durably holds the chain up to `head_hash` and all its retained payloads."""
+
+    head_hash: bytes
+
+
+class ChainCommit(_Message, frozen=True):
+    """The orchestrator durably holds this record and will never abort it."""
+
+    attempt: bytes
+    record_hash: bytes
+
+
+class ChainAcknowledgement(_Message, frozen=True):
+    """The helper durably holds this record too."""
+
+    record_hash: bytes
+
+
+class ChainProbe(_Message, frozen=True):
+    """Asks whether this session is still the peer's current one. The reply repeats `number`."""
+
+    number: int
+    is_reply: bool
+
+
+class ChainFailure(_Message, frozen=True):
+    """The sender ended the session. If `is_halt`, the receiver must stop too."""
+
+    reason: str
+    is_halt: bool
+
+
+LedgerMessage = (
+    ChainSummary
+    | ChainRecordsRequest
+    | ChainRecords
+    | ChainPayloadRequest
+    | ChainPayload
+    | ChainSynchronized
+    | ChainCommit
+    | ChainAcknowledgement
+    | ChainProbe
+    | ChainFailure
+)
+LEDGER_MESSAGE_TYPES: tuple[type[msgspec.Struct], ...] = get_args(LedgerMessage)

@@ -1,0 +1,108 @@
+"""Payloads on disk: one file of raw words per payload, named by its digest.
+
+Removed files are kept as spares and overwritten, because an fsync that allocates no blocks is
+several times faster (journal/commit-storage.md).
+"""
+
+import os
+from contextlib import suppress
+from pathlib import Path
+from uuid import uuid4
+
+import numpy as np
+
+from duotrain.commit.files import create_directory, set_aside, sync_path, translate_os_errors
+from duotrain.commit.record import HASH_SIZE_BYTES
+from duotrain.ring.types import Words
+
+PAYLOAD_DIRECTORY_NAME = "payloads"
+# Enough for the files that one prune frees at the default checkpoint_interval of 50.
+MAX_SPARE_COUNT = 64
+
+
+def get_payload_path(state_directory: Path, digest: bytes) -> Path:
+    return state_directory / PAYLOAD_DIRECTORY_NAME / digest.hex()
+
+
+def read_payload_file(state_directory: Path, digest: bytes) -> Words | None:
+    """Return the file's unverified words, or None if it is missing."""
+    path = get_payload_path(state_directory, digest)
+    with translate_os_errors(path), suppress(FileNotFoundError):
+        return np.fromfile(path, dtype=np.int64)
+    return None
+
+
+class PayloadFiles:
+    """The payloads/ subdirectory of a locked state directory."""
+
+    def __init__(self, state_directory: Path) -> None:
+        self._state_directory = state_directory
+        self.directory = state_directory / PAYLOAD_DIRECTORY_NAME
+        self._spare_sizes: dict[Path, int] = {}
+
+    def load_digests(self) -> set[bytes]:
+        """Return the digests that name a file, and create the directory if it is missing."""
+        with translate_os_errors(self.directory):
+            create_directory(self.directory)
+            self._spare_sizes = {
+                path: path.stat().st_size for path in self.directory.glob("spare-*")
+            }
+            pattern = "[0-9a-f]" * (2 * HASH_SIZE_BYTES)
+            return {bytes.fromhex(path.name) for path in self.directory.glob(pattern)}
+
+    def read_payload(self, digest: bytes) -> Words | None:
+        return read_payload_file(self._state_directory, digest)
+
+    def write_payload(self, digest: bytes, payload: Words) -> None:
+        """Durably store a payload that no intact file holds yet."""
+        path = get_payload_path(self._state_directory, digest)
+        with translate_os_errors(path):
+            try:
+                self._recycle_spare(path, payload.nbytes)
+                with os.fdopen(os.open(path, os.O_WRONLY | os.O_CREAT, 0o600), "wb") as file:
+                    file.write(payload.data)
+                    file.truncate()
+                    os.fsync(file.fileno())
+                sync_path(self.directory)
+            except OSError:
+                path.unlink(missing_ok=True)
+                raise
+
+    def sync_payload(self, digest: bytes) -> None:
+        """Make durable a file that a killed process may have written without fsync."""
+        path = get_payload_path(self._state_directory, digest)
+        with translate_os_errors(path):
+            sync_path(path)
+            sync_path(self.directory)
+
+    def remove_payload(self, digest: bytes) -> None:
+        path = get_payload_path(self._state_directory, digest)
+        with translate_os_errors(path), suppress(FileNotFoundError):
+            spare = self.directory / f"spare-{uuid4().hex}"
+            size_bytes = path.stat().st_size
+            path.rename(spare)
+            self._spare_sizes[spare] = size_bytes
+            if len(self._spare_sizes) > MAX_SPARE_COUNT:
+                self._remove_spare(next(iter(self._spare_sizes)))
+
+    def set_aside_payload(self, digest: bytes) -> None:
+        path = get_payload_path(self._state_directory, digest)
+        with translate_os_errors(path):
+            set_aside(self._state_directory, [path])
+
+    def remove_spares(self) -> None:
+        with translate_os_errors(self.directory):
+            for spare in list(self._spare_sizes):
+                self._remove_spare(spare)
+
+    def _remove_spare(self, spare: Path) -> None:
+        del self._spare_sizes[spare]
+        spare.unlink(missing_ok=True)
+
+    def _recycle_spare(self, path: Path, size_bytes: int) -> None:
+        for spare, spare_size_bytes in self._spare_sizes.items():
+            if spare_size_bytes == size_bytes:
+                del self._spare_sizes[spare]
+                with suppress(FileNotFoundError):
+                    spare.rename(path)
+                return

@@ -1,0 +1,119 @@
+"""One record of the hash chain. Both servers build and store the same bytes."""
+
+from collections.abc import Sequence
+from typing import Literal
+
+import msgspec
+import numpy as np
+from blake3 import blake3
+
+from duotrain.commit.errors import InvalidChainError
+from duotrain.errors import HaltError
+from duotrain.ring.prg import Seed
+from duotrain.ring.types import Words
+
+RecordKind = Literal["setup", "step", "validation", "checkpoint", "export"]
+PayloadName = Literal["released", "state"]
+
+SERVER_NAMES = ("orchestrator", "helper")
+HASH_SIZE_BYTES = 32
+# The parent_hash of record 0, and the head hash of an empty chain.
+EMPTY_CHAIN_HASH = bytes(HASH_SIZE_BYTES)
+_HASH_CONTEXT = "duotrain record hash version 1"
+
+
+class RosterEntry(msgspec.Struct, frozen=True, array_like=True):
+    """A silo's name and the digest of its table under a key that only silos hold."""
+
+    name: str
+    table_digest: bytes
+
+
+class RecordHeader(msgspec.Struct, frozen=True, array_like=True):
+    """The leading fields of a record, whose size does not depend on the silo count.
+
+    Attributes:
+        index: Position in the chain, from 0.
+        step: Number of training steps in the chain up to and including this record.
+        attempt: ID of the attempt that produced the record.
+        payload_digests: "released", and also "state" for the kinds "setup" and "step".
+        seed_hashes: Fingerprint of each server's mask seed, the orchestrator's first.
+    """
+
+    job_hash: bytes
+    index: int
+    kind: RecordKind
+    step: int
+    attempt: bytes
+    parent_hash: bytes
+    payload_digests: dict[PayloadName, bytes]
+    seed_hashes: tuple[bytes, bytes]
+
+
+class Record(RecordHeader, frozen=True, array_like=True):
+    """A header followed by the per-silo fields, each in order of silo name.
+
+    Attributes:
+        row_counts: Rows that each silo contributed. For "setup", the table sizes.
+        debts: Rows that each silo is behind after this record. Empty when all are zero.
+        roster: Empty except for "setup".
+    """
+
+    row_counts: tuple[int, ...] = ()
+    debts: tuple[int, ...] = ()
+    roster: tuple[RosterEntry, ...] = ()
+
+
+_encoder = msgspec.msgpack.Encoder(order="deterministic")
+_record_decoder = msgspec.msgpack.Decoder(Record)
+_header_decoder = msgspec.msgpack.Decoder(RecordHeader)
+
+
+def encode_record(record: Record) -> bytes:
+    """Return the canonical encoding, which is what is stored and hashed."""
+    return _encoder.encode(record)
+
+
+def decode_record(encoded: bytes) -> Record:
+    return _record_decoder.decode(encoded)
+
+
+def decode_header(encoded: bytes) -> RecordHeader:
+    """Decode the leading fields of an encoded record and skip the per-silo ones."""
+    try:
+        return _header_decoder.decode(encoded)
+    except (ValueError, TypeError) as error:
+        raise InvalidChainError(f"a record cannot be decoded ({error})") from error
+
+
+def hash_encoded_record(encoded: bytes) -> bytes:
+    return blake3(encoded, derive_key_context=_HASH_CONTEXT).digest()
+
+
+def compute_record_hash(record: Record) -> bytes:
+    return hash_encoded_record(encode_record(record))
+
+
+def compute_payload_digest(payload: Words) -> bytes:
+    """Return the BLAKE3 hash of the payload's words in row-major order."""
+    return blake3(np.ascontiguousarray(payload).reshape(-1).view(np.uint8).data).digest()
+
+
+def derive_mask_seed(storage_key: bytes, attempt: bytes) -> Seed:
+    """Return the seed of one server's masks for the payloads of `attempt`."""
+    return Seed(storage_key).derive("mask", attempt)
+
+
+def compute_seed_hash(storage_key: bytes, attempt: bytes) -> bytes:
+    """Return one server's element of `Record.seed_hashes`."""
+    return derive_mask_seed(storage_key, attempt).get_fingerprint()
+
+
+def check_mask_seeds(record: RecordHeader, seeds: Sequence[Seed]) -> None:
+    """Raise HaltError unless `seeds`, the orchestrator's first, masked the record's payloads."""
+    for name, seed, seed_hash in zip(SERVER_NAMES, seeds, record.seed_hashes, strict=True):
+        if seed.get_fingerprint() != seed_hash:
+            raise HaltError(
+                f"The {name}'s mask seed does not match record {record.index}; "
+                f"restart the {name} with the identity that started this run."
+            )

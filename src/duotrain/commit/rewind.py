@@ -1,0 +1,59 @@
+"""A party's approval to abandon committed records after both servers lost them."""
+
+from contextlib import suppress
+from pathlib import Path
+
+from duotrain.commit.database import DATABASE_FILE_NAME, read_chain
+from duotrain.commit.files import LOCK_FILE_NAME, sync_path, translate_os_errors
+from duotrain.commit.record import EMPTY_CHAIN_HASH, HASH_SIZE_BYTES
+from duotrain.errors import ConfigError
+
+REWIND_FILE_NAME = "rewind.v1"
+
+
+def approve_rewind(state_directory: Path, record_hash: str) -> None:
+    """Approve continuing from the record whose hash, in hexadecimal, the halt message names.
+
+    The approval deletes nothing. It takes effect when the node next starts.
+    """
+    try:
+        approved_hash = bytes.fromhex(record_hash)
+    except ValueError:
+        approved_hash = b""
+    if len(approved_hash) != HASH_SIZE_BYTES:
+        raise ConfigError(
+            f"{record_hash!r} is not a record hash of {2 * HASH_SIZE_BYTES} hexadecimal digits; "
+            "copy it from the halt message."
+        )
+    if not (state_directory / LOCK_FILE_NAME).is_file():
+        raise ConfigError(f"{state_directory} is not a node's state directory; check the path.")
+    if (state_directory / DATABASE_FILE_NAME).exists():
+        known_hashes = {entry.record_hash for entry in read_chain(state_directory).entries}
+        if approved_hash not in (known_hashes or {EMPTY_CHAIN_HASH}):
+            raise ConfigError(
+                f"The chain in {state_directory} has no record {record_hash}; "
+                "copy the hash from the halt message."
+            )
+    write_rewind_hash(state_directory, approved_hash)
+
+
+def write_rewind_hash(state_directory: Path, approved_hash: bytes) -> None:
+    path = state_directory / REWIND_FILE_NAME
+    with translate_os_errors(path):
+        path.write_bytes(approved_hash)
+        sync_path(path)
+        sync_path(state_directory)
+
+
+def read_rewind_hash(state_directory: Path) -> bytes | None:
+    """Return the approved hash, if any. A torn file equals no record's hash."""
+    path = state_directory / REWIND_FILE_NAME
+    with translate_os_errors(path), suppress(FileNotFoundError):
+        return path.read_bytes()[:HASH_SIZE_BYTES]
+    return None
+
+
+def remove_rewind_hash(state_directory: Path) -> None:
+    with translate_os_errors(state_directory):
+        (state_directory / REWIND_FILE_NAME).unlink(missing_ok=True)
+        sync_path(state_directory)

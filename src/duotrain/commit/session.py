@@ -1,0 +1,145 @@
+"""Runs a CommitMachine on asyncio for one connection between the servers."""
+
+import asyncio
+from collections import deque
+from collections.abc import Awaitable, Callable
+from concurrent.futures import Executor
+from functools import partial
+
+from duotrain.commit.errors import SessionError
+from duotrain.commit.host import Delivery, Event, Parameters, Result, SynchronizationRequest
+from duotrain.commit.machine import CommitMachine
+from duotrain.commit.messages import ChainFailure, ChainProbe, LedgerMessage
+from duotrain.commit.store import RecoveryCallback, Store
+from duotrain.errors import DuotrainError, HaltError
+from duotrain.ring.types import Words
+
+# Called as send(message, *arrays). It is synchronous and ordered, and never raises.
+SendFunction = Callable[..., None]
+
+
+class Session:
+    """Created by `Ledger.open_session`. The coordinator uses only the first three methods.
+
+    The machine runs in its own task, so cancelling a caller never interrupts the protocol.
+    """
+
+    def __init__(
+        self,
+        send: SendFunction,
+        store: Store,
+        executor: Executor,
+        is_orchestrator: bool,
+        on_recovery: RecoveryCallback,
+    ) -> None:
+        self._send = send
+        self._executor = executor
+        self._is_orchestrator = is_orchestrator
+        self._on_recovery = on_recovery
+        self._events: deque[Event] = deque()
+        self._has_events = asyncio.Event()
+        self._has_changed = asyncio.Event()
+        self._error: BaseException | None = None
+        self._request_count = self._probe_count = self._answered_probe_number = 0
+        self.machine = CommitMachine(self, store, is_orchestrator)
+        self._task = asyncio.create_task(self._run_machine())
+
+    def handle_message(self, message: LedgerMessage, payload: Words) -> None:
+        """Accept a message from this session's connection. A closed session ignores it."""
+        if self._error is not None:
+            return
+        match message:
+            case ChainFailure(reason, is_halt=True):
+                self._end_session(HaltError(reason))
+            case ChainFailure(reason):
+                self._end_session(SessionError(f"The other server ended the session: {reason}"))
+            case ChainProbe(number, is_reply=False):
+                self._send(ChainProbe(number, is_reply=True))
+            case ChainProbe(number):
+                self._answered_probe_number = number
+                self._has_changed.set()
+            case _:
+                self.submit_event(Delivery(message, payload))
+
+    def close(self) -> None:
+        """End the session because its connection closed. Waiting calls raise SessionError."""
+        self._end_session(SessionError("The connection to the other server closed."))
+
+    async def wait_for_failure(self) -> None:
+        """Raise the error that ends this session, as soon as there is one."""
+        await self.wait_until(lambda: False)
+
+    def fail(self, error: BaseException) -> None:
+        """End the session with `error` and tell the peer."""
+        if self._error is None:
+            reason = str(error) if isinstance(error, DuotrainError) else type(error).__name__
+            self._send(ChainFailure(reason, isinstance(error, HaltError)))
+            self._end_session(error)
+
+    def check_open(self) -> None:
+        if self._error is not None:
+            raise self._error
+
+    async def wait_until(self, condition: Callable[[], bool]) -> None:
+        """Return once `condition` holds, or raise the error that ends the session before."""
+        while not condition():
+            self.check_open()
+            self._has_changed.clear()
+            await self._has_changed.wait()
+
+    async def wait_until_synchronized(self, should_settle_commit: bool) -> None:
+        """If `should_settle_commit`, the orchestrator also completes a commit that is under way."""
+        self.check_open()
+        machine, number = self.machine, 0
+        if should_settle_commit and self._is_orchestrator:
+            number = self._request_count = self._request_count + 1
+            self.submit_event(SynchronizationRequest(number))
+        await self.wait_until(
+            lambda: machine.is_synchronized and machine.served_request_number >= number
+        )
+
+    async def probe_peer(self) -> None:
+        """Return once the peer shows that no newer session has replaced this one."""
+        self.check_open()
+        number = self._probe_count = self._probe_count + 1
+        self._send(ChainProbe(number, is_reply=False))
+        await self.wait_until(lambda: self._answered_probe_number >= number)
+
+    def submit_event(self, event: Event) -> None:
+        self._events.append(event)
+        self._has_events.set()
+
+    def send_message(self, message: LedgerMessage, *arrays: Words) -> None:
+        self._send(message, *arrays)
+
+    async def receive_event(self) -> Event:
+        self._has_changed.set()
+        while not self._events:
+            self._has_events.clear()
+            await self._has_events.wait()
+        return self._events.popleft()
+
+    def call_store(
+        self,
+        method: Callable[Parameters, Result],
+        *arguments: Parameters.args,
+        **keywords: Parameters.kwargs,
+    ) -> Awaitable[Result]:
+        call = partial(method, *arguments, **keywords)
+        return asyncio.get_running_loop().run_in_executor(self._executor, call)
+
+    def report_recovery(self, action: str, detail: str) -> None:
+        self._on_recovery(action, detail)
+
+    async def _run_machine(self) -> None:
+        try:
+            await self.machine.run_session()
+        except Exception as error:
+            self.fail(error)
+
+    def _end_session(self, error: BaseException) -> None:
+        if self._error is None:
+            self._error = error
+            self._events.clear()
+            self._task.cancel()
+            self._has_changed.set()

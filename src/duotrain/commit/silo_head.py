@@ -1,0 +1,181 @@
+"""A silo's memory of the newest committed record, which exposes servers that lost it."""
+
+import os
+from collections.abc import Callable
+from contextlib import ExitStack, suppress
+from pathlib import Path
+
+import msgspec
+from blake3 import blake3
+
+from duotrain.commit.errors import DiskFullError
+from duotrain.commit.files import DirectoryLock, sync_path, translate_os_errors
+from duotrain.commit.record import HASH_SIZE_BYTES, Record, compute_record_hash
+from duotrain.commit.rewind import read_rewind_hash, remove_rewind_hash
+from duotrain.errors import HaltError, StorageError
+
+HEAD_FILE_NAME = "head.v1"
+# Each slot has its own file system block, so a torn write damages only one.
+SLOT_SIZE_BYTES = 4096
+
+
+class SiloHead(msgspec.Struct, frozen=True):
+    """What a silo tells both servers when it connects.
+
+    Attributes:
+        rewind_hash: The record from which the silo's operator approved to continue instead.
+    """
+
+    index: int
+    step: int
+    record_hash: bytes
+    rewind_hash: bytes | None = None
+
+
+class HeadSlot(msgspec.Struct, frozen=True, array_like=True):
+    """One of the head file's two slots. The valid one with the higher `write_count` is current."""
+
+    write_count: int
+    slot_index: int
+    job_hash: bytes
+    head: SiloHead
+
+
+def encode_slot(slot: HeadSlot) -> bytes:
+    content = msgspec.msgpack.encode(slot)
+    return blake3(content).digest() + bytes([len(content)]) + content
+
+
+def find_current_slot(file_content: bytes) -> HeadSlot | None:
+    slots = []
+    for start in (0, SLOT_SIZE_BYTES):
+        checksum = file_content[start : start + HASH_SIZE_BYTES]
+        rest = file_content[start + HASH_SIZE_BYTES : start + SLOT_SIZE_BYTES]
+        if rest and blake3(content := rest[1 : 1 + rest[0]]).digest() == checksum:
+            slots.append(msgspec.msgpack.decode(content, type=HeadSlot))
+    return max(slots, key=lambda slot: slot.write_count, default=None)
+
+
+class SiloDisk:
+    """A silo's state directory, locked until `close`. The simulation substitutes this class."""
+
+    def __init__(self, state_directory: Path) -> None:
+        self._state_directory = state_directory
+        self._path = state_directory / HEAD_FILE_NAME
+        with ExitStack() as cleanup, translate_os_errors(self._path):
+            cleanup.callback(DirectoryLock(state_directory).release)
+            self._descriptor = os.open(self._path, os.O_RDWR | os.O_CREAT, 0o600)
+            cleanup.callback(os.close, self._descriptor)
+            os.fsync(self._descriptor)
+            sync_path(state_directory)
+            self._cleanup = cleanup.pop_all()
+
+    def read_slots(self) -> bytes:
+        with translate_os_errors(self._path):
+            return os.pread(self._descriptor, 2 * SLOT_SIZE_BYTES, 0)
+
+    def write_slot(self, slot_index: int, content: bytes) -> None:
+        with translate_os_errors(self._path):
+            os.pwrite(self._descriptor, content, slot_index * SLOT_SIZE_BYTES)
+
+    def sync_slots(self) -> None:
+        with translate_os_errors(self._path):
+            os.fsync(self._descriptor)
+
+    def read_rewind_hash(self) -> bytes | None:
+        return read_rewind_hash(self._state_directory)
+
+    def remove_rewind_hash(self) -> None:
+        remove_rewind_hash(self._state_directory)
+
+    def close(self) -> None:
+        self._cleanup.close()
+
+
+class SiloHeadStore:
+    """Checks each record that a silo applies, and remembers the newest. Locks the directory.
+
+    Every head survives a killed process. To keep fsync out of the training step, only heads of
+    other kinds than "step" are certain to survive a power loss. A missing or corrupt file means
+    no head, and on a full disk the head is kept in memory: the head is evidence, not state.
+    """
+
+    def __init__(
+        self,
+        state_directory: Path,
+        job_hash: bytes,
+        open_disk: Callable[[Path], SiloDisk] = SiloDisk,
+    ) -> None:
+        self._job_hash = job_hash
+        self._disk = open_disk(state_directory)
+        with ExitStack() as cleanup:
+            cleanup.callback(self._disk.close)
+            slot = find_current_slot(self._disk.read_slots())
+            if slot is not None and slot.job_hash != job_hash:
+                raise StorageError(
+                    f"The state directory {state_directory} belongs to job "
+                    f"{slot.job_hash.hex()[:16]}, not {job_hash.hex()[:16]}; "
+                    "use the original job file or an empty state directory."
+                )
+            self._rewind_hash = self._disk.read_rewind_hash()
+            cleanup.pop_all()
+        self._head = None if slot is None else slot.head
+        self._write_count = 0 if slot is None else slot.write_count
+        # Writes never go to the slot that holds the newest durable head.
+        self._slot_index = 0 if slot is None else 1 - slot.slot_index
+        self._previous: SiloHead | None = None
+
+    @property
+    def head(self) -> SiloHead | None:
+        """The value to pass to both servers' `Ledger.check_silo_head`."""
+        if self._head is None:
+            return None
+        return msgspec.structs.replace(self._head, rewind_hash=self._rewind_hash)
+
+    def accept_record(self, record: Record) -> None:
+        """Check and remember a record, before applying it, from a server that accepted `head`.
+
+        A replay may restart at any record other than a step, and may skip to any such record.
+        Raises HaltError if the record contradicts a known one, or skips or repeats a step.
+        """
+        current = SiloHead(record.index, record.step, compute_record_hash(record))
+        is_rewinding = self._rewind_hash is not None
+        if record.job_hash != self._job_hash:
+            raise HaltError(f"Record {record.index} belongs to another job; compare the job files.")
+        for known in (self._previous, None if is_rewinding else self._head):
+            if known is not None:
+                _check_against(known, record, current.record_hash)
+        if record.kind == "step" and (not self._previous or record.step != self._previous.step + 1):
+            raise HaltError(
+                f"The servers sent step {record.step} out of order; "
+                "check their state directories with `duotrain audit`."
+            )
+        self._previous = current
+        if is_rewinding or self._head is None or record.index > self._head.index:
+            self._head, self._rewind_hash = current, None
+            with suppress(DiskFullError):
+                self._write_head(current, should_sync=is_rewinding or record.kind != "step")
+            if is_rewinding:
+                self._disk.remove_rewind_hash()
+
+    def close(self) -> None:
+        with suppress(StorageError):
+            self._disk.sync_slots()
+        self._disk.close()
+
+    def _write_head(self, head: SiloHead, should_sync: bool) -> None:
+        self._write_count += 1
+        slot = HeadSlot(self._write_count, self._slot_index, self._job_hash, head)
+        self._disk.write_slot(self._slot_index, encode_slot(slot))
+        if should_sync:
+            self._disk.sync_slots()
+            self._slot_index = 1 - self._slot_index
+
+
+def _check_against(known: SiloHead, record: Record, record_hash: bytes) -> None:
+    claimed_hashes = {record.index: record_hash, record.index - 1: record.parent_hash}
+    if claimed_hashes.get(known.index, known.record_hash) != known.record_hash:
+        raise HaltError(
+            f"The servers' chain contradicts record {known.index} (step {known.step}), which this "
+            "silo saw committed; check the state directories with `duotrain audit`."
+        )

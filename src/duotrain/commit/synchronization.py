@@ -1,0 +1,201 @@
+"""Makes the two servers' chains equal. Both run the same procedure, without I/O of its own.
+
+The agreed chain is the longer confirmed chain, of which the shorter must be a prefix, followed
+by the orchestrator's pending record if that extends it. Each server fetches what it lacks, stores
+the payloads first, and then writes all the records in one transaction. An interruption therefore
+leaves the old chain with all its payloads.
+"""
+
+from collections.abc import Awaitable, Callable
+from typing import TypeVar
+
+import msgspec
+import numpy as np
+
+from duotrain.commit.chain import (
+    Entry,
+    check_links,
+    create_entry,
+    find_retained_digests,
+    get_head_hash,
+)
+from duotrain.commit.errors import InvalidChainError, SessionError
+from duotrain.commit.host import Delivery, Host
+from duotrain.commit.messages import (
+    ChainPayload,
+    ChainPayloadRequest,
+    ChainRecords,
+    ChainRecordsRequest,
+    ChainSummary,
+    ChainSynchronized,
+)
+from duotrain.commit.store import Store
+from duotrain.errors import HaltError
+from duotrain.ring.types import Words
+
+RECORD_BATCH_SIZE_BYTES = 2 << 20
+PAYLOAD_BATCH_COUNT = 8
+
+Message = TypeVar("Message")
+_batch_decoder = msgspec.msgpack.Decoder(list[tuple[bytes, float]])
+
+
+async def create_summary(host: Host, store: Store) -> ChainSummary:
+    """Begin a synchronization, after every store call of earlier sessions has finished."""
+    rewind_hash = await host.call_store(store.begin_synchronization)
+    pending = store.get_pending()
+    if pending is not None:
+        digests = pending.header.payload_digests.values()
+        if await host.call_store(store.find_missing_digests, digests):
+            pending = None
+    return ChainSummary(
+        confirmed_count=store.confirmed_count,
+        head_hash=get_head_hash(store.get_head()),
+        pending_record=None if pending is None else pending.encoded,
+        pending_committed_at=0.0 if pending is None else pending.committed_at,
+        prune_index=store.prune_index,
+        rewind_hash=rewind_hash,
+    )
+
+
+class Synchronization:
+    """One synchronization, from the exchanged summaries to equal, confirmed chains."""
+
+    def __init__(
+        self, host: Host, store: Store, receive_delivery: Callable[[], Awaitable[Delivery]]
+    ) -> None:
+        self._host = host
+        self._store = store
+        self._receive_delivery = receive_delivery
+        self._peer_head_hash: bytes | None = None
+
+    async def merge_chains(self, own: ChainSummary, peer: ChainSummary) -> None:
+        host, store = self._host, self._store
+        self._check_prefix(own, peer)
+        prune_index = max(own.prune_index, peer.prune_index)
+        try:
+            chain = await self._fetch_chain(own, peer)
+        except (InvalidChainError, msgspec.DecodeError) as error:
+            raise SessionError(f"The peer sent an invalid chain: {error}.") from error
+        if chain:
+            store.check_ownership(chain[-1])
+        await self._fetch_payloads(find_retained_digests(chain, prune_index))
+
+        # The sender of a pending record may confirm it only after the peer has stored it.
+        is_pending_kept = own.pending_record is not None and len(chain) > max(
+            own.confirmed_count, peer.confirmed_count
+        )
+        if is_pending_kept:
+            await host.call_store(store.prune_payloads, prune_index)
+        else:
+            await self._write_chain(chain, prune_index)
+
+        head_hash = get_head_hash(chain[-1] if chain else None)
+        host.send_message(ChainSynchronized(head_hash))
+        while self._peer_head_hash is None:
+            if await self._serve_peer() is not None:
+                raise SessionError("The peer sent an unrequested message during synchronization.")
+        if self._peer_head_hash != head_hash:
+            raise SessionError("The peer synchronized to a different head record.")
+        await host.call_store(store.finish_synchronization)
+
+    def _check_prefix(self, own: ChainSummary, peer: ChainSummary) -> None:
+        """On the server with the longer chain, halt if the peer confirmed a different record."""
+        if 0 < peer.confirmed_count <= own.confirmed_count:
+            entry = self._store.entries[peer.confirmed_count - 1]
+            if entry.record_hash != peer.head_hash:
+                raise HaltError(
+                    f"The two servers have different confirmed records at index "
+                    f"{entry.header.index}, so their state directories belong to different runs or "
+                    "to a fork; compare them with `duotrain audit` and restart one server with the "
+                    "right or an empty state directory."
+                )
+
+    async def _fetch_chain(self, own: ChainSummary, peer: ChainSummary) -> list[Entry]:
+        chain = self._store.entries[: own.confirmed_count]
+        while len(chain) < peer.confirmed_count:
+            self._host.send_message(ChainRecordsRequest(len(chain)))
+            message, payload = await self._receive_reply(ChainRecords)
+            batch = _batch_decoder.decode(payload.tobytes()[: message.size_bytes])
+            if not batch:
+                raise InvalidChainError(f"record {len(chain)} is missing")
+            _extend_chain(chain, [create_entry(*row) for row in batch])
+        for summary in (own, peer):
+            if summary.pending_record is not None:
+                pending = create_entry(summary.pending_record, summary.pending_committed_at)
+                if pending.header.index == len(chain):
+                    _extend_chain(chain, [pending])
+        return chain
+
+    async def _fetch_payloads(self, entries_by_digest: dict[bytes, Entry]) -> None:
+        host, store = self._host, self._store
+        missing_digests = await host.call_store(store.find_missing_digests, entries_by_digest)
+        for start in range(0, len(missing_digests), PAYLOAD_BATCH_COUNT):
+            batch = missing_digests[start : start + PAYLOAD_BATCH_COUNT]
+            for digest in batch:
+                host.send_message(ChainPayloadRequest(digest))
+            for digest in batch:
+                message, payload = await self._receive_reply(ChainPayload)
+                if not message.is_available:
+                    raise HaltError(
+                        f"Neither server has an intact copy of payload {digest.hex()} of record "
+                        f"{entries_by_digest[digest].header.index}; restore that file, or both "
+                        "state directories, from a backup."
+                    )
+                await host.call_store(store.import_payload, digest, payload)
+        if missing_digests:
+            host.report_recovery("copy_payloads", f"copied {len(missing_digests)} payloads")
+
+    async def _write_chain(self, chain: list[Entry], prune_index: int) -> None:
+        host, store = self._host, self._store
+        new_entries, pending = chain[store.confirmed_count :], store.get_pending()
+        if new_entries or pending is not None or prune_index > store.prune_index:
+            await host.call_store(store.write_entries, new_entries, True, prune_index)
+        if pending is not None and not any(e.encoded == pending.encoded for e in new_entries[:1]):
+            host.report_recovery(
+                "discard_pending", f"discarded unconfirmed record {pending.header.index}"
+            )
+        if new_entries:
+            host.report_recovery("copy_records", f"copied {len(new_entries)} records")
+
+    async def _receive_reply(self, expected_type: type[Message]) -> tuple[Message, Words]:
+        while (delivery := await self._serve_peer()) is None:
+            pass
+        if not isinstance(delivery.message, expected_type):
+            raise SessionError(
+                f"The peer sent {type(delivery.message).__name__}, "
+                f"expected {expected_type.__name__}."
+            )
+        return delivery.message, delivery.payload
+
+    async def _serve_peer(self) -> Delivery | None:
+        """Handle the next message of the peer's own procedure, or return any other message."""
+        delivery = await self._receive_delivery()
+        match delivery.message:
+            case ChainRecordsRequest(start_index):
+                self._send_records(start_index)
+            case ChainPayloadRequest(digest):
+                payload = await self._host.call_store(self._store.read_payload, digest)
+                arrays = () if payload is None else (payload,)
+                self._host.send_message(ChainPayload(digest, payload is not None), *arrays)
+            case ChainSynchronized(head_hash):
+                self._peer_head_hash = head_hash
+            case _:
+                return delivery
+        return None
+
+    def _send_records(self, start_index: int) -> None:
+        batch, size_bytes = [], 0
+        for entry in self._store.entries[start_index : self._store.confirmed_count]:
+            batch.append((entry.encoded, entry.committed_at))
+            size_bytes += len(entry.encoded)
+            if size_bytes >= RECORD_BATCH_SIZE_BYTES:
+                break
+        encoded = msgspec.msgpack.encode(batch)
+        words = np.frombuffer(encoded + bytes(-len(encoded) % 8), dtype=np.int64)
+        self._host.send_message(ChainRecords(len(encoded)), words)
+
+
+def _extend_chain(chain: list[Entry], entries: list[Entry]) -> None:
+    check_links(chain[-1] if chain else None, entries)
+    chain += entries
