@@ -90,7 +90,8 @@ def _compute_focal_terms(spec: FocalSpec, logits: Floats, labels: Floats) -> tup
 
 
 def _subtract_row_maxima(logits: Floats) -> Floats:
-    return np.subtract(logits, logits.max(axis=1, keepdims=True), dtype=np.float64)
+    maxima: Floats = logits.max(axis=1, keepdims=True)
+    return logits - maxima
 
 
 def _sum_columns(values: Floats) -> Floats:

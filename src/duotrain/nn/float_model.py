@@ -1,0 +1,168 @@
+"""The whole model in NumPy float64, for prediction and for the float64 reference run.
+
+It has the fixed-point model's parameter names, initial weights and dropout masks, but neither its
+rounding nor its limits. Its sums come from BLAS, so the last bits depend on the platform.
+"""
+
+from collections.abc import Callable, Iterator
+from functools import partial
+from typing import NamedTuple
+
+import numpy as np
+
+from duotrain.config.job import (
+    DropoutSpec,
+    Job,
+    LayerNormSpec,
+    LayerSpec,
+    LinearSpec,
+    ReluSpec,
+    TorchSpec,
+    get_output_width,
+)
+from duotrain.data.rows import FEATURE_FRACTION_BITS, Rows
+from duotrain.nn.inputs import InputEncoder
+from duotrain.nn.layers import add_linear_parameters
+from duotrain.nn.parameters import ParameterLayout
+from duotrain.nn.silo_layers import add_layer_norm_parameters, draw_dropout_factors
+from duotrain.nn.torch_model import Backward, TorchModule
+from duotrain.ring.fixed import decode_fixed
+from duotrain.ring.types import Floats, Words
+
+_NO_PARAMETERS = np.empty(0)
+
+
+class TrainingBatch(NamedTuple):
+    """What determines the dropout masks."""
+
+    step: int
+    row_indexes: Words
+
+
+# Maps a layer's own weights and its inputs to its outputs and its backward pass.
+_Layer = Callable[[Floats, Floats, TrainingBatch | None], tuple[Floats, Backward]]
+
+
+def iterate_layers(job: Job) -> Iterator[tuple[str, LayerSpec, int]]:
+    """Yield the name, specification and input width of each silo layer, then each server layer."""
+    width = job.data.input_width
+    for part_name, specs in (("silo", job.model.silo), ("server", job.model.server)):
+        for index, spec in enumerate(specs):
+            yield f"{part_name}.{index}", spec, width
+            width = get_output_width([spec], width)
+
+
+class FloatModel:
+    """`layout` covers the embeddings, the silo layers and the server layers."""
+
+    def __init__(self, job: Job) -> None:
+        self.layout = ParameterLayout()
+        self._encoder = InputEncoder(job.data, self.layout)
+        self._layers: list[tuple[_Layer, slice]] = []
+        for name, spec, width in iterate_layers(job):
+            start = self.layout.size
+            layer = self._create_layer(job.seed, name, spec, width)
+            self._layers.append((layer, slice(start, self.layout.size)))
+
+    def _create_layer(self, job_seed: int, name: str, spec: LayerSpec, width: int) -> _Layer:
+        match spec:
+            case LinearSpec():
+                add_linear_parameters(self.layout, name, width, spec.out_features, spec.bias)
+                return partial(_apply_linear, spec)
+            case ReluSpec():
+                return _apply_relu
+            case DropoutSpec():
+                return partial(_apply_dropout, job_seed, name, spec)
+            case LayerNormSpec():
+                add_layer_norm_parameters(self.layout, name, width)
+                return partial(_apply_layer_norm, spec)
+            case TorchSpec():
+                return partial(_apply_module, TorchModule(name, spec, width, job_seed, self.layout))
+
+    def compute_logits(self, weights: Floats, rows: Rows) -> Floats:
+        """Return the [n, k] outputs in evaluation mode."""
+        values = self._encode_rows(weights, rows)
+        for layer, indexes in self._layers:
+            values = layer(weights[indexes], values, None)[0]
+        return values
+
+    def compute_gradient(
+        self,
+        weights: Floats,
+        rows: Rows,
+        batch: TrainingBatch,
+        compute_logit_gradient: Callable[[Floats, Floats], Floats],
+    ) -> Floats:
+        """Return the flat gradient, summed over the rows. The callback takes logits and labels."""
+        values = self._encode_rows(weights, rows)
+        backward_passes = []
+        for layer, indexes in self._layers:
+            values, backward = layer(weights[indexes], values, batch)
+            backward_passes.append((backward, indexes))
+        row_gradient = compute_logit_gradient(values, rows.labels)
+        gradient = np.empty(self.layout.size)
+        for backward, indexes in reversed(backward_passes):
+            row_gradient, gradient[indexes] = backward(row_gradient)
+        self._encoder.write_gradient(gradient, rows.categories, row_gradient)
+        return gradient
+
+    def _encode_rows(self, weights: Floats, rows: Rows) -> Floats:
+        numeric = decode_fixed(rows.numeric, FEATURE_FRACTION_BITS)
+        if not self._encoder.columns:
+            return numeric
+        return np.hstack([numeric, self._encoder.encode_categories(weights, rows.categories, 1)])
+
+
+def _apply_linear(
+    spec: LinearSpec, weights: Floats, inputs: Floats, _: TrainingBatch | None
+) -> tuple[Floats, Backward]:
+    matrix, bias = np.split(weights.reshape(-1, spec.out_features), [inputs.shape[1]])
+    outputs = inputs @ matrix
+    if spec.bias:
+        outputs += bias
+
+    def backward(gradient: Floats) -> tuple[Floats, Floats]:
+        bias_gradient = gradient.sum(axis=0) if spec.bias else _NO_PARAMETERS
+        return gradient @ matrix.T, np.append(inputs.T @ gradient, bias_gradient)
+
+    return outputs, backward
+
+
+def _apply_relu(_: Floats, inputs: Floats, __: TrainingBatch | None) -> tuple[Floats, Backward]:
+    return np.maximum(inputs, 0.0), lambda gradient: (gradient * (inputs > 0), _NO_PARAMETERS)
+
+
+def _apply_dropout(
+    job_seed: int,
+    name: str,
+    spec: DropoutSpec,
+    _: Floats,
+    inputs: Floats,
+    batch: TrainingBatch | None,
+) -> tuple[Floats, Backward]:
+    if batch is None:
+        return inputs, lambda gradient: (gradient, _NO_PARAMETERS)
+    factors = draw_dropout_factors(job_seed, name, spec, *batch, inputs.shape[1])
+    return inputs * factors, lambda gradient: (gradient * factors, _NO_PARAMETERS)
+
+
+def _apply_layer_norm(
+    spec: LayerNormSpec, weights: Floats, inputs: Floats, _: TrainingBatch | None
+) -> tuple[Floats, Backward]:
+    scale, bias = weights.reshape(2, -1)
+    stds = np.sqrt(inputs.var(axis=1, keepdims=True) + spec.eps)
+    normalized = (inputs - inputs.mean(axis=1, keepdims=True)) / stds
+
+    def backward(gradient: Floats) -> tuple[Floats, Floats]:
+        scaled = gradient * scale
+        projections = (scaled * normalized).mean(axis=1, keepdims=True)
+        centered = scaled - scaled.mean(axis=1, keepdims=True) - normalized * projections
+        return centered / stds, np.append((gradient * normalized).sum(axis=0), gradient.sum(axis=0))
+
+    return normalized * scale + bias, backward
+
+
+def _apply_module(
+    module: TorchModule, weights: Floats, inputs: Floats, batch: TrainingBatch | None
+) -> tuple[Floats, Backward]:
+    return module.forward(weights, inputs, is_training=batch is not None)

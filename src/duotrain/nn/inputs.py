@@ -1,0 +1,80 @@
+"""The model's input vector: numeric features, then each categorical column in sorted name order."""
+
+import math
+from typing import NamedTuple, TypeVar
+
+import numpy as np
+from numpy.typing import NDArray
+
+from duotrain import exact_math
+from duotrain.config.job import DataSpec
+from duotrain.nn.parameters import ParameterLayout
+from duotrain.ring.keyed import draw_row_uniforms
+from duotrain.ring.types import Floats, Words
+
+Scalar = TypeVar("Scalar", np.int64, np.float64)
+
+
+class CategoricalInput(NamedTuple):
+    """`positions` index the input vector; `table` indexes the weights, or is None for one-hot."""
+
+    name: str
+    positions: slice
+    table: slice | None
+
+
+def get_embedding_name(column_name: str) -> str:
+    """Return the tensor name of a column's [category_count, embedding_dim] table."""
+    return f"embeddings.{column_name}.weight"
+
+
+class InputEncoder:
+    """Selects and copies values without arithmetic, so it serves words and floats alike."""
+
+    def __init__(self, data: DataSpec, layout: ParameterLayout) -> None:
+        """Append the embedding tables to `layout`."""
+        self.columns: list[CategoricalInput] = []
+        self.width = len(data.numeric)
+        for name, spec in sorted(data.categorical.items()):
+            table = None
+            if spec.embedding_dim is not None:
+                shape = (spec.category_count, spec.embedding_dim)
+                table = layout.add_parameter(get_embedding_name(name), shape, _draw_normals)
+            positions = slice(self.width, self.width + spec.width)
+            self.columns.append(CategoricalInput(name, positions, table))
+            self.width = positions.stop
+        self.has_embeddings = any(column.table for column in self.columns)
+
+    def encode_categories(
+        self, weights: NDArray[Scalar], categories: Words, one: int
+    ) -> NDArray[Scalar]:
+        """Return the categorical part of the input. `one` is 1.0 at the scale of `weights`."""
+        parts = []
+        for column, indexes in zip(self.columns, categories.T, strict=True):
+            width = column.positions.stop - column.positions.start
+            if column.table is None:
+                part = np.zeros((len(indexes), width), dtype=weights.dtype)
+                part[np.arange(len(indexes)), indexes] = one
+            else:
+                part = weights[column.table].reshape(-1, width).take(indexes, axis=0)
+            parts.append(part)
+        return np.concatenate(parts, axis=1)
+
+    def write_gradient(
+        self, gradient: NDArray[Scalar], categories: Words, input_gradient: NDArray[Scalar]
+    ) -> None:
+        """Set the tables' part of the flat `gradient` to the sum of the rows' `input_gradient`."""
+        for column, indexes in zip(self.columns, categories.T, strict=True):
+            if column.table is not None:
+                terms = input_gradient[:, column.positions]
+                width = terms.shape[1]
+                gradient[column.table] = 0
+                # Flat indexes select the fast path of `at`.
+                flat_indexes = indexes[:, None] * width + np.arange(width)
+                np.add.at(gradient[column.table], flat_indexes.ravel(), terms.ravel())
+
+
+def _draw_normals(key: int, count: int) -> Floats:
+    """Return standard normal values, PyTorch's default for embeddings, by Box-Muller."""
+    radii, angles = draw_row_uniforms(key, np.arange(count), 2).T
+    return np.sqrt(-2.0 * exact_math.log(1.0 - radii)) * exact_math.cos(2.0 * math.pi * angles)

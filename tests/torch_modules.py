@@ -1,0 +1,51 @@
+"""Factories for layers of type "torch": suitable modules, and one for each reason to refuse."""
+
+import numpy as np
+import torch
+from torch import nn
+
+
+class ResidualBlock(nn.Module):
+    def __init__(self, in_features, out_features):
+        super().__init__()
+        self.projection = nn.Linear(in_features, out_features)
+        self.body = nn.Sequential(
+            nn.LayerNorm(out_features), nn.Linear(out_features, out_features), nn.GELU()
+        )
+        self.gain = nn.Parameter(torch.randn(()))
+        self.unused = nn.Parameter(torch.randn(2))
+
+    def forward(self, inputs):
+        hidden = self.projection(inputs)
+        return hidden + self.gain * self.body(hidden)
+
+
+class BatchCentering(nn.Linear):
+    def forward(self, inputs):
+        return super().forward(inputs - inputs.mean(dim=0))
+
+
+def create_in_place_activation(in_features, out_features):
+    return nn.ELU(inplace=True)
+
+
+def create_batch_norm(in_features, out_features):
+    return nn.Sequential(nn.Linear(in_features, out_features), nn.BatchNorm1d(out_features))
+
+
+def create_dropout(in_features, out_features):
+    return nn.Sequential(nn.Linear(in_features, out_features), nn.Dropout())
+
+
+def create_frozen(in_features, out_features):
+    return nn.Linear(in_features, out_features).requires_grad_(False)
+
+
+def create_unseeded(in_features, out_features):
+    module = nn.Linear(in_features, out_features)
+    nn.init.constant_(module.bias, np.random.default_rng().random())
+    return module
+
+
+def create_too_wide(in_features, out_features):
+    return nn.Linear(in_features, out_features + 1)
