@@ -16,6 +16,10 @@ FINGERPRINT_BYTES = 16
 
 Label = str | bytes | SupportsIndex
 
+# GCM encrypts in counter mode, and OpenSSL's GCM code is over twice as fast as its CTR code (see
+# journal/pseudorandom-generator.md). The tag is never computed. The nonce can be constant because
+# each key produces one stream.
+_MODE = modes.GCM(bytes(12))
 _ZERO_BYTES = memoryview(bytes(1 << 16))
 
 
@@ -45,15 +49,17 @@ class Seed:
 
 
 class Stream:
-    """The AES-256 counter-mode keystream of a seed, read sequentially as words."""
+    """The AES-256 counter-mode keystream of a seed, read sequentially as words.
+
+    Two streams of one seed are identical. A stream ends after 64 GiB, GCM's limit: drawing more
+    raises ValueError.
+    """
 
     __slots__ = ("_encryptor",)
 
     def __init__(self, seed: Seed) -> None:
         key = _compute_keyed_hash(seed, b"stream", SEED_BYTES)
-        self._encryptor = Cipher(
-            algorithms.AES(key), modes.CTR(bytes(12) + b"\0\0\0\2")
-        ).encryptor()
+        self._encryptor = Cipher(algorithms.AES(key), _MODE).encryptor()
 
     def draw_words(self, shape: int | tuple[int, ...]) -> Words:
         """Return the next words of the keystream as a new writable array."""

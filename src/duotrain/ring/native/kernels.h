@@ -52,6 +52,19 @@ static inline ptrdiff_t divide_rounding_up(ptrdiff_t dividend, ptrdiff_t divisor
     return (dividend + divisor - 1) / divisor;
 }
 
+static inline const word *get_element(Matrix matrix, ptrdiff_t row, ptrdiff_t column) {
+    return matrix.data + row * matrix.row_stride + column * matrix.column_stride;
+}
+
+static inline Matrix transpose(Matrix matrix) {
+    return (Matrix){matrix.data, matrix.column_count, matrix.row_count, matrix.column_stride,
+                    matrix.row_stride};
+}
+
+static inline bool has_contiguous_rows(Matrix matrix) {
+    return matrix.column_stride == 1 || matrix.column_count == 1;
+}
+
 static inline word get_magnitude(word value) { return (int64_t)value < 0 ? -value : value; }
 
 #endif

@@ -1,0 +1,206 @@
+/* The cache-blocked matrix product. Included by matmul.h.
+ *
+ * A block of b stays in the L2 cache, a few rows of a in L1 and one output tile in registers.
+ * There are two exact tile kernels:
+ *   - Any words: Winograd's inner product, which halves the number of 64-bit multiplications:
+ *       a0*b0 + a1*b1 = (a0 + b1) * (a1 + b0) - a0*a1 - b0*b1.
+ *     The last two terms depend on one operand each, so they are summed once per strip.
+ *   - Small words: float64 multiply-add, if no partial sum can exceed 2**FLOAT_EXACT_BITS.
+ * The choice depends on the magnitudes of whole operands. Shares and masked values are uniform,
+ * so they always take the first kernel and its running time does not depend on a secret.
+ */
+#include <stdlib.h>
+
+#include "matmul_packing.h"
+
+#define TILE_ROWS (LANE_COUNT < 4 ? 4 : LANE_COUNT)
+#define TILE_VECTORS 2
+#define TILE_COLUMNS (TILE_VECTORS * LANE_COUNT)
+#ifndef BLOCK_DEPTH
+#define BLOCK_DEPTH 256
+#endif
+#ifndef BLOCK_COLUMNS
+#define BLOCK_COLUMNS 256
+#endif
+
+/* Adding FLOAT_BIAS to an integer of magnitude at most 2**FLOAT_EXACT_BITS places it in the low
+ * mantissa bits. This converts in both directions on instruction sets without 64-bit conversions.
+ */
+#define FLOAT_EXACT_BITS 51
+#define FLOAT_BIAS 0x1.8p52
+#define FLOAT_BIAS_WORD 0x4338000000000000u
+/* Shallower blocks spend more on output updates than float64 saves. */
+#define MINIMUM_FLOAT_DEPTH 64
+
+typedef double FloatVector __attribute__((vector_size(8 * LANE_COUNT), aligned(8), may_alias));
+typedef double AliasedFloat __attribute__((may_alias));
+typedef Vector Tile[TILE_ROWS][TILE_VECTORS];
+
+/* One range of the inner dimension. */
+typedef struct {
+    ptrdiff_t start, depth;
+    /* Vectors per strip: `depth` rounded up to an even number, then Winograd's correction. */
+    ptrdiff_t strip_size;
+    bool uses_floats;
+} DepthBlock;
+
+INLINE ptrdiff_t get_strip_size(ptrdiff_t depth) { return depth + depth % 2 + 1; }
+
+/* Returns the smallest n with -2**n <= element < 2**n for all elements, or any value above
+ * `limit` as soon as one element shows that n exceeds it. */
+KERNEL int count_magnitude_bits(Matrix matrix, int limit) {
+    if (!has_contiguous_rows(matrix)) matrix = transpose(matrix);
+    if (!has_contiguous_rows(matrix)) return 64;
+    /* Bit i is set if bits i and i - 1 of an element differ. */
+    word changes = 1;
+    for (ptrdiff_t row = 0; row < matrix.row_count && changes >> limit <= 1; row += 8) {
+        for (ptrdiff_t index = row; index < get_minimum(row + 8, matrix.row_count); index++) {
+            const word *values = get_element(matrix, index, 0);
+            for (ptrdiff_t column = 0; column < matrix.column_count; column++)
+                changes |= values[column] ^ (values[column] << 1);
+        }
+    }
+    return 63 - __builtin_clzll(changes);
+}
+
+/* Returns the largest block depth at which float64 is exact, or 0 if that is too shallow. */
+KERNEL ptrdiff_t get_float_block_depth(Matrix a, Matrix b) {
+    int spare_bits = FLOAT_EXACT_BITS;
+    spare_bits -= count_magnitude_bits(b, spare_bits);
+    if (spare_bits < 0) return 0;
+    spare_bits -= count_magnitude_bits(a, spare_bits);
+    if (spare_bits < 0) return 0;
+    ptrdiff_t depth = get_minimum((ptrdiff_t)1 << spare_bits, BLOCK_DEPTH);
+    return depth >= get_minimum(a.column_count, MINIMUM_FLOAT_DEPTH) ? depth : 0;
+}
+
+/* Packs `row_count` rows from `first_row` on into strips for the block's tile kernel. */
+KERNEL void prepare_strips(Matrix matrix, ptrdiff_t first_row, ptrdiff_t row_count,
+                           DepthBlock block, Vector *restrict strip) {
+    matrix.data += block.start * matrix.column_stride;
+    for (ptrdiff_t row = 0; row < row_count; row += LANE_COUNT, strip += block.strip_size) {
+        pack_strip(matrix, first_row + row, block.depth, strip);
+        if (block.uses_floats) {
+            for (ptrdiff_t index = 0; index < block.depth; index++)
+                strip[index] = (Vector)((FloatVector)(strip[index] + FLOAT_BIAS_WORD) - FLOAT_BIAS);
+        } else {
+            Vector correction = {0};
+            strip[block.depth] = correction;
+            for (ptrdiff_t index = 0; index < block.depth; index += 2)
+                correction += strip[index] * strip[index + 1];
+            strip[block.strip_size - 1] = correction;
+        }
+    }
+}
+
+INLINE const word *get_packed_element(const Vector *strips, DepthBlock block, int row,
+                                      ptrdiff_t index) {
+    return (const word *)(strips + row / LANE_COUNT * block.strip_size + index) + row % LANE_COUNT;
+}
+
+#define FOR_EACH_TILE_VECTOR(row, vector)                             \
+    _Pragma("GCC unroll 8") for (int row = 0; row < TILE_ROWS; row++) \
+        _Pragma("GCC unroll 2") for (int vector = 0; vector < TILE_VECTORS; vector++)
+
+INLINE void multiply_word_tile(const Vector *a, const Vector *b, DepthBlock block, Tile tile) {
+    ptrdiff_t correction_index = block.strip_size - 1;
+    FOR_EACH_TILE_VECTOR(row, vector) {
+        tile[row][vector] = -(*get_packed_element(a, block, row, correction_index) +
+                              b[vector * block.strip_size + correction_index]);
+    }
+    for (ptrdiff_t index = 0; index < block.depth; index += 2) {
+        FOR_EACH_TILE_VECTOR(row, vector) {
+            const Vector *b_pair = b + vector * block.strip_size + index;
+            tile[row][vector] += (*get_packed_element(a, block, row, index) + b_pair[1]) *
+                                 (*get_packed_element(a, block, row, index + 1) + b_pair[0]);
+        }
+    }
+}
+
+INLINE void multiply_float_tile(const Vector *a, const Vector *b, DepthBlock block, Tile tile) {
+    /* The sums start at the bias and stay within 2**52..2**53, where integers are exact. */
+    FloatVector sums[TILE_ROWS][TILE_VECTORS];
+    FOR_EACH_TILE_VECTOR(row, vector) sums[row][vector] = (FloatVector){0} + FLOAT_BIAS;
+    for (ptrdiff_t index = 0; index < block.depth; index++) {
+        FOR_EACH_TILE_VECTOR(row, vector) {
+            sums[row][vector] += *(const AliasedFloat *)get_packed_element(a, block, row, index) *
+                                 (FloatVector)b[vector * block.strip_size + index];
+        }
+    }
+    FOR_EACH_TILE_VECTOR(row, vector) {
+        tile[row][vector] = (Vector)sums[row][vector] - FLOAT_BIAS_WORD;
+    }
+}
+
+/* Stores the tile's product in `output`, or adds it after the first depth block. */
+KERNEL __attribute__((noinline)) void update_tile(const Vector *a, const Vector *b,
+                                                  DepthBlock block, word *output,
+                                                  ptrdiff_t output_stride) {
+    Tile tile;
+    if (block.uses_floats)
+        multiply_float_tile(a, b, block, tile);
+    else
+        multiply_word_tile(a, b, block, tile);
+    FOR_EACH_TILE_VECTOR(row, vector) {
+        Vector *destination = (Vector *)(output + row * output_stride) + vector;
+        if (block.start > 0) tile[row][vector] += *destination;
+        *destination = tile[row][vector];
+    }
+}
+
+/* Updates a tile that the output's edge cuts to `row_count` by `column_count` words. */
+KERNEL void update_edge_tile(const Vector *a, const Vector *b, DepthBlock block, word *output,
+                             ptrdiff_t output_stride, ptrdiff_t row_count, ptrdiff_t column_count) {
+    word products[TILE_ROWS * TILE_COLUMNS];
+    bool accumulates = block.start != 0;
+    block.start = 0;
+    update_tile(a, b, block, products, TILE_COLUMNS);
+    for (ptrdiff_t row = 0; row < row_count; row++, output += output_stride)
+        for (ptrdiff_t column = 0; column < column_count; column++)
+            output[column] = (accumulates ? output[column] : 0) + products[row * TILE_COLUMNS + column];
+}
+
+/* Multiplies all rows of a by `column_count` packed columns of b. */
+KERNEL void multiply_block(Matrix a, Vector *a_strips, const Vector *b_strips,
+                           ptrdiff_t column_count, DepthBlock block, word *output,
+                           ptrdiff_t output_stride) {
+    for (ptrdiff_t row = 0; row < a.row_count; row += TILE_ROWS) {
+        prepare_strips(a, row, TILE_ROWS, block, a_strips);
+        ptrdiff_t tile_rows = get_minimum(a.row_count - row, TILE_ROWS);
+        for (ptrdiff_t column = 0; column < column_count; column += TILE_COLUMNS) {
+            ptrdiff_t tile_columns = get_minimum(column_count - column, TILE_COLUMNS);
+            const Vector *b_tile = b_strips + column / LANE_COUNT * block.strip_size;
+            word *destination = output + row * output_stride + column;
+            if (tile_rows == TILE_ROWS && tile_columns == TILE_COLUMNS)
+                update_tile(a_strips, b_tile, block, destination, output_stride);
+            else
+                update_edge_tile(a_strips, b_tile, block, destination, output_stride, tile_rows,
+                                 tile_columns);
+        }
+    }
+}
+
+KERNEL bool multiply_blocked(Matrix a, Matrix b, word *output) {
+    ptrdiff_t float_depth = get_float_block_depth(a, b);
+    ptrdiff_t block_depth = get_minimum(float_depth ? float_depth : BLOCK_DEPTH, a.column_count);
+    ptrdiff_t padded_columns = divide_rounding_up(b.column_count, TILE_COLUMNS) * TILE_COLUMNS;
+    ptrdiff_t strip_count = (TILE_ROWS + get_minimum(padded_columns, BLOCK_COLUMNS)) / LANE_COUNT;
+    void *buffer = malloc((strip_count * get_strip_size(block_depth) + 1) * sizeof(Vector));
+    if (!buffer) return false;
+    Vector *a_strips = (Vector *)(((uintptr_t)buffer + sizeof(Vector) - 1) & -sizeof(Vector));
+    Vector *b_strips = a_strips + TILE_ROWS / LANE_COUNT * get_strip_size(block_depth);
+
+    for (ptrdiff_t column = 0; column < b.column_count; column += BLOCK_COLUMNS) {
+        for (ptrdiff_t start = 0; start < a.column_count; start += block_depth) {
+            ptrdiff_t depth = get_minimum(a.column_count - start, block_depth);
+            DepthBlock block = {start, depth, get_strip_size(depth), float_depth != 0};
+            prepare_strips(transpose(b), column,
+                           get_minimum(padded_columns - column, BLOCK_COLUMNS), block, b_strips);
+            multiply_block(a, a_strips, b_strips,
+                           get_minimum(b.column_count - column, BLOCK_COLUMNS), block,
+                           output + column, b.column_count);
+        }
+    }
+    free(buffer);
+    return true;
+}

@@ -1,0 +1,92 @@
+"""The native matrix product equals NumPy's for every shape, layout and operand magnitude."""
+
+import itertools
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+from numpy.testing import assert_array_equal
+
+from duotrain.ring.kernels import matmul
+from duotrain.ring.types import Words
+
+pytestmark = pytest.mark.usefixtures("instruction_set")
+
+LAYOUTS = {
+    "contiguous": lambda words: words,
+    "transposed": np.asfortranarray,
+    "sliced": lambda words: np.pad(words, 3, constant_values=-1)[3:-3, 3:-3],
+    "strided": lambda words: words.repeat(2, axis=0).repeat(3, axis=1)[::2, ::3],
+    "reversed": lambda words: words[::-1, ::-1],
+    "broadcast": lambda words: np.broadcast_to(words[:1], words.shape),
+}
+
+
+def draw_matrix(seed: int, row_count: int, column_count: int, bits: int = 63) -> Words:
+    return np.random.default_rng(seed).integers(-(2**bits), 2**bits, (row_count, column_count))
+
+
+@given(
+    shape=st.tuples(*[st.integers(0, 70)] * 3),
+    bits=st.tuples(*[st.integers(0, 63)] * 2),
+    layouts=st.tuples(*[st.sampled_from(list(LAYOUTS))] * 2),
+    seed=st.integers(0, 2**32),
+)
+def test_product_equals_numpy(shape, bits, layouts, seed):
+    a = LAYOUTS[layouts[0]](draw_matrix(seed, *shape[:2], bits[0]))
+    b = LAYOUTS[layouts[1]](draw_matrix(seed + 1, *shape[1:], bits[1]))
+    assert_array_equal(matmul(a, b), a @ b, strict=True)
+
+
+@pytest.mark.parametrize("bits", [20, 63])
+def test_every_layout_at_the_algorithm_boundaries(bits):
+    for row_count, depth, column_count in itertools.product([0, 1, 2, 3, 4, 5, 8, 41], repeat=3):
+        left = draw_matrix(1, row_count, depth, bits)
+        right = draw_matrix(2, depth, column_count, bits)
+        operands = [[apply(words) for apply in LAYOUTS.values()] for words in (left, right)]
+        for a, b in itertools.product(*operands):
+            assert np.array_equal(matmul(a, b), a @ b), (a.shape, a.strides, b.shape, b.strides)
+
+
+@pytest.mark.parametrize("bits", [20, 22, 63])
+@pytest.mark.parametrize("layout", ["contiguous", "transposed"])
+def test_product_spanning_several_cache_blocks(bits, layout):
+    a = LAYOUTS[layout](draw_matrix(1, 19, 531, bits))
+    b = LAYOUTS[layout](draw_matrix(2, 531, 277, bits))
+    assert_array_equal(matmul(a, b), a @ b)
+
+
+@pytest.mark.parametrize("depth", [3, 64, 256, 257])
+def test_sums_at_the_float64_limit_are_exact(depth):
+    for total_bits, a_bits in itertools.product(range(40, 56), [0, 20, 40]):
+        a_limit, b_limit = 2**a_bits, 2 ** (total_bits - a_bits)
+        for a_value, b_value in itertools.product([-a_limit, a_limit - 1], [-b_limit, b_limit - 1]):
+            a, b = np.full((8, depth), a_value), np.full((depth, 8), b_value)
+            assert np.array_equal(matmul(a, b), a @ b), (a_value, b_value)
+
+
+@pytest.mark.parametrize("outlier", [2**52 + 1, -(2**63), 2**63 - 1])
+def test_one_large_element_disables_the_float64_kernel(outlier):
+    for operand_index, element_index in itertools.product([0, 1], [0, 200, -1]):
+        a, b = operands = draw_matrix(1, 21, 21, 4), draw_matrix(2, 21, 21, 4)
+        operands[operand_index].flat[element_index] = outlier
+        assert_array_equal(matmul(a, b), a @ b)
+
+
+def test_concurrent_products_share_no_state():
+    matrices = [draw_matrix(seed, 64, 64) for seed in range(32)]
+    with ThreadPoolExecutor(4) as executor:
+        for matrix, square in zip(matrices, executor.map(matmul, matrices, matrices), strict=True):
+            assert_array_equal(square, matrix @ matrix)
+
+
+def test_invalid_operands_are_refused():
+    a = draw_matrix(1, 2, 3)
+    with pytest.raises(ValueError, match="a has 3 columns but b has 2 rows"):
+        matmul(a, a)
+    with pytest.raises(ValueError, match="b must have 2 dimensions"):
+        matmul(a, a[0])
+    with pytest.raises(TypeError, match="float64"):
+        matmul(a, a.T / 2)
