@@ -74,7 +74,7 @@ def generate_identity(
 
 def has_identity(directory: Path) -> bool:
     """Return whether `generate_identity` has completed in `directory`."""
-    return os.path.exists(directory / _METADATA_FILE_NAME)
+    return os.access(directory / _METADATA_FILE_NAME, os.F_OK)
 
 
 def load_identity(directory: Path) -> Identity:
@@ -142,7 +142,7 @@ def _write_file(path: Path, content: bytes, mode: int) -> None:
     try:
         path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
         temporary_path.unlink(missing_ok=True)
-        with open(
+        with os.fdopen(
             os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, mode), "wb"
         ) as file:
             file.write(content)

@@ -1,0 +1,191 @@
+"""An ordered, authenticated channel for typed messages with int64 payloads."""
+
+import asyncio
+import socket
+from collections import deque
+from collections.abc import Callable
+from typing import Any, TypeAlias
+
+import msgspec
+
+from duotrain.config.consortium import Role
+from duotrain.net import frames
+from duotrain.net.errors import ConnectionClosed, PeerRefused, ProtocolError
+from duotrain.net.stream import TlsStream
+from duotrain.net.tls import TlsContext, TlsSession
+from duotrain.ring.types import Words
+
+__all__ = ["Connection", "ConnectionClosed", "MessageHandler"]
+
+MAX_QUEUE_BYTES = 64 * 2**20
+MAX_QUEUE_LENGTH = 4096
+
+MessageHandler: TypeAlias = Callable[[Any, Words], object]
+
+
+class Connection:
+    """One TLS connection. An Endpoint creates it and sets `peer_name`, `peer_role` and `hello`.
+
+    `hello` is the first message of the side that connected, and is None on that side.
+    """
+
+    peer_name: str
+    peer_role: Role
+
+    def __init__(
+        self,
+        sock: socket.socket,
+        context: TlsContext,
+        message_decoder: msgspec.msgpack.Decoder[Any],
+        peer_label: str,
+        on_refusal: Callable[[str], None],
+    ) -> None:
+        self.hello: Any = None
+        self.message_decoder = message_decoder
+        self._on_refusal = on_refusal
+        self._frame_decoder = frames.FrameDecoder()
+        self._handler: MessageHandler | None = None
+        self._handler_error: Exception | None = None
+        self._queue: deque[tuple[Any, Words, int]] = deque()
+        self._queue_bytes = 0
+        self._header_bytes = 0
+        self._queue_changed = asyncio.Event()
+        self._closed = asyncio.Event()
+        self.stream = TlsStream(sock, context, self, peer_label)
+
+    @property
+    def is_closed(self) -> bool:
+        """Whether the connection has ended. `receive` may still return queued messages."""
+        return self.stream.error is not None
+
+    @property
+    def close_error(self) -> ConnectionClosed | None:
+        """Why the connection ended, or None. It is a PeerRefused if either side refused."""
+        return self.stream.error
+
+    @property
+    def bytes_sent(self) -> int:
+        """The TLS bytes given to the kernel or waiting in the backlog."""
+        return self.stream.bytes_sent + self.stream.backlog_bytes
+
+    @property
+    def bytes_received(self) -> int:
+        """The TLS bytes read from the kernel."""
+        return self.stream.bytes_received
+
+    def send(self, message: msgspec.Struct, *arrays: Words) -> None:
+        """Send `message`, with the concatenation of `arrays` in C order as its payload.
+
+        The arrays are encrypted before this returns, so the caller may reuse them. On a closed
+        connection the message is dropped. A message above the frame limits raises NetworkError.
+        """
+        self.stream.write(frames.encode_message(message, arrays))
+
+    async def drain(self) -> None:
+        """Wait until everything sent is in the kernel, or the connection is lost."""
+        await self.stream.wait_flushed()
+
+    async def receive(self) -> tuple[Any, Words]:
+        """Return the next message and its 1-D payload. Cancellation loses no message."""
+        while not self._queue:
+            if self.stream.error is not None:
+                raise self._handler_error or self.stream.error.with_traceback(None)
+            self._queue_changed.clear()
+            await self._queue_changed.wait()
+        return self._pop_message()
+
+    def set_handler(self, handler: MessageHandler | None) -> None:
+        """Call `handler` for each queued and future message, in order. None restores `receive`.
+
+        An exception from `handler` closes the connection, and `wait_closed` raises it.
+        """
+        self._handler = handler
+        while self._queue and self._handler is not None:
+            self._call_handler(self._handler, *self._pop_message())
+
+    async def wait_closed(self) -> None:
+        """Wait until either side ends the connection."""
+        await self._closed.wait()
+        if self._handler_error is not None:
+            raise self._handler_error
+
+    def close(self) -> None:
+        """Stop receiving and discard queued messages. Messages already sent are still delivered."""
+        self._close_locally(
+            ConnectionClosed(f"closed the connection with {self.stream.peer_label}")
+        )
+
+    def refuse(self, reason: str) -> None:
+        """Close the connection, and have the peer's ConnectionClosed carry `reason`."""
+        self.stream.write([frames.encode_refusal(reason)])
+        self._close_locally(PeerRefused(f"refused {self.stream.peer_label}: {reason}"))
+
+    def deliver_message(self, message: Any, payload: Words) -> None:
+        """Pass a decoded message to the handler or the queue.
+
+        Every message that a process receives goes through this method, so a test that wraps it
+        sees all input after TLS.
+        """
+        if self._handler is not None and not self._queue:
+            self._call_handler(self._handler, message, payload)
+            return
+        byte_count = self._header_bytes + payload.nbytes
+        self._queue.append((message, payload, byte_count))
+        self._queue_bytes += byte_count
+        self._queue_changed.set()
+        if self._is_queue_full():
+            self.stream.pause_reading()
+
+    def consume_input(self, session: TlsSession) -> None:
+        """Decrypt the stream's input straight into the buffers of the frame decoder."""
+        decoder = self._frame_decoder
+        while self.stream.error is None:
+            byte_count = session.decrypt_into(decoder.buffer)
+            is_input_consumed = byte_count < len(decoder.buffer)
+            try:
+                frame = decoder.advance(byte_count)
+                if frame is not None:
+                    self._handle_frame(frame)
+            except ProtocolError as error:
+                self.refuse(str(error))
+            if is_input_consumed:
+                return
+
+    def handle_close(self, error: ConnectionClosed) -> None:
+        """Wake all waiters, free a partial frame and report a refusal."""
+        self._frame_decoder = frames.FrameDecoder()
+        self._queue_changed.set()
+        self._closed.set()
+        if isinstance(error, PeerRefused):
+            self._on_refusal(error.reason)
+
+    def _handle_frame(self, frame: frames.Frame) -> None:
+        if frame.kind == frames.FrameKind.MESSAGE:
+            self._header_bytes = len(frame.header)
+            message = frames.decode_message(self.message_decoder, frame.header)
+            self.deliver_message(message, frame.payload)
+        elif frame.kind == frames.FrameKind.REFUSAL:
+            reason = frames.decode_refusal(frame.header)
+            self.stream.close(PeerRefused(f"refused by {self.stream.peer_label}: {reason}"))
+
+    def _call_handler(self, handler: MessageHandler, message: Any, payload: Words) -> None:
+        try:
+            handler(message, payload)
+        except Exception as error:
+            self._handler_error = error
+            self.close()
+
+    def _pop_message(self) -> tuple[Any, Words]:
+        message, payload, byte_count = self._queue.popleft()
+        self._queue_bytes -= byte_count
+        if not self.stream.is_reading and not self._is_queue_full():
+            self.stream.resume_reading()
+        return message, payload
+
+    def _is_queue_full(self) -> bool:
+        return self._queue_bytes >= MAX_QUEUE_BYTES or len(self._queue) >= MAX_QUEUE_LENGTH
+
+    def _close_locally(self, error: ConnectionClosed) -> None:
+        self._queue.clear()
+        self._queue_bytes = 0
+        self.stream.close(error)

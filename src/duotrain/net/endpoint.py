@@ -1,0 +1,269 @@
+"""A party's access to the network: it listens, connects and authenticates peers.
+
+Every connection starts with the same sequence:
+
+1. The TLS handshake, in which each side accepts only certificates of the consortium file.
+2. The client checks that the certificate is the expected server's, and sends a greeting.
+3. The listener checks the client's role and job hash, and answers with a greeting or a refusal.
+4. The client checks the job hash and sends the first application message, its hello.
+"""
+
+import asyncio
+import contextlib
+import functools
+import random
+import socket
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection
+from typing import Any, TypeAlias
+
+import msgspec
+
+from duotrain.config.consortium import Address, Consortium, Role, decode_certificate
+from duotrain.errors import ConfigError
+from duotrain.net.connection import Connection
+from duotrain.net.control import CONTROL_DECODER, Greeting, receive_control
+from duotrain.net.errors import ConnectionClosed, NetworkError, PeerRefused, ProtocolError
+from duotrain.net.heartbeats import HeartbeatMonitor
+from duotrain.net.identity import Credential, Identity
+from duotrain.net.listener import Listener
+from duotrain.net.probe import PROBE_TIMEOUT_SECONDS, LinkMeasurement, answer_probes, measure_link
+from duotrain.net.sockets import bind_socket, configure_socket, connect_socket
+from duotrain.net.tls import TlsContext
+
+HANDSHAKE_TIMEOUT_SECONDS = 15.0
+MIN_BACKOFF_SECONDS = 0.02
+MAX_BACKOFF_SECONDS = 0.25
+CLOSE_TIMEOUT_SECONDS = 2.0
+_MAX_REMEMBERED_REFUSALS = 4096
+
+ConnectionCallback: TypeAlias = Callable[[Connection], Awaitable[object]]
+
+
+class Endpoint:
+    """Creates connections whose messages are of `message_type`, a union of tagged structs.
+
+    `on_refusal` gets one line for each distinct refusal, by either side. All methods must run in
+    one event loop.
+    """
+
+    def __init__(
+        self,
+        identity: Identity,
+        consortium: Consortium,
+        job_hash: bytes,
+        message_type: Any,
+        on_refusal: Callable[[str], None],
+    ) -> None:
+        self.heartbeats = HeartbeatMonitor()
+        self._consortium = consortium
+        self._credential = select_credential(identity, consortium)
+        self._job_hash = job_hash
+        self._message_decoder = msgspec.msgpack.Decoder(message_type)
+        self._on_refusal = on_refusal
+        self._reported_refusals: set[str] = set()
+        self._parties_by_certificate: dict[bytes, tuple[str, Role]] = {}
+        self._last_connections: dict[Address, Connection] = {}
+        self._listeners: list[Listener] = []
+        self._client_context = self._create_context(is_server=False)
+
+    async def listen(
+        self,
+        bind_address: Address,
+        allowed_roles: Collection[str],
+        on_connection: ConnectionCallback,
+    ) -> Listener:
+        """Run `on_connection` in a new task for each authenticated peer with an allowed role.
+
+        The connection stays open if `on_connection` returns, and is closed if it raises. Probes
+        are answered for every party of the consortium, whatever its role.
+        """
+        context = self._create_context(is_server=True)
+        serve = functools.partial(self._serve_client, context, allowed_roles, on_connection)
+        listener = Listener(await bind_socket(bind_address), serve, self._report_refusal)
+        self._listeners.append(listener)
+        return listener
+
+    async def connect(
+        self, address: Address, expected_name: str, hello: msgspec.Struct
+    ) -> Connection:
+        """Connect to the server `expected_name` and send `hello`. Retry until it succeeds."""
+        previous = self._last_connections.get(address)
+        if previous is not None and isinstance(previous.close_error, PeerRefused):
+            # A caller that reconnects after each refusal of its hello must not spin.
+            await _sleep_with_jitter(MAX_BACKOFF_SECONDS)
+        backoff_seconds = MIN_BACKOFF_SECONDS
+        while True:
+            try:
+                connection = await self._open_connection(address, expected_name, is_probe=False)
+            except NetworkError:
+                await _sleep_with_jitter(backoff_seconds)
+                backoff_seconds = min(2 * backoff_seconds, MAX_BACKOFF_SECONDS)
+            else:
+                connection.message_decoder = self._message_decoder
+                connection.send(hello)
+                self._last_connections[address] = connection
+                return connection
+
+    async def probe(self, address: Address, expected_name: str) -> LinkMeasurement:
+        """Measure the link to a listener. Make one attempt, and raise NetworkError if it fails."""
+        connection = await self._open_connection(address, expected_name, is_probe=True)
+        async with _guard_exchange(connection, "probe", PROBE_TIMEOUT_SECONDS):
+            measurement = await measure_link(connection)
+        connection.close()
+        return measurement
+
+    async def close(self) -> None:
+        """Close all listeners and connections, and give sent messages a bounded time to arrive."""
+        for listener in self._listeners:
+            listener.close()
+        streams = list(self.heartbeats.streams)
+        try:
+            for stream in streams:
+                stream.close(ConnectionClosed("this node is stopping"))
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(CLOSE_TIMEOUT_SECONDS):
+                    for stream in streams:
+                        await stream.wait_released()
+        finally:
+            for stream in streams:
+                stream.abort("this node is stopping")
+
+    async def _open_connection(
+        self, address: Address, expected_name: str, is_probe: bool
+    ) -> Connection:
+        sock = await connect_socket(address)
+        label = f"{expected_name!r} at {address}"
+        connection = self._create_connection(sock, self._client_context, label)
+        async with _guard_exchange(connection, "handshake", HANDSHAKE_TIMEOUT_SECONDS):
+            await self._identify_peer(connection)
+            if connection.peer_name != expected_name:
+                raise ProtocolError(
+                    f"wrong server: {address} has the certificate of {connection.peer_name!r}, "
+                    f"not of {expected_name!r}; check the addresses in the consortium file"
+                )
+            connection.send(Greeting(self._job_hash, is_probe))
+            greeting, _ = await receive_control(connection, Greeting)
+            self._check_job_hash(greeting)
+        return connection
+
+    async def _serve_client(
+        self,
+        context: TlsContext,
+        allowed_roles: Collection[str],
+        on_connection: ConnectionCallback,
+        sock: socket.socket,
+        peer_host: str,
+    ) -> None:
+        configure_socket(sock, peer_host)
+        # The label has no port, so that the retries of one peer give one distinct refusal.
+        connection = self._create_connection(sock, context, f"a client at {peer_host}")
+        with contextlib.suppress(ConnectionClosed):
+            async with _guard_exchange(connection, "handshake", HANDSHAKE_TIMEOUT_SECONDS):
+                await self._identify_peer(connection)
+                connection.stream.peer_label = f"{connection.peer_name!r} at {peer_host}"
+                is_probe = await self._answer_greeting(connection, allowed_roles)
+            if is_probe:
+                async with _guard_exchange(connection, "probe", PROBE_TIMEOUT_SECONDS):
+                    await answer_probes(connection)
+                return
+            try:
+                await on_connection(connection)
+            except BaseException:
+                connection.close()
+                raise
+
+    async def _answer_greeting(
+        self, connection: Connection, allowed_roles: Collection[str]
+    ) -> bool:
+        """Return whether the client is a probe. If it is not, also receive its hello."""
+        greeting, _ = await receive_control(connection, Greeting)
+        if not greeting.is_probe and connection.peer_role not in allowed_roles:
+            raise ProtocolError(
+                f"wrong role: {connection.peer_name!r} has the role {connection.peer_role}, and "
+                f"this address accepts only {' or '.join(sorted(allowed_roles))}; "
+                "check the identity and the address"
+            )
+        self._check_job_hash(greeting)
+        connection.send(Greeting(self._job_hash))
+        if not greeting.is_probe:
+            connection.message_decoder = self._message_decoder
+            connection.hello, _ = await connection.receive()
+        return greeting.is_probe
+
+    async def _identify_peer(self, connection: Connection) -> None:
+        await connection.stream.wait_established()
+        party = self._parties_by_certificate.get(connection.stream.session.get_peer_certificate())
+        if party is None:
+            # OpenSSL also accepts a certificate that a pinned CA certificate has signed.
+            raise ProtocolError("the certificate is unknown; the consortium file must list it")
+        connection.peer_name, connection.peer_role = party
+
+    def _check_job_hash(self, greeting: Greeting) -> None:
+        if greeting.job_hash != self._job_hash:
+            hashes = sorted(job_hash.hex()[:16] for job_hash in (self._job_hash, greeting.job_hash))
+            raise ProtocolError(
+                f"the job hashes differ ({' and '.join(hashes)}); "
+                "use the same job file on both sides"
+            )
+
+    def _create_context(self, is_server: bool) -> TlsContext:
+        """Pin every party for a listener. A client parses only the servers' certificates."""
+        context = TlsContext(self._credential.key_path, is_server)
+        for party, role in self._consortium.iterate_parties():
+            if is_server or role != "silo":
+                for der in map(decode_certificate, party.certificates):
+                    context.trust_certificate(der, party.name)
+                    self._parties_by_certificate[der] = party.name, role
+        return context
+
+    def _create_connection(
+        self, sock: socket.socket, context: TlsContext, label: str
+    ) -> Connection:
+        connection = Connection(sock, context, CONTROL_DECODER, label, self._report_refusal)
+        self.heartbeats.add_stream(connection.stream)
+        return connection
+
+    def _report_refusal(self, reason: str) -> None:
+        if reason not in self._reported_refusals:
+            if len(self._reported_refusals) >= _MAX_REMEMBERED_REFUSALS:
+                self._reported_refusals.clear()
+            self._reported_refusals.add(reason)
+            self._on_refusal(reason)
+
+
+def select_credential(identity: Identity, consortium: Consortium) -> Credential:
+    """Return the newest credential of `identity` that `consortium` pins."""
+    party, _ = consortium.get_party(identity.name)
+    pinned = set(map(decode_certificate, party.certificates))
+    for credential in identity.credentials:
+        with contextlib.suppress(ValueError):
+            if decode_certificate(credential.certificate) in pinned:
+                return credential
+    raise ConfigError(
+        f"the consortium file lists no certificate of the identity in {identity.directory} for "
+        f"{identity.name!r}; add its certificate.pem, or use the party's original identity"
+    )
+
+
+@contextlib.asynccontextmanager
+async def _guard_exchange(
+    connection: Connection, name: str, timeout_seconds: float
+) -> AsyncIterator[None]:
+    """Close `connection` if the block fails, and turn a ProtocolError into a refusal."""
+    try:
+        async with asyncio.timeout(timeout_seconds):
+            yield
+    except TimeoutError:
+        connection.stream.abort(f"the {name} did not finish within {timeout_seconds:g} s")
+    except ProtocolError as error:
+        connection.refuse(str(error))
+    except BaseException:
+        connection.close()
+        raise
+    else:
+        return
+    raise connection.close_error or ConnectionClosed(f"the {name} failed")
+
+
+async def _sleep_with_jitter(max_seconds: float) -> None:
+    await asyncio.sleep(random.uniform(max_seconds / 2, max_seconds))

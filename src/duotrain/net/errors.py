@@ -1,0 +1,23 @@
+"""Errors of the transport. Their messages never quote bytes of a frame."""
+
+from duotrain.errors import DuotrainError
+
+
+class NetworkError(DuotrainError):
+    """An address cannot be bound or reached, or a message exceeds a frame limit."""
+
+
+class ConnectionClosed(NetworkError):
+    """The connection has ended. `reason` says why."""
+
+    def __init__(self, reason: str) -> None:
+        super().__init__(reason)
+        self.reason = reason
+
+
+class PeerRefused(ConnectionClosed):
+    """One side ended the connection on purpose, because of a certificate, a job or a frame."""
+
+
+class ProtocolError(Exception):
+    """The peer's bytes violate TLS or the frame format. It never leaves this package."""

@@ -1,0 +1,150 @@
+"""The frame format, without I/O.
+
+A frame is a 10-byte little-endian prefix, a header and a payload:
+
+    version: u8 | kind: u8 | header_bytes: u32 | payload_bytes: u32
+
+The header of a MESSAGE is a MessagePack-encoded struct, and that of a REFUSAL is UTF-8 text.
+Only a MESSAGE has a payload, which is an array of int64 words.
+"""
+
+import struct
+from collections.abc import Sequence
+from enum import IntEnum
+from typing import Any, NamedTuple
+
+import msgspec
+import numpy as np
+
+from duotrain.net.errors import NetworkError, ProtocolError
+from duotrain.ring.types import Words
+
+PROTOCOL_VERSION = 1
+MAX_HEADER_BYTES = 64 * 2**20
+MAX_PAYLOAD_BYTES = 2**30
+MAX_REASON_LENGTH = 1000
+PREFIX = struct.Struct("<BBII")
+_WORD_BYTES = 8
+_TLS_RECORD_BYTES = 16384
+
+
+class FrameKind(IntEnum):
+    """The second byte of the prefix."""
+
+    MESSAGE = 1
+    HEARTBEAT = 2
+    REFUSAL = 3
+
+
+class Frame(NamedTuple):
+    """A complete frame. The receiver owns `header` and `payload`."""
+
+    kind: int
+    header: bytearray
+    payload: Words
+
+
+HEARTBEAT_FRAME = PREFIX.pack(PROTOCOL_VERSION, FrameKind.HEARTBEAT, 0, 0)
+_KINDS = frozenset(FrameKind)
+
+
+def encode_message(message: msgspec.Struct, arrays: Sequence[Words]) -> list[bytes | memoryview]:
+    """Return a MESSAGE frame as non-empty parts. Large contiguous arrays are not copied."""
+    header = msgspec.msgpack.encode(message)
+    views = [_view_bytes(array) for array in arrays if array.size]
+    payload_bytes = sum(map(len, views))
+    if len(header) > MAX_HEADER_BYTES or payload_bytes > MAX_PAYLOAD_BYTES:
+        raise NetworkError(
+            f"cannot send {type(message).__name__}: {_describe_excess(len(header))}; "
+            "reduce batch_size or the model's size, or add workers"
+        )
+    head = PREFIX.pack(PROTOCOL_VERSION, FrameKind.MESSAGE, len(header), payload_bytes) + header
+    if len(head) + payload_bytes <= _TLS_RECORD_BYTES:
+        return [b"".join([head, *views])]
+    return [head, *views]
+
+
+def encode_refusal(reason: str) -> bytes:
+    """Return a REFUSAL frame."""
+    header = reason[:MAX_REASON_LENGTH].encode(errors="replace")
+    return PREFIX.pack(PROTOCOL_VERSION, FrameKind.REFUSAL, len(header), 0) + header
+
+
+def decode_message(decoder: msgspec.msgpack.Decoder[Any], header: bytearray) -> Any:
+    """Decode a MESSAGE header. The error of msgspec is dropped, because it may quote a value."""
+    try:
+        return decoder.decode(header)
+    except (msgspec.MsgspecError, ValueError, RecursionError):
+        raise _create_malformed_error("the header is not a valid message") from None
+
+
+def decode_refusal(header: bytearray) -> str:
+    """Decode a REFUSAL header into one line that is safe to print on a terminal."""
+    text = header.decode(errors="replace")[:MAX_REASON_LENGTH]
+    return "".join(character if character.isprintable() else " " for character in text)
+
+
+class FrameDecoder:
+    """An incremental decoder that has each part of a frame written into its final buffer.
+
+    Write into the start of `buffer`, which is never empty, then call `advance`. Sizes are checked
+    before any allocation. The decoder must be discarded after a ProtocolError.
+    """
+
+    def __init__(self) -> None:
+        self._prefix = memoryview(bytearray(PREFIX.size))
+        self._frame: Frame | None = None
+        self._next_buffers: list[memoryview] = []
+        self.buffer = self._prefix
+
+    def advance(self, byte_count: int) -> Frame | None:
+        """Account for `byte_count` bytes written into `buffer`. Return a frame that they end."""
+        if byte_count < len(self.buffer):
+            self.buffer = self.buffer[byte_count:]
+            return None
+        if self._frame is None:
+            self._frame = self._allocate_frame()
+        if self._next_buffers:
+            self.buffer = self._next_buffers.pop()
+            return None
+        frame, self._frame, self.buffer = self._frame, None, self._prefix
+        return frame
+
+    def _allocate_frame(self) -> Frame:
+        version, kind, header_bytes, payload_bytes = PREFIX.unpack(self._prefix)
+        if version != PROTOCOL_VERSION:
+            raise ProtocolError(
+                f"the protocol versions differ ({PROTOCOL_VERSION} and {version}); "
+                "install the same duotrain release on both sides"
+            )
+        if kind not in _KINDS:
+            raise _create_malformed_error("unknown frame kind")
+        if header_bytes > MAX_HEADER_BYTES or payload_bytes > MAX_PAYLOAD_BYTES:
+            raise ProtocolError(f"oversized frame: {_describe_excess(header_bytes)}")
+        if payload_bytes % _WORD_BYTES or (payload_bytes and kind != FrameKind.MESSAGE):
+            raise _create_malformed_error("invalid payload length")
+        header = bytearray(header_bytes)
+        payload = np.empty(payload_bytes // _WORD_BYTES, np.int64)
+        if payload_bytes:
+            self._next_buffers.append(payload.data.cast("B"))
+        if header_bytes:
+            self._next_buffers.append(memoryview(header))
+        return Frame(kind, header, payload)
+
+
+def _view_bytes(array: Words) -> memoryview:
+    if array.dtype != np.int64:
+        raise TypeError(f"a payload array must have dtype int64, not {array.dtype}")
+    return array.ravel().data.cast("B")
+
+
+def _describe_excess(header_bytes: int) -> str:
+    if header_bytes > MAX_HEADER_BYTES:
+        return f"the header exceeds the limit of {MAX_HEADER_BYTES} bytes"
+    return f"the payload exceeds the limit of {MAX_PAYLOAD_BYTES} bytes"
+
+
+def _create_malformed_error(problem: str) -> ProtocolError:
+    return ProtocolError(
+        f"malformed frame: {problem}; check that both sides run the same duotrain release"
+    )

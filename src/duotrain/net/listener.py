@@ -1,0 +1,61 @@
+"""Accepts TCP connections and runs one task for each."""
+
+import asyncio
+import socket
+from collections.abc import Callable, Coroutine
+from typing import Any
+
+from duotrain.config.consortium import Address
+from duotrain.net.sockets import describe_os_error
+
+_ACCEPT_RETRY_SECONDS = 0.1
+
+
+class Listener:
+    """Calls `start_connection(sock, peer_host)` for each client and runs the returned coroutine."""
+
+    def __init__(
+        self,
+        sock: socket.socket,
+        start_connection: Callable[[socket.socket, str], Coroutine[Any, Any, None]],
+        on_problem: Callable[[str], None],
+    ) -> None:
+        self.address = Address(*sock.getsockname()[:2])
+        self._socket = sock
+        self._start_connection = start_connection
+        self._on_problem = on_problem
+        self._loop = asyncio.get_running_loop()
+        self._tasks: set[asyncio.Task[None]] = set()
+        self._is_closed = False
+        self._resume_accepting()
+
+    def close(self) -> None:
+        """Release the port and cancel the unfinished tasks, which closes their connections."""
+        if not self._is_closed:
+            self._is_closed = True
+            self._loop.remove_reader(self._socket.fileno())
+            self._socket.close()
+            for task in self._tasks:
+                task.cancel()
+
+    def _resume_accepting(self) -> None:
+        if not self._is_closed:
+            self._loop.add_reader(self._socket.fileno(), self._accept_clients)
+
+    def _accept_clients(self) -> None:
+        while True:
+            try:
+                sock, peer_address = self._socket.accept()
+            except (BlockingIOError, ConnectionAbortedError):
+                return
+            except OSError as error:
+                self._loop.remove_reader(self._socket.fileno())
+                self._loop.call_later(_ACCEPT_RETRY_SECONDS, self._resume_accepting)
+                self._on_problem(
+                    f"cannot accept a connection on {self.address}: {describe_os_error(error)}; "
+                    "check the limit on open files (ulimit -n)"
+                )
+                return
+            task = self._loop.create_task(self._start_connection(sock, peer_address[0]))
+            self._tasks.add(task)
+            task.add_done_callback(self._tasks.discard)

@@ -1,0 +1,115 @@
+"""Creates non-blocking TCP sockets. All socket options are set in `configure_socket`."""
+
+import asyncio
+import contextlib
+import errno
+import functools
+import ipaddress
+import os
+import resource
+import socket
+from pathlib import Path
+
+from duotrain.config.consortium import Address
+from duotrain.net.errors import NetworkError
+
+# Above the bandwidth-delay product of 1 Gbit/s at 80 ms, which is 10 MB.
+SOCKET_BUFFER_BYTES = 16 * 2**20
+# Allows one retransmitted SYN. A new attempt is faster than TCP's exponential backoff.
+CONNECT_TIMEOUT_SECONDS = 1.5
+LISTEN_BACKLOG = 4096
+
+
+def configure_socket(sock: socket.socket, peer_host: str) -> None:
+    """Set the options of a connection to the IP address `peer_host`."""
+    sock.setblocking(False)
+    sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    for option, direction in ((socket.SO_SNDBUF, "wmem"), (socket.SO_RCVBUF, "rmem")):
+        if _exceeds_autotuning_limit(direction):
+            sock.setsockopt(socket.SOL_SOCKET, option, SOCKET_BUFFER_BYTES)
+    if hasattr(socket, "TCP_CONGESTION") and ipaddress.ip_address(peer_host).is_loopback:
+        # Loopback has no congestion, and BBR's pacing timers cost CPU (journal/transport.md).
+        # Other links keep the system's algorithm.
+        with contextlib.suppress(OSError):
+            sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"reno")
+
+
+async def connect_socket(address: Address) -> socket.socket:
+    """Connect to the first IP address of `address` that answers."""
+    loop = asyncio.get_running_loop()
+    problem = "no IP address"
+    for family, socket_address in await _resolve_address(address):
+        try:
+            with contextlib.ExitStack() as cleanup:
+                sock = cleanup.enter_context(socket.socket(family, socket.SOCK_STREAM))
+                # Lets a node on this machine bind its port even if this socket was assigned it.
+                sock.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+                configure_socket(sock, socket_address[0])
+                async with asyncio.timeout(CONNECT_TIMEOUT_SECONDS):
+                    await loop.sock_connect(sock, socket_address)
+                if sock.getsockname() == sock.getpeername():
+                    # TCP simultaneous open: no listener, and the kernel chose the same port.
+                    raise OSError(errno.ECONNREFUSED, "")
+                cleanup.pop_all()
+                return sock
+        except TimeoutError:
+            problem = f"no answer within {CONNECT_TIMEOUT_SECONDS} s"
+        except OSError as error:
+            problem = describe_os_error(error)
+    raise NetworkError(
+        f"cannot connect to {address}: {problem}; check that the node is running and that "
+        "firewalls allow the port"
+    )
+
+
+async def bind_socket(address: Address) -> socket.socket:
+    """Listen on the first IP address of `address`."""
+    _raise_file_limit()
+    family, socket_address = (await _resolve_address(address))[0]
+    try:
+        sock = socket.create_server(socket_address, family=family, backlog=LISTEN_BACKLOG)
+    except OSError as error:
+        raise NetworkError(
+            f"cannot listen on {address}: {describe_os_error(error)}; stop the process that uses "
+            "the port, or bind an address of this machine"
+        ) from error
+    sock.setblocking(False)
+    return sock
+
+
+def describe_os_error(error: OSError) -> str:
+    """Return the system's text for `error`, without the arguments that wrappers append."""
+    return os.strerror(error.errno).lower() if error.errno else str(error)
+
+
+async def _resolve_address(address: Address) -> list[tuple[int, tuple[str, int]]]:
+    loop = asyncio.get_running_loop()
+    try:
+        results = await loop.getaddrinfo(address.host, address.port, type=socket.SOCK_STREAM)
+    except (OSError, UnicodeError) as error:
+        raise NetworkError(
+            f"cannot resolve the host name of {address}; check its spelling and DNS"
+        ) from error
+    return [(result[0], result[4]) for result in results]  # type: ignore[misc]
+
+
+@functools.cache
+def _exceeds_autotuning_limit(direction: str) -> bool:
+    """Return whether an explicit "wmem" or "rmem" size is larger than Linux would choose.
+
+    Setting a size disables autotuning, and the kernel caps the size at net.core.*mem_max before
+    doubling it. With stock limits that would shrink the buffer to 416 KiB.
+    """
+    try:
+        explicit_limit = int(Path(f"/proc/sys/net/core/{direction}_max").read_text())
+        autotuning_limit = int(Path(f"/proc/sys/net/ipv4/tcp_{direction}").read_text().split()[2])
+    except OSError:
+        return False
+    return 2 * min(explicit_limit, SOCKET_BUFFER_BYTES) > autotuning_limit
+
+
+def _raise_file_limit() -> None:
+    """Raise the soft limit on open files, whose usual 1,024 is too low for 1,000 silos."""
+    _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    with contextlib.suppress(ValueError, OSError):
+        resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
