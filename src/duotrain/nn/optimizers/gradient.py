@@ -1,0 +1,89 @@
+"""The fixed-point gradient that enters the update rule: clipped, with weight decay, and bounded."""
+
+import math
+
+from duotrain.config.job import Job
+from duotrain.errors import ConfigError
+from duotrain.mpc.engine import Engine, T
+
+MAX_GRADIENT_SUM = 2**61
+CLIP_FACTOR_BITS = 26
+CLIP_MARGIN = 1.01
+"""A clipped element exceeds max_grad_norm by less than this factor, plus the factor's rounding."""
+
+TRUNCATION_BOUND = 0.999 * 2**62
+"""`Engine.truncate` accepts this magnitude for every shift up to 52."""
+
+
+def get_bit_count(bound: float) -> int:
+    """Return the least integer n with bound < 2**n, without the platform's `log2`."""
+    return math.frexp(bound)[1]
+
+
+def get_excess_bits(bound: float, limit: float) -> int:
+    """Return the least shift, which may be negative, with bound / 2**shift < limit."""
+    return get_bit_count(bound / limit)
+
+
+async def shift_right(engine: Engine[T], value: T, shift: int) -> T:
+    """Divide by 2**shift and round. A negative shift multiplies, modulo 2**64."""
+    if shift > 0:
+        return await engine.truncate(value, shift)
+    shifted: T = value * (2**-shift if shift > -63 else 0) if shift else value
+    return shifted
+
+
+def create_budget_error(cause: str) -> ConfigError:
+    return ConfigError(
+        f"the optimizer does not fit the 64-bit budget of the server layers: {cause}"
+    )
+
+
+class GradientPlan:
+    """`compute_gradient` returns words of at most `bound`, each worth `unit` of mean gradient.
+
+    `bound` is at most bound_limit. `weight_bound` is in units of the weights' rounded copy.
+    """
+
+    def __init__(
+        self,
+        job: Job,
+        fraction_bits: int,
+        sum_bound: float,
+        decay_per_weight_word: float,
+        weight_bound: float,
+        bound_limit: float,
+    ) -> None:
+        unit = 2.0**-fraction_bits / job.training.batch_size
+        real_bound = sum_bound * unit
+        max_norm = job.training.max_grad_norm
+        self._is_clipped = max_norm is not None
+        if max_norm is not None:
+            # The product with the factor is small whenever the gradient is large, so its scale
+            # follows from max_norm.
+            real_bound = CLIP_MARGIN * min(real_bound, max_norm + real_bound / 2**CLIP_FACTOR_BITS)
+        real_bound += decay_per_weight_word * weight_bound
+        # Rounding the gradient and the decay coefficient adds less than the slack.
+        slack = 2**CLIP_FACTOR_BITS + weight_bound
+        shift = get_excess_bits(real_bound / unit, bound_limit - slack)
+        if not self._is_clipped:
+            shift = max(shift, 0)
+        self.unit = math.ldexp(unit, shift)
+        self.bound = real_bound / self.unit + slack
+        self._shift = shift + CLIP_FACTOR_BITS * self._is_clipped
+        self._decay = round(decay_per_weight_word / self.unit)
+        if self._shift > 52:
+            raise create_budget_error("lower weight_decay")
+
+    async def compute_gradient(
+        self, engine: Engine[T], gradient_sum: T, weights: T, clip_factor: T | None
+    ) -> T:
+        if (clip_factor is not None) != self._is_clipped:
+            raise ValueError("pass clip_factor exactly if the job sets max_grad_norm")
+        gradient = await shift_right(engine, gradient_sum, self._shift)
+        if clip_factor is not None:
+            operands = await engine.mask(engine.concatenate([gradient, clip_factor]))
+            gradient = engine.multiply(operands[:-1], operands[-1:])
+        if self._decay:
+            gradient = gradient + weights * self._decay
+        return gradient

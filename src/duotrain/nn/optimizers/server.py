@@ -1,0 +1,99 @@
+"""The update of the server weights in fixed point, on any engine.
+
+A master weight is two words: the rounded copy that products use, and a residual of at most half
+its unit. So the residual's scale depends on the size of one step and not on the weight, and one
+truncation moves its overflow to the rounded copy.
+"""
+
+import math
+
+import numpy as np
+
+from duotrain.config.job import Job
+from duotrain.mpc.engine import Engine, T
+from duotrain.nn.optimizers.gradient import (
+    MAX_GRADIENT_SUM,
+    TRUNCATION_BOUND,
+    GradientPlan,
+    create_budget_error,
+    get_excess_bits,
+)
+from duotrain.nn.optimizers.rule import UpdateRule
+from duotrain.nn.optimizers.sgd import FixedSgd
+from duotrain.ring.fixed import decode_fixed, encode_fixed
+from duotrain.ring.types import Floats, Words
+
+MIN_RESIDUAL_BITS = 8
+MAX_RESIDUAL_BITS = 52
+
+
+class ServerOptimizer:
+    """The state's rows are the rounded copy, the residual, then the rule's own slots.
+
+    No word can overflow while abs(gradient_sum) <= gradient_sum_bound, the weights before each
+    update are within weight_limit, and the clip factor is `GradientClipper`'s for this gradient.
+    SGD needs one truncation less if gradient_sum_bound leaves 1% of room below 2**61.
+    """
+
+    def __init__(
+        self,
+        job: Job,
+        gradient_fraction_bits: int,
+        weight_fraction_bits: int,
+        weight_limit: float,
+        gradient_sum_bound: float = MAX_GRADIENT_SUM,
+    ) -> None:
+        self._rule = rule = UpdateRule(job.training)
+        self._weight_bits = weight_fraction_bits
+        weight_unit = 2.0**-weight_fraction_bits
+        fixed_rule_type = FixedSgd
+        self._gradient = GradientPlan(
+            job,
+            gradient_fraction_bits,
+            gradient_sum_bound,
+            rule.gradient_decay * weight_unit,
+            weight_limit / weight_unit,
+            fixed_rule_type.GRADIENT_LIMIT,
+        )
+        self._fixed_rule = fixed_rule_type(rule, self._gradient)
+        self.slot_count = 2 + self._fixed_rule.slot_count
+
+        decay_bound = (
+            2 * rule.spec.lr * rule.decoupled_decay * weight_limit
+        )  # Twice: it is rounded.
+        residual_bound = self._fixed_rule.change_bound + decay_bound + weight_unit
+        self.weight_bound = weight_limit + residual_bound
+        free_bits = -get_excess_bits(residual_bound / weight_unit, TRUNCATION_BOUND)
+        self._residual_bits = min(free_bits, MAX_RESIDUAL_BITS)
+        if free_bits < MIN_RESIDUAL_BITS:
+            raise create_budget_error("lower lr, momentum or precision.gradient_scale")
+
+    def create_state(self, weights: Floats) -> Words:
+        state = np.zeros((self.slot_count, weights.size), np.int64)
+        state[0] = encode_fixed(weights, self._weight_bits)
+        residual = weights - decode_fixed(state[0], self._weight_bits)
+        state[1] = encode_fixed(residual, self._weight_bits + self._residual_bits)
+        return state
+
+    def decode_weights(self, state: Words) -> Floats:
+        residual = decode_fixed(state[1], self._weight_bits + self._residual_bits)
+        return decode_fixed(state[0], self._weight_bits) + residual
+
+    async def update(
+        self, engine: Engine[T], state: T, gradient_sum: T, step: int, clip_factor: T | None = None
+    ) -> T:
+        """Return the state after a 1-based step. Columns are independent of each other."""
+        rates, weights = self._rule.compute_rates(step), state[0]
+        gradient = await self._gradient.compute_gradient(engine, gradient_sum, weights, clip_factor)
+        change, slots = await self._fixed_rule.compute_change(
+            engine, state[2:], gradient, rates, self._weight_bits + self._residual_bits
+        )
+        residual = state[1] - change
+        if rates.weight_rate:
+            decay = round(math.ldexp(rates.weight_rate, self._residual_bits))
+            residual = residual - weights * decay
+        residual = await engine.mask(residual)
+        carry = await engine.truncate(residual, self._residual_bits)
+        rows = [weights + carry, residual - carry * 2**self._residual_bits, *slots]
+        result: T = engine.concatenate(rows).reshape(state.shape)
+        return result
