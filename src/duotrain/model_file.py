@@ -6,18 +6,20 @@ writes the same bytes.
 """
 
 import hashlib
-import os
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
+from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
+from typing import BinaryIO
 
 import msgspec
 import numpy as np
 import safetensors.numpy
 
+from duotrain.commit.files import create_directory, sync_path, translate_os_errors
 from duotrain.config.job import Job
 from duotrain.data.statistics import Statistics
-from duotrain.errors import ConfigError, StorageError
+from duotrain.errors import ConfigError
 from duotrain.ring.types import Floats
 
 FORMAT_VERSION = 1
@@ -74,7 +76,7 @@ def write_model(
         std=statistics.std.tolist(),
     )
     content = safetensors.numpy.save(
-        {name: np.ascontiguousarray(tensor, dtype=np.float64) for name, tensor in tensors.items()},
+        {name: np.asarray(tensor, np.float64, order="C") for name, tensor in tensors.items()},
         metadata={_METADATA_KEY: msgspec.json.encode(metadata, order="sorted").decode()},
     )
     replace_file(path, content)
@@ -105,7 +107,7 @@ def read_model(path: Path) -> Model:
 
 
 def read_warm_start(job: Job, shapes: Mapping[str, tuple[int, ...]]) -> dict[str, Floats]:
-    """Return the tensors named in `shapes` from the job's warm-start file, or {} without one."""
+    """Return the warm-start file's tensors, which must have exactly `shapes`; {} without a file."""
     if job.model.warm_start is None:
         return {}
     path = Path(job.model.warm_start)
@@ -116,6 +118,11 @@ def read_warm_start(job: Job, shapes: Mapping[str, tuple[int, ...]]) -> dict[str
                 f"model.warm_start: {path} was trained with a different data.{key}; "
                 "declare the same input columns in the same order"
             )
+    if unused_names := sorted(model.tensors.keys() - shapes.keys()):
+        raise ConfigError(
+            f"model.warm_start: the job has no layer for {unused_names[0]} of {path}; "
+            "declare the same layers"
+        )
     for name, shape in shapes.items():
         found = model.tensors[name].shape if name in model.tensors else "no such tensor"
         if found != shape:
@@ -123,7 +130,7 @@ def read_warm_start(job: Job, shapes: Mapping[str, tuple[int, ...]]) -> dict[str
                 f"model.warm_start: the job needs {name} with shape {shape}, but {path} has "
                 f"{found}; declare the same layers"
             )
-    return {name: model.tensors[name] for name in shapes}
+    return model.tensors
 
 
 def write_result(directory: Path, result: Mapping[str, object]) -> None:
@@ -133,21 +140,22 @@ def write_result(directory: Path, result: Mapping[str, object]) -> None:
 
 
 def replace_file(path: Path, content: bytes) -> None:
-    """Write `content` so that, after a crash, `path` holds either all of it or its old content."""
+    """Replace `path` atomically and durably."""
+    with open_replacement(path) as file:
+        file.write(content)
+
+
+@contextmanager
+def open_replacement(path: Path) -> Iterator[BinaryIO]:
+    """Yield a file that replaces `path` at the end. After an error or a crash, it does not."""
     temporary_path = path.with_name(f".{path.name}.tmp")
-    try:
-        path.parent.mkdir(parents=True, exist_ok=True)
-        with temporary_path.open("wb") as file:
-            file.write(content)
-            file.flush()
-            os.fsync(file.fileno())
-        temporary_path.replace(path)
-        directory_descriptor = os.open(path.parent, os.O_RDONLY)
+    with translate_os_errors(path):
+        create_directory(path.parent)
         try:
-            os.fsync(directory_descriptor)
+            with temporary_path.open("wb") as file:
+                yield file
+            sync_path(temporary_path)
+            temporary_path.replace(path)
         finally:
-            os.close(directory_descriptor)
-    except OSError as error:
-        raise StorageError(
-            f"cannot write {path} ({error.strerror}); free disk space or choose a writable path"
-        ) from error
+            temporary_path.unlink(missing_ok=True)
+        sync_path(path.parent)

@@ -1,0 +1,20 @@
+"""Converts a run's model file to the format that the output's suffix names."""
+
+from pathlib import Path
+
+from duotrain.errors import ConfigError
+from duotrain.model_file import read_model, replace_file, write_model
+
+
+def export_model(model_path: Path, output_path: Path) -> None:
+    """Verify the model file, and write it as .safetensors or as .onnx with the preprocessing."""
+    suffix = output_path.suffix.lower()
+    if suffix not in (".safetensors", ".onnx"):
+        raise ConfigError(f"cannot export to {output_path}; end its name in .safetensors or .onnx")
+    model = read_model(model_path)
+    if suffix == ".safetensors":
+        write_model(output_path, model.job, model.tensors, model.statistics, model.step)
+    else:
+        from duotrain.onnx_export import build_onnx_model
+
+        replace_file(output_path, build_onnx_model(model).SerializeToString())

@@ -1,0 +1,219 @@
+"""Builds an ONNX graph from raw column values to scores, in float64.
+
+The input "numeric" is [rows, len(data.numeric)] with NaN for null. The input "categorical" is
+[rows, len(data.categorical)] text in sorted column order, as `normalize_category` returns it, with
+"" for null. A job without columns of a kind has no such input. The outputs are "logits" and
+"scores". Only hashed columns need an operator outside the standard: ONNX Runtime's MurmurHash3.
+"""
+
+import io
+import json
+import warnings
+from collections.abc import Sequence
+from typing import Any
+
+import numpy as np
+import onnx
+from numpy.typing import ArrayLike
+from onnx import TensorProto, helper, numpy_helper
+
+from duotrain.config.job import (
+    CategoricalSpec,
+    CrossEntropySpec,
+    LayerNormSpec,
+    LayerSpec,
+    LinearSpec,
+    MseSpec,
+    ReluSpec,
+    TorchSpec,
+    normalize_category,
+)
+from duotrain.data.rows import FEATURE_FRACTION_BITS
+from duotrain.errors import ConfigError
+from duotrain.model_file import FORMAT_VERSION, Model, compute_model_digest
+from duotrain.nn.float_model import iterate_layers
+from duotrain.nn.inputs import get_embedding_name
+from duotrain.nn.parameters import ParameterLayout
+from duotrain.nn.torch_model import TorchModule
+
+_STANDARD_DOMAIN, _ML_DOMAIN, _RUNTIME_DOMAIN = "", "ai.onnx.ml", "com.microsoft"
+_OPSET_VERSIONS = {_STANDARD_DOMAIN: 17, _ML_DOMAIN: 3, _RUNTIME_DOMAIN: 1}
+_IR_VERSION = 8
+
+
+class _GraphBuilder:
+    """Every method returns the name of the value that it adds."""
+
+    def __init__(self, model: Model) -> None:
+        self.model = model
+        self.inputs: list[onnx.ValueInfoProto] = []
+        self.nodes: list[onnx.NodeProto] = []
+        self.initializers: list[TensorProto] = []
+
+    def add_input(self, name: str, element_type: int, width: int) -> str:
+        self.inputs.append(helper.make_tensor_value_info(name, element_type, ["rows", width]))
+        return name
+
+    def add_constant(self, values: ArrayLike, name: str | None = None) -> str:
+        name = name or f"constant_{len(self.initializers)}"
+        self.initializers.append(numpy_helper.from_array(np.asarray(values), name))
+        return name
+
+    def add_parameter(self, name: str) -> str:
+        return self.add_constant(self.model.tensors[name], name)
+
+    def add_node(
+        self, operator: str, *inputs: str, output: str | None = None, **attributes: Any
+    ) -> str:
+        output = output or f"{operator}_{len(self.nodes)}"
+        self.nodes.append(helper.make_node(operator, inputs, [output], **attributes))
+        return output
+
+
+def build_onnx_model(model: Model) -> onnx.ModelProto:
+    """Return the graph. Its metadata lists the columns of each input as JSON."""
+    job, builder = model.job, _GraphBuilder(model)
+    values = builder.add_node(
+        "Concat", *_add_numeric_inputs(builder), *_add_categorical_inputs(builder), axis=1
+    )
+    for name, spec, width in iterate_layers(job):
+        values = _add_layer(builder, name, spec, width, values)
+    logits = builder.add_node("Identity", values, output="logits")
+    operators = {CrossEntropySpec: "Softmax", MseSpec: "Identity"}
+    scores = builder.add_node(
+        operators.get(type(job.model.loss), "Sigmoid"), logits, output="scores"
+    )
+    outputs = [
+        helper.make_tensor_value_info(name, TensorProto.DOUBLE, ["rows", job.get_output_width()])
+        for name in (scores, logits)
+    ]
+    domains = sorted({node.domain for node in builder.nodes})
+    result = helper.make_model(
+        helper.make_graph(builder.nodes, job.name, builder.inputs, outputs, builder.initializers),
+        producer_name="duotrain",
+        model_version=FORMAT_VERSION,
+        ir_version=_IR_VERSION,
+        opset_imports=[helper.make_opsetid(domain, _OPSET_VERSIONS[domain]) for domain in domains],
+    )
+    properties = {
+        "numeric_columns": json.dumps(job.data.numeric),
+        "categorical_columns": json.dumps(sorted(job.data.categorical)),
+        "step": str(model.step),
+        "model_digest": compute_model_digest(model.tensors),
+    }
+    helper.set_model_props(result, properties)
+    return result
+
+
+def _add_numeric_inputs(builder: _GraphBuilder) -> Sequence[str]:
+    data, statistics = builder.model.job.data, builder.model.statistics
+    if not data.numeric:
+        return []
+    add_node, add_constant = builder.add_node, builder.add_constant
+    values = builder.add_input("numeric", TensorProto.DOUBLE, len(data.numeric))
+    if data.log1p:
+        magnitudes = add_node("Log", add_node("Add", add_node("Abs", values), add_constant(1.0)))
+        signed = add_node("Mul", add_node("Sign", values), magnitudes)
+        needs_log1p = add_constant([name in data.log1p for name in data.numeric])
+        values = add_node("Where", needs_log1p, signed, values)
+    values = add_node("Sub", values, add_constant(statistics.mean, "mean"))
+    values = add_node("Div", values, add_constant(statistics.std, "std"))
+    values = add_node("Where", add_node("IsNaN", values), add_constant(0.0), values)
+    # Training and `predict` see features that are rounded like this.
+    scale = add_constant(2.0**FEATURE_FRACTION_BITS)
+    words = add_node("Floor", add_node("Add", add_node("Mul", values, scale), add_constant(0.5)))
+    return [add_node("Div", words, scale)]
+
+
+def _add_categorical_inputs(builder: _GraphBuilder) -> Sequence[str]:
+    columns = sorted(builder.model.job.data.categorical.items())
+    if not columns:
+        return []
+    add_node, add_constant = builder.add_node, builder.add_constant
+    texts = builder.add_input("categorical", TensorProto.STRING, len(columns))
+    parts = []
+    for column_index, (name, spec) in enumerate(columns):
+        column = add_node("Gather", texts, add_constant(column_index), axis=1)
+        indexes = _add_category_indexes(builder, spec, column)
+        if spec.embedding_dim is None:
+            indexes = add_node("Unsqueeze", indexes, add_constant([1]))
+            matches = add_node("Equal", indexes, add_constant(np.arange(spec.category_count)))
+            parts.append(add_node("Cast", matches, to=TensorProto.DOUBLE))
+        else:
+            parts.append(
+                add_node("Gather", builder.add_parameter(get_embedding_name(name)), indexes)
+            )
+    return parts
+
+
+def _add_category_indexes(builder: _GraphBuilder, spec: CategoricalSpec, texts: str) -> str:
+    if spec.values is None:
+        hashes = builder.add_node("MurmurHash3", texts, domain=_RUNTIME_DOMAIN, positive=1, seed=0)
+        hashes = builder.add_node("Cast", hashes, to=TensorProto.INT64)
+        return builder.add_node("Mod", hashes, builder.add_constant(spec.category_count))
+    indexes_by_text = {
+        text: index
+        for index, value in enumerate(spec.values)
+        for text in (normalize_category(value), str(value))
+    }
+    return builder.add_node(
+        "LabelEncoder",
+        texts,
+        domain=_ML_DOMAIN,
+        keys_strings=list(indexes_by_text),
+        values_int64s=list(indexes_by_text.values()),
+        default_int64=len(spec.values),
+    )
+
+
+def _add_layer(builder: _GraphBuilder, name: str, spec: LayerSpec, width: int, inputs: str) -> str:
+    match spec:
+        case LinearSpec():
+            suffixes = ("weight", "bias") if spec.bias else ("weight",)
+            parameters = [builder.add_parameter(f"{name}.{suffix}") for suffix in suffixes]
+            return builder.add_node("Gemm", inputs, *parameters, transB=1)
+        case ReluSpec():
+            return builder.add_node("Relu", inputs)
+        case LayerNormSpec():
+            weight, bias = (builder.add_parameter(f"{name}.{key}") for key in ("weight", "bias"))
+            return builder.add_node("LayerNormalization", inputs, weight, bias, epsilon=spec.eps)
+        case TorchSpec():
+            return _add_torch_module(builder, name, spec, width, inputs)
+        case _:  # Dropout is the identity in evaluation.
+            return inputs
+
+
+def _add_torch_module(
+    builder: _GraphBuilder, name: str, spec: TorchSpec, width: int, inputs: str
+) -> str:
+    """Inline the module's trace in float32, because runtimes lack many operators in float64."""
+    module = TorchModule(name, spec, width, builder.model.job.seed, ParameterLayout()).module
+    import torch
+
+    for parameter_name, parameter in module.named_parameters():
+        parameter.data = torch.tensor(builder.model.tensors[f"{name}.{parameter_name}"])
+    buffer: Any = io.BytesIO()
+    try:
+        with warnings.catch_warnings(action="ignore", category=DeprecationWarning):
+            torch.onnx.export(
+                module.float().eval(),
+                (torch.zeros(2, width),),
+                buffer,
+                input_names=["inputs"],
+                output_names=["outputs"],
+                dynamic_axes={"inputs": {0: "rows"}, "outputs": {0: "rows"}},
+                opset_version=_OPSET_VERSIONS[_STANDARD_DOMAIN],
+                dynamo=False,
+            )
+    except RuntimeError as error:
+        raise ConfigError(
+            f"{name}: PyTorch cannot convert {spec.factory} to ONNX "
+            f"({str(error).splitlines()[0]}); export the model as .safetensors"
+        ) from error
+    graph = onnx.compose.add_prefix_graph(
+        onnx.load_from_string(buffer.getvalue()).graph, f"{name}/"
+    )
+    builder.add_node("Cast", inputs, output=f"{name}/inputs", to=TensorProto.FLOAT)
+    builder.nodes += graph.node
+    builder.initializers += graph.initializer
+    return builder.add_node("Cast", f"{name}/outputs", to=TensorProto.DOUBLE)
