@@ -90,7 +90,7 @@ def serve_metrics(monitor: Monitor, address: Address) -> Iterator[None]:
             else:
                 self.send_error(HTTPStatus.NOT_FOUND)
 
-        def log_message(self, format: str, *args: object) -> None:
+        def log_message(self, *arguments: object) -> None:
             """Keep scrapes out of the node's log."""
 
         def _send_body(self, code: HTTPStatus, content_type: str, body: bytes) -> None:

@@ -1,0 +1,165 @@
+"""The Python API: the work of the commands, as typed functions.
+
+Every function raises a subclass of `duotrain.errors.DuotrainError` for invalid input. Modules that
+load PyArrow or ONNX are imported on first use.
+"""
+
+import os
+import tempfile
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any, Literal
+
+import numpy as np
+
+from duotrain.config.job import load_job
+from duotrain.data.batches import BatchStream
+from duotrain.data.table import find_silo_files, scan_table
+from duotrain.errors import ConfigError
+from duotrain.launcher.local import Launcher, LocalOptions
+from duotrain.launcher.run_directory import ORCHESTRATOR
+from duotrain.model_file import MODEL_FILE_NAME, compute_model_digest, read_model
+from duotrain.ring.types import Words
+from duotrain.run_status import RunStatus, get_run_status
+from duotrain.step_log import read_plans
+
+PathLike = str | os.PathLike[str]
+Arithmetic = Literal["fixed", "float64"]
+
+
+@dataclass(frozen=True)
+class Verification:
+    """The digests after `step`: of the run's released model, and of the central replay."""
+
+    step: int
+    run_digest: str
+    reference_digest: str
+
+    @property
+    def is_equal(self) -> bool:
+        return self.run_digest == self.reference_digest
+
+
+def train_local(
+    job_path: PathLike,
+    data_directory: PathLike,
+    run_directory: PathLike,
+    *,
+    steps: int | None = None,
+    worker_count: int | None = None,
+    replica_count: int = 1,
+    on_status: Callable[[RunStatus], None] | None = None,
+) -> dict[str, Any]:
+    """Train or resume with every party in its own process. Return the content of result.json."""
+    paths = Path(job_path), Path(data_directory), Path(run_directory)
+    return Launcher(LocalOptions(*paths, steps, worker_count, replica_count)).run(on_status)
+
+
+def train_reference(
+    job_path: PathLike,
+    data_directory: PathLike,
+    output_directory: PathLike,
+    *,
+    steps: int | None = None,
+    arithmetic: Arithmetic = "fixed",
+    replay_directory: PathLike | None = None,
+    on_step: Callable[[int], None] | None = None,
+) -> dict[str, Any]:
+    """Train centrally in this process. Return the content of result.json.
+
+    With `replay_directory`, a server's state directory, the plans come from its log, and `steps`
+    defaults to the number of committed steps.
+    """
+    job, data_path, plans = load_job(job_path), Path(data_directory), None
+    if replay_directory is not None:
+        plans = read_plans(Path(replay_directory), job, list(find_silo_files(data_path)), steps)
+        steps = len(plans)
+    arguments = job, data_path, Path(output_directory), steps, plans, on_step
+    if arithmetic == "float64":
+        from duotrain.float_reference import run_float_reference
+
+        return run_float_reference(*arguments)
+    if arithmetic != "fixed":
+        raise ConfigError(f"arithmetic is {arithmetic!r}; use 'fixed' or 'float64'")
+    from duotrain.reference import run_reference
+
+    return run_reference(*arguments)
+
+
+def iterate_batches(
+    job_path: PathLike,
+    data_directory: PathLike,
+    *,
+    steps: int | None = None,
+    replay_directory: PathLike | None = None,
+) -> Iterator[Words]:
+    """Yield each step's global row indexes, which number the silos' rows in order of silo name."""
+    job, silo_files, plans = load_job(job_path), find_silo_files(Path(data_directory)), None
+    with tempfile.TemporaryDirectory(prefix="duotrain-") as cache_directory:
+        row_counts = [
+            scan_table(job, path, Path(cache_directory), isolate=False).row_count
+            for path in silo_files.values()
+        ]
+    if replay_directory is not None:
+        plans = read_plans(Path(replay_directory), job, list(silo_files), steps, row_counts)
+        steps = len(plans)
+    stream = BatchStream(job, row_counts)
+    debts = np.zeros(len(row_counts), dtype=np.int64)
+    for step in range(1, 1 + (job.training.steps if steps is None else steps)):
+        wait_counts = stream.get_wait_counts(step)
+        counts = wait_counts if plans is None else np.array(plans[step - 1], dtype=np.int64)
+        yield stream.get_batch(step, debts, counts)
+        debts = debts + wait_counts - counts
+
+
+def verify_run(
+    job_path: PathLike,
+    data_directory: PathLike,
+    run_directory: PathLike,
+    *,
+    on_step: Callable[[int], None] | None = None,
+) -> Verification:
+    """Replay a local run's log centrally, up to the step of its released model."""
+    run_path = Path(run_directory)
+    model = read_model(find_model_file(run_path))
+    with tempfile.TemporaryDirectory(prefix="duotrain-") as output_directory:
+        result = train_reference(
+            job_path,
+            data_directory,
+            output_directory,
+            steps=model.step,
+            replay_directory=run_path / ORCHESTRATOR,
+            on_step=on_step,
+        )
+    return Verification(model.step, compute_model_digest(model.tensors), result["model_digest"])
+
+
+def get_status(run_directory: PathLike) -> RunStatus:
+    """Return the status of a local run."""
+    return get_run_status(Path(run_directory))
+
+
+def export_model(model_path: PathLike, output_path: PathLike) -> None:
+    """Write the model as safetensors or ONNX, by the suffix of `output_path`."""
+    from duotrain import export
+
+    export.export_model(find_model_file(model_path), Path(output_path))
+
+
+def predict_file(model_path: PathLike, data_path: PathLike, output_path: PathLike) -> int:
+    """Write the scores of every row of a Parquet or CSV file, and return the row count."""
+    from duotrain import predict
+
+    return predict.predict_file(find_model_file(model_path), Path(data_path), Path(output_path))
+
+
+def find_model_file(path: PathLike) -> Path:
+    """Return `path`, or the released model in it if it is a directory."""
+    model_path = Path(path, MODEL_FILE_NAME) if Path(path).is_dir() else Path(path)
+    if not model_path.exists():
+        raise ConfigError(
+            f"{model_path} does not exist; a run writes its model to the silos' state "
+            "directories when it reaches its stop step"
+        )
+    return model_path

@@ -1,0 +1,55 @@
+"""The `check` command."""
+
+from pathlib import Path
+from typing import Annotated
+
+from typer import Option
+
+from duotrain.cli.display import print_json
+from duotrain.cli.parameters import (
+    DEFAULT_CONSORTIUM,
+    DEFAULT_JOB,
+    ConsortiumOption,
+    IdentityOption,
+    JobOption,
+    JsonOption,
+    StateDirectoryOption,
+    ValidationOption,
+)
+from duotrain.errors import ConfigError
+
+
+def check_party(
+    *,
+    job: JobOption = DEFAULT_JOB,
+    consortium: ConsortiumOption = DEFAULT_CONSORTIUM,
+    identity: IdentityOption,
+    state_directory: StateDirectoryOption,
+    data: Annotated[Path | None, Option(help="A silo's Parquet or CSV file.")] = None,
+    validation: ValidationOption = None,
+    total_rows: Annotated[
+        int | None,
+        Option(min=1, help="The rows of all silos together. Default: assume equal silos."),
+    ] = None,
+    offline: Annotated[bool, Option("--offline", help="Do not contact the servers.")] = False,
+    as_json: JsonOption = False,
+) -> None:
+    """Test one party's job, data, certificates, disk and links, and predict the speed."""
+    from duotrain.preflight.checks import PreflightOptions, run_checks
+
+    options = PreflightOptions(
+        job, consortium, identity, state_directory, data, validation, total_rows, offline
+    )
+    failed_names = []
+    for result in run_checks(options):
+        if as_json:
+            print_json(result)
+        else:
+            print(f"{result.outcome:<7} {result.name:<12} {result.message}", flush=True)
+        if result.outcome == "failed":
+            failed_names.append(result.name)
+    if failed_names:
+        raise ConfigError(
+            f"these checks failed: {', '.join(dict.fromkeys(failed_names))}; "
+            "apply the remedy that each one names"
+        )

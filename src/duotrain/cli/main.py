@@ -1,0 +1,116 @@
+"""The entry point: the table of commands, and the conversion of errors to one line."""
+
+import importlib
+import os
+import sys
+from collections.abc import Iterable, Sequence
+from typing import Annotated, NoReturn
+
+import typer
+
+from duotrain.cli.failures import describe_internal_error
+from duotrain.errors import DuotrainError
+from duotrain.exit_status import ERROR_PREFIX, EXIT_FINAL_FAILURE, EXIT_INTERNAL_ERROR
+
+_ONE_MACHINE = "On one machine"
+_ONBOARDING = "Setting up a consortium"
+_NODES = "Nodes"
+_INSPECTION = "Inspecting a run"
+_MODELS = "Using a model"
+
+COMMANDS = {
+    "demo": ("demo", "run_demo", _ONE_MACHINE),
+    "synth": ("demo", "generate_data", _ONE_MACHINE),
+    "local": ("training", "train_locally", _ONE_MACHINE),
+    "reference": ("training", "train_centrally", _ONE_MACHINE),
+    "batches": ("training", "print_batches", _ONE_MACHINE),
+    "verify": ("training", "verify_run", _ONE_MACHINE),
+    "keygen": ("onboarding", "generate_keys", _ONBOARDING),
+    "consortium": ("onboarding", "assemble_consortium", _ONBOARDING),
+    "hash": ("onboarding", "print_job_hash", _ONBOARDING),
+    "check": ("check", "check_party", _ONBOARDING),
+    "orchestrator": ("nodes", "start_orchestrator", _NODES),
+    "helper": ("nodes", "start_helper", _NODES),
+    "worker": ("nodes", "start_worker", _NODES),
+    "silo": ("nodes", "start_silo", _NODES),
+    "rewind": ("records", "approve_rewind", _NODES),
+    "status": ("status", "print_status", _INSPECTION),
+    "log": ("records", "print_log", _INSPECTION),
+    "audit": ("records", "audit_logs", _INSPECTION),
+    "report": ("records", "write_report", _INSPECTION),
+    "export": ("models", "export_model", _MODELS),
+    "predict": ("models", "predict_scores", _MODELS),
+}
+"""Each command's module in this package, its function and its section of the help text."""
+
+
+def main() -> NoReturn:
+    """Run the command in `sys.argv` and exit with its status."""
+    sys.exit(run_command(sys.argv[1:]))
+
+
+def run_command(arguments: Sequence[str]) -> int:
+    """Run one command and return its exit status.
+
+    Only that command's module is imported, which keeps node processes small.
+    """
+    name = arguments[0] if arguments else None
+    if name in COMMANDS and COMMANDS[name][0] == "nodes":
+        # OpenBLAS reads this when NumPy loads, and otherwise starts one thread per core.
+        os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+    try:
+        application = _create_application([name] if name in COMMANDS else COMMANDS)
+        exit_status = application(
+            list(arguments) or ["--help"], prog_name="duotrain", standalone_mode=False
+        )
+    except DuotrainError as error:
+        return _print_error(str(error))
+    except typer.TyperException as error:
+        message = getattr(error, "format_message", error.__str__)().rstrip(".")
+        help_command = f"duotrain {name}" if name in COMMANDS else "duotrain"
+        return _print_error(f"{message}; see `{help_command} --help`")
+    except Exception as error:
+        if isinstance(error, OSError) and error.filename is not None:
+            return _print_error(
+                f"cannot access {error.filename}: {error.strerror}; "
+                "check the path, its permissions and the free disk space"
+            )
+        _print_error(describe_internal_error(error))
+        return EXIT_INTERNAL_ERROR
+    return exit_status or 0
+
+
+def _print_error(message: str) -> int:
+    print(ERROR_PREFIX + " ".join(message.splitlines()), file=sys.stderr)
+    return EXIT_FINAL_FAILURE
+
+
+def _create_application(names: Iterable[str]) -> typer.Typer:
+    application = typer.Typer(
+        add_completion=False,
+        pretty_exceptions_enable=False,
+        context_settings={"help_option_names": ["-h", "--help"]},
+    )
+    application.callback()(_accept_global_options)
+    for name in names:
+        module_name, function_name, section = COMMANDS[name]
+        function = getattr(importlib.import_module(f"duotrain.cli.{module_name}"), function_name)
+        application.command(name, rich_help_panel=section)(function)
+    return application
+
+
+def _print_version(is_requested: bool) -> None:
+    if is_requested:
+        from importlib.metadata import version
+
+        print(f"duotrain {version('duotrain')}")
+        raise typer.Exit
+
+
+def _accept_global_options(
+    version: Annotated[
+        bool,
+        typer.Option("--version", callback=_print_version, is_eager=True, help="Show the version."),
+    ] = False,
+) -> None:
+    """Two-server secure training that is bit-identical to central training."""

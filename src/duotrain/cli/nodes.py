@@ -1,0 +1,224 @@
+"""The node commands. Each imports only its own role, because 1,000 silos may share a machine."""
+
+import asyncio
+import gc
+import signal
+import sys
+from collections.abc import Awaitable, Callable
+from pathlib import Path
+from typing import Annotated, Any
+
+import uvloop
+from typer import Option
+
+from duotrain.cli.failures import describe_internal_error, get_first_error
+from duotrain.cli.parameters import (
+    DEFAULT_CONSORTIUM,
+    DEFAULT_JOB,
+    ConsortiumOption,
+    IdentityOption,
+    JobOption,
+    StateDirectoryOption,
+    StepsOption,
+    ValidationOption,
+)
+from duotrain.config.consortium import Address, Role, load_consortium, parse_address
+from duotrain.config.job import load_job
+from duotrain.errors import ConfigError, DuotrainError
+from duotrain.net.identity import load_identity
+from duotrain.nodes.monitor import Monitor
+from duotrain.nodes.options import NodeOptions
+from duotrain.resources import raise_open_file_limit
+from duotrain.ring.allocator import tune_allocator
+from duotrain.training.schedule import get_stop_step
+
+SERVER_ROLES: tuple[Role, Role] = ("orchestrator", "helper")
+SERVER_STATUS_INTERVAL_SECONDS = 0.1
+MIN_STATUS_INTERVAL_SECONDS = 0.5
+SILO_STATUS_WRITES_PER_SECOND = 200
+"""The limit for all silos together, because they may share one disk with the step logs."""
+
+BindOption = Annotated[
+    str | None,
+    Option(
+        "--bind",
+        metavar="HOST:PORT",
+        help="The address to listen on. Default: the address in the consortium file.",
+    ),
+]
+MetricsOption = Annotated[
+    str | None,
+    Option(
+        "--metrics",
+        metavar="[HOST:]PORT",
+        help="Serve /metrics and /health. A port alone listens on 127.0.0.1.",
+    ),
+]
+
+
+def start_orchestrator(
+    *,
+    job: JobOption = DEFAULT_JOB,
+    consortium: ConsortiumOption = DEFAULT_CONSORTIUM,
+    identity: IdentityOption,
+    state_directory: StateDirectoryOption,
+    steps: StepsOption = None,
+    bind: BindOption = None,
+    metrics: MetricsOption = None,
+) -> None:
+    """Run the coordinator of the orchestrator, the server that sequences steps."""
+    from duotrain.nodes.coordinator import run_coordinator
+
+    options = _load_options(job, consortium, identity, state_directory, bind, metrics, steps)
+    _check_role(options, "orchestrator")
+    _run_node(options, "orchestrator", lambda monitor: run_coordinator(options, 0, monitor))
+
+
+def start_helper(
+    *,
+    job: JobOption = DEFAULT_JOB,
+    consortium: ConsortiumOption = DEFAULT_CONSORTIUM,
+    identity: IdentityOption,
+    state_directory: StateDirectoryOption,
+    bind: BindOption = None,
+    metrics: MetricsOption = None,
+) -> None:
+    """Run the coordinator of the helper, the second server."""
+    from duotrain.nodes.coordinator import run_coordinator
+
+    options = _load_options(job, consortium, identity, state_directory, bind, metrics)
+    _check_role(options, "helper")
+    _run_node(options, "helper", lambda monitor: run_coordinator(options, 1, monitor))
+
+
+def start_worker(
+    *,
+    job: JobOption = DEFAULT_JOB,
+    consortium: ConsortiumOption = DEFAULT_CONSORTIUM,
+    identity: IdentityOption,
+    state_directory: StateDirectoryOption,
+    index: Annotated[
+        int, Option("--index", min=0, help="This worker's index in its server's list of workers.")
+    ] = 0,
+    bind: BindOption = None,
+    metrics: MetricsOption = None,
+) -> None:
+    """Run one worker of the server that the identity belongs to."""
+    from duotrain.nodes.worker import run_worker
+
+    options = _load_options(job, consortium, identity, state_directory, bind, metrics)
+    server_index = SERVER_ROLES.index(_check_role(options, *SERVER_ROLES))
+    worker_count = len(options.consortium.orchestrator.workers)
+    if index >= worker_count:
+        raise ConfigError(
+            f"--index is {index}, but {consortium} lists {worker_count} worker(s) per server; "
+            f"use an index from 0 to {worker_count - 1}"
+        )
+    _run_node(options, "worker", lambda monitor: run_worker(options, server_index, index, monitor))
+
+
+def start_silo(
+    *,
+    job: JobOption = DEFAULT_JOB,
+    consortium: ConsortiumOption = DEFAULT_CONSORTIUM,
+    identity: IdentityOption,
+    state_directory: StateDirectoryOption,
+    data: Annotated[Path, Option("--data", help="This silo's Parquet or CSV file.")],
+    validation: ValidationOption = None,
+    replica: Annotated[
+        int, Option("--replica", min=0, help="This node's index among the silo's replicas.")
+    ] = 0,
+    processes: Annotated[
+        int | None,
+        Option("--processes", min=1, help="Processes to compute with. Default: by the workload."),
+    ] = None,
+    metrics: MetricsOption = None,
+) -> None:
+    """Run a data owner's node. It only makes outbound connections."""
+    from duotrain.nodes.silo import run_silo
+
+    options = _load_options(job, consortium, identity, state_directory, None, metrics)
+    _check_role(options, "silo")
+    _run_node(
+        options,
+        "silo",
+        lambda monitor: run_silo(options, data, validation, replica, processes, monitor),
+    )
+
+
+def _load_options(
+    job_path: Path,
+    consortium_path: Path,
+    identity_directory: Path,
+    state_directory: Path,
+    bind: str | None,
+    metrics: str | None,
+    stop_step: int | None = None,
+) -> NodeOptions:
+    return NodeOptions(
+        job=load_job(job_path),
+        consortium=load_consortium(consortium_path),
+        identity=load_identity(identity_directory),
+        state_directory=state_directory,
+        bind=None if bind is None else parse_address(bind),
+        stop_step=stop_step,
+        metrics_address=None if metrics is None else _parse_metrics_address(metrics),
+    )
+
+
+def _parse_metrics_address(text: str) -> Address:
+    return parse_address(f"127.0.0.1:{text}" if text.isdecimal() else text)
+
+
+def _check_role(options: NodeOptions, *expected_roles: Role) -> Role:
+    _, role = options.consortium.get_party(options.identity.name)
+    if role not in expected_roles:
+        raise ConfigError(
+            f"the identity {options.identity.name!r} has the role {role} in the consortium file, "
+            f"not {' or '.join(expected_roles)}; run `duotrain {role}` or pass another --identity"
+        )
+    return role
+
+
+def _run_node(options: NodeOptions, role: str, run: Callable[[Monitor], Awaitable[None]]) -> None:
+    """Run a node until it finishes, fails, or receives SIGTERM or SIGINT."""
+    tune_allocator()
+    raise_open_file_limit()
+    status_interval_seconds = max(
+        MIN_STATUS_INTERVAL_SECONDS, len(options.consortium.silos) / SILO_STATUS_WRITES_PER_SECOND
+    )
+    monitor = Monitor(
+        options.identity.name,
+        role,
+        options.state_directory,
+        get_stop_step(options.job, options.stop_step),
+        options.metrics_address,
+        SERVER_STATUS_INTERVAL_SECONDS if role in SERVER_ROLES else status_interval_seconds,
+    )
+
+    async def run_with_monitor() -> None:
+        async with monitor:
+            try:
+                await run(monitor)
+            except ExceptionGroup as group:
+                raise get_first_error(group.subgroup(DuotrainError) or group) from None
+
+    async def run_until_signal() -> None:
+        loop = asyncio.get_running_loop()
+        loop.set_exception_handler(_log_callback_error)
+        task = asyncio.create_task(run_with_monitor())
+        for signal_number in (signal.SIGTERM, signal.SIGINT):
+            loop.add_signal_handler(signal_number, task.cancel)
+        await asyncio.wait([task])
+        if not task.cancelled():
+            task.result()
+
+    # Imported modules are permanent. Without this, each full collection scans them during a step.
+    gc.freeze()
+    uvloop.run(run_until_signal())
+
+
+def _log_callback_error(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
+    """Replace asyncio's default handler, which prints exception messages and argument values."""
+    if (error := context.get("exception")) is not None:
+        print(describe_internal_error(error), file=sys.stderr)

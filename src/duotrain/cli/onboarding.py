@@ -1,0 +1,146 @@
+"""The commands that set up a consortium: `keygen`, `consortium` and `hash`."""
+
+from datetime import timedelta
+from pathlib import Path
+from typing import Annotated
+
+from typer import Argument, Option
+
+from duotrain.cli.display import create_console, create_table
+from duotrain.cli.parameters import DEFAULT_CONSORTIUM, JobArgument
+from duotrain.config.consortium import (
+    Consortium,
+    Server,
+    Silo,
+    check_party_name,
+    load_consortium,
+    parse_address,
+    write_consortium,
+)
+from duotrain.config.job import get_job_hash, load_job
+from duotrain.errors import ConfigError
+from duotrain.net.certificates import inspect_certificate
+from duotrain.net.identity import (
+    CERTIFICATE_FILE_NAME,
+    DEFAULT_VALIDITY,
+    generate_identity,
+    load_identity,
+    rotate_certificate,
+)
+
+MAX_CERTIFICATE_BYTES = 16384
+
+
+def generate_keys(
+    name: Annotated[str, Argument(help="The party's name in the consortium.")],
+    identity: Annotated[
+        Path | None, Option("--identity", help="The directory to create. Default: ./NAME.")
+    ] = None,
+    rotate: Annotated[
+        bool, Option("--rotate", help="Add a new certificate and keep the storage key.")
+    ] = False,
+    days: Annotated[
+        int, Option("--days", min=1, max=36500, help="The certificate's validity period.")
+    ] = DEFAULT_VALIDITY.days,
+) -> None:
+    """Create a party's identity. Only its certificate leaves the machine."""
+    check_party_name(name)
+    directory = identity or Path(name)
+    if not rotate:
+        new_identity = generate_identity(name, directory, timedelta(days=days))
+    elif (existing_name := load_identity(directory).name) == name:
+        new_identity = rotate_certificate(directory, timedelta(days=days))
+    else:
+        raise ConfigError(f"{directory} is the identity of {existing_name!r}; pass that name")
+    certificate = inspect_certificate(new_identity.certificate)
+    print(f"Identity:    {directory} (private; back it up)")
+    print(f"Certificate: {directory / CERTIFICATE_FILE_NAME} (send it to the consortium)")
+    print(f"Fingerprint: {certificate.fingerprint}")
+    print(f"Expires:     {certificate.not_after:%Y-%m-%d}")
+
+
+def assemble_consortium(
+    certificates: Annotated[
+        list[Path] | None,
+        Argument(metavar="CERTIFICATE...", help="Every party's certificate, in any order."),
+    ] = None,
+    orchestrator: Annotated[
+        str | None,
+        Option(
+            metavar="NAME=ADDRESS,ADDRESS...",
+            help="The party that is the orchestrator, and the HOST:PORT of its coordinator "
+            "followed by that of each worker.",
+        ),
+    ] = None,
+    helper: Annotated[
+        str | None, Option(metavar="NAME=ADDRESS,ADDRESS...", help="The same for the helper.")
+    ] = None,
+    output: Annotated[Path, Option(help="The consortium file.")] = DEFAULT_CONSORTIUM,
+    show: Annotated[bool, Option("--show", help="List the existing file's parties.")] = False,
+) -> None:
+    """Write the consortium file from certificates and server addresses.
+
+    Every party that is not a server becomes a silo. A party may have several certificates.
+    """
+    if show:
+        consortium = load_consortium(output)
+    elif certificates and orchestrator and helper:
+        certificates_by_name = _read_certificates(certificates)
+        consortium = Consortium(
+            _take_server("--orchestrator", orchestrator, certificates_by_name),
+            _take_server("--helper", helper, certificates_by_name),
+            tuple(Silo(name, pems) for name, pems in certificates_by_name.items()),
+        )
+        write_consortium(output, consortium)
+        print(f"Wrote {output}. Each party should confirm its fingerprint:")
+    else:
+        raise ConfigError("pass every party's certificate, --orchestrator and --helper; or --show")
+    rows = [
+        (party.name, role, f"{certificate.not_after:%Y-%m-%d}", certificate.fingerprint)
+        for party, role in consortium.iterate_parties()
+        for certificate in map(inspect_certificate, party.certificates)
+    ]
+    create_console().print(create_table(("Party", "Role", "Expires", "Fingerprint"), rows))
+
+
+def print_job_hash(job: JobArgument) -> None:
+    """Validate a job file and print the hash that every party must share."""
+    print(get_job_hash(load_job(job)).hex())
+
+
+def _read_certificates(paths: list[Path]) -> dict[str, tuple[str, ...]]:
+    certificates_by_name: dict[str, tuple[str, ...]] = {}
+    for path in paths:
+        with path.open(encoding="latin-1") as file:
+            pem = file.read(MAX_CERTIFICATE_BYTES)
+        if "PRIVATE KEY" in pem:
+            raise ConfigError(
+                f"{path} holds a private key, which must not be shared; "
+                f"pass the party's {CERTIFICATE_FILE_NAME}"
+            )
+        try:
+            name = inspect_certificate(pem).name
+        except ConfigError as error:
+            raise ConfigError(f"{path}: {error}") from error
+        if pem not in certificates_by_name.setdefault(name, ()):
+            certificates_by_name[name] += (pem,)
+    return certificates_by_name
+
+
+def _take_server(
+    option_name: str, value: str, certificates_by_name: dict[str, tuple[str, ...]]
+) -> Server:
+    """Parse a server option, and remove that party from `certificates_by_name`."""
+    name, _, address_list = value.rpartition("=")
+    if not name or "," not in address_list:
+        raise ConfigError(
+            f"{option_name} is {value!r}; write NAME=HOST:PORT,HOST:PORT with the coordinator's "
+            "address first and at least one worker's after it"
+        )
+    if name not in certificates_by_name:
+        raise ConfigError(
+            f"{option_name} names {name!r}, which has no certificate among the arguments or is "
+            "already a server; use the name that this server gave to `duotrain keygen`"
+        )
+    coordinator, *workers = (parse_address(text.strip()) for text in address_list.split(","))
+    return Server(name, coordinator, tuple(workers), certificates_by_name.pop(name))

@@ -1,0 +1,118 @@
+"""The commands that read or annotate state directories: `log`, `audit`, `rewind` and `report`."""
+
+from datetime import UTC, datetime
+from pathlib import Path
+from typing import Annotated
+
+from typer import Argument, Option
+
+from duotrain.cli.display import print_json
+from duotrain.cli.parameters import JsonOption
+from duotrain.commit import rewind
+from duotrain.commit.audit import audit_directories
+from duotrain.errors import ConfigError, HaltError
+from duotrain.launcher.run_directory import RunDirectory
+from duotrain.step_log import iterate_steps
+
+StateDirectoriesArgument = Annotated[
+    list[Path] | None, Argument(metavar="STATE_DIR...", help="State directories of one run.")
+]
+AllPartiesOption = Annotated[
+    Path | None, Option("--run-dir", help="Use every state directory of this local run.")
+]
+
+
+def print_log(
+    state_directory: Annotated[
+        Path, Argument(metavar="STATE_DIR", help="A server's state directory.")
+    ],
+    as_json: JsonOption = False,
+) -> None:
+    """Print one line per committed step."""
+    for step in iterate_steps(state_directory):
+        if as_json:
+            print_json(step)
+            continue
+        committed_at = datetime.fromtimestamp(step["committed_at"], UTC)
+        row_counts = [count for count in step["row_counts"].values() if count]
+        print(
+            f"step {step['step']}  {committed_at.isoformat(timespec='milliseconds')}  "
+            f"record {step['record_hash'][:16]}  attempt {step['attempt'][:16]}  "
+            f"{sum(row_counts)} rows from {len(row_counts)} of {len(step['row_counts'])} silos"
+        )
+
+
+def audit_logs(
+    state_directories: StateDirectoriesArgument = None,
+    run_directory: AllPartiesOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Check the hash chains, compare the servers' logs, and check that no seed repeats."""
+    result = audit_directories(_select_directories(state_directories, run_directory))
+    if as_json:
+        print_json(result)
+    else:
+        print(
+            f"Checked {result.chain_count} server logs ({result.record_count} records, up to step "
+            f"{result.committed_step}), {result.payload_count} payloads, {result.silo_head_count} "
+            f"silo heads and {result.fingerprint_count} seed fingerprints."
+        )
+        if result.chain_count < 2:
+            print("The servers were not compared: that needs both servers' state directories.")
+        for finding in result.findings:
+            print(f"FAILED {finding.check}: {finding.message}")
+        if result.is_passing:
+            print("Audit passed.")
+    if not result.is_passing:
+        raise HaltError(
+            f"the audit has {len(result.findings)} finding(s); keep these directories unchanged "
+            "and follow the recovery runbook"
+        )
+
+
+def approve_rewind(
+    state_directories: StateDirectoriesArgument = None,
+    run_directory: AllPartiesOption = None,
+    *,
+    record_hash: Annotated[
+        str, Option("--to", metavar="RECORD_HASH", help="The record that the halt message names.")
+    ],
+) -> None:
+    """Approve continuing from an older record after both servers lost committed steps."""
+    directories = _select_directories(state_directories, run_directory, includes_workers=False)
+    for directory in directories:
+        rewind.approve_rewind(directory, record_hash)
+    print(f"Approved in {len(directories)} state directories. Restart their nodes to rewind.")
+
+
+def write_report(
+    state_directory: Annotated[
+        Path, Argument(metavar="STATE_DIR", help="The state directory of the reporting party.")
+    ],
+    output: Annotated[Path, Option(help="The HTML file to write.")] = Path("report.html"),
+    others: Annotated[
+        list[Path] | None,
+        Option(
+            "--with",
+            metavar="STATE_DIR",
+            help="Another party's state directory, for the audit and the stalls. Repeatable. "
+            "Default: the servers of a local run.",
+        ),
+    ] = None,
+) -> None:
+    """Write a self-contained HTML page: metrics, throughput, stalls, recoveries and the audit."""
+    from duotrain.report.page import write_report_page
+
+    write_report_page(state_directory, output, others)
+    print(f"Wrote {output}")
+
+
+def _select_directories(
+    state_directories: list[Path] | None, run_directory: Path | None, includes_workers: bool = True
+) -> list[Path]:
+    directories = list(state_directories or ())
+    if run_directory is not None:
+        directories += RunDirectory(run_directory).find_state_directories(includes_workers)
+    if not directories:
+        raise ConfigError("no state directory found; pass some, or the --run-dir of a local run")
+    return directories

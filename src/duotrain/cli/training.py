@@ -1,0 +1,139 @@
+"""The commands that train on one machine: `local`, `reference`, `batches` and `verify`."""
+
+import signal
+from pathlib import Path
+from typing import Annotated, Any
+
+from typer import Option
+
+from duotrain import api
+from duotrain.cli.display import describe_activity, format_metrics, print_json, show_progress
+from duotrain.cli.parameters import (
+    DataDirectoryOption,
+    JobArgument,
+    ReplayOption,
+    RunDirectoryOption,
+    StepsOption,
+)
+from duotrain.config.job import load_job
+from duotrain.errors import HaltError
+from duotrain.launcher.local import Launcher, LocalOptions
+from duotrain.model_file import MODEL_FILE_NAME
+
+MAX_WORKER_COUNT = 64
+MAX_REPLICA_COUNT = 8
+
+
+def train_locally(
+    job: JobArgument,
+    data_directory: DataDirectoryOption,
+    run_directory: RunDirectoryOption,
+    steps: StepsOption = None,
+    workers: Annotated[
+        int | None,
+        Option(
+            min=1,
+            max=MAX_WORKER_COUNT,
+            help="Worker processes per server. Default: by the job and the machine's cores.",
+        ),
+    ] = None,
+    replicas: Annotated[int, Option(min=1, max=MAX_REPLICA_COUNT, help="Nodes per silo.")] = 1,
+    silo_processes: Annotated[
+        int | None, Option(min=1, help="Processes per silo node. Default: by the workload.")
+    ] = None,
+) -> None:
+    """Train with every party as its own process on this machine. Run it again to resume."""
+    result = run_launcher(
+        LocalOptions(job, data_directory, run_directory, steps, workers, replicas, silo_processes)
+    )
+    print_result(result, run_directory)
+
+
+def train_centrally(
+    job: JobArgument,
+    data_directory: DataDirectoryOption,
+    output_directory: Annotated[
+        Path, Option("--output-dir", help="The directory for the model and result.json.")
+    ],
+    steps: StepsOption = None,
+    arithmetic: Annotated[
+        api.Arithmetic, Option(help="`fixed` is the cluster's arithmetic.")
+    ] = "fixed",
+    replay: ReplayOption = None,
+) -> None:
+    """Train centrally in one process, on the same batches as a cluster."""
+    total_steps = load_job(job).training.steps if steps is None else steps
+    with show_progress("Reference", total_steps) as show_step:
+        result = api.train_reference(
+            job,
+            data_directory,
+            output_directory,
+            steps=steps,
+            arithmetic=arithmetic,
+            replay_directory=replay,
+            on_step=lambda step: show_step(step, ""),
+        )
+    print_result(result, output_directory)
+
+
+def print_batches(
+    job: JobArgument,
+    data_directory: DataDirectoryOption,
+    steps: StepsOption = None,
+    replay: ReplayOption = None,
+) -> None:
+    """Print each step's global row indexes as one JSON array per line."""
+    for rows in api.iterate_batches(job, data_directory, steps=steps, replay_directory=replay):
+        print_json(rows.tolist())
+
+
+def verify_run(
+    job: JobArgument, data_directory: DataDirectoryOption, run_directory: RunDirectoryOption
+) -> None:
+    """Replay a run's committed steps centrally, and fail unless the digests are equal."""
+    committed_step = api.get_status(run_directory).committed_step
+    with show_progress("Reference", committed_step) as show_step:
+        verification = api.verify_run(
+            job, data_directory, run_directory, on_step=lambda step: show_step(step, "")
+        )
+    print(f"Run digest:       {verification.run_digest}")
+    print(f"Reference digest: {verification.reference_digest}")
+    if not verification.is_equal:
+        raise HaltError(
+            f"the digests after step {verification.step} differ; check that --data-dir holds "
+            "the data that the run trained on, then run `duotrain audit`"
+        )
+    print(f"The digests after step {verification.step} are equal.")
+    if committed_step > verification.step:
+        print(
+            f"Steps {verification.step + 1} to {committed_step} have no released model yet. "
+            "Finish the run to verify them."
+        )
+
+
+def run_launcher(options: LocalOptions) -> dict[str, Any]:
+    """Run a launcher with a progress display. SIGINT, SIGTERM and SIGHUP stop it cleanly."""
+    launcher = Launcher(options)
+    # A signal that the caller ignores, as nohup does with SIGHUP, stays ignored.
+    previous_handlers = {
+        number: signal.signal(number, lambda *_: launcher.request_stop())
+        for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP)
+        if number != signal.SIGHUP or signal.getsignal(number) != signal.SIG_IGN
+    }
+    try:
+        with show_progress("Training", launcher.stop_step) as show_step:
+            return launcher.run(
+                lambda status: show_step(status.committed_step, describe_activity(status))
+            )
+    finally:
+        for number, handler in previous_handlers.items():
+            signal.signal(number, handler)
+
+
+def print_result(result: dict[str, Any], directory: Path) -> None:
+    rate = result.get("steps_per_minute")
+    print(f"Steps:      {result['steps']}" + (f" at {rate:,.0f} per minute" if rate else ""))
+    print(f"Digest:     {result['model_digest']}")
+    if metrics := result.get("validation"):
+        print(f"Validation: {format_metrics(metrics)}")
+    print(f"Model:      {directory / MODEL_FILE_NAME}")

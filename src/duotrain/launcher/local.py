@@ -1,0 +1,222 @@
+"""`duotrain local`: runs the node commands of every party on loopback and collects the result."""
+
+import contextlib
+import sys
+import time
+from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+from duotrain.config.consortium import (
+    Address,
+    Consortium,
+    Server,
+    Silo,
+    check_party_name,
+    write_consortium,
+)
+from duotrain.config.job import Job, LinearSpec, load_job
+from duotrain.data.table import find_silo_files, find_validation_file
+from duotrain.errors import ConfigError, DuotrainError
+from duotrain.launcher.ports import reserve_addresses
+from duotrain.launcher.results import check_resumption, collect_result
+from duotrain.launcher.run_directory import (
+    HELPER,
+    ORCHESTRATOR,
+    SERVER_NAMES,
+    WORKER_PREFIX,
+    RunDirectory,
+    get_replica_name,
+)
+from duotrain.launcher.supervisor import Node, Supervisor
+from duotrain.net.identity import generate_identity, has_identity, load_identity
+from duotrain.resources import get_core_count
+from duotrain.run_status import RunStatus, get_run_status
+from duotrain.training.schedule import get_stop_step
+
+POLL_INTERVAL_SECONDS = 0.04
+PRODUCTS_PER_WORKER = 2**25
+"""Multiplications in the server layers' forward pass of one batch that justify another worker."""
+SILOS_PER_WORKER = 100
+CORES_PER_WORKER_PAIR = 4
+
+
+class RunStoppedError(DuotrainError):
+    """`Launcher.request_stop` ended the run before its stop step."""
+
+
+@dataclass(frozen=True)
+class LocalOptions:
+    """The arguments of `duotrain local`. None selects the default."""
+
+    job_path: Path
+    data_directory: Path
+    run_directory: Path
+    stop_step: int | None = None
+    worker_count: int | None = None
+    replica_count: int = 1
+    silo_process_count: int | None = None
+    command_prefix: Sequence[str] = (sys.executable, "-m", "duotrain")
+    """The command that receives each node's arguments. A wrapper can add profiling or faults."""
+
+
+class Launcher:
+    """One invocation of a local run. Other threads may call every method except `run`."""
+
+    def __init__(self, options: LocalOptions) -> None:
+        """Validate the job and find the data files, without changing the run directory."""
+        self.options = options
+        self.job = load_job(options.job_path)
+        self.stop_step = get_stop_step(self.job, options.stop_step)
+        self.silo_files = find_silo_files(options.data_directory)
+        for name, path in self.silo_files.items():
+            check_party_name(name)
+            if name.casefold() in SERVER_NAMES:
+                raise ConfigError(f"{path} would give a silo the name of a server; rename the file")
+        self.worker_count = options.worker_count or choose_worker_count(
+            self.job, len(self.silo_files), get_core_count()
+        )
+        self._run = RunDirectory(options.run_directory.absolute())
+        self._supervisor = Supervisor(self._create_nodes(), self._run.processes_path)
+        self._is_stop_requested = False
+
+    def run(self, on_status: Callable[[RunStatus], None] | None = None) -> dict[str, Any]:
+        """Train up to the stop step, and return the content of result.json."""
+        with (
+            self._run.acquire_lock() as lock_descriptor,
+            reserve_addresses(2 * (1 + self.worker_count)) as addresses,
+        ):
+            first_step = 1 + check_resumption(
+                self._run, self.job, list(self.silo_files), self.stop_step
+            )
+            write_consortium(self._run.consortium_path, self._create_consortium(addresses))
+            with self._supervisor.manage_processes(lock_descriptor):
+                return self._supervise_nodes(first_step, on_status)
+
+    def request_stop(self) -> None:
+        """Make `run` stop every node and raise RunStoppedError. Safe in a signal handler."""
+        self._is_stop_requested = True
+
+    def get_process_ids(self) -> dict[str, list[int]]:
+        """Return the content of processes.json."""
+        return self._supervisor.get_process_ids()
+
+    @contextlib.contextmanager
+    def suspend_restarts(self, *party_names: str) -> Iterator[None]:
+        """Within the context, processes of these parties that exit are not restarted."""
+        self._supervisor.suspended_parties.update(party_names)
+        try:
+            yield
+        finally:
+            self._supervisor.suspended_parties.difference_update(party_names)
+
+    def _supervise_nodes(
+        self, first_step: int, on_status: Callable[[RunStatus], None] | None
+    ) -> dict[str, Any]:
+        orchestrator = self._supervisor.nodes[0]
+        started_at = time.time()
+        committed_step = first_step - 1
+        while not self._is_stop_requested:
+            self._supervisor.poll_nodes()
+            status = get_run_status(self._run.path)
+            if status.committed_step > committed_step:
+                self._supervisor.record_progress()
+            committed_step = status.committed_step
+            if on_status is not None:
+                on_status(status)
+            if orchestrator.finished_at is not None and (
+                result := collect_result(
+                    self._run, self._get_replica_names(), committed_step, first_step, started_at
+                )
+            ):
+                return result
+            time.sleep(POLL_INTERVAL_SECONDS)
+        raise RunStoppedError(
+            f"stopped after step {committed_step}; run the same command again to resume"
+        )
+
+    def _get_replica_names(self) -> list[list[str]]:
+        indexes = range(self.options.replica_count)
+        return [[get_replica_name(name, index) for index in indexes] for name in self.silo_files]
+
+    def _create_consortium(self, addresses: list[Address]) -> Consortium:
+        def get_certificates(name: str) -> tuple[str, ...]:
+            directory = self._run.get_identity_directory(name)
+            if has_identity(directory):
+                return (load_identity(directory).certificate,)
+            return (generate_identity(name, directory).certificate,)
+
+        # Threads overlap the six fsync calls of each new identity.
+        names = [*SERVER_NAMES, *self.silo_files]
+        with ThreadPoolExecutor() as executor:
+            certificates = dict(zip(names, executor.map(get_certificates, names), strict=True))
+        return Consortium(
+            Server(ORCHESTRATOR, addresses[0], tuple(addresses[2::2]), certificates[ORCHESTRATOR]),
+            Server(HELPER, addresses[1], tuple(addresses[3::2]), certificates[HELPER]),
+            tuple(Silo(name, certificates[name]) for name in self.silo_files),
+        )
+
+    def _create_nodes(self) -> list[Node]:
+        """Return the orchestrator's coordinator first, and each coordinator before its workers."""
+        nodes = [
+            self._create_node("orchestrator", ORCHESTRATOR, ORCHESTRATOR, steps=self.stop_step),
+            self._create_node("helper", HELPER, HELPER),
+        ]
+        for index in range(self.worker_count):
+            nodes += [
+                self._create_node("worker", name, name, f"{WORKER_PREFIX}{index}", index=index)
+                for name in SERVER_NAMES
+            ]
+        for name, data_path in self.silo_files.items():
+            validation_path = find_validation_file(self.options.data_directory.absolute(), name)
+            nodes += [
+                self._create_node(
+                    "silo",
+                    name,
+                    get_replica_name(name, index),
+                    data=data_path.absolute(),
+                    validation=validation_path,
+                    replica=index,
+                    processes=self.options.silo_process_count,
+                )
+                for index in range(self.options.replica_count)
+            ]
+        return nodes
+
+    def _create_node(
+        self,
+        role: str,
+        identity_name: str,
+        party_name: str,
+        subdirectory: str = "",
+        **flags: object,
+    ) -> Node:
+        state_directory = self._run.path / party_name / subdirectory
+        flags = {
+            "job": self.options.job_path.absolute(),
+            "consortium": self._run.consortium_path,
+            "identity": self._run.get_identity_directory(identity_name),
+            "state-dir": state_directory,
+            **flags,
+        }
+        command = [*self.options.command_prefix, role]
+        for name, value in flags.items():
+            if value is not None:
+                command += [f"--{name}", str(value)]
+        return Node(party_name, state_directory, command)
+
+
+def choose_worker_count(job: Job, silo_count: int, core_count: int) -> int:
+    """Return the workers per server that the job can keep busy, within the machine's cores."""
+    width, products_per_row = job.get_cut_width(), 0
+    for layer in job.model.server:
+        if isinstance(layer, LinearSpec):
+            products_per_row += width * layer.out_features
+            width = layer.out_features
+    useful_count = max(
+        job.training.batch_size * products_per_row // PRODUCTS_PER_WORKER,
+        silo_count // SILOS_PER_WORKER,
+    )
+    return max(1, min(useful_count, core_count // CORES_PER_WORKER_PAIR))

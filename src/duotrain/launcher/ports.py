@@ -1,0 +1,30 @@
+"""Reserves loopback ports for nodes that have not started yet."""
+
+import contextlib
+import socket
+import sys
+from collections.abc import Iterator
+
+from duotrain.config.consortium import Address
+
+LOOPBACK_HOST = "127.0.0.1"
+
+
+@contextlib.contextmanager
+def reserve_addresses(count: int) -> Iterator[list[Address]]:
+    """Yield `count` free loopback addresses.
+
+    Linux lets a node listen on a port that another SO_REUSEADDR socket has bound without
+    listening, and never assigns such a port to anyone else. So the ports stay reserved while a
+    node restarts. Other systems refuse the second bind, so there the sockets are closed at once.
+    """
+    with contextlib.ExitStack() as sockets:
+        addresses = []
+        for _ in range(count):
+            reservation = sockets.enter_context(socket.socket())
+            reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+            reservation.bind((LOOPBACK_HOST, 0))
+            addresses.append(Address(*reservation.getsockname()))
+        if sys.platform != "linux":
+            sockets.close()
+        yield addresses

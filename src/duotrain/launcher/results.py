@@ -1,0 +1,86 @@
+"""Compares a run directory with the arguments before a run, and collects the result after it."""
+
+import contextlib
+import json
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+
+from duotrain.commit.history import read_history
+from duotrain.config.job import Job
+from duotrain.errors import ConfigError, HaltError, StorageError
+from duotrain.launcher.run_directory import ORCHESTRATOR, SERVER_NAMES, RunDirectory
+from duotrain.model_file import MODEL_FILE_NAME, RESULT_FILE_NAME, replace_file, write_result
+from duotrain.step_log import check_same_run
+
+
+def check_resumption(run: RunDirectory, job: Job, silo_names: list[str], stop_step: int) -> int:
+    """Return the last committed step. Refuse arguments that contradict a server's log."""
+    committed_step = 0
+    for server_name in SERVER_NAMES:
+        # A server replaces a missing or damaged log with a copy from the other server.
+        with contextlib.suppress(StorageError):
+            history = read_history(run.path / server_name)
+            check_same_run(history, run.path, job, silo_names)
+            committed_step = max(committed_step, len(history.get_steps()))
+    if stop_step < committed_step:
+        raise ConfigError(
+            f"--steps is {stop_step}, but {run.path} has already committed step {committed_step}; "
+            f"pass at least {committed_step}, or another --run-dir"
+        )
+    return committed_step
+
+
+def collect_result(
+    run: RunDirectory,
+    replica_names: Sequence[Sequence[str]],
+    final_step: int,
+    first_step: int,
+    started_at: float,
+) -> dict[str, Any] | None:
+    """Write the run's model and result.json, once a replica of every silo has `final_step`.
+
+    `replica_names` has one list per silo. The rate and the gaps cover this invocation only: the
+    steps from `first_step` that were committed after the Unix time `started_at`.
+    """
+    results: dict[str, dict[str, Any]] = {}
+    for names in replica_names:
+        silo_results = {name: _read_result(run.path / name) for name in names}
+        current_names = [name for name in names if silo_results[name].get("steps") == final_step]
+        if not current_names:
+            return None
+        results[current_names[0]] = silo_results[current_names[0]]
+    source_name, result = next(iter(results.items()))
+    for name, other_result in results.items():
+        if other_result["model_digest"] != result["model_digest"]:
+            raise HaltError(
+                f"{source_name} and {name} hold different models for step {final_step}; "
+                "run `duotrain audit` and `duotrain verify` on the run directory"
+            )
+    steps = read_history(run.path / ORCHESTRATOR).get_steps()[first_step - 1 :]
+    commit_times = [entry.committed_at for entry in steps if entry.committed_at >= started_at]
+    result |= summarize_commit_times(commit_times)
+    replace_file(
+        run.path / MODEL_FILE_NAME, (run.path / source_name / MODEL_FILE_NAME).read_bytes()
+    )
+    write_result(run.path, result)
+    return result
+
+
+def summarize_commit_times(commit_times: Sequence[float]) -> dict[str, Any]:
+    """Return the rate and the gaps between commits. Fewer than two commits give zeros."""
+    gaps = np.diff(commit_times) if len(commit_times) > 1 else np.zeros(1)
+    p50, p99, longest = np.percentile(gaps, [50, 99, 100]).round(6).tolist()
+    return {
+        "steps_per_minute": round(60 / float(gaps.mean()), 2) if gaps.mean() > 0 else 0.0,
+        "commit_gap_seconds": {"p50": p50, "p99": p99, "max": longest},
+    }
+
+
+def _read_result(state_directory: Path) -> dict[str, Any]:
+    try:
+        return dict(json.loads((state_directory / RESULT_FILE_NAME).read_bytes()))
+    except (OSError, ValueError):
+        return {}

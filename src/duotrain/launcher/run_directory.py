@@ -1,0 +1,87 @@
+"""The layout of the directory that `duotrain local` manages, and its lock."""
+
+import contextlib
+import fcntl
+import os
+import time
+from collections.abc import Iterator
+from dataclasses import dataclass
+from pathlib import Path
+
+from duotrain.commit.files import LOCK_FILE_NAME
+from duotrain.commit.fingerprints import FINGERPRINT_FILE_NAME
+from duotrain.errors import StorageError
+
+ORCHESTRATOR = "orchestrator"
+HELPER = "helper"
+SERVER_NAMES = (ORCHESTRATOR, HELPER)
+WORKER_PREFIX = "worker-"
+LOCK_TIMEOUT_SECONDS = 1.0
+"""Covers a concurrent `status` call, and the cleanup after a launcher that was just killed."""
+
+
+@dataclass(frozen=True)
+class RunDirectory:
+    """Paths under RUN. Each party's state directory is `path / name`."""
+
+    path: Path
+
+    @property
+    def consortium_path(self) -> Path:
+        return self.path / "consortium.toml"
+
+    @property
+    def processes_path(self) -> Path:
+        return self.path / "processes.json"
+
+    @property
+    def lock_path(self) -> Path:
+        return self.path / "local.lock"
+
+    def get_identity_directory(self, party_name: str) -> Path:
+        return self.path / "identities" / party_name
+
+    def find_state_directories(self, includes_workers: bool) -> list[Path]:
+        """Return the directories of coordinators and silos, and of workers that created seeds."""
+        paths = list(self.path.glob(f"*/{LOCK_FILE_NAME}"))
+        if includes_workers:
+            paths += self.path.glob(f"*/{WORKER_PREFIX}*/{FINGERPRINT_FILE_NAME}")
+        return sorted(path.parent for path in paths)
+
+    @contextlib.contextmanager
+    def acquire_lock(self) -> Iterator[int]:
+        """Hold the run's lock and yield its descriptor. A child that inherits it holds it too."""
+        self.path.mkdir(parents=True, exist_ok=True)
+        with self.lock_path.open("ab") as lock_file:
+            deadline = time.monotonic() + LOCK_TIMEOUT_SECONDS
+            while not _try_lock(lock_file.fileno(), fcntl.LOCK_EX):
+                if time.monotonic() > deadline:
+                    raise StorageError(
+                        f"another `duotrain local` is running in {self.path}; "
+                        "wait for it, stop it, or pass another --run-dir"
+                    )
+                time.sleep(0.02)
+            os.utime(lock_file.fileno())
+            yield lock_file.fileno()
+
+    def get_launcher_start_time(self) -> float | None:
+        """Return the Unix time at which the running launcher started, or None without one."""
+        try:
+            with self.lock_path.open("rb") as lock_file:
+                is_free = _try_lock(lock_file.fileno(), fcntl.LOCK_SH)
+                return None if is_free else os.fstat(lock_file.fileno()).st_mtime
+        except OSError:
+            return None
+
+
+def get_replica_name(silo_name: str, replica_index: int) -> str:
+    """Return the name of a replica's state directory and of its entry in processes.json."""
+    return f"{silo_name}.{replica_index}" if replica_index else silo_name
+
+
+def _try_lock(descriptor: int, mode: int) -> bool:
+    try:
+        fcntl.flock(descriptor, mode | fcntl.LOCK_NB)
+    except BlockingIOError:
+        return False
+    return True

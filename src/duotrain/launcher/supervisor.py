@@ -1,0 +1,190 @@
+"""Starts node processes, restarts those that die, and guarantees that none outlives it."""
+
+import contextlib
+import itertools
+import os
+import signal
+import subprocess
+import time
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass, field
+from pathlib import Path
+
+import msgspec
+
+from duotrain.errors import DuotrainError
+from duotrain.exit_status import ERROR_PREFIX, EXIT_FINAL_FAILURE
+from duotrain.nodes.status_files import read_node_status, write_atomically
+
+LOG_FILE = "node.log"
+STOP_TIMEOUT_SECONDS = 5.0
+FINISHED_RESTART_DELAY_SECONDS = 10.0
+"""A node that finished is started again after this delay if the run is still incomplete, which
+happens when another node died during the final exchange."""
+MAX_CRASHES_WITHOUT_COMMIT = 5
+MAX_KILLS_WITHOUT_COMMIT = 100
+STATUS_READS_PER_POLL = 20
+LOG_TAIL_BYTES = 16384
+
+_WATCHDOG_SCRIPT = "trap '' HUP INT TERM; read -r line; kill -s KILL 0"
+
+
+class NodeFailedError(DuotrainError):
+    """A node reported a final failure or keeps crashing."""
+
+
+@dataclass(eq=False)
+class Node:
+    """One supervised command. A server's workers have the `party_name` of their server."""
+
+    party_name: str
+    state_directory: Path
+    command: Sequence[str]
+    process: subprocess.Popen[bytes] | None = None
+    child_process_ids: list[int] = field(default_factory=list)
+    finished_at: float | None = None
+    crash_count: int = 0
+    kill_count: int = 0
+
+
+class Supervisor:
+    """Owns `nodes` and keeps `processes_path` up to date."""
+
+    def __init__(self, nodes: Sequence[Node], processes_path: Path) -> None:
+        self.nodes = nodes
+        self.suspended_parties: set[str] = set()
+        """Parties whose processes are not restarted. Another thread may change this set."""
+        self._processes_path = processes_path
+        self._written_process_ids: dict[str, list[int]] | None = None
+        self._status_read_order = itertools.cycle(nodes)
+        self._process_group = 0
+
+    @contextlib.contextmanager
+    def manage_processes(self, lock_descriptor: int) -> Iterator[None]:
+        """Allow `poll_nodes` within the context, and stop every process on leaving it.
+
+        All nodes and their children join the process group of a watchdog shell. It blocks on a
+        pipe from this process and kills the group at end of file, hence also after SIGKILL. It
+        holds `lock_descriptor` until then, so a new launcher never overlaps with old nodes.
+        """
+        with subprocess.Popen(
+            ["/bin/sh", "-c", _WATCHDOG_SCRIPT],
+            stdin=subprocess.PIPE,
+            stdout=subprocess.DEVNULL,
+            stderr=subprocess.DEVNULL,
+            pass_fds=[lock_descriptor],
+            process_group=0,
+        ) as watchdog:
+            self._process_group = watchdog.pid
+            try:
+                yield
+            finally:
+                self._stop_nodes()
+
+    def poll_nodes(self) -> None:
+        """Start each node that is not running. Raise NodeFailedError on a final failure."""
+        for node in self.nodes:
+            if node.process is not None and node.process.poll() is not None:
+                self._handle_exit(node, node.process)
+            if node.process is None and self._should_start(node):
+                self._start_node(node)
+        for node in itertools.islice(
+            self._status_read_order, min(STATUS_READS_PER_POLL, len(self.nodes))
+        ):
+            status = read_node_status(node.state_directory)
+            if status and node.process and status.process_id == node.process.pid:
+                node.child_process_ids = status.child_process_ids
+        self._write_process_ids()
+
+    def record_progress(self) -> None:
+        """Reset the crash counts, because the run has committed a step."""
+        for node in self.nodes:
+            node.crash_count = node.kill_count = 0
+
+    def get_process_ids(self) -> dict[str, list[int]]:
+        """Return each party's process IDs, in the order of `nodes`."""
+        process_ids: dict[str, list[int]] = {node.party_name: [] for node in self.nodes}
+        for node in self.nodes:
+            if process := node.process:
+                process_ids[node.party_name] += [process.pid, *node.child_process_ids]
+        return process_ids
+
+    def _should_start(self, node: Node) -> bool:
+        if node.party_name in self.suspended_parties:
+            return False
+        return (
+            node.finished_at is None
+            or time.monotonic() - node.finished_at > FINISHED_RESTART_DELAY_SECONDS
+        )
+
+    def _start_node(self, node: Node) -> None:
+        node.state_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        with (node.state_directory / LOG_FILE).open("ab") as log_file:
+            node.process = subprocess.Popen(
+                node.command,
+                stdin=subprocess.DEVNULL,
+                stdout=log_file,
+                stderr=log_file,
+                process_group=self._process_group,
+            )
+        node.finished_at = None
+
+    def _handle_exit(self, node: Node, process: subprocess.Popen[bytes]) -> None:
+        node.process, node.child_process_ids = None, []
+        if process.returncode == EXIT_FINAL_FAILURE:
+            raise NodeFailedError(f"{node.party_name}: {_read_last_error(node)}")
+        # A node also exits with 0 after SIGTERM, so only its status shows that it has finished.
+        status = read_node_status(node.state_directory) if process.returncode == 0 else None
+        if status and status.process_id == process.pid and status.state == "finished":
+            node.finished_at = time.monotonic()
+            node.crash_count += 1
+        elif -process.returncode in (0, signal.SIGKILL, signal.SIGTERM, signal.SIGINT):
+            node.kill_count += 1
+        else:
+            node.crash_count += 1
+        if (
+            node.crash_count >= MAX_CRASHES_WITHOUT_COMMIT
+            or node.kill_count >= MAX_KILLS_WITHOUT_COMMIT
+        ):
+            raise NodeFailedError(
+                f"{node.party_name} exited {node.crash_count + node.kill_count} times without a "
+                f"commit in between, last with status {process.returncode} "
+                f"({_read_last_error(node)}); see {node.state_directory / LOG_FILE}"
+            )
+
+    def _stop_nodes(self) -> None:
+        processes = [node.process for node in self.nodes if node.process is not None]
+        for process in processes:
+            process.terminate()
+        # A paused process handles SIGTERM only after SIGCONT.
+        with contextlib.suppress(ProcessLookupError):
+            os.killpg(self._process_group, signal.SIGCONT)
+        deadline = time.monotonic() + STOP_TIMEOUT_SECONDS
+        for process in processes:
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                process.wait(max(0.0, deadline - time.monotonic()))
+        with contextlib.suppress(ProcessLookupError):
+            os.killpg(self._process_group, signal.SIGKILL)
+        for process in processes:
+            process.wait()
+        for node in self.nodes:
+            node.process = None
+        self._write_process_ids()
+
+    def _write_process_ids(self) -> None:
+        process_ids = self.get_process_ids()
+        if process_ids != self._written_process_ids:
+            # On a full disk the nodes report the error, and the next poll writes again.
+            with contextlib.suppress(OSError):
+                write_atomically(self._processes_path, msgspec.json.encode(process_ids))
+                self._written_process_ids = process_ids
+
+
+def _read_last_error(node: Node) -> str:
+    """Return the last error line in the node's log, or else its last line."""
+    lines: list[str] = []
+    with contextlib.suppress(OSError), (node.state_directory / LOG_FILE).open("rb") as log_file:
+        log_file.seek(max(0, log_file.seek(0, os.SEEK_END) - LOG_TAIL_BYTES))
+        lines = log_file.read().decode(errors="replace").splitlines()
+    errors = [line.removeprefix(ERROR_PREFIX) for line in lines if line.startswith(ERROR_PREFIX)]
+    return (errors or lines or ["its log is empty; check the free disk space"])[-1]
