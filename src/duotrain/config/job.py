@@ -16,7 +16,6 @@ import msgspec
 from msgspec import Meta
 
 from duotrain.config.job_parser import decode_job_text, read_job_text
-from duotrain.errors import ConfigError
 
 MAX_WIDTH = 4096
 MAX_CATEGORY_COUNT = 2**20
@@ -36,7 +35,7 @@ LearningRate = Annotated[float, Meta(gt=0, le=10)]
 ClassWeight = Annotated[float, Meta(gt=0, le=MAX_CLASS_WEIGHT)]
 PowerOfTwo = Annotated[int, Meta(ge=1, le=2**16)]
 
-_INTEGER_TEXT = re.compile(r"([+-]?)0*([0-9]+?)(?:\.0+)?")
+_INTEGER_TEXT = re.compile(r"([+-]?)([0-9]+)(?:\.0+)?")
 
 
 def normalize_category(value: str | int) -> str:
@@ -46,7 +45,7 @@ def normalize_category(value: str | int) -> str:
     """
     text = str(value).strip()
     if match := _INTEGER_TEXT.fullmatch(text):
-        sign, digits = match.groups()
+        sign, digits = match[1], match[2].lstrip("0") or "0"
         return f"-{digits}" if sign == "-" and digits != "0" else digits
     return text.lower() if text.lower() in ("true", "false") else text
 
@@ -390,18 +389,11 @@ def load_job(path: Path | str) -> Job:
 def get_job_hash(job: Job) -> bytes:
     """Return the SHA-256 of the job's content.
 
-    Comments, key order, explicit defaults and the location of the warm-start file do not change
-    it. That file's content does.
+    Comments, key order and explicit defaults do not change it. Of `model.warm_start` it covers
+    only whether it is set: that file holds trained weights, so the servers never have it.
     """
-    if (warm_start := job.model.warm_start) is not None:
-        try:
-            with open(warm_start, "rb") as file:
-                job = _replace_warm_start(job, hashlib.file_digest(file, "sha256").hexdigest())
-        except OSError as error:
-            raise ConfigError(
-                f"model.warm_start: cannot read {warm_start} ({error.strerror}); "
-                "give the path of an exported model, relative to the job file"
-            ) from error
+    if job.model.warm_start is not None:
+        job = _replace_warm_start(job, "set")
     return hashlib.sha256(b"duotrain job 1\n" + msgspec.json.encode(job, order="sorted")).digest()
 
 

@@ -1,0 +1,157 @@
+"""The two cache files of a table: its scan, and its prepared rows.
+
+Both can be rebuilt from the data file, so anything stale, incomplete or damaged counts as absent.
+"""
+
+import fcntl
+import hashlib
+import mmap
+import os
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import BinaryIO
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from duotrain.config.job import Job
+from duotrain.data.rows import Rows
+from duotrain.errors import StorageError
+from duotrain.ring.types import Words
+
+# Part of every cache key. Increase it when a file's layout or the meaning of a cell changes.
+_FORMAT_VERSION = 1
+_KEY_BYTES = 32
+
+
+class Scan(msgspec.Struct, frozen=True):
+    """What one pass over a data file found. Arrays are stored as their bytes.
+
+    A small table also keeps its ValueBatch, so that preparing it needs no second pass.
+    """
+
+    row_count: int
+    content_digest: bytes
+    moments: bytes
+    values: bytes | None
+    row_numbers: bytes | None
+
+
+def compute_cache_key(*inputs: object) -> bytes:
+    content = msgspec.msgpack.encode((_FORMAT_VERSION, inputs), order="sorted")
+    return hashlib.sha256(content).digest()
+
+
+def read_scan(path: Path, key: bytes) -> Scan | None:
+    try:
+        content = path.read_bytes()
+    except OSError:
+        return None
+    checksum, payload = content[:_KEY_BYTES], content[_KEY_BYTES:]
+    if checksum != compute_cache_key(key, payload):
+        return None
+    return msgspec.msgpack.decode(payload, type=Scan)
+
+
+def write_scan(file: BinaryIO, key: bytes, scan: Scan) -> None:
+    payload = msgspec.msgpack.encode(scan)
+    file.write(compute_cache_key(key, payload) + payload)
+
+
+class RowFormat:
+    """A prepared file is its key, then one record of int32 per row.
+
+    A record holds the features, the category indexes, the two halves of the float64 label, and a
+    checksum of these, the key and the row's index. Checking each row as it is read finds damage
+    without reading gigabytes at start-up.
+    """
+
+    def __init__(self, job: Job, key: bytes) -> None:
+        self.key = key
+        self._numeric_count = len(job.data.numeric)
+        self._width = len(job.data.column_names) + 2
+        factors = np.frombuffer(hashlib.shake_128(key).digest(8 * self._width), dtype=np.int64)
+        self._factors, self._index_factor = factors[:-1] | 1, factors[-1] | 1
+
+    def encode_records(self, rows: Rows, first_index: int) -> NDArray[np.int32]:
+        records = np.empty((len(rows), self._width), dtype=np.int32)
+        records[:, : self._numeric_count] = rows.numeric
+        records[:, self._numeric_count : -3] = rows.categories
+        records[:, -3:-1] = rows.labels.view(np.int32).reshape(-1, 2)
+        indexes = np.arange(first_index, first_index + len(rows))
+        records[:, -1] = self._compute_checksums(records, indexes)
+        return records
+
+    def decode_records(self, records: NDArray[np.int32], indexes: Words) -> Rows | None:
+        """Return None if any record is damaged."""
+        if not np.array_equal(records[:, -1], self._compute_checksums(records, indexes)):
+            return None
+        return Rows(
+            numeric=records[:, : self._numeric_count].astype(np.int64),
+            categories=records[:, self._numeric_count : -3].astype(np.int64),
+            labels=records[:, -3:-1].copy().reshape(-1).view(np.float64),
+        )
+
+    def _compute_checksums(self, records: NDArray[np.int32], indexes: Words) -> Words:
+        """Multiply-shift hashing: a change goes unnoticed with probability about 2**-32."""
+        sums = records[:, :-1].astype(np.int64) @ self._factors
+        checksums: Words = (sums + (indexes + 1) * self._index_factor) >> 32
+        return checksums
+
+    def map_records(self, path: Path, row_count: int) -> NDArray[np.int32] | None:
+        """Return the file's records, or None unless it has this key and `row_count` records."""
+        try:
+            with path.open("rb") as file:
+                mapping = mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)
+        except (OSError, ValueError):
+            return None
+        expected_size = _KEY_BYTES + 4 * self._width * row_count
+        if len(mapping) != expected_size or mapping[:_KEY_BYTES] != self.key:
+            return None
+        return np.frombuffer(mapping, np.int32, offset=_KEY_BYTES).reshape(row_count, self._width)
+
+
+@contextmanager
+def lock_cache_file(path: Path) -> Iterator[None]:
+    """Let one process at a time build `path`. The others wait, and then find it built."""
+    with _report_write_errors(path):
+        path.parent.mkdir(parents=True, exist_ok=True, mode=0o700)
+        lock_file = path.with_name(f"{path.name}.lock").open("a")
+    with lock_file:
+        fcntl.flock(lock_file, fcntl.LOCK_EX)
+        yield
+
+
+@contextmanager
+def replace_cache_file(path: Path) -> Iterator[BinaryIO]:
+    """Yield a file that replaces `path` once it is complete and durable.
+
+    Each writer has its own temporary file, because the child process of a killed silo can
+    briefly outlive its lock.
+    """
+    temporary_path = path.with_name(f"{path.name}.{os.getpid()}.tmp")
+    with _report_write_errors(path):
+        for abandoned_path in path.parent.glob(f"{path.name}.*.tmp"):
+            abandoned_path.unlink(missing_ok=True)
+        path.unlink(missing_ok=True)
+        try:
+            with temporary_path.open("wb") as file:
+                yield file
+                file.flush()
+                os.fsync(file.fileno())
+            temporary_path.replace(path)
+        finally:
+            temporary_path.unlink(missing_ok=True)
+
+
+@contextmanager
+def _report_write_errors(path: Path) -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        raise StorageError(
+            f"{path}: cannot write the prepared data ({error.strerror}); "
+            "free disk space or choose a writable directory"
+        ) from error

@@ -1,0 +1,95 @@
+"""Streams a Parquet or CSV file as checked values. Silos import this only in a child process."""
+
+import os
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from pathlib import Path
+
+import numpy as np
+import pyarrow as pa
+
+from duotrain.config.job import Job
+from duotrain.data.categories import CategoryEncoder
+from duotrain.data.cells import CellBatch, decode_categories, decode_numbers
+from duotrain.data.csv_reader import read_csv_cells
+from duotrain.data.features import (
+    ColumnLocation,
+    ValueBatch,
+    check_labels,
+    prepare_rows,
+    transform_numbers,
+)
+from duotrain.data.files import CSV_SUFFIXES, PARQUET_SUFFIXES, create_read_error
+from duotrain.data.parquet_reader import read_parquet_cells
+from duotrain.data.rows import Rows
+from duotrain.data.statistics import Statistics
+from duotrain.errors import DataError
+
+_BATCH_VALUE_COUNT = 2**22
+_MAX_BATCH_ROW_COUNT = 2**16
+_MAX_THREAD_COUNT = 4
+_BYTES_PER_THREAD = 2**23
+
+
+def create_thread_pool(path: Path) -> ThreadPoolExecutor:
+    """Return a pool that suits the file's size. NumPy, Arrow and SHA-256 release the GIL."""
+    try:
+        thread_count = 1 + path.stat().st_size // _BYTES_PER_THREAD
+    except OSError as error:
+        raise create_read_error(path, error) from error
+    return ThreadPoolExecutor(min(thread_count, _MAX_THREAD_COUNT, os.cpu_count() or 1))
+
+
+def read_rows(job: Job, path: Path, statistics: Statistics) -> Iterator[Rows]:
+    """Yield the file's rows in order, for scoring. No label column is read; labels are 0."""
+    with create_thread_pool(path) as pool:
+        for batch in read_values(job, path, pool, has_labels=False):
+            yield prepare_rows(job, path, batch, statistics)
+
+
+def read_values(
+    job: Job, path: Path, pool: ThreadPoolExecutor, *, has_labels: bool = True
+) -> Iterator[ValueBatch]:
+    """Yield non-empty batches. The next batch is parsed while the caller works on this one."""
+    names = job.data.column_names if has_labels else job.data.column_names[:-1]
+    encoders = {name: CategoryEncoder(spec) for name, spec in job.data.categorical.items()}
+
+    def decode_column(cells: CellBatch, batch: ValueBatch, index: int) -> None:
+        name, column = names[index], cells.columns[index]
+        location = ColumnLocation(path, name, cells.row_numbers)
+        if name in encoders:
+            batch.values[index] = decode_categories(column, encoders[name], location)
+        elif name == job.data.label:
+            batch.values[index] = decode_numbers(column, cells.decimal_mark, location) + 0.0
+            check_labels(job, batch.values[index], location)
+        else:
+            numbers = decode_numbers(column, cells.decimal_mark, location)
+            batch.values[index] = transform_numbers(job, numbers, location)
+
+    row_count = 0
+    cell_batches = _read_cells(job, path, names)
+    next_cells = pool.submit(next, cell_batches, None)
+    while (cells := next_cells.result()) is not None:
+        next_cells = pool.submit(next, cell_batches, None)
+        if len(cells.row_numbers):
+            values = np.zeros((len(job.data.column_names), len(cells.row_numbers)))
+            batch = ValueBatch(values, cells.row_numbers)
+            list(pool.map(partial(decode_column, cells, batch), range(len(names))))
+            row_count += len(batch)
+            yield batch
+    if row_count == 0:
+        raise DataError(f"{path}: the file has no rows; add at least one row or remove the file")
+
+
+def _read_cells(job: Job, path: Path, names: tuple[str, ...]) -> Iterator[CellBatch]:
+    batch_row_count = min(_BATCH_VALUE_COUNT // len(names), _MAX_BATCH_ROW_COUNT)
+    try:
+        if path.suffix.lower() in PARQUET_SUFFIXES:
+            yield from read_parquet_cells(path, names, batch_row_count)
+        elif path.suffix.lower() in CSV_SUFFIXES:
+            yield from read_csv_cells(path, names, job.data.categorical, batch_row_count)
+        else:
+            raise DataError(f"{path}: unknown file type; save the table as .parquet or .csv")
+    except (OSError, UnicodeError, pa.ArrowException) as error:
+        raise create_read_error(path, error) from error

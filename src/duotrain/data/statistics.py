@@ -1,0 +1,121 @@
+"""Consortium-wide means and standard deviations from exact integer sums.
+
+Floating-point sums depend on their order, and so on how a table is cut into silos. Here each value
+is truncated to a multiple of 2**-72, and everything after that is exact until the last division.
+"""
+
+import math
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+import numpy as np
+
+from duotrain.config.job import Job
+from duotrain.ring.types import Floats, Words
+
+# Largest magnitude of a value in a data file; below 2**72.
+RAW_VALUE_LIMIT = 1e20
+
+# The dot product of two vectors of _BLOCK_SIZE limbs stays below 2**53, so float64 is exact.
+_LIMB_BITS = 18
+_BLOCK_SIZE = 2**13
+_FRACTION_LIMB_COUNT = 4
+_FRACTION_BITS = _LIMB_BITS * _FRACTION_LIMB_COUNT
+
+# A sum is sent as 32-bit digits in 64-bit words, so that adding the silos' words never wraps.
+# The digits of the count, the sum and the sum of squares suffice for 2**40 rows.
+_DIGIT_BITS = 32
+_DIGIT_COUNTS = (2, 6, 11)
+
+
+@dataclass(frozen=True, slots=True, repr=False, eq=False)
+class Statistics:
+    """One entry per column of `data.numeric`, after log1p."""
+
+    mean: Floats
+    std: Floats
+
+
+class ColumnMoments:
+    """The count, sum and sum of squares of one column's non-null values, as exact integers."""
+
+    def __init__(self) -> None:
+        self.count = self.total = self.square_total = 0
+
+    def add_values(self, values: Floats) -> None:
+        """Add `values`, in which NaN is null."""
+        is_null = np.isnan(values)
+        if is_null.any():
+            values = values[~is_null]
+        self.count += len(values)
+        limbs = _split_into_limbs(values)
+        for index, (shift, limb) in enumerate(limbs):
+            self.total += int(limb.sum()) << shift
+            for other_index, (other_shift, other_limb) in enumerate(limbs[: index + 1]):
+                product = sum(map(int, np.vecdot(limb, other_limb))) << (shift + other_shift)
+                self.square_total += product if other_index == index else 2 * product
+
+
+def _split_into_limbs(values: Floats) -> list[tuple[int, Floats]]:
+    """Return (shift, limb) pairs, where the sum of limb << shift is trunc(values * 2**72).
+
+    Each limb is padded with zeros to rows of at most _BLOCK_SIZE. Only the limbs that these
+    values reach are computed: three or four for typical float32 data.
+    """
+    if len(values) == 0:
+        return []
+    top_exponent = math.frexp(max(values.max(), -values.min()))[1]
+    top_limb = (top_exponent - 1) // _LIMB_BITS + _FRACTION_LIMB_COUNT
+    if top_limb < 0:
+        return []
+    block_size = min(_BLOCK_SIZE, len(values))
+    remainder = np.zeros((-(-len(values) // block_size), block_size))
+    scale = math.ldexp(1.0, _FRACTION_BITS - top_limb * _LIMB_BITS)
+    np.multiply(values, scale, out=remainder.reshape(-1)[: len(values)])
+    limbs = []
+    for limb_index in range(top_limb, -1, -1):
+        limb = np.trunc(remainder)
+        limbs.append((limb_index * _LIMB_BITS, limb))
+        if np.array_equal(limb, remainder):
+            break
+        remainder -= limb
+        remainder *= 2**_LIMB_BITS
+    return limbs
+
+
+def get_moment_count(job: Job) -> int:
+    """Return the number of words in a table's moments. Word 0 is the row count."""
+    return 1 + job.data.standardize * len(job.data.numeric) * sum(_DIGIT_COUNTS)
+
+
+def encode_moments(row_count: int, columns: Sequence[ColumnMoments]) -> Words:
+    """Return words that can be added across tables. Each top digit holds the sign."""
+    words = [row_count]
+    for column in columns:
+        sums = (column.count, column.total, column.square_total)
+        for value, digit_count in zip(sums, _DIGIT_COUNTS, strict=True):
+            for _ in range(digit_count - 1):
+                value, digit = divmod(value, 2**_DIGIT_BITS)
+                words.append(digit)
+            words.append(value)
+    return np.array(words, dtype=np.int64)
+
+
+def compute_statistics(job: Job, summed_moments: Words) -> Statistics:
+    """Return the mean and the population standard deviation of the non-null values.
+
+    A constant column gets a standard deviation of 1. An all-null column, and every column when
+    `data.standardize` is false, gets 0 and 1.
+    """
+    mean, std = np.zeros(len(job.data.numeric)), np.ones(len(job.data.numeric))
+    for index, words in enumerate(summed_moments[1:].reshape(-1, sum(_DIGIT_COUNTS)).tolist()):
+        digits = iter(words)
+        count, total, square_total = (
+            sum(next(digits) << (position * _DIGIT_BITS) for position in range(digit_count))
+            for digit_count in _DIGIT_COUNTS
+        )
+        if count > 0:
+            denominator = count << _FRACTION_BITS
+            mean[index] = total / denominator
+            std[index] = math.sqrt((count * square_total - total**2) / denominator**2) or 1.0
+    return Statistics(mean, std)

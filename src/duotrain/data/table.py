@@ -1,0 +1,177 @@
+"""A silo's table: scanned once, prepared once, then read at random from a mapped file.
+
+Reading the data file needs PyArrow, which would double a small silo's memory. So by default a
+child process does it. A program that loads many tables passes `isolate=False` to save the
+start-up of one process per table.
+"""
+
+import os
+import subprocess
+import sys
+from contextlib import suppress
+from dataclasses import dataclass
+from pathlib import Path
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from duotrain.config.job import Job
+from duotrain.data.build_request import BuildRequest
+from duotrain.data.cache import RowFormat, Scan, compute_cache_key, lock_cache_file, read_scan
+from duotrain.data.features import ValueBatch, prepare_rows
+from duotrain.data.files import find_silo_files, find_validation_file, get_file_signature
+from duotrain.data.rows import Rows
+from duotrain.data.statistics import Statistics
+from duotrain.errors import DataError, StorageError
+from duotrain.ring.types import Words
+
+__all__ = [
+    "Table",
+    "TableSummary",
+    "find_silo_files",
+    "find_validation_file",
+    "open_table",
+    "scan_table",
+]
+
+_CHILD_ATTEMPT_COUNT = 3
+
+
+@dataclass(frozen=True, slots=True, repr=False, eq=False)
+class TableSummary:
+    """`content_digest` covers the declared columns' values, whatever the file's format."""
+
+    row_count: int
+    content_digest: bytes
+    moments: Words
+
+
+class Table:
+    """Prepared rows. `content_digest` equals the TableSummary's unless the file has changed."""
+
+    def __init__(
+        self, job: Job, path: Path, statistics: Statistics, cache_directory: Path, isolate: bool
+    ) -> None:
+        signature = get_file_signature(path)
+        scan = _load_scan(job, path, signature, cache_directory, isolate)
+        self.row_count = scan.row_count
+        self.content_digest = scan.content_digest
+        mean_and_std = (statistics.mean.tolist(), statistics.std.tolist())
+        key = compute_cache_key(scan.content_digest, len(job.data.numeric), mean_and_std)
+        self._format = RowFormat(job, key)
+        self._isolate = isolate
+        self._cache_path = _get_cache_path(path, cache_directory, "rows")
+        self._request = BuildRequest(
+            job, str(path), signature, str(self._cache_path), key, mean_and_std
+        )
+        if scan.values is not None and scan.row_numbers is not None:
+            values = np.frombuffer(scan.values, np.float64).reshape(-1, scan.row_count)
+            batch = ValueBatch(values, np.frombuffer(scan.row_numbers, np.int64))
+            rows = prepare_rows(job, path, batch, statistics)
+            self._records = self._format.encode_records(rows, 0)
+        else:
+            self._records = self._map_records(np.zeros(1, np.int64))
+
+    def get_rows(self, local_indexes: Words) -> Rows:
+        """Return these rows. If the cache is damaged, this blocks until it is rebuilt."""
+        indexes = np.asarray(local_indexes, dtype=np.int64)
+        if indexes.size and indexes.min() < 0:
+            raise IndexError(f"row index {indexes.min()} is negative")
+        while (rows := self._read_rows(self._records, indexes)) is None:
+            self._records = self._map_records(indexes)
+        return rows
+
+    def _read_rows(self, records: NDArray[np.int32], indexes: Words) -> Rows | None:
+        return self._format.decode_records(records.take(indexes, axis=0), indexes)
+
+    def _map_records(self, required_indexes: Words) -> NDArray[np.int32]:
+        """Map the prepared file. Build it first unless the required rows in it are intact."""
+        with lock_cache_file(self._cache_path):
+            for needs_build in (False, True):
+                if needs_build:
+                    _run_builder(self._request, self._isolate)
+                records = self._format.map_records(self._cache_path, self.row_count)
+                if records is not None and self._read_rows(records, required_indexes) is not None:
+                    return records
+        raise _create_damage_error(self._cache_path)
+
+
+def scan_table(
+    job: Job, path: Path, cache_directory: Path, *, isolate: bool = True
+) -> TableSummary:
+    """Check every declared cell of the file and summarize it. The result is cached."""
+    scan = _load_scan(job, path, get_file_signature(path), cache_directory, isolate)
+    moments = np.frombuffer(scan.moments, np.int64).copy()
+    return TableSummary(scan.row_count, scan.content_digest, moments)
+
+
+def open_table(
+    job: Job, path: Path, statistics: Statistics, cache_directory: Path, *, isolate: bool = True
+) -> Table:
+    """Standardize the file with `statistics`. The result is cached."""
+    return Table(job, path, statistics, cache_directory, isolate)
+
+
+def _get_cache_path(path: Path, cache_directory: Path, suffix: str) -> Path:
+    path_hash = compute_cache_key(os.fsencode(path.resolve())).hex()[:16]
+    return cache_directory / f"{path_hash}.{suffix}"
+
+
+def _load_scan(
+    job: Job, path: Path, signature: tuple[int, ...], cache_directory: Path, isolate: bool
+) -> Scan:
+    cache_path = _get_cache_path(path, cache_directory, "scan")
+    key = compute_cache_key(signature, job.data, job.model.loss, job.get_output_width())
+    with lock_cache_file(cache_path):
+        if (scan := read_scan(cache_path, key)) is None:
+            _run_builder(BuildRequest(job, str(path), signature, str(cache_path), key), isolate)
+            scan = read_scan(cache_path, key)
+    if scan is None:
+        raise _create_damage_error(cache_path)
+    return scan
+
+
+def _create_damage_error(cache_path: Path) -> StorageError:
+    return StorageError(f"{cache_path}: the file is damaged right after writing; check the disk")
+
+
+def _run_builder(request: BuildRequest, isolate: bool) -> None:
+    if not isolate:
+        from duotrain.data.builder import build_cache_file
+
+        build_cache_file(request)
+        return
+    for _ in range(_CHILD_ATTEMPT_COUNT):
+        reply, exit_status = _run_child(request)
+        if exit_status == 0:
+            failure = msgspec.json.decode(reply, type=tuple[str, str] | None)
+            if failure is None:
+                return
+            error_name, message = failure
+            raise (DataError if error_name == DataError.__name__ else StorageError)(message)
+    raise DataError(
+        f"{request.data_path}: the process that reads the file ended with status {exit_status} "
+        f"{_CHILD_ATTEMPT_COUNT} times; check the file and the free memory"
+    )
+
+
+def _run_child(request: BuildRequest) -> tuple[bytes, int]:
+    """Return the child's reply and exit status. Its stdin stays open for as long as it runs."""
+    read_descriptor, write_descriptor = os.pipe()
+    with os.fdopen(write_descriptor, "wb", buffering=0) as request_pipe:
+        with os.fdopen(read_descriptor, "rb") as child_input:
+            child = subprocess.Popen(
+                [sys.executable, "-P", "-m", "duotrain.data.builder"],
+                stdin=child_input,
+                stdout=subprocess.PIPE,
+                env={**os.environ, "OPENBLAS_NUM_THREADS": "1"},
+                # Ctrl-C then reaches only the parent, which decides how to stop.
+                process_group=0,
+            )
+        unsent = msgspec.json.encode(request) + b"\n"
+        with suppress(BrokenPipeError):
+            while unsent:
+                unsent = unsent[request_pipe.write(unsent) :]
+        reply, _ = child.communicate()
+    return reply, child.returncode
