@@ -64,9 +64,10 @@ class Stream:
     def draw_words(self, shape: int | tuple[int, ...]) -> Words:
         """Return the next words of the keystream as a new writable array."""
         words = np.empty(shape, dtype=np.int64)
-        output = words.reshape(-1).view(np.uint8).data
-        for offset in range(0, len(output), len(_ZERO_BYTES)):
-            self._encryptor.update_into(_ZERO_BYTES[: len(output) - offset], output[offset:])
+        if words.size:
+            output = words.data.cast("B")
+            for offset in range(0, len(output), len(_ZERO_BYTES)):
+                self._encryptor.update_into(_ZERO_BYTES[: len(output) - offset], output[offset:])
         return words
 
 

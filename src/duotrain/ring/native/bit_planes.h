@@ -1,5 +1,9 @@
 /* Conversion between words and bit planes. Included by kernel_table.h. */
-#include <string.h>
+
+#define GROUP_SIZE (64 * LANE_COUNT)
+/* Planes are written in runs of this many words. Planes are often a power of two apart, so writing
+ * one vector to each in turn would evict them from the same cache set. */
+#define RUN_WORDS 64
 
 /* Transposes the 64x64 bit matrix in each lane by swapping blocks of 32, 16, ..., 1 bits. */
 INLINE void transpose_bits(Vector rows[64]) {
@@ -17,28 +21,34 @@ INLINE void transpose_bits(Vector rows[64]) {
     }
 }
 
+/* Converts one group of elements. Fewer than GROUP_SIZE elements are padded with zeros. */
+INLINE void convert_group(const word *input, ptrdiff_t count, Vector planes[64]) {
+    word padded[GROUP_SIZE];
+    if (count < GROUP_SIZE) {
+        memset(padded, 0, sizeof padded);
+        input = memcpy(padded, input, count * sizeof(word));
+    }
+    for (int row = 0; row < 64; row += LANE_COUNT) transpose_square(input + row, 64, planes + row);
+    transpose_bits(planes);
+}
+
 KERNEL void to_bit_planes(const word *input, ptrdiff_t count, int bit_count, word *output) {
-    enum { GROUP_SIZE = 64 * LANE_COUNT };
     ptrdiff_t plane_size = divide_rounding_up(count, 64);
-    for (ptrdiff_t start = 0; start < count; start += GROUP_SIZE) {
-        const word *group = input + start;
-        word padded[GROUP_SIZE];
-        if (count - start < GROUP_SIZE) {
-            memset(padded, 0, sizeof padded);
-            group = memcpy(padded, group, (count - start) * sizeof(word));
+    for (ptrdiff_t start = 0; start < plane_size; start += RUN_WORDS) {
+        /* The 65th vector keeps the groups in different cache sets too. */
+        Vector groups[RUN_WORDS / LANE_COUNT][65] __attribute__((aligned(64)));
+        ptrdiff_t word_count = get_minimum(plane_size - start, RUN_WORDS);
+        for (ptrdiff_t index = 0; index < word_count; index += LANE_COUNT) {
+            ptrdiff_t offset = (start + index) * 64;
+            convert_group(input + offset, count - offset, groups[index / LANE_COUNT]);
         }
-        Vector rows[64] __attribute__((aligned(64)));
-        for (int row = 0; row < 64; row++)
-            for (int lane = 0; lane < LANE_COUNT; lane++)
-                ((word *)rows)[row * LANE_COUNT + lane] = group[lane * 64 + row];
-        transpose_bits(rows);
-        ptrdiff_t remaining_words = plane_size - start / 64;
         for (int bit = 0; bit < bit_count; bit++) {
-            word *destination = output + bit * plane_size + start / 64;
-            if (remaining_words >= LANE_COUNT)
-                *(Vector *)destination = rows[bit];
-            else
-                memcpy(destination, &rows[bit], remaining_words * sizeof(word));
+            word *run = output + bit * plane_size + start;
+            ptrdiff_t index = 0;
+            for (; index + LANE_COUNT <= word_count; index += LANE_COUNT)
+                *(Vector *)(run + index) = groups[index / LANE_COUNT][bit];
+            for (; index < word_count; index++)
+                run[index] = groups[index / LANE_COUNT][bit][index % LANE_COUNT];
         }
     }
 }

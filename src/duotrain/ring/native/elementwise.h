@@ -1,5 +1,4 @@
 /* Elementwise kernels and row reductions. Included by kernel_table.h. */
-#include <math.h>
 
 #define NORM_LIMIT ((word)1 << 62)
 
@@ -24,17 +23,17 @@ KERNEL void select_share(const word *opened, const word *bit_share, const word *
 KERNEL bool encode_scaled(const double *input, ptrdiff_t count, double scale,
                           word *restrict output) {
     word invalid = 0;
+    for (ptrdiff_t index = 0; index < count; index++)
+        invalid |= fabs(input[index] * scale) < 0x1p63 ? 0 : 1; /* NaN compares false. */
+    if (invalid) return false;
     for (ptrdiff_t index = 0; index < count; index++) {
-        double scaled = input[index] * scale;
-        word is_valid = fabs(scaled) < 0x1p63; /* False for NaN. */
-        invalid |= is_valid ^ 1;
-        scaled = is_valid ? scaled : 0;
         /* scaled + 0.5 could round, whereas the fractional part is exact. */
+        double scaled = input[index] * scale;
         int64_t truncated = (int64_t)scaled;
         double fraction = scaled - (double)truncated;
-        output[index] = truncated + (fraction >= 0.5) - (fraction < -0.5);
+        output[index] = truncated + (word)(fraction >= 0.5) - (word)(fraction < -0.5);
     }
-    return !invalid;
+    return true;
 }
 
 INLINE word get_largest_magnitude(const word *row, ptrdiff_t width) {

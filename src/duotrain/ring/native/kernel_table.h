@@ -5,13 +5,16 @@
  *   TARGET             the function attribute that enables the instruction set
  *   LANE_COUNT         words per vector register
  */
+#include <math.h>
+#include <stdlib.h>
+#include <string.h>
+
 #include "kernels.h"
 
 #define KERNEL TARGET static
 #define INLINE TARGET static inline __attribute__((always_inline))
 
-/* Loads and stores through this type need only word alignment. */
-typedef word Vector __attribute__((vector_size(8 * LANE_COUNT), aligned(8), may_alias));
+#include "vector.h"
 
 #include "bit_planes.h"
 #include "elementwise.h"

@@ -7,49 +7,39 @@
 
 /* Up to this many rows, packing b costs more than the blocked product saves. */
 #define THIN_ROW_LIMIT 4
-/* Up to this depth, the product is bound by its stores, which are fastest in row order. */
-#define THIN_DEPTH_LIMIT 2
 
-/* Computes `vector_count` vectors of one output row, starting at `column`. */
-INLINE void combine_row_segment(Matrix a, Matrix b, ptrdiff_t row, ptrdiff_t column,
-                                int vector_count, word *output_row) {
-    Vector sums[4] = {0};
-    for (ptrdiff_t depth = 0; depth < a.column_count; depth++) {
-        word factor = *get_element(a, row, depth);
-        const Vector *segment = (const Vector *)(b.data + depth * b.row_stride + column);
-        for (int index = 0; index < vector_count; index++) sums[index] += factor * segment[index];
+/* Adds `term_count` rows of b from `start` on, weighted by a, to each output row. */
+INLINE void add_weighted_rows(Matrix a, Matrix b, ptrdiff_t start, int term_count,
+                              word *restrict output) {
+    for (ptrdiff_t row = 0; row < a.row_count; row++, output += b.column_count) {
+        for (ptrdiff_t column = 0; column < b.column_count; column++) {
+            word sum = start > 0 ? output[column] : 0;
+            for (ptrdiff_t term = 0; term < term_count; term++)
+                sum += *get_element(a, row, start + term) *
+                       get_element(b, start + term, 0)[column];
+            output[column] = sum;
+        }
     }
-    for (int index = 0; index < vector_count; index++)
-        ((Vector *)(output_row + column))[index] = sums[index];
-}
-
-INLINE word compute_dot_product(const word *left, ptrdiff_t left_stride, const word *right,
-                                ptrdiff_t right_stride, ptrdiff_t count) {
-    word sum = 0;
-    for (ptrdiff_t index = 0; index < count; index++)
-        sum += left[index * left_stride] * right[index * right_stride];
-    return sum;
 }
 
 /* Computes each output row as a linear combination of the rows of b, which must be contiguous. */
-KERNEL void multiply_by_row_combinations(Matrix a, Matrix b, word *output) {
-    for (ptrdiff_t row = 0; row < a.row_count; row++, output += b.column_count) {
-        ptrdiff_t column = 0;
-        for (; column + 4 * LANE_COUNT <= b.column_count; column += 4 * LANE_COUNT)
-            combine_row_segment(a, b, row, column, 4, output);
-        for (; column + LANE_COUNT <= b.column_count; column += LANE_COUNT)
-            combine_row_segment(a, b, row, column, 1, output);
-        for (; column < b.column_count; column++)
-            output[column] = compute_dot_product(get_element(a, row, 0), a.column_stride,
-                                                 b.data + column, b.row_stride, a.column_count);
-    }
+KERNEL void multiply_by_row_combinations(Matrix a, Matrix b, word *restrict output) {
+    ptrdiff_t start = 0;
+    for (; start + 4 <= a.column_count; start += 4) add_weighted_rows(a, b, start, 4, output);
+    for (; start < a.column_count; start++) add_weighted_rows(a, b, start, 1, output);
+}
+
+INLINE word compute_dot_product(const word *left, const word *right, ptrdiff_t count) {
+    word sum = 0;
+    for (ptrdiff_t index = 0; index < count; index++) sum += left[index] * right[index];
+    return sum;
 }
 
 /* The rows of a and the columns of b must be contiguous. */
 KERNEL void multiply_by_dot_products(Matrix a, Matrix b, word *output) {
     for (ptrdiff_t row = 0; row < a.row_count; row++)
         for (ptrdiff_t column = 0; column < b.column_count; column++)
-            *output++ = compute_dot_product(get_element(a, row, 0), 1, get_element(b, 0, column), 1,
+            *output++ = compute_dot_product(get_element(a, row, 0), get_element(b, 0, column),
                                             a.column_count);
 }
 
@@ -61,13 +51,13 @@ KERNEL bool matmul(Matrix a, Matrix b, word *output) {
     }
     bool has_few_rows = a.row_count <= THIN_ROW_LIMIT;
     bool has_few_columns = b.column_count <= THIN_ROW_LIMIT;
-    if ((has_few_rows || has_few_columns) && depth > THIN_DEPTH_LIMIT && has_contiguous_rows(a) &&
+    if ((has_few_rows || has_few_columns) && depth > 1 && has_contiguous_rows(a) &&
         has_contiguous_rows(transpose(b)))
         multiply_by_dot_products(a, b, output);
     else if (b.column_count == 1 && has_contiguous_rows(transpose(a)))
         /* A single column has the same memory layout as its transpose. */
         multiply_by_row_combinations(transpose(b), transpose(a), output);
-    else if ((has_few_rows || depth <= THIN_DEPTH_LIMIT) && has_contiguous_rows(b))
+    else if ((has_few_rows || depth == 1) && has_contiguous_rows(b))
         multiply_by_row_combinations(a, b, output);
     else
         return multiply_blocked(a, b, output);

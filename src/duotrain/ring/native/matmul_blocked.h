@@ -9,19 +9,16 @@
  * The choice depends on the magnitudes of whole operands. Shares and masked values are uniform,
  * so they always take the first kernel and its running time does not depend on a secret.
  */
-#include <stdlib.h>
-
 #include "matmul_packing.h"
 
 #define TILE_ROWS (LANE_COUNT < 4 ? 4 : LANE_COUNT)
 #define TILE_VECTORS 2
 #define TILE_COLUMNS (TILE_VECTORS * LANE_COUNT)
-#ifndef BLOCK_DEPTH
-#define BLOCK_DEPTH 256
-#endif
-#ifndef BLOCK_COLUMNS
-#define BLOCK_COLUMNS 256
-#endif
+/* Where a ProductSum takes two registers, one pass of the word kernel covers half of the tile. */
+#define WORD_PASS_VECTORS (int)(TILE_VECTORS * sizeof(Vector) / sizeof(ProductSum))
+#define BLOCK_ROWS 32
+#define BLOCK_DEPTH 128
+#define BLOCK_COLUMNS 512
 
 /* Adding FLOAT_BIAS to an integer of magnitude at most 2**FLOAT_EXACT_BITS places it in the low
  * mantissa bits. This converts in both directions on instruction sets without 64-bit conversions.
@@ -29,10 +26,9 @@
 #define FLOAT_EXACT_BITS 51
 #define FLOAT_BIAS 0x1.8p52
 #define FLOAT_BIAS_WORD 0x4338000000000000u
-/* Shallower blocks spend more on output updates than float64 saves. */
+/* Shallower blocks would update the output too often. */
 #define MINIMUM_FLOAT_DEPTH 64
 
-typedef double FloatVector __attribute__((vector_size(8 * LANE_COUNT), aligned(8), may_alias));
 typedef double AliasedFloat __attribute__((may_alias));
 typedef Vector Tile[TILE_ROWS][TILE_VECTORS];
 
@@ -45,6 +41,10 @@ typedef struct {
 } DepthBlock;
 
 INLINE ptrdiff_t get_strip_size(ptrdiff_t depth) { return depth + depth % 2 + 1; }
+
+INLINE ptrdiff_t count_strips(ptrdiff_t row_count, int tile_size) {
+    return divide_rounding_up(row_count, tile_size) * tile_size / LANE_COUNT;
+}
 
 /* Returns the smallest n with -2**n <= element < 2**n for all elements, or any value above
  * `limit` as soon as one element shows that n exceeds it. */
@@ -65,6 +65,7 @@ KERNEL int count_magnitude_bits(Matrix matrix, int limit) {
 
 /* Returns the largest block depth at which float64 is exact, or 0 if that is too shallow. */
 KERNEL ptrdiff_t get_float_block_depth(Matrix a, Matrix b) {
+    if (LANE_COUNT == 1) return 0; /* Scalar float64 is no faster than scalar words. */
     int spare_bits = FLOAT_EXACT_BITS;
     spare_bits -= count_magnitude_bits(b, spare_bits);
     if (spare_bits < 0) return 0;
@@ -74,12 +75,15 @@ KERNEL ptrdiff_t get_float_block_depth(Matrix a, Matrix b) {
     return depth >= get_minimum(a.column_count, MINIMUM_FLOAT_DEPTH) ? depth : 0;
 }
 
-/* Packs `row_count` rows from `first_row` on into strips for the block's tile kernel. */
-KERNEL void prepare_strips(Matrix matrix, ptrdiff_t first_row, ptrdiff_t row_count,
+/* Packs the block's columns of `row_count` rows from `first_row` on, for its tile kernel. Zero rows
+ * pad the strips to a multiple of `tile_size` rows. */
+KERNEL void prepare_strips(Matrix matrix, ptrdiff_t first_row, ptrdiff_t row_count, int tile_size,
                            DepthBlock block, Vector *restrict strip) {
-    matrix.data += block.start * matrix.column_stride;
-    for (ptrdiff_t row = 0; row < row_count; row += LANE_COUNT, strip += block.strip_size) {
-        pack_strip(matrix, first_row + row, block.depth, strip);
+    Matrix slice = {get_element(matrix, first_row, block.start), row_count, block.depth,
+                    matrix.row_stride, matrix.column_stride};
+    ptrdiff_t strip_count = count_strips(row_count, tile_size);
+    pack_strips(slice, strip_count, block.strip_size, strip);
+    for (; strip_count > 0; strip_count--, strip += block.strip_size) {
         if (block.uses_floats) {
             for (ptrdiff_t index = 0; index < block.depth; index++)
                 strip[index] = (Vector)((FloatVector)(strip[index] + FLOAT_BIAS_WORD) - FLOAT_BIAS);
@@ -98,36 +102,41 @@ INLINE const word *get_packed_element(const Vector *strips, DepthBlock block, in
     return (const word *)(strips + row / LANE_COUNT * block.strip_size + index) + row % LANE_COUNT;
 }
 
-#define FOR_EACH_TILE_VECTOR(row, vector)                             \
+#define FOR_EACH_TILE_VECTOR(row, vector, vector_count)               \
     _Pragma("GCC unroll 8") for (int row = 0; row < TILE_ROWS; row++) \
-        _Pragma("GCC unroll 2") for (int vector = 0; vector < TILE_VECTORS; vector++)
+        _Pragma("GCC unroll 2") for (int vector = 0; vector < (vector_count); vector++)
 
-INLINE void multiply_word_tile(const Vector *a, const Vector *b, DepthBlock block, Tile tile) {
-    ptrdiff_t correction_index = block.strip_size - 1;
-    FOR_EACH_TILE_VECTOR(row, vector) {
-        tile[row][vector] = -(*get_packed_element(a, block, row, correction_index) +
-                              b[vector * block.strip_size + correction_index]);
-    }
+/* Computes `vector_count` vectors of each tile row, starting at `first_vector`. */
+INLINE void multiply_word_tile(const Vector *a, const Vector *b, DepthBlock block, int first_vector,
+                               int vector_count, Tile tile) {
+    b += first_vector * block.strip_size;
+    ProductSum sums[TILE_ROWS][TILE_VECTORS] = {0};
     for (ptrdiff_t index = 0; index < block.depth; index += 2) {
-        FOR_EACH_TILE_VECTOR(row, vector) {
+        FOR_EACH_TILE_VECTOR(row, vector, vector_count) {
             const Vector *b_pair = b + vector * block.strip_size + index;
-            tile[row][vector] += (*get_packed_element(a, block, row, index) + b_pair[1]) *
-                                 (*get_packed_element(a, block, row, index + 1) + b_pair[0]);
+            add_product(&sums[row][vector], *get_packed_element(a, block, row, index) + b_pair[1],
+                        *get_packed_element(a, block, row, index + 1) + b_pair[0]);
         }
+    }
+    ptrdiff_t correction_index = block.strip_size - 1;
+    FOR_EACH_TILE_VECTOR(row, vector, vector_count) {
+        tile[row][first_vector + vector] = get_total(sums[row][vector]) -
+                                           *get_packed_element(a, block, row, correction_index) -
+                                           b[vector * block.strip_size + correction_index];
     }
 }
 
 INLINE void multiply_float_tile(const Vector *a, const Vector *b, DepthBlock block, Tile tile) {
     /* The sums start at the bias and stay within 2**52..2**53, where integers are exact. */
     FloatVector sums[TILE_ROWS][TILE_VECTORS];
-    FOR_EACH_TILE_VECTOR(row, vector) sums[row][vector] = (FloatVector){0} + FLOAT_BIAS;
+    FOR_EACH_TILE_VECTOR(row, vector, TILE_VECTORS) sums[row][vector] = (FloatVector){0} + FLOAT_BIAS;
     for (ptrdiff_t index = 0; index < block.depth; index++) {
-        FOR_EACH_TILE_VECTOR(row, vector) {
+        FOR_EACH_TILE_VECTOR(row, vector, TILE_VECTORS) {
             sums[row][vector] += *(const AliasedFloat *)get_packed_element(a, block, row, index) *
                                  (FloatVector)b[vector * block.strip_size + index];
         }
     }
-    FOR_EACH_TILE_VECTOR(row, vector) {
+    FOR_EACH_TILE_VECTOR(row, vector, TILE_VECTORS) {
         tile[row][vector] = (Vector)sums[row][vector] - FLOAT_BIAS_WORD;
     }
 }
@@ -140,8 +149,9 @@ KERNEL __attribute__((noinline)) void update_tile(const Vector *a, const Vector 
     if (block.uses_floats)
         multiply_float_tile(a, b, block, tile);
     else
-        multiply_word_tile(a, b, block, tile);
-    FOR_EACH_TILE_VECTOR(row, vector) {
+        for (int vector = 0; vector < TILE_VECTORS; vector += WORD_PASS_VECTORS)
+            multiply_word_tile(a, b, block, vector, WORD_PASS_VECTORS, tile);
+    FOR_EACH_TILE_VECTOR(row, vector, TILE_VECTORS) {
         Vector *destination = (Vector *)(output + row * output_stride) + vector;
         if (block.start > 0) tile[row][vector] += *destination;
         *destination = tile[row][vector];
@@ -157,25 +167,25 @@ KERNEL void update_edge_tile(const Vector *a, const Vector *b, DepthBlock block,
     update_tile(a, b, block, products, TILE_COLUMNS);
     for (ptrdiff_t row = 0; row < row_count; row++, output += output_stride)
         for (ptrdiff_t column = 0; column < column_count; column++)
-            output[column] = (accumulates ? output[column] : 0) + products[row * TILE_COLUMNS + column];
+            output[column] =
+                products[row * TILE_COLUMNS + column] + (accumulates ? output[column] : 0);
 }
 
-/* Multiplies all rows of a by `column_count` packed columns of b. */
-KERNEL void multiply_block(Matrix a, Vector *a_strips, const Vector *b_strips,
-                           ptrdiff_t column_count, DepthBlock block, word *output,
-                           ptrdiff_t output_stride) {
-    for (ptrdiff_t row = 0; row < a.row_count; row += TILE_ROWS) {
-        prepare_strips(a, row, TILE_ROWS, block, a_strips);
-        ptrdiff_t tile_rows = get_minimum(a.row_count - row, TILE_ROWS);
+/* Multiplies `row_count` packed rows of a by `column_count` packed columns of b. */
+KERNEL void multiply_strips(const Vector *a_strips, ptrdiff_t row_count, const Vector *b_strips,
+                            ptrdiff_t column_count, DepthBlock block, word *output,
+                            ptrdiff_t output_stride) {
+    for (ptrdiff_t row = 0; row < row_count; row += TILE_ROWS) {
         for (ptrdiff_t column = 0; column < column_count; column += TILE_COLUMNS) {
-            ptrdiff_t tile_columns = get_minimum(column_count - column, TILE_COLUMNS);
-            const Vector *b_tile = b_strips + column / LANE_COUNT * block.strip_size;
+            const Vector *a = a_strips + row / LANE_COUNT * block.strip_size;
+            const Vector *b = b_strips + column / LANE_COUNT * block.strip_size;
             word *destination = output + row * output_stride + column;
-            if (tile_rows == TILE_ROWS && tile_columns == TILE_COLUMNS)
-                update_tile(a_strips, b_tile, block, destination, output_stride);
+            if (row + TILE_ROWS <= row_count && column + TILE_COLUMNS <= column_count)
+                update_tile(a, b, block, destination, output_stride);
             else
-                update_edge_tile(a_strips, b_tile, block, destination, output_stride, tile_rows,
-                                 tile_columns);
+                update_edge_tile(a, b, block, destination, output_stride,
+                                 get_minimum(row_count - row, TILE_ROWS),
+                                 get_minimum(column_count - column, TILE_COLUMNS));
         }
     }
 }
@@ -183,22 +193,27 @@ KERNEL void multiply_block(Matrix a, Vector *a_strips, const Vector *b_strips,
 KERNEL bool multiply_blocked(Matrix a, Matrix b, word *output) {
     ptrdiff_t float_depth = get_float_block_depth(a, b);
     ptrdiff_t block_depth = get_minimum(float_depth ? float_depth : BLOCK_DEPTH, a.column_count);
-    ptrdiff_t padded_columns = divide_rounding_up(b.column_count, TILE_COLUMNS) * TILE_COLUMNS;
-    ptrdiff_t strip_count = (TILE_ROWS + get_minimum(padded_columns, BLOCK_COLUMNS)) / LANE_COUNT;
-    void *buffer = malloc((strip_count * get_strip_size(block_depth) + 1) * sizeof(Vector));
+    ptrdiff_t strip_size = get_strip_size(block_depth);
+    ptrdiff_t a_size = strip_size * count_strips(get_minimum(a.row_count, BLOCK_ROWS), TILE_ROWS);
+    ptrdiff_t b_size =
+        strip_size * count_strips(get_minimum(b.column_count, BLOCK_COLUMNS), TILE_COLUMNS);
+    void *buffer = malloc((a_size + b_size + 1) * sizeof(Vector));
     if (!buffer) return false;
     Vector *a_strips = (Vector *)(((uintptr_t)buffer + sizeof(Vector) - 1) & -sizeof(Vector));
-    Vector *b_strips = a_strips + TILE_ROWS / LANE_COUNT * get_strip_size(block_depth);
+    Vector *b_strips = a_strips + a_size;
 
     for (ptrdiff_t column = 0; column < b.column_count; column += BLOCK_COLUMNS) {
+        ptrdiff_t column_count = get_minimum(b.column_count - column, BLOCK_COLUMNS);
         for (ptrdiff_t start = 0; start < a.column_count; start += block_depth) {
             ptrdiff_t depth = get_minimum(a.column_count - start, block_depth);
             DepthBlock block = {start, depth, get_strip_size(depth), float_depth != 0};
-            prepare_strips(transpose(b), column,
-                           get_minimum(padded_columns - column, BLOCK_COLUMNS), block, b_strips);
-            multiply_block(a, a_strips, b_strips,
-                           get_minimum(b.column_count - column, BLOCK_COLUMNS), block,
-                           output + column, b.column_count);
+            prepare_strips(transpose(b), column, column_count, TILE_COLUMNS, block, b_strips);
+            for (ptrdiff_t row = 0; row < a.row_count; row += BLOCK_ROWS) {
+                ptrdiff_t row_count = get_minimum(a.row_count - row, BLOCK_ROWS);
+                prepare_strips(a, row, row_count, TILE_ROWS, block, a_strips);
+                multiply_strips(a_strips, row_count, b_strips, column_count, block,
+                                output + row * b.column_count + column, b.column_count);
+            }
         }
     }
     free(buffer);

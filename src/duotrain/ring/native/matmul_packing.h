@@ -1,50 +1,38 @@
 /* Copies operands into the layout of the blocked product. Included by matmul_blocked.h.
  *
- * A strip holds LANE_COUNT rows of a matrix, as one vector per column.
+ * A strip holds LANE_COUNT rows of a matrix, as one vector per column. Consecutive strips start
+ * `strip_size` vectors apart.
  */
 
-/* Transposes a square block of LANE_COUNT contiguous rows that are `row_stride` words apart. */
-INLINE void transpose_square(const word *source, ptrdiff_t row_stride, Vector *columns) {
-#if LANE_COUNT == 8
-    __m512i rows[8], interleaved[8];
-    const __m512i low_lanes = _mm512_setr_epi64(0, 8, 1, 9, 2, 10, 3, 11);
-    const __m512i high_lanes = _mm512_setr_epi64(4, 12, 5, 13, 6, 14, 7, 15);
-    for (int row = 0; row < 8; row++) rows[row] = _mm512_loadu_si512(source + row * row_stride);
-    /* Each perfect shuffle rotates the 6-bit element index by one bit, so three transpose. */
-    for (int round = 0; round < 3; round++) {
-        for (int row = 0; row < 4; row++) {
-            interleaved[2 * row] = _mm512_permutex2var_epi64(rows[row], low_lanes, rows[row + 4]);
-            interleaved[2 * row + 1] =
-                _mm512_permutex2var_epi64(rows[row], high_lanes, rows[row + 4]);
-        }
-        for (int row = 0; row < 8; row++) rows[row] = interleaved[row];
-    }
-    for (int column = 0; column < 8; column++) columns[column] = (Vector)rows[column];
-#else
-    for (int column = 0; column < LANE_COUNT; column++) {
-        Vector values;
-        for (int row = 0; row < LANE_COUNT; row++) values[row] = source[row * row_stride + column];
-        columns[column] = values;
-    }
-#endif
-}
-
-/* Packs `depth` columns of the rows from `first_row` on. Rows past the matrix's end are zero. */
-KERNEL void pack_strip(Matrix matrix, ptrdiff_t first_row, ptrdiff_t depth,
-                       Vector *restrict strip) {
+/* Packs the columns from `first_column` on, for any strides. Rows past the end are zero. */
+INLINE void pack_elementwise(Matrix matrix, ptrdiff_t first_row, ptrdiff_t first_column,
+                             Vector *strip) {
     ptrdiff_t row_count = get_minimum(matrix.row_count - first_row, LANE_COUNT);
-    ptrdiff_t column = 0;
-    if (row_count == LANE_COUNT && matrix.row_stride == 1) {
-        for (; column < depth; column++)
-            strip[column] = *(const Vector *)get_element(matrix, first_row, column);
-    } else if (row_count == LANE_COUNT && matrix.column_stride == 1) {
-        for (; column + LANE_COUNT <= depth; column += LANE_COUNT)
-            transpose_square(get_element(matrix, first_row, column), matrix.row_stride,
-                             strip + column);
-    }
-    if (column == depth) return;
-    memset(strip + column, 0, (depth - column) * sizeof(Vector));
-    for (; column < depth; column++)
+    for (ptrdiff_t column = first_column; column < matrix.column_count; column++) {
+        strip[column] = (Vector){0};
         for (ptrdiff_t row = 0; row < row_count; row++)
             ((word *)(strip + column))[row] = *get_element(matrix, first_row + row, column);
+    }
+}
+
+/* Packs `matrix` into `strip_count` strips. Full strips are read in the matrix's memory order. */
+KERNEL void pack_strips(Matrix matrix, ptrdiff_t strip_count, ptrdiff_t strip_size,
+                        Vector *restrict strips) {
+    ptrdiff_t full_count = matrix.row_count / LANE_COUNT, packed_columns = 0;
+    if (matrix.row_stride == 1) {
+        packed_columns = matrix.column_count;
+        for (ptrdiff_t column = 0; column < packed_columns; column++)
+            for (ptrdiff_t index = 0; index < full_count; index++)
+                strips[index * strip_size + column] =
+                    ((const Vector *)get_element(matrix, 0, column))[index];
+    } else if (matrix.column_stride == 1) {
+        packed_columns = matrix.column_count / LANE_COUNT * LANE_COUNT;
+        for (ptrdiff_t index = 0; index < full_count; index++)
+            for (ptrdiff_t column = 0; column < packed_columns; column += LANE_COUNT)
+                transpose_square(get_element(matrix, index * LANE_COUNT, column), matrix.row_stride,
+                                 strips + index * strip_size + column);
+    }
+    for (ptrdiff_t index = 0; index < strip_count; index++)
+        pack_elementwise(matrix, index * LANE_COUNT, index < full_count ? packed_columns : 0,
+                         strips + index * strip_size);
 }
