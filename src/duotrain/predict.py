@@ -1,12 +1,14 @@
 """Scores a data file with a released model, locally and in bounded memory."""
 
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.csv
 import pyarrow.parquet
+from threadpoolctl import ThreadpoolController
 
 from duotrain.data.features import ValueBatch, prepare_rows
 from duotrain.data.files import PARQUET_SUFFIXES
@@ -15,10 +17,12 @@ from duotrain.errors import ConfigError
 from duotrain.model_file import Model, open_replacement, read_model
 from duotrain.nn.float_model import FloatModel
 from duotrain.nn.losses import compute_scores
+from duotrain.resources import get_core_count
 from duotrain.ring.types import Floats, Words
 
 # The activations of this many rows stay in the processor's cache; see journal/inference.md.
-SLICE_ROW_COUNT = 512
+_SLICE_ROW_COUNT = 512
+_MAX_THREAD_COUNT = 16
 
 
 def iterate_scores(model: Model, data_path: Path) -> Iterator[tuple[Words, Floats]]:
@@ -30,11 +34,15 @@ def iterate_scores(model: Model, data_path: Path) -> Iterator[tuple[Words, Float
         rows = prepare_rows(job, data_path, batch, model.statistics)
         return float_model.compute_logits(weights, rows)
 
-    with create_thread_pool(data_path) as pool:
-        for batch in read_values(job, data_path, pool, has_labels=False):
-            starts = range(0, len(batch), SLICE_ROW_COUNT)
-            slices = [batch[start : start + SLICE_ROW_COUNT] for start in starts]
-            logits = np.concatenate(list(map(compute_logits, slices)))
+    libraries = ThreadpoolController()
+    thread_count = min(get_core_count(), _MAX_THREAD_COUNT)
+    with create_thread_pool(data_path) as reader_pool, ThreadPoolExecutor(thread_count) as pool:
+        for batch in read_values(job, data_path, reader_pool, has_labels=False):
+            starts = range(0, len(batch), _SLICE_ROW_COUNT)
+            slices = [batch[start : start + _SLICE_ROW_COUNT] for start in starts]
+            # One slice per thread parallelizes the elementwise steps too, which BLAS does not.
+            with libraries.limit(limits=1):
+                logits = np.concatenate(list(pool.map(compute_logits, slices)))
             yield batch.row_numbers, compute_scores(job.model.loss, logits)
 
 

@@ -8,6 +8,7 @@ weights, because they apply the same integer sum of gradients.
 from __future__ import annotations
 
 import pkgutil
+import threading
 from collections.abc import Callable
 from dataclasses import dataclass
 from typing import TYPE_CHECKING
@@ -45,6 +46,8 @@ class TorchModule:
         """Call `spec.factory(in_features, out_features)` and append its parameters to `layout`."""
         self.name = name
         self.module = _create_checked_module(name, spec, in_features, job_seed)
+        # `functional_call` swaps the module's parameters in place.
+        self._lock = threading.Lock()
         start = layout.size
         for parameter_name, parameter in self.module.named_parameters():
             initializer = _create_initializer(parameter.detach().numpy().ravel())
@@ -58,8 +61,8 @@ class TorchModule:
         import torch
 
         leaves = [torch.tensor(values, requires_grad=True) for values in (inputs, weights)]
-        parameters = dict(self.module.named_parameters())
-        with torch.enable_grad():
+        with self._lock, torch.enable_grad():
+            parameters = dict(self.module.named_parameters())
             sizes = [parameter.numel() for parameter in parameters.values()]
             parts = leaves[1].split_with_sizes(sizes) if sizes else ()
             views = {
