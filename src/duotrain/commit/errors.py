@@ -4,7 +4,7 @@ from duotrain.errors import DuotrainError, StorageError
 
 
 class SessionError(DuotrainError):
-    """The session with the other server ended. Close its connection and open a new session."""
+    """The session with the other server cannot continue. Close its connection and reconnect."""
 
 
 class DiskFullError(StorageError):

@@ -21,7 +21,7 @@ from collections.abc import Callable, Iterable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
-from typing import NoReturn, SupportsInt
+from typing import SupportsInt
 
 import numpy as np
 
@@ -143,7 +143,7 @@ class Ledger:
             session.submit_event(Proposal(record.attempt, encoded, record_hash))
             await session.wait_until(lambda: record.index < self.record_count)
         if self.get_record_hash(record.index) != record_hash:
-            self._fail_session(f"Another attempt committed record {record.index}.")
+            raise SessionError(f"Another attempt committed record {record.index}.")
 
     @property
     def record_count(self) -> int:
@@ -206,7 +206,9 @@ class Ledger:
         if (self._get_entry(record.index), name) in find_retained_payloads(
             entries, self.prune_index
         ):
-            self._fail_session(f"The {name} payload of record {record.index} must be copied again.")
+            error = SessionError(f"The {name} payload of record {record.index} must be copied.")
+            self._get_session().fail(error)
+            raise error
         raise PrunedPayloadError(f"The {name} payload of record {record.index} has been pruned.")
 
     async def prune(self, checkpoint_index: int) -> None:
@@ -258,11 +260,6 @@ class Ledger:
         if self._session is None:
             raise SessionError("The other server has not connected yet.")
         return self._session
-
-    def _fail_session(self, reason: str) -> NoReturn:
-        error = SessionError(reason)
-        self._get_session().fail(error)
-        raise error
 
     def _report_recovery(self, action: str, detail: str) -> None:
         self._loop.call_soon_threadsafe(self._on_recovery, action, detail)
