@@ -41,7 +41,7 @@ class Layer(Protocol):
     async def backward(self, tape: Tape[T], gradient: T) -> T: ...
 
 
-@dataclass(frozen=True)
+@dataclass(frozen=True, eq=False)
 class Linear:
     """inputs @ weight + unit * bias. The parameters are one matrix whose last row is the bias.
 

@@ -23,6 +23,7 @@ from duotrain.nn.parameters import ParameterLayout
 
 WEIGHT_NORM_BITS = 20  # The weight limit, in integer units.
 GRADIENT_SUM_BOUND = 2.0**61  # What the optimizer accepts.
+GUARD_MARGIN = 0.98  # Gradient sums stay this far below it, which saves SGD a truncation.
 PRODUCT_BOUND = 2.0**61.9  # What truncation and comparison accept.
 NORM_BOUND = 2.0**31.4  # A norm below this has a square below 2**63.
 
@@ -109,7 +110,7 @@ def plan_server_layers(job: Job, input_width: int, needs_cut_gradient: bool) -> 
 def _plan_forward(
     job: Job, input_width: int, needs_cut_gradient: bool, truncates: bool
 ) -> tuple[ServerPlan, list[float]]:
-    """Return the plan and a bound on the elements that enter each linear layer or leave the last."""
+    """Return the plan, and bounds on the elements that enter each linear layer and on logits."""
     weight_bits = get_weight_fraction_bits(job)
     plan = ServerPlan(2.0 ** (TRUNCATING_INPUT_BITS if truncates else LAZY_INPUT_BITS))
     widths = [spec.out_features for spec in job.model.server if isinstance(spec, LinearSpec)]
@@ -181,7 +182,9 @@ def _plan_truncating_backward(
         element_count = batch_size * layer.out_features
         prior_bound = batch_norm * _get_matrix_norm(above) / 2**weight_bits
         prior_bound += math.sqrt(element_count)
-        plan.gradient_checks[layer] = plan_norm_check(limit, prior_bound, element_count)
+        plan.gradient_checks[layer] = plan_norm_check(
+            limit * GUARD_MARGIN, prior_bound, element_count
+        )
         batch_norm = limit
     plan.cut_gradient_bits = weight_bits
     plan.gradient_fraction_bits = plan.loss_gradient_bits
@@ -195,5 +198,5 @@ def _set_loss_gradient_scale(
     steps_per_unit = min(row_limit / ROW_GRADIENT_ROOM, sum_limit / max(sum_room, 2.0**15))
     scale = steps_per_unit * plan.input_norm / job.get_gradient_scale()
     plan.loss_gradient_bits = math.frexp(scale)[1] - 1
-    plan.gradient_sum_limit = sum_limit
+    plan.gradient_sum_limit = sum_limit * GUARD_MARGIN
     plan.row_gradient_limit = min(row_limit, sum_limit, 2.0**62 / job.training.batch_size)

@@ -15,6 +15,8 @@ from duotrain.mpc.engine import Engine, T
 from duotrain.nn.layers import Tape, drop_bits
 from duotrain.nn.optimizers.server import ServerOptimizer
 from duotrain.nn.scales import (
+    GRADIENT_SUM_BOUND,
+    GUARD_MARGIN,
     WEIGHT_NORM_BITS,
     NormCheck,
     get_outgoing_limit,
@@ -48,7 +50,11 @@ class ServerModel:
         weight_bits, weight_limit = get_weight_fraction_bits(job), job.get_weight_limit()
         largest_limit = max(map(get_outgoing_limit, plan.linears), default=2**WEIGHT_NORM_BITS)
         self.optimizer = ServerOptimizer(
-            job, plan.gradient_fraction_bits, weight_bits, largest_limit / 2**weight_bits
+            job,
+            plan.gradient_fraction_bits,
+            weight_bits,
+            largest_limit / 2**weight_bits,
+            GRADIENT_SUM_BOUND * GUARD_MARGIN,
         )
         weight_bound = self.optimizer.weight_bound * 2**weight_bits + 1
         self._weight_checks = [
@@ -112,6 +118,13 @@ class ServerModel:
             await _sum_row_squares(tape.engine, gradients[layer].reshape((1, -1)), check)
             for layer, check in self.plan.gradient_checks.items()
         ]
+
+    def get_exported_rows(self, state: Words) -> Words:
+        """Return the master weights' rows. The optimizer's other rows would reveal gradients."""
+        return state[:2]
+
+    def decode_exported(self, exported: Words) -> Floats:
+        return self.optimizer.decode_weights(exported.reshape(2, self.layout.size))
 
     def encode_activations(self, activations: Words) -> tuple[Words, Words]:
         """Return the rows scaled to the planned norm, and the column of their factors."""

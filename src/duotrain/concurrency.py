@@ -1,0 +1,78 @@
+"""Structured concurrency that raises the first error itself, not an exception group."""
+
+import asyncio
+import concurrent.futures
+import threading
+from collections.abc import Awaitable, Callable, Iterable
+from typing import Any, TypeVar
+
+Result = TypeVar("Result")
+
+
+async def run_all(awaitables: Iterable[Awaitable[Result]]) -> list[Result]:
+    """Return every result in order. An error or a cancellation cancels the others."""
+    futures = [asyncio.ensure_future(awaitable) for awaitable in awaitables]
+    try:
+        return await asyncio.gather(*futures)
+    finally:
+        _discard_futures(futures)
+
+
+async def run_first(*awaitables: Awaitable[Any]) -> Any:
+    """Return the first result or raise the first error, and cancel the others."""
+    futures = [asyncio.ensure_future(awaitable) for awaitable in awaitables]
+    try:
+        await asyncio.wait(futures, return_when=asyncio.FIRST_COMPLETED)
+        return next(future for future in futures if future.done()).result()
+    finally:
+        _discard_futures(futures)
+
+
+async def run_window(run_index: Callable[[int], Awaitable[None]], count: int, size: int) -> None:
+    """Start run_index(0) to run_index(count - 1) in order, at most size of them at a time."""
+    indexes = iter(range(count))
+
+    async def run_slot() -> None:
+        for index in indexes:
+            await run_index(index)
+
+    await (run_slot() if count == 1 else run_all(run_slot() for _ in range(min(count, size))))
+
+
+async def run_in_daemon_thread(function: Callable[[], Result]) -> Result:
+    """Like asyncio.to_thread, but the process can exit while function still runs."""
+    future: concurrent.futures.Future[Result] = concurrent.futures.Future()
+
+    def run_function() -> None:
+        if future.set_running_or_notify_cancel():
+            try:
+                future.set_result(function())
+            except Exception as error:
+                future.set_exception(error)
+
+    threading.Thread(target=run_function, daemon=True).start()
+    return await asyncio.wrap_future(future)
+
+
+def _discard_futures(futures: Iterable[asyncio.Future[Any]]) -> None:
+    for future in futures:
+        if not future.cancel() and not future.cancelled():
+            future.exception()  # Marks a second error as retrieved.
+
+
+class Notifier:
+    """Wakes the coroutines that wait for a condition on some changing state."""
+
+    def __init__(self) -> None:
+        self._event = asyncio.Event()
+
+    def notify(self) -> None:
+        self._event.set()
+        self._event.clear()
+
+    async def wait_for_change(self) -> None:
+        await self._event.wait()
+
+    async def wait_until(self, condition: Callable[[], object]) -> None:
+        while not condition():
+            await self._event.wait()

@@ -1,0 +1,225 @@
+"""A server's coordinator process: its connections, and its sessions with the other server.
+
+A session lasts as long as one connection between the coordinators. It starts by making the two
+chains equal. When it ends, its attempts are dropped and the silos are disconnected, so that they
+present their heads again.
+"""
+
+import asyncio
+import contextlib
+from typing import Any, cast
+
+from duotrain.commit.errors import DiskFullError, SessionError
+from duotrain.commit.fingerprints import FingerprintLog
+from duotrain.commit.ledger import Ledger
+from duotrain.commit.messages import LEDGER_MESSAGE_TYPES, LedgerMessage
+from duotrain.concurrency import Notifier, run_first
+from duotrain.config.job import get_job_hash
+from duotrain.errors import ConfigError, DataError, HaltError, RangeError
+from duotrain.net.connection import Connection
+from duotrain.net.endpoint import Endpoint
+from duotrain.nodes import messages
+from duotrain.nodes.execution import ServerContext
+from duotrain.nodes.failures import RunHalted
+from duotrain.nodes.helper import Helper
+from duotrain.nodes.links import ExclusiveLink, open_endpoint
+from duotrain.nodes.mailbox import Mailboxes
+from duotrain.nodes.monitor import Monitor
+from duotrain.nodes.options import NodeOptions
+from duotrain.nodes.orchestrator import Orchestrator
+from duotrain.nodes.silo_feed import ReleaseSource
+from duotrain.nodes.silo_registry import SiloRegistry
+from duotrain.nodes.worker_pool import WorkerPool
+from duotrain.ring.types import Words
+from duotrain.training.model import SplitModel
+from duotrain.training.schedule import get_stop_step
+
+DISK_RETRY_SECONDS = 1.0
+
+
+async def run_coordinator(options: NodeOptions, server_index: int, monitor: Monitor) -> None:
+    def record_recovery(action: str, detail: str) -> None:
+        monitor.record_event("recovery", action=action, detail=detail)
+
+    get_stop_step(options.job, options.stop_step)
+    model, job_hash = SplitModel(options.job), get_job_hash(options.job)
+    state_directory, storage_key = options.state_directory, options.identity.storage_key
+    while True:
+        try:
+            ledger = Ledger(state_directory, job_hash, storage_key, server_index, record_recovery)
+            break
+        except DiskFullError as error:
+            await _wait_for_disk_space(monitor, error)
+    with contextlib.closing(ledger):
+        async with open_endpoint(options, monitor) as endpoint:
+            await Coordinator(options, model, server_index, ledger, endpoint, monitor).run()
+
+
+async def _wait_for_disk_space(monitor: Monitor, error: DiskFullError) -> None:
+    monitor.set_state("waiting", [monitor.party_name], str(error))
+    await asyncio.sleep(DISK_RETRY_SECONDS)
+
+
+class Coordinator:
+    def __init__(
+        self,
+        options: NodeOptions,
+        model: SplitModel,
+        server_index: int,
+        ledger: Ledger,
+        endpoint: Endpoint,
+        monitor: Monitor,
+    ) -> None:
+        self._options = options
+        self._model = model
+        self._server_index = server_index
+        self._ledger = ledger
+        self._endpoint = endpoint
+        self._monitor = monitor
+        self._server = options.consortium.servers[server_index]
+        self._other_server = options.consortium.servers[1 - server_index]
+        self._changes = Notifier()
+        self._mailboxes = Mailboxes()
+        self._fingerprints = FingerprintLog(options.state_directory)
+        self._peer = ExclusiveLink(self._other_server.name)
+        worker_count = len(self._server.workers)
+        self._workers = WorkerPool(self._server.name, worker_count, self._mailboxes, self._changes)
+        self._silos: SiloRegistry | None = None
+        self._silo_connections: set[Connection] = set()
+        self._fatal_error: asyncio.Future[None] = asyncio.get_running_loop().create_future()
+
+    async def run(self) -> None:
+        roles = (
+            ["silo", "orchestrator", "helper"] if self._server_index else ["silo", "orchestrator"]
+        )
+        await self._endpoint.listen(self._options.bind or self._server.address, roles, self._accept)
+        try:
+            await run_first(self._fatal_error, self._run_sessions())
+        except (RangeError, RunHalted) as error:
+            self._broadcast(messages.Finish(str(error)))
+            raise
+        self._broadcast(messages.Finish())
+
+    def _broadcast(self, message: messages.Finish) -> None:
+        self._peer.send(message)
+        self._workers.broadcast(message)
+        for connection in self._silo_connections:
+            connection.send(message)
+
+    async def _accept(self, connection: Connection) -> None:
+        match connection.hello:
+            case messages.SiloHello() if connection.peer_role == "silo":
+                await self._serve_silo(connection)
+            case messages.WorkerHello(index) if connection.peer_name == self._server.name:
+                await self._workers.serve_worker(connection, index)
+            case messages.PeerHello() if connection.peer_name == self._other_server.name:
+                await self._peer.claim(connection)
+                self._changes.notify()
+            case _:
+                connection.refuse(
+                    f"wrong role: this is the coordinator of {self._server.name}; "
+                    "check the identity and the addresses in the consortium file"
+                )
+
+    async def _serve_silo(self, connection: Connection) -> None:
+        self._silo_connections.add(connection)
+        try:
+            is_in_session = self._changes.wait_until(lambda: self._silos is not None)
+            await run_first(is_in_session, connection.wait_closed())
+            if self._silos is not None and not connection.is_closed:
+                await self._silos.serve_silo(connection)
+        except SessionError:
+            connection.close()
+        except (HaltError, DataError, ConfigError) as error:
+            if not self._fatal_error.done():
+                self._fatal_error.set_exception(RunHalted(str(error)))
+            await asyncio.shield(connection.wait_closed())  # Stay listed for the broadcast.
+        finally:
+            self._silo_connections.discard(connection)
+
+    async def _run_sessions(self) -> None:
+        while True:
+            self._monitor.set_state("connecting", [self._other_server.name])
+            connection = await self._get_peer_connection()
+            try:
+                if await self._run_session(connection):
+                    return
+            except SessionError as error:
+                self._monitor.record_event("abort", reason=str(error))
+            except DiskFullError as error:
+                self._end_session(connection)
+                await _wait_for_disk_space(self._monitor, error)
+            self._end_session(connection)
+
+    def _end_session(self, connection: Connection) -> None:
+        connection.close()
+        if self._silos is not None:
+            self._silos = None
+            for silo_connection in self._silo_connections:
+                silo_connection.close()
+
+    async def _get_peer_connection(self) -> Connection:
+        if self._server_index == 0:
+            helper = self._other_server
+            hello = messages.PeerHello()
+            self._peer.connection = await self._endpoint.connect(helper.address, helper.name, hello)
+        while self._peer.connection is None or self._peer.connection.is_closed:
+            await self._changes.wait_until(
+                lambda: self._peer.connection and not self._peer.connection.is_closed
+            )
+        return self._peer.connection
+
+    async def _run_session(self, connection: Connection) -> bool:
+        """Return whether the run has finished."""
+        session = self._ledger.open_session(connection.send)
+        inbox: asyncio.Queue[Any] = asyncio.Queue()
+        finish: asyncio.Future[bool] = asyncio.get_running_loop().create_future()
+
+        def handle_message(message: Any, payload: Words) -> None:
+            if isinstance(message, LEDGER_MESSAGE_TYPES):
+                session.handle_message(cast("LedgerMessage", message), payload)
+            elif isinstance(message, messages.Opening):
+                key = "opening", message.name
+                self._mailboxes.put(message.attempt_id, key, (message.seed_hash, payload))
+            elif not isinstance(message, messages.Finish):
+                inbox.put_nowait(message)
+            elif message.reason is not None and not finish.done():
+                finish.set_exception(RunHalted(message.reason))
+            elif not finish.done():
+                finish.set_result(True)
+
+        self._peer.set_handler(connection, handle_message)
+        try:
+            work = self._run_attempts(connection, inbox)
+            endings = finish, work, session.wait_for_failure(), connection.wait_closed()
+            return bool(await run_first(*endings))
+        finally:
+            session.close()
+
+    async def _run_attempts(self, connection: Connection, inbox: asyncio.Queue[Any]) -> bool:
+        self._monitor.set_state("recovering", [self._other_server.name])
+        await self._ledger.synchronize()
+        if (head := self._ledger.head) is not None:
+            self._monitor.record_commit(head.step)
+        storage_key = self._options.identity.storage_key
+        source = ReleaseSource(self._ledger, storage_key, self._server_index)
+        self._silos = SiloRegistry(self._options, source, self._changes)
+        self._changes.notify()
+        context = ServerContext(
+            self._model,
+            self._server_index,
+            storage_key,
+            self._ledger,
+            connection,
+            self._workers,
+            self._silos,
+            self._mailboxes,
+            self._changes,
+            self._fingerprints,
+            self._monitor,
+        )
+        if self._server_index == 0:
+            await Orchestrator(context, inbox, self._options).run()
+        else:
+            await Helper(context, inbox).run()
+        return True

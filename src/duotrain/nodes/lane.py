@@ -1,0 +1,126 @@
+"""A lane's connections to its worker pairs, and the lifetime of its attempts."""
+
+import asyncio
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+
+from duotrain.commit.fingerprints import FingerprintLog
+from duotrain.concurrency import Notifier, run_all
+from duotrain.data.statistics import Statistics
+from duotrain.net.connection import Connection
+from duotrain.net.endpoint import Endpoint
+from duotrain.nodes import messages
+from duotrain.nodes.failures import describe_failure
+from duotrain.nodes.lane_attempt import LaneAttempt, LaneContext
+from duotrain.nodes.lane_messages import (
+    Command,
+    Event,
+    LaneMemory,
+    LaneSettings,
+    OpenTables,
+    Prepare,
+    Start,
+)
+from duotrain.nodes.links import refuse_message
+from duotrain.nodes.sharing import get_computing_servers
+from duotrain.ring.types import Words
+from duotrain.training.model import SplitModel
+from duotrain.training.silo_data import SiloData
+
+
+def open_silo_data(settings: LaneSettings) -> SiloData:
+    validation_path = None if settings.validation_path is None else Path(settings.validation_path)
+    cache_directory = Path(settings.state_directory, "cache")
+    return SiloData(settings.job, Path(settings.data_path), validation_path, cache_directory)
+
+
+class Lane:
+    def __init__(
+        self,
+        settings: LaneSettings,
+        lane_index: int,
+        model: SplitModel,
+        memory: LaneMemory,
+        endpoint: Endpoint,
+        send_event: Callable[[Event], None],
+    ) -> None:
+        self._settings = settings
+        self._endpoint = endpoint
+        self._send_event = send_event
+        self._connections: dict[tuple[int, int], Connection] = {}
+        self._changes = Notifier()
+        self._attempts: dict[bytes, tuple[LaneAttempt, asyncio.Task[None]]] = {}
+        self._servers = get_computing_servers(settings.job)
+        self._context = LaneContext(
+            settings,
+            lane_index,
+            model,
+            memory,
+            open_silo_data(settings),
+            FingerprintLog(Path(settings.state_directory)),
+            self.get_connections,
+            send_event,
+        )
+
+    async def run(self) -> None:
+        """Keep the connections up."""
+        workers = set(self._settings.worker_indexes.values())
+        try:
+            await run_all(self._connect(j, worker) for j in self._servers for worker in workers)
+        finally:
+            for attempt_id in list(self._attempts):
+                self._close_attempt(attempt_id)
+
+    async def get_connections(self, route_index: int) -> list[Connection]:
+        """Wait for the route's connection to each server."""
+        keys = [(j, self._settings.worker_indexes[route_index]) for j in self._servers]
+        await self._changes.wait_until(lambda: all(key in self._connections for key in keys))
+        return [self._connections[key] for key in keys]
+
+    def send_command(self, command: Command) -> None:
+        match command:
+            case OpenTables(mean, std):
+                self._context.data.open_tables(Statistics(np.array(mean), np.array(std)))
+            case Prepare(attempt_id):
+                attempt = LaneAttempt(self._context, command)
+                self._attempts[attempt_id] = attempt, asyncio.create_task(self._run(attempt))
+            case Start(attempt_id, state_seeds) if attempt_id in self._attempts:
+                self._attempts[attempt_id][0].start(state_seeds)
+            case messages.Close(attempt_id):
+                self._close_attempt(attempt_id)
+
+    async def _run(self, attempt: LaneAttempt) -> None:
+        try:
+            await attempt.run()
+        except Exception as error:
+            self._send_event(describe_failure(attempt.id, error))
+
+    def _close_attempt(self, attempt_id: bytes) -> None:
+        if attempt_id in self._attempts:
+            self._attempts.pop(attempt_id)[1].cancel()
+
+    async def _connect(self, server_index: int, worker_index: int) -> None:
+        server = self._settings.consortium.servers[server_index]
+        address, key = server.workers[worker_index], (server_index, worker_index)
+
+        def handle_message(message: Any, payload: Words) -> None:
+            if type(message) is not messages.TaskWords:
+                refuse_message(connection, message)
+            elif message.attempt_id in self._attempts:
+                self._attempts[message.attempt_id][0].mailbox.put(message.task, payload)
+
+        while True:
+            connection = await self._endpoint.connect(address, server.name, messages.RouteHello())
+            connection.set_handler(handle_message)
+            self._connections[key] = connection
+            self._changes.notify()
+            await connection.wait_closed()
+            del self._connections[key]
+            # Even a finished attempt fails, because its last bytes may not have arrived.
+            reason = f"a silo lost its connection to {server.name}/worker-{worker_index}"
+            for attempt_id in list(self._attempts):
+                self._close_attempt(attempt_id)
+                self._send_event(messages.Failure(attempt_id, reason))

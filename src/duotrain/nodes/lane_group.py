@@ -1,0 +1,63 @@
+"""All lanes of one silo replica."""
+
+import os
+from collections.abc import Callable
+
+import msgspec
+
+from duotrain.concurrency import run_all
+from duotrain.net.endpoint import Endpoint
+from duotrain.nodes.lane import Lane
+from duotrain.nodes.lane_messages import Command, Event, LaneMemory, LaneSettings, get_memory_bytes
+from duotrain.nodes.lane_process import LaneProcess
+from duotrain.nodes.monitor import Monitor
+from duotrain.training.model import SplitModel
+from duotrain.training.run_layout import RunLayout
+
+
+class LaneGroup:
+    """Route r belongs to lane r modulo the lane count. By default, a lane per route and core."""
+
+    def __init__(
+        self,
+        settings: LaneSettings,
+        model: SplitModel,
+        layout: RunLayout,
+        process_count: int | None,
+        endpoint: Endpoint,
+        monitor: Monitor,
+        send_event: Callable[[Event], None],
+    ) -> None:
+        worker_indexes = layout.routes[settings.silo_index]
+        offset = int(layout.stream.offsets[settings.silo_index])
+        self.route_count = len(worker_indexes)
+        self.count = min(self.route_count, process_count or len(os.sched_getaffinity(0)))
+        descriptor = os.memfd_create("duotrain-lanes")
+        os.ftruncate(descriptor, get_memory_bytes(model, self.count))
+        self.memory = LaneMemory(model, self.count, descriptor)
+
+        def get_settings(lane_index: int) -> LaneSettings:
+            routes = range(lane_index, self.route_count, self.count)
+            own_workers = {route: worker_indexes[route] for route in routes}
+            return msgspec.structs.replace(
+                settings, global_offset=offset, worker_indexes=own_workers
+            )
+
+        def publish_process_ids() -> None:
+            monitor.set_process_ids(lane.process_id for lane in children if lane.process_id)
+
+        self.first = Lane(get_settings(0), 0, model, self.memory, endpoint, send_event)
+        children = [
+            LaneProcess(
+                get_settings(i), (i, self.count, descriptor), send_event, publish_process_ids
+            )
+            for i in range(1, self.count)
+        ]
+        self.lanes: list[Lane | LaneProcess] = [self.first, *children]
+
+    async def run(self) -> None:
+        await run_all(lane.run() for lane in self.lanes)
+
+    def broadcast(self, command: Command) -> None:
+        for lane in reversed(self.lanes):
+            lane.send_command(command)

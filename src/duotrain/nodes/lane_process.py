@@ -1,0 +1,130 @@
+"""A lane in a child process: the parent's proxy for it, and the child's entry point."""
+
+import asyncio
+import contextlib
+import signal
+import socket
+import sys
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+import msgspec
+import uvloop
+
+from duotrain.concurrency import run_first
+from duotrain.net.identity import load_identity
+from duotrain.nodes.lane import Lane
+from duotrain.nodes.lane_messages import Command, Event, LaneMemory, LaneSettings, OpenTables
+from duotrain.nodes.links import open_endpoint
+from duotrain.nodes.messages import Failure
+from duotrain.nodes.options import NodeOptions
+from duotrain.ring.allocator import tune_allocator
+from duotrain.training.model import SplitModel
+
+RESTART_DELAY_SECONDS = 0.1
+_LENGTH_BYTES = 4
+
+
+def _write_message(writer: asyncio.StreamWriter, message: object) -> None:
+    encoded = msgspec.msgpack.encode(message)
+    if not writer.is_closing():
+        writer.write(len(encoded).to_bytes(_LENGTH_BYTES) + encoded)
+
+
+async def _read_message(reader: asyncio.StreamReader, message_type: Any) -> Any:
+    length = int.from_bytes(await reader.readexactly(_LENGTH_BYTES))
+    return msgspec.msgpack.decode(await reader.readexactly(length), type=message_type)
+
+
+async def _deliver_messages(
+    reader: asyncio.StreamReader, message_type: Any, deliver: Callable[[Any], None]
+) -> None:
+    """Return when the other process has ended."""
+    with contextlib.suppress(asyncio.IncompleteReadError, ConnectionError):
+        while True:
+            deliver(await _read_message(reader, message_type))
+
+
+class LaneProcess:
+    """Has the interface of `Lane`. A child that dies fails the open attempts and is restarted."""
+
+    def __init__(
+        self,
+        settings: LaneSettings,
+        arguments: tuple[int, int, int],
+        send_event: Callable[[Event], None],
+        on_start: Callable[[], None],
+    ) -> None:
+        """arguments are the lane index, the lane count and the shared memory's descriptor."""
+        self.process_id: int | None = None
+        self._settings = settings
+        self._arguments = arguments
+        self._send_event = send_event
+        self._on_start = on_start
+        self._writer: asyncio.StreamWriter | None = None
+        self._tables: OpenTables | None = None
+
+    def send_command(self, command: Command) -> None:
+        if isinstance(command, OpenTables):
+            self._tables = command
+        if self._writer is not None:
+            _write_message(self._writer, command)
+        elif not isinstance(command, OpenTables):
+            self._send_event(Failure(command.attempt_id, "a silo's child process is restarting"))
+
+    async def run(self) -> None:
+        while True:
+            await self._run_child()
+            self._send_event(Failure(b"", "a silo's child process ended"))
+            await asyncio.sleep(RESTART_DELAY_SECONDS)
+
+    async def _run_child(self) -> None:
+        parent_socket, child_socket = socket.socketpair()
+        reader, writer = await asyncio.open_unix_connection(sock=parent_socket)
+        self._writer = writer
+        _write_message(writer, self._settings)
+        if self._tables is not None:
+            _write_message(writer, self._tables)
+        with child_socket:
+            arguments = child_socket.fileno(), *self._arguments
+            process = await asyncio.create_subprocess_exec(
+                *(sys.executable, "-m", __spec__.name, *map(str, arguments)),
+                pass_fds=(arguments[0], arguments[-1]),
+            )
+        self.process_id = process.pid
+        self._on_start()
+        try:
+            await _deliver_messages(reader, Event, self._send_event)
+        finally:
+            self._writer = self.process_id = None
+            writer.close()
+            with contextlib.suppress(ProcessLookupError):
+                process.kill()
+
+
+async def _run_lane(socket_descriptor: int, lane_index: int, lane_count: int, memory: int) -> None:
+    reader, writer = await asyncio.open_unix_connection(
+        sock=socket.socket(fileno=socket_descriptor)
+    )
+    settings: LaneSettings = await _read_message(reader, LaneSettings)
+    model, identity = SplitModel(settings.job), load_identity(Path(settings.identity_directory))
+    options = NodeOptions(
+        settings.job, settings.consortium, identity, Path(settings.state_directory)
+    )
+    async with open_endpoint(options, None) as endpoint:
+        lane = Lane(
+            settings,
+            lane_index,
+            model,
+            LaneMemory(model, lane_count, memory),
+            endpoint,
+            lambda event: _write_message(writer, event),
+        )
+        await run_first(lane.run(), _deliver_messages(reader, Command, lane.send_command))
+
+
+if __name__ == "__main__":
+    signal.signal(signal.SIGINT, signal.SIG_IGN)  # The parent ends this process.
+    tune_allocator()
+    uvloop.run(_run_lane(*map(int, sys.argv[1:])))

@@ -1,0 +1,304 @@
+"""Every message between nodes. A docstring names the direction and any payload.
+
+No field holds a value that promise P3 protects. Payloads are additive shares or masked values,
+except in plaintext mode.
+"""
+
+import msgspec
+
+from duotrain.commit.messages import LedgerMessage
+from duotrain.commit.record import PayloadName, Record
+from duotrain.commit.silo_head import SiloHead
+from duotrain.training.model import Sum
+from duotrain.training.schedule import Kind
+
+NONCE_BYTES = 16
+"""An attempt ID is the orchestrator's nonce followed by the helper's."""
+
+
+class _Message(msgspec.Struct, frozen=True, tag=True):
+    def __repr__(self) -> str:
+        return type(self).__name__  # Some messages hold a seed.
+
+
+class Attempt(msgspec.Struct, frozen=True):
+    """One try at the record `index`. It is valid only on top of the record of parent_attempt.
+
+    step counts the training steps up to and including this record. row_counts and debts are in
+    order of silo name; debts are those before this attempt, and empty if all are zero. dealers
+    holds a (silo index, route index) for each parameter task.
+    """
+
+    id: bytes
+    kind: Kind
+    index: int
+    step: int
+    parent_attempt: bytes
+    participants: list[int]
+    row_counts: list[int]
+    debts: list[int]
+    dealers: list[tuple[int, int]]
+
+
+class TaskId(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """A chunk of a route's rows, or the parameter task `index` if route_index is None."""
+
+    silo_index: int
+    route_index: int | None
+    index: int
+
+    @property
+    def primary_index(self) -> int:
+        """The server that receives the task's material. It alternates to balance the links."""
+        return (self.silo_index + (self.route_index or 0) + self.index) % 2
+
+
+# The first message of each connection
+
+
+class PeerHello(_Message, frozen=True):
+    """Orchestrator to helper."""
+
+
+class WorkerHello(_Message, frozen=True):
+    """A worker to its coordinator, and an orchestrator's worker to its twin at the helper."""
+
+    worker_index: int
+
+
+class SiloHello(_Message, frozen=True):
+    """A silo to each coordinator. table_digest is keyed with a secret of the silo."""
+
+    replica_index: int
+    row_count: int
+    validation_row_count: int
+    table_digest: bytes
+    head: SiloHead | None
+
+
+class RouteHello(_Message, frozen=True):
+    """A silo to each worker of a route."""
+
+
+# Any link
+
+
+class Ping(_Message, frozen=True):
+    """Asks for a Pong."""
+
+
+class Pong(_Message, frozen=True):
+    """Shows that the sender's event loop runs."""
+
+
+class Announce(_Message, frozen=True):
+    """Orchestrator to the participating silos, often while the parent attempt still runs."""
+
+    attempt: Attempt
+
+
+class Close(_Message, frozen=True):
+    """The attempt is over: destroy its seeds and material. Away from the orchestrator."""
+
+    attempt_id: bytes
+
+
+class Failure(_Message, frozen=True):
+    """The attempt cannot finish. Toward the orchestrator, which retries it unless is_final."""
+
+    attempt_id: bytes
+    reason: str
+    is_final: bool = False
+
+
+class Finish(_Message, frozen=True):
+    """The run has ended, with an error if reason is set. Away from the orchestrator."""
+
+    reason: str | None = None
+
+
+# Between the coordinators
+
+
+class Propose(_Message, frozen=True):
+    """Orchestrator to helper. The attempt's id is still the orchestrator's nonce."""
+
+    attempt: Attempt
+
+
+class Accept(_Message, frozen=True):
+    """Helper to orchestrator: its own nonce for the proposal."""
+
+    proposal_id: bytes
+    nonce: bytes
+
+
+class Begin(_Message, frozen=True):
+    """Orchestrator to helper: run the attempt on top of the record with head_hash."""
+
+    attempt_id: bytes
+    head_hash: bytes
+
+
+class Opening(_Message, frozen=True):
+    """Either way. Payload: a share plus the sender's storage mask, or a share of the verdict."""
+
+    attempt_id: bytes
+    name: PayloadName | None
+    seed_hash: bytes
+
+
+class Waiting(_Message, frozen=True):
+    """Helper to orchestrator: the parties without which it cannot accept a proposal."""
+
+    names: list[str]
+
+
+# Between a coordinator and its workers
+
+
+class WorkerState(_Message, frozen=True):
+    """Worker to coordinator: whether it is connected to its twin."""
+
+    is_paired: bool
+
+
+class Assignment(_Message, frozen=True):
+    """Coordinator to worker: its routes as (silo index, route index, row count), and the silos
+    that send it their terms of the sums."""
+
+    attempt_id: bytes
+    kind: Kind
+    step: int
+    routes: list[tuple[int, int, int]]
+    contributors: dict[Sum, list[int]]
+
+
+class Weights(_Message, frozen=True):
+    """Coordinator to worker: this server's mask seed. Payload: the masked server weights."""
+
+    attempt_id: bytes
+    mask_seed: bytes
+
+
+class TaskInput(_Message, frozen=True):
+    """Coordinator to worker. Payload: a share of a parameter task's operands."""
+
+    attempt_id: bytes
+    task: TaskId
+
+
+class TaskOutput(_Message, frozen=True):
+    """Worker to coordinator. Payload: a share of the result, which has row_count rows."""
+
+    attempt_id: bytes
+    task_index: int
+    row_count: int
+
+
+class PartialSum(_Message, frozen=True):
+    """Worker to coordinator. Payload: a share of the sum of all of this worker's terms."""
+
+    attempt_id: bytes
+    name: Sum
+
+
+class Traffic(_Message, frozen=True):
+    """Worker to coordinator: bytes since its last report, and its longest task's rounds."""
+
+    bytes_by_link: dict[str, int]
+    row_round_count: int
+    parameter_round_count: int
+
+
+# Between a silo and a worker, and between twin workers
+
+
+class TaskSeed(_Message, frozen=True):
+    """Silo to each worker: its seed for a task. Payload for the primary: phase 0's material."""
+
+    attempt_id: bytes
+    task: TaskId
+    seed: bytes
+
+
+class Material(_Message, frozen=True):
+    """Silo to the primary worker. Payload: a phase's material."""
+
+    attempt_id: bytes
+    task: TaskId
+    phase: int
+
+
+class TaskWords(_Message, frozen=True):
+    """Worker to twin or to silo. Payload: what the server engine sends."""
+
+    attempt_id: bytes
+    task: TaskId
+
+
+class Contribution(_Message, frozen=True):
+    """Silo to each worker of its first route. Payload: half of a share; see sharing.py."""
+
+    attempt_id: bytes
+    silo_index: int
+    name: Sum
+    seed: bytes
+
+
+# Between a silo and a coordinator
+
+
+class Welcome(_Message, frozen=True):
+    """Coordinator to silo, once every silo has connected."""
+
+    table_sizes: list[int]
+    checkpoint_index: int
+
+
+class Applied(_Message, frozen=True):
+    """Silo to coordinator: it has applied the record `index`."""
+
+    index: int
+    verified_checkpoint_index: int
+    has_stopped: bool
+
+
+class Subscribe(_Message, frozen=True):
+    """Silo to coordinator: send the records after the applied one, but of those before
+    checkpoint_index only setup and validation."""
+
+    applied: Applied
+    checkpoint_index: int
+
+
+class ReleasedHalf(_Message, frozen=True):
+    """Coordinator to silo, possibly before the commit. Payload: half of the masked silo sum."""
+
+    attempt_id: bytes
+
+
+class Release(_Message, frozen=True):
+    """Coordinator to silo, after the commit: the seed that unmasks the record's silo sum, and the
+    seed of the mask on the server weights that are current at this record."""
+
+    record: Record
+    mask_seed: bytes
+    state_seed: bytes
+
+
+class Done(_Message, frozen=True):
+    """Silo to orchestrator: it has computed its part. state_digest has a key that no server has."""
+
+    attempt_id: bytes
+    state_digest: bytes
+
+
+Message = (
+    PeerHello | WorkerHello | SiloHello | RouteHello
+    | Ping | Pong | Announce | Close | Failure | Finish
+    | Propose | Accept | Begin | Opening | Waiting | LedgerMessage
+    | WorkerState | Assignment | Weights | TaskInput | TaskOutput | PartialSum | Traffic
+    | TaskSeed | Material | TaskWords | Contribution
+    | Welcome | Subscribe | ReleasedHalf | Release | Applied | Done
+)  # fmt: skip

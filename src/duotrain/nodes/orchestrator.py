@@ -1,0 +1,302 @@
+"""The orchestrator's side of a session: it opens, retries and commits one attempt after another.
+
+While an attempt runs, its successor is announced, so that silos can send material ahead. The
+successor is dropped whenever its parent is.
+"""
+
+import asyncio
+import secrets
+import time
+from collections import Counter
+from typing import Any
+
+import msgspec
+
+from duotrain.commit.record import Record
+from duotrain.concurrency import run_all, run_first
+from duotrain.errors import ConfigError, RangeError
+from duotrain.nodes import messages
+from duotrain.nodes.execution import Execution, ServerContext
+from duotrain.nodes.failures import UNEXPECTED_PREFIX, RunHalted
+from duotrain.nodes.links import TrafficMeter
+from duotrain.nodes.options import NodeOptions
+from duotrain.nodes.silo_feed import SiloLink
+from duotrain.nodes.stragglers import Plan, StragglerPolicy
+from duotrain.training.programs import list_parameter_tasks
+from duotrain.training.schedule import Kind, Position, get_next_kind, get_stop_step
+from duotrain.training.topology import choose_dealers
+
+STATUS_INTERVAL_SECONDS = 0.1
+MAX_RETRY_DELAY_SECONDS = 0.5
+MAX_RETRY_COUNT = 12  # For unexpected errors. A missing party is awaited without limit.
+
+
+class AttemptFailedError(Exception):
+    """The attempt was dropped before its commit. A retry is a new attempt."""
+
+
+class OpenAttempt:
+    """An attempt from its planning to its end."""
+
+    def __init__(self, kind: Kind, position: Position) -> None:
+        loop = asyncio.get_running_loop()
+        self.kind = kind
+        self.position = position
+        self.proposal_id = secrets.token_bytes(messages.NONCE_BYTES)
+        self.plan: Plan | None = None
+        self.execution: Execution | None = None
+        self.opening: asyncio.Task[Execution]
+        self.helper_nonce: asyncio.Future[bytes] = loop.create_future()
+        self.failure: asyncio.Future[messages.Failure] = loop.create_future()
+        self.unfinished_links: set[SiloLink] = set()
+        self.all_finished = asyncio.Event()
+        self.state_digests: set[bytes] = set()
+
+    def fail(self, failure: messages.Failure) -> None:
+        if self.plan is not None and not self.failure.done():
+            self.failure.set_result(failure)
+
+
+class Orchestrator:
+    def __init__(
+        self, context: ServerContext, inbox: asyncio.Queue[Any], options: NodeOptions
+    ) -> None:
+        self._context = context
+        self._inbox = inbox
+        self._job = options.job
+        self._stop_step = get_stop_step(options.job, options.stop_step)
+        self._stragglers = StragglerPolicy(context)
+        self._attempts: list[OpenAttempt] = []  # The running attempt, then its successor.
+        self._missing_at_helper: list[str] = []
+        self._traffic = TrafficMeter()
+        context.workers.on_failure = self._handle_failure
+        context.silos.on_message = self._handle_silo_message
+        context.silos.on_disconnection = self._handle_disconnection
+
+    async def run(self) -> None:
+        try:
+            await run_first(self._run_attempts(), self._follow_helper(), self._report_status())
+        finally:
+            self._drop_attempts()
+
+    async def _run_attempts(self) -> None:
+        context, failure_count = self._context, 0
+        await context.changes.wait_until(lambda: not context.silos.get_unseen_names())
+        position = _get_position(context.ledger.head)
+        if position.step > self._stop_step:
+            raise ConfigError(
+                f"--steps is {self._stop_step}, but the run has committed {position.step} steps; "
+                "give at least that many, or start a new run"
+            )
+        while kind := await self._choose_next_kind(position):
+            if not self._attempts:
+                self._open_attempt(kind, position)
+            try:
+                position = _get_position(await self._run_attempt(self._attempts[0]))
+                failure_count = 0
+            except AttemptFailedError as error:
+                context.monitor.record_event("abort", step=position.step + 1, reason=str(error))
+                self._drop_attempts()
+                if failure_count >= MAX_RETRY_COUNT and str(error).startswith(UNEXPECTED_PREFIX):
+                    raise RunHalted(f"every attempt fails: {error}; report this as a bug") from None
+                await asyncio.sleep(min(MAX_RETRY_DELAY_SECONDS, 0.005 * failure_count**2))
+                failure_count += 1
+        await context.changes.wait_until(lambda: not self._get_names_behind(position.record_index))
+
+    async def _choose_next_kind(self, position: Position) -> Kind | None:
+        silos = self._context.silos
+        if self._job.validation.early_stopping and position.kind in ("validation", "export"):
+            # Only the silos see the metrics, so the decision is theirs.
+            def list_decisions() -> list[bool]:
+                reports = [link.applied for link in silos.iterate_links()]
+                return [
+                    report.has_stopped
+                    for report in reports
+                    if report.index == position.record_index
+                ]
+
+            await self._context.changes.wait_until(list_decisions)
+            if any(list_decisions()):
+                self._stop_step = position.step
+        return self._get_next_kind(position)
+
+    def _get_next_kind(self, position: Position) -> Kind | None:
+        has_validation_rows = any(self._context.silos.validation_counts)
+        return get_next_kind(self._job, position, self._stop_step, has_validation_rows)
+
+    def _open_attempt(self, kind: Kind, position: Position) -> None:
+        self._attempts.append(attempt := OpenAttempt(kind, position))
+        attempt.opening = asyncio.create_task(self._announce(attempt))
+
+    async def _announce(self, attempt: OpenAttempt) -> Execution:
+        context, kind, position = self._context, attempt.kind, attempt.position
+
+        def find_plan() -> Plan | None:
+            if not context.workers.get_missing_names():
+                attempt.plan = self._stragglers.find_plan(kind, position)
+            return attempt.plan
+
+        while (plan := find_plan()) is None:
+            await context.changes.wait_for_change()
+        attempt.unfinished_links = set(plan.links)
+        task_count = len(list_parameter_tasks(context.model, kind))
+        proposal = messages.Attempt(
+            attempt.proposal_id,
+            kind,
+            position.record_index + 1,
+            position.step + (kind == "step"),
+            position.attempt,
+            [link.silo_index for link in plan.links],
+            plan.row_counts,
+            list(position.debts),
+            choose_dealers(context.silos.layout.routes, plan.row_counts, task_count),
+        )
+        context.peer.send(messages.Propose(proposal))
+        accepted = msgspec.structs.replace(proposal, id=proposal.id + await attempt.helper_nonce)
+        attempt.execution = Execution(context, accepted)
+        for link in plan.links:
+            link.connection.send(messages.Announce(accepted))
+        return attempt.execution
+
+    async def _run_attempt(self, attempt: OpenAttempt) -> Record:
+        context = self._context
+        outcome = await run_first(attempt.failure, self._compute_record(attempt))
+        if isinstance(outcome, messages.Failure):
+            raise (RangeError if outcome.is_final else AttemptFailedError)(outcome.reason)
+        execution, record = outcome
+        await execution.commit_record(record)
+        self._attempts.remove(attempt)
+        execution.close()
+        if record.kind == "step":
+            self._stragglers.record_step_seconds(execution.seconds_by_phase["commit"])
+            self._record_timing(execution)
+        await context.silos.prune_if_verified()
+        result: Record = record
+        return result
+
+    async def _compute_record(self, attempt: OpenAttempt) -> tuple[Execution, Record]:
+        context = self._context
+        execution = await attempt.opening
+        context.peer.send(messages.Begin(execution.attempt.id, context.ledger.head_hash))
+        if attempt.kind in ("step", "checkpoint"):
+            spec = execution.attempt
+            position = Position(spec.index, spec.kind, spec.step, spec.id, execution.next_debts)
+            if next_kind := self._get_next_kind(position):
+                self._open_attempt(next_kind, position)
+
+        async def wait_for_silos() -> None:
+            if attempt.unfinished_links:
+                remedy = self._stragglers.wait_for_remedy(
+                    attempt.kind, attempt.position, attempt.unfinished_links
+                )
+                if isinstance(reason := await run_first(attempt.all_finished.wait(), remedy), str):
+                    raise AttemptFailedError(reason)
+            if len(attempt.state_digests) > 1:
+                raise RunHalted(
+                    f"the silos' weights differ at step {attempt.position.step}; check that all "
+                    "use the same duotrain release and warm-start file, then restart them"
+                )
+
+        results: list[Any] = await run_all([execution.compute_record(), wait_for_silos()])
+        return execution, results[0]
+
+    def _drop_attempts(self) -> None:
+        for attempt in self._attempts:
+            attempt.opening.cancel()
+            self._context.peer.send(messages.Close(attempt.proposal_id))
+            if attempt.execution is not None and attempt.plan is not None:
+                attempt.execution.close()
+                for link in attempt.plan.links:
+                    link.connection.send(messages.Close(attempt.execution.attempt.id))
+        self._attempts.clear()
+
+    def _find_attempts(self, attempt_id: bytes) -> list[OpenAttempt]:
+        """An empty ID matches every attempt."""
+        prefix = attempt_id[: messages.NONCE_BYTES]
+        return [attempt for attempt in self._attempts if attempt.proposal_id.startswith(prefix)]
+
+    def _handle_failure(self, failure: messages.Failure) -> None:
+        for attempt in self._find_attempts(failure.attempt_id):
+            attempt.fail(failure)
+
+    def _handle_disconnection(self, link: SiloLink) -> None:
+        for attempt in self._attempts:
+            if attempt.plan is not None and link in attempt.plan.links:
+                attempt.fail(messages.Failure(b"", f"{link.name} is disconnected"))
+
+    def _handle_silo_message(self, link: SiloLink, message: Any) -> None:
+        if isinstance(message, messages.Done):
+            for attempt in self._find_attempts(message.attempt_id):
+                attempt.unfinished_links.discard(link)
+                attempt.state_digests.add(message.state_digest)
+                if not attempt.unfinished_links:
+                    attempt.all_finished.set()
+        elif isinstance(message, messages.Failure):
+            self._handle_failure(message)
+        else:
+            self._stragglers.handle_message(link, message)
+            if not self._attempts or self._attempts[-1].plan is None:
+                self._context.changes.notify()
+
+    async def _follow_helper(self) -> None:
+        while True:
+            match message := await self._inbox.get():
+                case messages.Accept(proposal_id, nonce):
+                    for attempt in self._find_attempts(proposal_id):
+                        attempt.helper_nonce.set_result(nonce)
+                case messages.Waiting(names):
+                    self._missing_at_helper = names
+                case messages.Failure():
+                    self._handle_failure(message)
+
+    def _get_names_behind(self, index: int) -> list[str]:
+        silos = self._context.silos
+        return [
+            name
+            for name, links in zip(silos.names, silos.links, strict=True)
+            if all(link.applied.index < index for link in links)
+        ]
+
+    def _get_awaited_names(self) -> list[str]:
+        context = self._context
+        names = context.workers.get_missing_names() + context.silos.get_unseen_names()
+        if names := list(dict.fromkeys(names + self._missing_at_helper)):
+            return names
+        if not self._attempts:
+            return self._get_names_behind(context.ledger.record_count - 1)
+        attempt = self._attempts[0]
+        if attempt.plan is None:
+            return self._stragglers.get_absent_names(attempt.kind, attempt.position)
+        return [link.name for link in attempt.unfinished_links if link.is_late]
+
+    async def _report_status(self) -> None:
+        """Name who is awaited, and log how long each wait lasted once it is over."""
+        monitor, start_times = self._context.monitor, dict[str, float]()
+        while True:
+            names, now = self._get_awaited_names(), time.monotonic()
+            monitor.set_state("waiting" if names else "training", names)
+            if self._context.ledger.record_count:
+                for name in start_times.keys() - set(names):
+                    monitor.record_event("stall", party=name, seconds=now - start_times[name])
+            start_times = {name: start_times.get(name, now) for name in names}
+            await asyncio.sleep(STATUS_INTERVAL_SECONDS)
+
+    def _record_timing(self, execution: Execution) -> None:
+        workers, peer = self._context.workers, self._context.peer
+        connections = [link.connection for link in self._context.silos.iterate_links()]
+        bytes_by_link = workers.bytes_by_link + Counter(
+            self._traffic.count_new_bytes(connections, peer)
+        )
+        self._context.monitor.record_timing(
+            execution.attempt.step,
+            execution.seconds_by_phase,
+            bytes_by_link,
+            sum(workers.round_counts),
+        )
+        workers.bytes_by_link.clear()
+
+
+def _get_position(record: Record | None) -> Position:
+    if record is None:
+        return Position()
+    return Position(record.index, record.kind, record.step, record.attempt, record.debts)

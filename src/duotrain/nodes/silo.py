@@ -1,0 +1,260 @@
+"""A silo's main process: its sessions with the two coordinators.
+
+A silo keeps nothing that it cannot rebuild from its data, its identity and the servers' log. If
+either coordinator's connection ends, it drops its attempts and reconnects to both.
+"""
+
+import asyncio
+import contextlib
+from pathlib import Path
+from typing import Any
+
+from duotrain.commit.fingerprints import FingerprintLog
+from duotrain.commit.silo_head import SiloHeadStore
+from duotrain.concurrency import Notifier, run_all, run_first, run_in_daemon_thread
+from duotrain.config.job import get_job_hash
+from duotrain.errors import DuotrainError, HaltError
+from duotrain.net.connection import Connection
+from duotrain.net.endpoint import Endpoint
+from duotrain.net.errors import PeerRefused
+from duotrain.nodes import messages
+from duotrain.nodes.failures import describe_failure
+from duotrain.nodes.lane import open_silo_data
+from duotrain.nodes.lane_group import LaneGroup
+from duotrain.nodes.lane_messages import Event, LaneSettings, OpenTables, SumReady
+from duotrain.nodes.links import open_endpoint, refuse_message
+from duotrain.nodes.mailbox import Mailbox
+from duotrain.nodes.monitor import Monitor
+from duotrain.nodes.options import NodeOptions
+from duotrain.nodes.silo_attempt import SiloAttempt, SiloContext
+from duotrain.nodes.silo_follower import SiloFollower
+from duotrain.ring.prg import Seed
+from duotrain.ring.types import Words
+from duotrain.training.model import SplitModel
+from duotrain.training.run_layout import RunLayout
+
+
+async def run_silo(
+    options: NodeOptions,
+    data_path: Path,
+    validation_path: Path | None,
+    replica_index: int,
+    process_count: int | None,
+    monitor: Monitor,
+) -> None:
+    names = [silo.name for silo in options.consortium.silos]
+    settings = LaneSettings(
+        options.job,
+        options.consortium,
+        str(options.identity.directory),
+        str(options.state_directory),
+        str(data_path),
+        None if validation_path is None else str(validation_path),
+        names.index(options.identity.name),
+    )
+    heads = SiloHeadStore(options.state_directory, get_job_hash(options.job))
+    with contextlib.closing(heads):
+        async with open_endpoint(options, monitor) as endpoint:
+            await Silo(options, settings, heads, endpoint, monitor, process_count).run(
+                replica_index
+            )
+
+
+class Silo:
+    def __init__(
+        self,
+        options: NodeOptions,
+        settings: LaneSettings,
+        heads: SiloHeadStore,
+        endpoint: Endpoint,
+        monitor: Monitor,
+        process_count: int | None,
+    ) -> None:
+        self._options = options
+        self._settings = settings
+        self._endpoint = endpoint
+        self._monitor = monitor
+        self._process_count = process_count
+        self._model = SplitModel(options.job)
+        self._data = open_silo_data(settings)
+        self._follower = SiloFollower(self._model, heads, options.state_directory)
+        self._changes = Notifier()
+        self._context: SiloContext | None = None
+        self._has_open_tables = False
+        self._connections: list[Connection] = []
+        self._attempts: dict[bytes, tuple[SiloAttempt, asyncio.Task[None]]] = {}
+        self._result: asyncio.Future[None] = asyncio.get_running_loop().create_future()
+
+    async def run(self, replica_index: int) -> None:
+        self._monitor.set_state("preparing")
+        summary = await run_in_daemon_thread(self._data.scan_files)
+        self._moments = summary.moments
+        key = Seed(self._options.identity.storage_key).derive("table", summary.content_digest)
+
+        async def run_sessions() -> None:
+            while True:
+                counts = summary.row_count, summary.validation_row_count
+                head = self._follower.heads.head
+                hello = messages.SiloHello(replica_index, *counts, key.get_fingerprint(), head)
+                await self._run_session(hello)
+
+        await run_first(self._result, run_sessions(), self._run_lanes())
+
+    async def _run_lanes(self) -> None:
+        async def open_tables(lanes: LaneGroup) -> None:
+            await self._changes.wait_until(lambda: self._follower.record)
+            statistics = self._follower.state.statistics
+            await run_in_daemon_thread(lambda: self._data.open_tables(statistics))
+            lanes.broadcast(OpenTables(statistics.mean.tolist(), statistics.std.tolist()))
+            self._has_open_tables = True
+            self._changes.notify()
+
+        while self._context is None:
+            await self._changes.wait_for_change()
+        await run_all([self._context.lanes.run(), open_tables(self._context.lanes)])
+
+    async def _run_session(self, hello: messages.SiloHello) -> None:
+        servers, connections, inbox = self._options.consortium.servers, self._connections, Mailbox()
+
+        welcomed: set[int] = set()  # A refusal before the welcome concerns the data, and is final.
+
+        async def serve_connection(index: int) -> None:
+            def handle_message(message: Any, payload: Words) -> None:
+                if isinstance(message, messages.Welcome | messages.ReleasedHalf | messages.Release):
+                    welcomed.add(index)
+                    inbox.put(index, (message, payload))
+                else:
+                    self._handle_message(connection, message)
+
+            server = servers[index]
+            connection = await self._endpoint.connect(server.address, server.name, hello)
+            connections.insert(index, connection)
+            connection.set_handler(handle_message)
+            await connection.wait_closed()
+            if isinstance(connection.close_error, PeerRefused) and index not in welcomed:
+                raise HaltError(connection.close_error.reason)
+
+        self._monitor.set_state("connecting", [server.name for server in servers])
+        try:
+            await run_first(serve_connection(0), serve_connection(1), self._follow_log(inbox))
+        finally:
+            while connections:
+                connections.pop().close()
+            for attempt_id in list(self._attempts):
+                self._close_attempt(attempt_id)
+
+    async def _follow_log(self, inbox: Mailbox) -> None:
+        follower = self._follower
+        welcome, _ = await inbox.get(0)
+        await inbox.get(1)
+        if self._context is None:
+            self._context = self._create_context(welcome.table_sizes)
+            self._changes.notify()
+        self._broadcast(messages.Subscribe(follower.get_report(), welcome.checkpoint_index))
+        self._monitor.set_state("training")
+        while True:
+            releases, halves = [], []
+            for index in range(2):
+                # A half that no release follows belongs to an aborted attempt.
+                while isinstance((item := await inbox.get(index))[0], messages.ReleasedHalf):
+                    half = item[1]
+                releases.append(item[0])
+                halves.append(half)
+            follower.apply_release(releases, halves)
+            self._broadcast(follower.get_report())
+            self._monitor.record_commit(releases[0].record.step)
+            for attempt_id, (attempt, _) in list(self._attempts.items()):
+                if attempt.attempt.index <= follower.index:
+                    self._close_attempt(attempt_id)
+            self._changes.notify()
+
+    def _create_context(self, table_sizes: list[int]) -> SiloContext:
+        options, silo_index = self._options, self._settings.silo_index
+        layout = RunLayout(options.job, table_sizes, len(options.consortium.helper.workers))
+        lanes = LaneGroup(
+            self._settings,
+            self._model,
+            layout,
+            self._process_count,
+            self._endpoint,
+            self._monitor,
+            self._handle_lane_event,
+        )
+        return SiloContext(
+            silo_index,
+            self._model,
+            layout,
+            self._data,
+            self._moments,
+            self._follower,
+            lanes,
+            FingerprintLog(options.state_directory),
+            self._changes,
+        )
+
+    def _broadcast(self, message: messages.Applied | messages.Subscribe) -> None:
+        for connection in self._connections:
+            connection.send(message)
+
+    def _handle_message(self, connection: Connection, message: Any) -> None:
+        match message:
+            case messages.Announce(spec) if (
+                self._context and connection.peer_role == "orchestrator"
+            ):
+                attempt = SiloAttempt(self._context, spec)
+                task = asyncio.create_task(self._run_attempt(attempt, connection))
+                self._attempts[spec.id] = attempt, task
+            case messages.Close(attempt_id):
+                self._close_attempt(attempt_id)
+            case messages.Ping():
+                connection.send(messages.Pong())
+            case messages.Finish(reason):
+                self._finish(None if reason is None else HaltError(reason))
+            case _:
+                refuse_message(connection, message)
+
+    def _finish(self, error: DuotrainError | None) -> None:
+        if self._result.done():
+            return
+        if error is None:
+            self._result.set_result(None)
+        else:
+            self._result.set_exception(error)
+
+    async def _run_attempt(self, attempt: SiloAttempt, orchestrator: Connection) -> None:
+        spec = attempt.attempt
+
+        def can_prepare() -> bool:
+            """Material goes out once the uplink is idle and the silo has caught up."""
+            others = (other for other, _ in self._attempts.values())
+            return (
+                (self._has_open_tables or spec.kind == "setup")
+                and self._follower.index >= spec.index - 2
+                and all(other.has_finished for other in others if other.attempt.index < spec.index)
+            )
+
+        try:
+            await self._changes.wait_until(can_prepare)
+            await attempt.run(orchestrator)
+            attempt.has_finished = True
+            self._changes.notify()
+        except HaltError as error:
+            self._finish(error)
+        except Exception as error:
+            orchestrator.send(describe_failure(spec.id, error))
+
+    def _handle_lane_event(self, event: Event) -> None:
+        for attempt_id, (attempt, _) in self._attempts.items():
+            if isinstance(event, SumReady):
+                if event.attempt_id == attempt_id:
+                    attempt.lane_events.put(event.name, None)
+            elif event.attempt_id in (attempt_id, b""):
+                self._connections[0].send(
+                    messages.Failure(attempt_id, event.reason, event.is_final)
+                )
+
+    def _close_attempt(self, attempt_id: bytes) -> None:
+        if attempt_id in self._attempts and self._context is not None:
+            self._attempts.pop(attempt_id)[1].cancel()
+            self._context.lanes.broadcast(messages.Close(attempt_id))
+            self._changes.notify()

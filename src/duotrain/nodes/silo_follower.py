@@ -1,0 +1,95 @@
+"""A silo's copy of the model, which is a function of the committed records alone."""
+
+import contextlib
+from collections.abc import Sequence
+from pathlib import Path
+
+import msgspec
+import numpy as np
+
+from duotrain.commit.record import Record, check_mask_seeds
+from duotrain.commit.silo_head import SiloHeadStore
+from duotrain.errors import HaltError
+from duotrain.nn.metrics import compute_metrics, get_curve
+from duotrain.nodes import messages
+from duotrain.nodes.sharing import derive_payload_seed, draw_mask_sum
+from duotrain.ring.prg import Seed
+from duotrain.ring.types import Words
+from duotrain.training.model import SplitModel
+from duotrain.training.silo_state import SiloState
+
+VALIDATION_FILE_NAME = "validation.jsonl"
+
+
+class SiloFollower:
+    def __init__(self, model: SplitModel, heads: SiloHeadStore, state_directory: Path) -> None:
+        self.state = SiloState(model)
+        self.heads = heads
+        self.record: Record | None = None
+        self.state_seeds: list[bytes] = []
+        self.own_summary: tuple[bytes, Words] | None = None
+        """The attempt ID and this silo's term of the newest validation that it took part in."""
+        self._job = model.job
+        self._state_directory = state_directory
+        self._verified_checkpoint_index = 0
+
+    @property
+    def index(self) -> int:
+        return -1 if self.record is None else self.record.index
+
+    def get_report(self) -> messages.Applied:
+        return messages.Applied(self.index, self._verified_checkpoint_index, self.state.has_stopped)
+
+    def apply_release(self, releases: Sequence[messages.Release], halves: Sequence[Words]) -> None:
+        """Apply a record that both servers have released."""
+        record = releases[0].record
+        if releases[1].record != record:
+            raise HaltError(
+                f"the servers released different records at index {record.index}; "
+                "compare their state directories with `duotrain audit`"
+            )
+        seeds = [Seed(release.mask_seed) for release in releases]
+        check_mask_seeds(record, seeds)
+        self.heads.accept_record(record)
+        payload_seeds = [derive_payload_seed(seed, "released") for seed in seeds]
+        released = np.concatenate(halves)
+        released -= draw_mask_sum(self._job, payload_seeds, len(released))
+        match record.kind:
+            case "setup":
+                self.state.apply_setup(released)
+            case "step":
+                self.state.apply_step(released, record.step)
+            case "checkpoint":
+                self._apply_checkpoint(record, released)
+            case "validation":
+                self.state.apply_validation(released, record.step)
+                self._log_validation(record, released)
+            case "export":
+                self.state.write_outputs(self._state_directory, released, record.step)
+        self.record = record
+        self.state_seeds = [release.state_seed for release in releases]
+
+    def _apply_checkpoint(self, record: Record, checkpoint: Words) -> None:
+        if record.index != self.index + 1:
+            self.state.load_checkpoint(checkpoint)
+        elif np.array_equal(checkpoint, self.state.create_checkpoint()):
+            self._verified_checkpoint_index = record.index
+        else:
+            raise HaltError(
+                f"this silo's state differs from the checkpoint of step {record.step}; "
+                "check that all silos use the same duotrain release and warm-start file"
+            )
+
+    def _log_validation(self, record: Record, summary: Words) -> None:
+        """A replay finds its entries in the file already. A full disk only loses the entry."""
+        path, attempt = self._state_directory / VALIDATION_FILE_NAME, record.attempt.hex()
+        entry = {"step": record.step, "attempt": attempt, "own": {}}
+        if self.own_summary is not None and self.own_summary[0] == record.attempt:
+            entry["own"] = compute_metrics(self._job, self.own_summary[1])
+        entry |= {"consortium": self.state.metrics, "curve": get_curve(self._job, summary)}
+        with contextlib.suppress(OSError), path.open("a+b") as file:
+            file.seek(0)
+            content = file.read()
+            if attempt.encode() not in content:
+                separator = b"\n" if content and not content.endswith(b"\n") else b""
+                file.write(separator + msgspec.json.encode(entry) + b"\n")

@@ -1,0 +1,144 @@
+"""The silos that are connected to a coordinator during one session with the other server."""
+
+import asyncio
+from collections.abc import Callable, Iterator
+from typing import Any
+
+import numpy as np
+
+from duotrain.commit.record import RosterEntry
+from duotrain.concurrency import Notifier, run_first
+from duotrain.errors import HaltError
+from duotrain.net.connection import Connection
+from duotrain.nodes import messages
+from duotrain.nodes.links import refuse_message
+from duotrain.nodes.options import NodeOptions
+from duotrain.nodes.silo_feed import ReleaseSource, SiloLink
+from duotrain.ring.types import Words
+from duotrain.training.run_layout import RunLayout
+
+MAX_REPLICA_COUNT = 8
+
+
+class SiloRegistry:
+    """No silo is welcomed, and so nothing commits, until every silo's head has been checked."""
+
+    def __init__(self, options: NodeOptions, source: ReleaseSource, changes: Notifier) -> None:
+        self.names = names = [silo.name for silo in options.consortium.silos]
+        self.layout: RunLayout
+        self.validation_counts: list[int] = []
+        self._options = options
+        self.links: list[list[SiloLink]] = [[] for _ in names]
+        self.hellos: dict[int, messages.SiloHello] = {}
+        self.on_message: Callable[[SiloLink, Any], None] = lambda link, message: None
+        self.on_disconnection: Callable[[SiloLink], None] = lambda link: None
+        self._indexes = {name: index for index, name in enumerate(names)}
+        self._source = source
+        self._ledger = source.ledger
+        self._changes = changes
+        self._is_complete = asyncio.Event()
+        self._largest_first: list[int] = []
+        self._setup_roster: tuple[RosterEntry, ...] = ()
+        if self._ledger.record_count:
+            self._setup_roster = self._ledger.get_record(0).roster
+            if [entry.name for entry in self._setup_roster] != names:
+                raise HaltError(
+                    "the consortium file lists other silos than this run began with; restore it, "
+                    "or export the model and warm-start a new run"
+                )
+
+    def get_unseen_names(self) -> list[str]:
+        if self._is_complete.is_set():
+            return []
+        return [name for index, name in enumerate(self.names) if index not in self.hellos]
+
+    def get_roster(self) -> list[RosterEntry]:
+        return [RosterEntry(name, self.hellos[i].table_digest) for i, name in enumerate(self.names)]
+
+    def iterate_links(self) -> Iterator[SiloLink]:
+        """Yield the largest silos first, because a step waits longest for them."""
+        for silo_index in self._largest_first or range(len(self.names)):
+            yield from self.links[silo_index]
+
+    async def prune_if_verified(self) -> None:
+        """Prune up to the newest checkpoint that two silos have compared with their own state."""
+        verified = sorted(
+            max((link.applied.verified_checkpoint_index for link in links), default=0)
+            for links in self.links
+        )
+        index = verified[-2:][0]
+        if self._ledger.prune_index < index < self._ledger.record_count:
+            await self._ledger.prune(index)
+
+    async def serve_silo(self, connection: Connection) -> None:
+        link = SiloLink(connection, self._indexes[connection.peer_name], self._source)
+        await self._ledger.check_silo_head(link.hello.head, link.name)
+        if refusal := self._find_refusal(link):
+            connection.refuse(refusal)
+            return
+        self._add_link(link)
+        try:
+            await run_first(self._serve_link(link), connection.wait_closed())
+        finally:
+            connection.close()
+            self.links[link.silo_index].remove(link)
+            if not self.links[link.silo_index] and not self._is_complete.is_set():
+                del self.hellos[link.silo_index]
+            self.on_disconnection(link)
+            self._changes.notify()
+
+    def _find_refusal(self, link: SiloLink) -> str | None:
+        index, digest = link.silo_index, link.hello.table_digest
+        if len(self.links[index]) >= MAX_REPLICA_COUNT:
+            return f"{link.name} already has {MAX_REPLICA_COUNT} replicas; stop one"
+        if self._setup_roster:
+            is_changed = digest != self._setup_roster[index].table_digest
+        else:
+            is_changed = digest != self.hellos.get(index, link.hello).table_digest
+        if is_changed:
+            return (
+                f"the data of {link.name} differs from the data that this run began with; "
+                "restore its data files and identity, or start a new run"
+            )
+        return None
+
+    def _add_link(self, link: SiloLink) -> None:
+        self.links[link.silo_index].append(link)
+        self.hellos[link.silo_index] = link.hello
+        if len(self.hellos) == len(self.names) and not self._is_complete.is_set():
+            hellos = [self.hellos[index] for index in range(len(self.names))]
+            sizes = [hello.row_count for hello in hellos]
+            worker_count = len(self._options.consortium.helper.workers)
+            self.layout = RunLayout(self._options.job, sizes, worker_count)
+            file_counts = [hello.validation_row_count for hello in hellos]
+            held_out_counts = self.layout.stream.get_validation_counts()
+            self.validation_counts = np.add(held_out_counts, file_counts).tolist()
+            self._largest_first = sorted(range(len(sizes)), key=sizes.__getitem__, reverse=True)
+            self._is_complete.set()
+        self._changes.notify()
+
+    async def _serve_link(self, link: SiloLink) -> None:
+        connection = link.connection
+
+        def handle_message(message: Any, payload: Words) -> None:
+            if type(message) is messages.Applied:
+                link.record_applied(message)
+            elif not isinstance(message, messages.Done | messages.Failure | messages.Pong):
+                refuse_message(connection, message)
+                return
+            self.on_message(link, message)
+
+        await self._is_complete.wait()
+        checkpoint = self._ledger.get_latest("checkpoint")
+        checkpoint_index = checkpoint.index if checkpoint else 0
+        connection.send(messages.Welcome(self.layout.table_sizes, checkpoint_index))
+        subscription, _ = await connection.receive()
+        if not isinstance(subscription, messages.Subscribe):
+            refuse_message(connection, subscription)
+            return
+        link.applied = subscription.applied
+        link.is_subscribed = True
+        connection.set_handler(handle_message)
+        self.on_message(link, subscription)
+        self._changes.notify()
+        await link.feed_records(subscription)

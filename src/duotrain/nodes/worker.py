@@ -1,0 +1,178 @@
+"""A server's worker process: its connections, and the routing of messages to attempts.
+
+A worker keeps no durable state. Losing any of its links to the servers fails its attempts.
+"""
+
+import asyncio
+from typing import Any
+
+from duotrain.concurrency import run_first
+from duotrain.errors import ConfigError, HaltError
+from duotrain.net.connection import Connection
+from duotrain.net.endpoint import Endpoint
+from duotrain.nodes import messages
+from duotrain.nodes.links import ExclusiveLink, TrafficMeter, open_endpoint, refuse_message
+from duotrain.nodes.mailbox import Mailboxes
+from duotrain.nodes.monitor import Monitor
+from duotrain.nodes.options import NodeOptions
+from duotrain.nodes.worker_attempt import WorkerAttempt, WorkerContext
+from duotrain.ring.types import Words
+from duotrain.training.model import SplitModel
+
+
+async def run_worker(
+    options: NodeOptions, server_index: int, worker_index: int, monitor: Monitor
+) -> None:
+    worker_count = len(options.consortium.servers[server_index].workers)
+    if not 0 <= worker_index < worker_count:
+        raise ConfigError(
+            f"the worker index is {worker_index}, but the consortium file lists {worker_count} "
+            f"workers; give an index from 0 to {worker_count - 1}"
+        )
+    async with open_endpoint(options, monitor) as endpoint:
+        await Worker(options, server_index, worker_index, monitor, endpoint).run()
+
+
+class Worker:
+    def __init__(
+        self,
+        options: NodeOptions,
+        server_index: int,
+        worker_index: int,
+        monitor: Monitor,
+        endpoint: Endpoint,
+    ) -> None:
+        self._options = options
+        self._index = worker_index
+        self._monitor = monitor
+        self._endpoint = endpoint
+        self._twin = ExclusiveLink(f"the orchestrator's worker {worker_index}")
+        self._coordinator = ExclusiveLink("the coordinator")
+        model = SplitModel(options.job)
+        self._context = WorkerContext(model, server_index, self._twin, self._coordinator)
+        self._silo_indexes = {silo.name: i for i, silo in enumerate(options.consortium.silos)}
+        self._mailboxes = Mailboxes()
+        self._attempts: dict[bytes, WorkerAttempt] = {}
+        self._silo_connections: set[Connection] = set()
+        self._traffic = TrafficMeter()
+        self._is_paired = False
+        self._result: asyncio.Future[None] = asyncio.get_running_loop().create_future()
+
+    async def run(self) -> None:
+        server_index = self._context.server_index
+        server = self._options.consortium.servers[server_index]
+        roles = ["silo", "orchestrator"] if server_index else ["silo"]
+        bind_address = self._options.bind or server.workers[self._index]
+        await self._endpoint.listen(bind_address, roles, self._accept_connection)
+        loops = [self._follow_coordinator()] + ([] if server_index else [self._connect_to_twin()])
+        try:
+            await run_first(self._result, *loops)
+        finally:
+            self._fail_attempts("the worker is stopping")
+
+    async def _follow_coordinator(self) -> None:
+        server = self._options.consortium.servers[self._context.server_index]
+        while True:
+            self._monitor.set_state("connecting", [server.name])
+            hello = messages.WorkerHello(self._index)
+            connection = await self._endpoint.connect(server.address, server.name, hello)
+            self._coordinator.connection = connection
+            self._coordinator.set_handler(connection, self._handle_coordinator_message)
+            self._set_paired(self._is_paired)
+            await connection.wait_closed()
+            self._fail_attempts("a worker lost its coordinator")
+
+    async def _connect_to_twin(self) -> None:
+        helper, hello = self._options.consortium.helper, messages.WorkerHello(self._index)
+        while True:
+            address = helper.workers[self._index]
+            await self._serve_twin(await self._endpoint.connect(address, helper.name, hello))
+
+    async def _accept_connection(self, connection: Connection) -> None:
+        if connection.peer_role == "silo" and connection.hello == messages.RouteHello():
+            await self._serve_silo(connection)
+        elif connection.peer_role != "silo" and connection.hello == messages.WorkerHello(
+            self._index
+        ):
+            await self._serve_twin(connection)
+        else:
+            connection.refuse(f"this is worker {self._index}; compare the consortium files")
+
+    async def _serve_twin(self, connection: Connection) -> None:
+        def handle_message(message: Any, payload: Words) -> None:
+            if type(message) is messages.TaskWords:
+                self._mailboxes.put(message.attempt_id, (message.task, "twin"), payload)
+            else:
+                refuse_message(connection, message)
+
+        if not await self._twin.claim(connection):
+            return
+        self._fail_attempts("a worker's twin reconnected")
+        self._twin.set_handler(connection, handle_message)
+        self._set_paired(True)
+        await connection.wait_closed()
+        if self._twin.connection is connection:
+            self._set_paired(False)
+            self._fail_attempts("a worker lost its twin")
+
+    async def _serve_silo(self, connection: Connection) -> None:
+        silo_index, put = self._silo_indexes[connection.peer_name], self._mailboxes.put
+
+        def handle_message(message: Any, payload: Words) -> None:
+            match message:
+                case messages.Material(attempt_id, task, phase) if task.silo_index == silo_index:
+                    put(attempt_id, (task, phase), payload)
+                case messages.TaskSeed(attempt_id, task, seed) if task.silo_index == silo_index:
+                    put(attempt_id, (task, "seed"), (seed, connection))
+                    put(attempt_id, (task, 0), payload)
+                case messages.Contribution() if message.silo_index == silo_index:
+                    put(message.attempt_id, message.name, (message, payload))
+                case _:
+                    refuse_message(connection, message)
+
+        self._silo_connections.add(connection)
+        connection.set_handler(handle_message)
+        try:
+            await connection.wait_closed()
+        finally:
+            self._silo_connections.discard(connection)
+
+    def _handle_coordinator_message(self, message: Any, payload: Words) -> None:
+        match message:
+            case messages.Assignment(attempt_id):
+                mailbox = self._mailboxes.open(attempt_id)
+                self._attempts[attempt_id] = WorkerAttempt(self._context, message, mailbox)
+                if not self._is_paired:
+                    self._fail_attempts("a worker lost its twin")
+            case messages.Weights(attempt_id, mask_seed):
+                self._mailboxes.put(attempt_id, "weights", (mask_seed, payload))
+            case messages.TaskInput(attempt_id, task) if attempt_id in self._attempts:
+                self._attempts[attempt_id].start_parameter_task(task, payload)
+            case messages.Close(attempt_id):
+                self._close_attempt(attempt_id)
+            case messages.Finish(None) if not self._result.done():
+                self._result.set_result(None)
+            case messages.Finish(reason) if not self._result.done():
+                self._result.set_exception(HaltError(reason))
+
+    def _set_paired(self, is_paired: bool) -> None:
+        self._is_paired = is_paired
+        self._coordinator.send(messages.WorkerState(is_paired))
+        twin_server = self._options.consortium.servers[1 - self._context.server_index]
+        if is_paired:
+            self._monitor.set_state("training")
+        else:
+            self._monitor.set_state("connecting", [twin_server.name])
+
+    def _fail_attempts(self, reason: str) -> None:
+        for attempt_id in list(self._attempts):
+            self._coordinator.send(messages.Failure(attempt_id, reason))
+            self._close_attempt(attempt_id)
+
+    def _close_attempt(self, attempt_id: bytes) -> None:
+        self._mailboxes.close(attempt_id)
+        attempt = self._attempts.pop(attempt_id, None)
+        if attempt is not None:
+            attempt.cancel()
+            new_bytes = self._traffic.count_new_bytes(self._silo_connections, self._twin.connection)
+            self._coordinator.send(messages.Traffic(new_bytes, *attempt.round_counts))

@@ -1,0 +1,1 @@
+"""What a step computes and who computes it, without network or disk access."""

@@ -1,0 +1,58 @@
+"""The two parts of a job's model, as every party derives them from the job."""
+
+import enum
+
+from duotrain.config.job import Job
+from duotrain.data.statistics import get_moment_count
+from duotrain.nn.metrics import get_summary_size
+from duotrain.nn.optimizers.clipping import GradientClipper
+from duotrain.nn.optimizers.silo import SiloOptimizer
+from duotrain.nn.server_model import Guard, ServerModel
+from duotrain.nn.silo_model import create_silo_model
+
+
+class Sum(enum.IntEnum):
+    """The sums over all contributing silos that an attempt forms on shares."""
+
+    SERVER = 0  # Server gradient and guard values; at setup, the initial server state.
+    SILO = 1  # What the silos receive after the commit.
+
+
+class SplitModel:
+    def __init__(self, job: Job) -> None:
+        self.job = job
+        self.silo = create_silo_model(job)
+        self.silo_optimizer = SiloOptimizer(job, self.silo.gradient_fraction_bits)
+        self.server = ServerModel(job, self.silo.output_width, self.silo.layout.size > 0)
+        self.has_server_layers = bool(job.model.server)
+        self.server_state_shape = (self.server.optimizer.slot_count, self.server.layout.size)
+        self.clipper = None
+        if job.training.max_grad_norm is not None:
+            self.clipper = GradientClipper(job, self.silo.layout.size + self.server.layout.size)
+
+    def get_row_guards(self, kind: str) -> list[Guard]:
+        """Return the guards whose values end the server sum of an attempt of this kind."""
+        if not self.server.layout.size:
+            return []
+        return self.server.forward_guards + (self.server.backward_guards if kind == "step" else [])
+
+    def get_sum_sizes(self, kind: str) -> dict[Sum, int]:
+        """Return the word count of each sum that is not empty."""
+        slot_count, parameter_count = self.server_state_shape
+        guard_count = len(self.get_row_guards(kind))
+        match kind:
+            case "step":
+                sizes = parameter_count + guard_count, self.silo.layout.size
+            case "validation":
+                sizes = guard_count, get_summary_size(self.job)
+            case "setup":
+                sizes = slot_count * parameter_count, get_moment_count(self.job)
+            case "checkpoint":
+                sizes = 0, self.silo_optimizer.slot_count * self.silo.layout.size + STOPPING_WORDS
+            case _:
+                sizes = 0, 0
+        return {name: size for name, size in zip(Sum, sizes, strict=True) if size}
+
+
+STOPPING_WORDS = 3
+"""A checkpoint ends with the two words of the early stopping state and its decision."""

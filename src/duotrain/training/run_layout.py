@@ -1,0 +1,40 @@
+"""What every party derives from the job and the silos' table sizes."""
+
+from collections.abc import Sequence
+
+import numpy as np
+
+from duotrain.config.job import Job
+from duotrain.data.batches import BatchStream
+from duotrain.data.deferral import check_plan
+from duotrain.errors import HaltError
+from duotrain.ring.types import Words
+from duotrain.training.topology import assign_routes
+
+
+class RunLayout:
+    def __init__(self, job: Job, table_sizes: Sequence[int], worker_count: int) -> None:
+        self.job = job
+        self.table_sizes = list(table_sizes)
+        self.stream = BatchStream(job, table_sizes)
+        self.routes = assign_routes(table_sizes, job.training.batch_size, worker_count)
+
+    def expand_debts(self, debts: Sequence[int]) -> Words:
+        """Records and attempts leave debts empty when all are zero."""
+        return np.array(debts, np.int64) if debts else np.zeros(len(self.routes), np.int64)
+
+    def get_next_debts(self, step: int, debts: Sequence[int], counts: Sequence[int]) -> list[int]:
+        if self.job.training.straggler_policy == "wait":
+            return []
+        next_debts = self.expand_debts(debts) + self.stream.get_wait_counts(step) - counts
+        return next_debts.tolist() if next_debts.any() else []
+
+    def check_counts(self, step: int, debts: Sequence[int], counts: Sequence[int]) -> None:
+        """Raise HaltError unless the job allows these row counts for the step."""
+        if self.job.training.straggler_policy == "defer":
+            check_plan(self.stream, step, self.expand_debts(debts), np.array(counts, np.int64))
+        elif debts or self.stream.get_wait_counts(step).tolist() != list(counts):
+            raise HaltError(
+                f"the plan of step {step} differs from the job's batch order; "
+                "check that every party runs the same duotrain release"
+            )

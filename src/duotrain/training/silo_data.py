@@ -1,0 +1,101 @@
+"""One silo's training file and optional validation file, addressed as one table."""
+
+import hashlib
+from collections.abc import Sequence
+from pathlib import Path
+from typing import NamedTuple
+
+import numpy as np
+
+from duotrain.config.job import Job
+from duotrain.data.batches import BatchStream
+from duotrain.data.rows import Rows
+from duotrain.data.statistics import Statistics
+from duotrain.data.table import Table, open_table, scan_table
+from duotrain.errors import DataError
+from duotrain.ring.types import Words
+
+
+class Chunk(NamedTuple):
+    """Some rows with their global indexes, which key dropout and rounding."""
+
+    rows: Rows
+    indexes: Words
+
+    @classmethod
+    def concatenate(cls, chunks: Sequence["Chunk"]) -> "Chunk":
+        if len(chunks) == 1:
+            return chunks[0]
+        rows = Rows(
+            np.concatenate([chunk.rows.numeric for chunk in chunks]),
+            np.concatenate([chunk.rows.categories for chunk in chunks]),
+            np.concatenate([chunk.rows.labels for chunk in chunks]),
+        )
+        return cls(rows, np.concatenate([chunk.indexes for chunk in chunks]))
+
+
+class DataSummary(NamedTuple):
+    row_count: int
+    validation_row_count: int
+    content_digest: bytes
+    moments: Words
+
+
+class SiloData:
+    """The validation file's rows have the local indexes after the training file's.
+
+    With isolate, a child process reads the files, so that PyArrow takes no memory in this one.
+    """
+
+    def __init__(
+        self,
+        job: Job,
+        path: Path,
+        validation_path: Path | None,
+        cache_directory: Path,
+        isolate: bool = True,
+    ) -> None:
+        self._isolate = isolate
+        self._digests: list[bytes] = []
+        self._job = job
+        self._files = [(path, cache_directory / "training")]
+        if validation_path is not None:
+            self._files.append((validation_path, cache_directory / "validation"))
+        self._tables: list[Table] = []
+
+    def scan_files(self) -> DataSummary:
+        training, *others = summaries = [
+            scan_table(self._job, *file, isolate=self._isolate) for file in self._files
+        ]
+        self._digests = [summary.content_digest for summary in summaries]
+        digest = hashlib.sha256(b"".join(self._digests)).digest()
+        validation_row_count = sum(summary.row_count for summary in others)
+        return DataSummary(training.row_count, validation_row_count, digest, training.moments)
+
+    def open_tables(self, statistics: Statistics) -> None:
+        self._tables = [
+            open_table(self._job, path, statistics, cache, isolate=self._isolate)
+            for path, cache in self._files
+        ]
+
+        for table, digest, (path, _) in zip(self._tables, self._digests, self._files, strict=False):
+            if table.content_digest != digest:
+                raise DataError(
+                    f"{path} changed while this silo was running; restore it and restart"
+                )
+
+    def get_validation_indexes(self, stream: BatchStream, silo_index: int) -> Words:
+        """Return the local indexes of the held-out rows and of the validation file's rows."""
+        held_out = stream.get_validation_rows(silo_index) - stream.offsets[silo_index]
+        end = sum(table.row_count for table in self._tables)
+        return np.concatenate([held_out, np.arange(self._tables[0].row_count, end)])
+
+    def read_chunk(self, local_indexes: Words, global_offset: int) -> Chunk:
+        chunks, start = [], 0
+        for table in self._tables:
+            stop = start + table.row_count
+            indexes = local_indexes[(local_indexes >= start) & (local_indexes < stop)]
+            if len(indexes):
+                chunks.append(Chunk(table.get_rows(indexes - start), indexes + global_offset))
+            start = stop
+        return Chunk.concatenate(chunks)

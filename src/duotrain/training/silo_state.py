@@ -1,0 +1,92 @@
+"""The state that every silo derives from the log, and the model's initial and released weights."""
+
+from pathlib import Path
+
+import numpy as np
+
+from duotrain.data.statistics import Statistics, compute_statistics
+from duotrain.model_file import (
+    MODEL_FILE_NAME,
+    compute_model_digest,
+    read_model,
+    read_warm_start,
+    write_model,
+    write_result,
+)
+from duotrain.nn.early_stopping import create_early_stopping_state, update_early_stopping
+from duotrain.nn.metrics import compute_metrics
+from duotrain.ring.types import Floats, Words
+from duotrain.training.model import STOPPING_WORDS, SplitModel
+
+
+class SiloState:
+    def __init__(self, model: SplitModel) -> None:
+        self._model = model
+        job, layouts = model.job, (model.silo.layout, model.server.layout)
+        shapes = {item.name: item.shape for layout in layouts for item in layout.parameters}
+        tensors = read_warm_start(job, shapes)
+        self.warm_start_digest = compute_model_digest(tensors).encode()
+        if tensors:
+            silo_weights, server_weights = (layout.from_tensors(tensors) for layout in layouts)
+        else:
+            silo_weights = model.silo.create_initial_weights()
+            server_weights = model.server.layout.create_initial_weights(job.seed)
+        self._initial_server_weights = server_weights
+        self._optimizer_state = model.silo_optimizer.create_state(silo_weights)
+        self._stopping_state = create_early_stopping_state()
+        self.has_stopped = False
+        self.statistics: Statistics
+        self.metrics: dict[str, float] = {}
+
+    def create_server_state(self) -> Words:
+        """A silo shares the initial server state, so a warm start stays hidden from the servers."""
+        return self._model.server.optimizer.create_state(self._initial_server_weights)
+
+    def encode_weights(self) -> Words:
+        return self._model.silo.encode_weights(self._optimizer_state[0])
+
+    def apply_setup(self, summed_moments: Words) -> None:
+        job = self._model.job
+        if job.model.warm_start is None:
+            self.statistics = compute_statistics(job, summed_moments)
+        else:
+            self.statistics = read_model(Path(job.model.warm_start)).statistics
+
+    def apply_step(self, released: Words, step: int) -> None:
+        size = self._model.silo.layout.size
+        clip_factor = None if self._model.clipper is None else released[size:]
+        self._model.silo_optimizer.update(self._optimizer_state, released[:size], step, clip_factor)
+        self.metrics = {}
+
+    def apply_validation(self, summary: Words, step: int) -> None:
+        """Only validations at the job's interval count, so where a run pauses changes nothing."""
+        job = self._model.job
+        self.metrics = compute_metrics(job, summary)
+        if job.validation.interval and step and step % job.validation.interval == 0:
+            self._stopping_state, self.has_stopped = update_early_stopping(
+                job, self._stopping_state, self.metrics
+            )
+
+    def create_checkpoint(self) -> Words:
+        parts = self._optimizer_state.ravel(), self._stopping_state, [float(self.has_stopped)]
+        return np.concatenate(parts).view(np.int64)
+
+    def load_checkpoint(self, checkpoint: Words) -> None:
+        values: Floats = checkpoint.view(np.float64)
+        self._optimizer_state[:] = values[:-STOPPING_WORDS].reshape(self._optimizer_state.shape)
+        self._stopping_state = values[-STOPPING_WORDS:-1].copy()
+        self.has_stopped = bool(values[-1])
+        self.metrics = {}
+
+    def write_outputs(self, directory: Path, exported: Words, step: int) -> dict[str, object]:
+        """Write the model and the result file, and return the result."""
+        silo, server = self._model.silo, self._model.server
+        server_weights = server.decode_exported(exported)
+        tensors = silo.layout.to_tensors(self._optimizer_state[0])
+        tensors |= server.layout.to_tensors(server_weights)
+        write_model(directory / MODEL_FILE_NAME, self._model.job, tensors, self.statistics, step)
+        result: dict[str, object] = {"steps": step, "model_digest": compute_model_digest(tensors)}
+        if self.metrics:
+            result["validation"] = self.metrics
+        write_result(directory, result)
+        return result
