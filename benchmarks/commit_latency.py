@@ -19,8 +19,8 @@ import numpy as np
 from duotrain.commit.record import compute_seed_hash
 from ledger_pair import STORAGE_KEYS, LedgerPair
 
-# The payload sizes and the checkpoint interval of the benchmark job.
-WORD_COUNTS = {"state": 200_000, "released": 150_000}
+# The "state" and "released" payload sizes and the checkpoint interval of the benchmark job.
+WORD_COUNTS = (200_000, 150_000)
 CHECKPOINT_INTERVAL = 50
 
 milliseconds_by_phase: dict[str, list[float]] = defaultdict(list)
@@ -33,11 +33,13 @@ def measure_phase(phase: str) -> Iterator[None]:
     milliseconds_by_phase[phase].append(1000 * (time.perf_counter() - start))
 
 
-async def run_benchmark(directory: Path, step_count: int, silo_count: int) -> None:
-    pair = LedgerPair(directory, tuple(WORD_COUNTS.values()))
+async def run_benchmark(
+    directory: Path, step_count: int, silo_count: int, word_counts: list[int]
+) -> None:
+    pair = LedgerPair(directory, word_counts)
     await pair.restart()
     await pair.commit_kinds("setup")
-    payloads = {name: np.arange(word_count) for name, word_count in WORD_COUNTS.items()}
+    payloads = {name: np.arange(word_count) for name, word_count in pair.word_counts.items()}
     row_counts = [4096 // silo_count] * silo_count
     for step in range(1, step_count + 1):
         attempt, digests = os.urandom(16), {}
@@ -74,9 +76,10 @@ def main() -> None:
     parser.add_argument("directory", type=Path, help="a directory on the disk to measure")
     parser.add_argument("--steps", type=int, default=1049)
     parser.add_argument("--silos", type=int, default=14)
+    parser.add_argument("--words", type=int, nargs=2, default=WORD_COUNTS)
     options = parser.parse_args()
     with tempfile.TemporaryDirectory(dir=options.directory) as directory:
-        asyncio.run(run_benchmark(Path(directory), options.steps, options.silos))
+        asyncio.run(run_benchmark(Path(directory), options.steps, options.silos, options.words))
     for phase, milliseconds in milliseconds_by_phase.items():
         median, p99, longest = np.percentile(milliseconds, [50, 99, 100])
         print(f"{phase:22} p50 {median:7.2f} ms   p99 {p99:7.2f} ms   max {longest:7.2f} ms")

@@ -56,7 +56,7 @@ def test_a_torn_entry_hides_no_other_and_no_seed_is_stored(tmp_path):
     path.write_bytes(b"0123abc")
     with closing(FingerprintLog(tmp_path)) as log:
         seed = log.generate_seed()
-    assert read_fingerprints(path) == [seed.get_fingerprint().hex()]
+    assert read_fingerprints(path).tobytes() == seed.get_fingerprint()
     assert seed.key.hex()[:32] not in path.read_text()
 
 

@@ -7,6 +7,7 @@ from pathlib import Path
 from typing import Literal
 
 import msgspec
+import numpy as np
 
 from duotrain.commit.chain import StoredChain, find_retained_digests
 from duotrain.commit.database import DATABASE_FILE_NAME, read_chain
@@ -163,11 +164,20 @@ def _check_silo_heads(
 
 
 def _check_fingerprints(directories: list[Path], result: AuditResult) -> Iterator[Finding]:
+    logs = {
+        directory: read_fingerprints(path)
+        for directory in directories
+        if (path := directory / FINGERPRINT_FILE_NAME).is_file()
+    }
+    # A run with 1,000 silos logs tens of millions of seeds, so only candidates become objects.
+    prefixes = np.concatenate([np.empty(0, np.int64), *(log[:, 0] for log in logs.values())])
+    prefixes.sort()
+    result.fingerprint_count = len(prefixes)
+    repeated_prefixes = prefixes[1:][prefixes[1:] == prefixes[:-1]]
     first_directories: dict[str, Path] = {}
-    for directory in directories:
-        path = directory / FINGERPRINT_FILE_NAME
-        for fingerprint in read_fingerprints(path) if path.is_file() else ():
-            result.fingerprint_count += 1
+    for directory, log in logs.items():
+        for row in log[np.isin(log[:, 0], repeated_prefixes)]:
+            fingerprint = row.tobytes().hex()
             if fingerprint in first_directories:
                 yield Finding(
                     "randomness",

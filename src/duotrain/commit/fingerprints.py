@@ -5,8 +5,11 @@ import re
 from contextlib import suppress
 from pathlib import Path
 
+import numpy as np
+
 from duotrain.commit.files import create_directory, translate_os_errors
 from duotrain.ring.prg import Seed
+from duotrain.ring.types import Words
 
 FINGERPRINT_FILE_NAME = "fingerprints.v1.log"
 # A torn entry has no newline, so the pattern skips it and still matches the next entry.
@@ -40,7 +43,8 @@ class FingerprintLog:
         os.close(self._descriptor)
 
 
-def read_fingerprints(path: Path) -> list[str]:
-    """Return the complete entries of a fingerprint log, in hexadecimal."""
+def read_fingerprints(path: Path) -> Words:
+    """Return the complete entries of a fingerprint log, as one row of two words each."""
     with translate_os_errors(path):
-        return [entry.decode() for entry in _ENTRY_PATTERN.findall(path.read_bytes())]
+        digits = b"".join(_ENTRY_PATTERN.findall(path.read_bytes()))
+    return np.frombuffer(bytes.fromhex(digits.decode()), dtype=np.int64).reshape(-1, 2)
