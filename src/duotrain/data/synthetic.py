@@ -1,6 +1,6 @@
 """Synthetic banks: uneven sizes, shifted features, heavy tails and rare fraud.
 
-Each row has standard normal latent values, moved and scaled per bank. Fraud follows one of four
+Each row has standard normal latent values, moved and scaled per bank. Fraud follows one of three
 patterns in them, the same in every bank. The columns show the latent values in different units,
 every fourth one through a heavy-tailed function.
 """
@@ -25,7 +25,7 @@ MAX_ROW_COUNT = 10**10
 
 _CHUNK_ROW_COUNT = 2**16
 _MAX_THREAD_COUNT = 8
-_CAUSE_COUNT = 12
+_CAUSE_COUNT = 11
 _CALIBRATION_ROW_COUNT = 2**19
 _MERCHANT_COUNT = 50_000
 _COUNTRY_COUNT = 200
@@ -156,14 +156,14 @@ class _Population:
         return np.clip(latent, -_LATENT_LIMIT, _LATENT_LIMIT, out=latent)
 
     def _draw_risks(self, generator: np.random.Generator, z: _Singles) -> tuple[_Singles, Words]:
-        """Return each row's risk and merchant. No linear score separates the four patterns."""
+        """Return each row's risk and merchant. The risk is a linear trend plus a pattern."""
         patterns = (
             np.abs(z[0] + z[1]) * 0.65,
             np.minimum(z[2], -z[4]) + 0.4 * z[3] + 0.8,
             np.minimum(-z[2], z[5]) + 0.4 * z[7] + 0.8,
-            np.sqrt(np.maximum(z[6] * z[8], 0)) + 0.4 * z[9] + 0.2 * z[10] * np.sign(z[11]),
         )
-        risks = np.maximum.reduce(patterns) + generator.logistic(0, 0.1, z.shape[1])
+        trend = 0.35 * (z[6] - z[8] + z[9] - z[10])
+        risks = trend + np.maximum.reduce(patterns) + generator.logistic(0, 0.1, z.shape[1])
         merchants = _draw_skewed(generator, _MERCHANT_COUNT, z.shape[1])
         if self._profile.has_raw_columns:
             risks += self._merchant_risks[merchants]
