@@ -1,6 +1,7 @@
 import asyncio
 import socket
 import struct
+import weakref
 
 import msgspec
 import numpy as np
@@ -95,6 +96,15 @@ async def test_close_delivers_the_backlog_first(network):
             await side.receive()
     await client.stream.wait_released()
     assert not any(network.refusals.values())
+
+
+@run_on_network
+async def test_closed_connection_frees_its_tls_buffers_at_once(network):
+    client, _ = await network.create_pair()
+    session = weakref.ref(client.stream.session)
+    client.close()
+    await client.stream.wait_released()
+    assert session() is None
 
 
 @run_on_network

@@ -1,6 +1,7 @@
 """An ordered, authenticated channel for typed messages with int64 payloads."""
 
 import asyncio
+import copy
 import socket
 from collections import deque
 from collections.abc import Callable
@@ -89,7 +90,8 @@ class Connection:
         """Return the next message and its 1-D payload. Cancellation loses no message."""
         while not self._queue:
             if self.stream.error is not None:
-                raise self._handler_error or self.stream.error.with_traceback(None)
+                # A traceback on the stored error would keep the caller's arrays alive.
+                raise self._handler_error or copy.copy(self.stream.error)
             self._queue_changed.clear()
             await self._queue_changed.wait()
         return self._pop_message()

@@ -123,6 +123,8 @@ class TlsStream:
             self._stop_writing()
             self.is_released = True
             self._socket.close()
+            # The cycle collector does not see the size of OpenSSL's buffers, and would keep them.
+            del self.session
             self._released.set()
             self.close(ConnectionClosed(f"lost the connection with {self.peer_label}: {cause}"))
 
@@ -163,6 +165,9 @@ class TlsStream:
 
     def _send_output(self) -> None:
         output = self.session.take_output()
+        if self._backlog:
+            # The event loop cannot flush while the caller encrypts a long message or computes.
+            self._flush_backlog()
         if not self._backlog:
             output = self._send_bytes(output)
         if output and self._is_writable:

@@ -1,0 +1,107 @@
+# Transport
+
+## Problem
+
+A benchmark step moves about 200 MB through TLS in messages of 0.1 to 4 MB, and about 600 small messages. At
+1 CPU second per GB on each side, TLS alone costs 0.4 core seconds a step: a quarter of a 32-core machine at
+50 ms a step.
+
+All figures are from a shared 32-vCPU AMD EPYC virtual machine with other load on it (load average 1 to 5),
+Python 3.11, over loopback. A range covers three runs.
+
+## TLS implementation
+
+Two processes, 1,000 messages of 1 MiB, AES-256-GCM, Reno, in a throwaway script:
+
+| Option | GB/s | Sender CPU s/GB | Receiver CPU s/GB |
+|---|---|---|---|
+| No TLS (the floor) | 4.47 to 4.92 | 0.18 to 0.22 | 0.13 to 0.14 |
+| uvloop's TLS, `BufferedProtocol` | 0.95 to 0.99 | 0.93 to 0.96 | 0.95 to 1.04 |
+| `ssl.SSLSocket` (blocking, so an upper bound for `add_reader`) | 0.73 to 0.79 | 0.92 to 1.28 | 0.90 to 1.03 |
+| `ssl.SSLObject`, `MemoryBIO`, 256 KiB socket calls | 1.05 to 1.11 | 0.76 to 0.86 | 0.77 to 0.95 |
+| pyOpenSSL on the socket | 1.19 to 1.51 | 0.52 to 0.67 | 0.66 to 0.81 |
+| pyOpenSSL, memory BIO | 0.47 to 0.50 | 1.96 to 2.12 | 0.74 to 0.80 |
+| `cryptography`'s OpenSSL binding on the socket | 1.66 to 1.92 | 0.43 to 0.45 | 0.52 to 0.57 |
+| **The binding, memory BIO, 256 KiB socket calls** | 1.97 to 2.94 | 0.31 to 0.44 | 0.32 to 0.51 |
+| The same with BBR, this machine's default | 1.29 to 1.36 | 0.67 to 0.77 | 0.48 to 0.55 |
+
+Kernel TLS was not available: Python 3.11 has no `OP_ENABLE_KTLS`, and the kernel lists no `tls` protocol.
+
+The first guess was that copies and system calls dominate, so that the choice lay among the standard library's
+three options. The cipher was the largest part. `ssl` links the system's OpenSSL 3.0, whose AES-256-GCM ran at 1.7
+to 2.1 GB/s. The OpenSSL inside the `cryptography` wheel has AVX-512 code and ran at 12.8 GB/s on 1 MiB.
+
+pyOpenSSL reaches the same OpenSSL, but its `recv_into` and `bio_read` copy through temporary buffers, and importing
+it added 3.6 MB and 57 ms to each process against 0.2 MB and 3 ms for the binding. So `net/tls.py` calls the binding.
+The price is an interface without a stability promise. `pyproject.toml` therefore bounds the version; the tests
+passed with `cryptography` 45.0.7, 49.0.0 and 51.0.1. Certificate verification is OpenSSL's own, with no callback.
+
+Each change by itself, as CPU s/GB of both sides together (medians of the table):
+
+| Change | From | To |
+|---|---|---|
+| The newer OpenSSL, on a socket | 2.13 | 0.99 |
+| Memory BIO: one system call per 256 KiB instead of one per 16 KiB record | 0.99 | 0.77 |
+| Reno instead of BBR on loopback | 1.27 | 0.77 |
+
+## Tried and not kept
+
+- **AES-128-GCM.** In one process without sockets, encryption and decryption took 0.48 to 0.50 s/GB against 0.44 to
+  0.53 for AES-256-GCM. The gain is within the noise, so the only suite is AES-256-GCM.
+- **A native loop around `SSL_read`**, which returns one record per call. A call through the binding costs 0.23 us, or
+  0.015 s/GB, of the 0.24 s/GB that decryption takes. It was not written.
+- **Chunks of 64, 128 and 512 KiB** (under BBR): 1.45 to 1.83, 1.00 to 1.27 and 1.51 to 1.91 GB/s. No order appeared
+  through the noise, and 256 KiB stayed.
+
+## Result
+
+`python benchmarks/transport.py`, with framing, allocation of each payload and the event loop:
+
+| Measurement | Result |
+|---|---|
+| 0.1 MB messages | 1.53 to 1.77 GB/s; CPU s/GB 0.46 to 0.61 to send, 0.56 to 0.65 to receive |
+| 1 MB messages | 1.74 to 2.15 GB/s; 0.37 to 0.57 and 0.43 to 0.50 |
+| 4 MB messages | 1.60 to 1.81 GB/s; 0.41 to 0.52 and 0.53 to 0.62 |
+| Round trip of a small message | p50 162 to 190 us, p99 297 to 793 us |
+| 1,000 connections opened at once from one process | 1.60 to 1.81 s; 0.87 to 1.07 s of listener CPU |
+| Heartbeats of 1,000 idle connections | 2.1% to 2.3% of a core (4.6% for 2,000, one run) |
+
+A round trip with bare `epoll` and no TLS took 106 to 108 us, and 25 us with both processes on one core, where this
+transport took 90 us. So waking an idle virtual CPU is about half of a small message's latency.
+
+The remaining cost per GB is about 0.23 s in OpenSSL's record layer on each side, of which the cipher is 0.08 s, and
+0.13 to 0.22 s in the kernel. Further gains must come from sending fewer bytes.
+
+## Socket buffers
+
+1 Gbit/s at 80 ms needs 10 MB in flight. Setting `SO_SNDBUF` or `SO_RCVBUF` disables Linux's autotuning and is capped
+by `net.core.wmem_max` or `rmem_max`, so an unconditional 16 MiB would shrink the buffers of a stock kernel.
+`configure_socket` sets a size only if the result exceeds the autotuning limit. Here that gives an 8 MiB send buffer
+and a receive buffer that autotunes up to 32 MiB. One connection can fill such a link only after an administrator
+sets both limits to 16777216. No link with real delay was measured, so other links than loopback keep the system's
+congestion control.
+
+## Heartbeats
+
+One timer ticks every second for all connections. An idle connection sends a heartbeat every second tick, and six
+ticks without a received byte abort it. Counting ticks instead of seconds makes a pause of the process itself count
+as one tick. With real processes, three pauses of 3 s by SIGSTOP kept the connection, and a permanent one was detected
+after 4.0 to 4.9 s (6 to 7 s after the last byte).
+
+## Bugs found on the way
+
+- **A segmentation fault in the cycle collector.** A cffi pointer into a `memoryview` is an export of it, and Python
+  3.11 crashes after it clears an exported `memoryview` that is part of a cycle; a five-line script reproduced it. Long-lived
+  pointers now refer to the underlying mapping, and short-lived ones are released by a `with` block.
+- **Closed connections kept their memory.** After 6,000 short connections the client had 459 MB and the listener
+  404 MB resident. Releasing the TLS session together with the socket brought the client to 68 MB. The listener stayed
+  at 386 MB, because the stored close error had a traceback that held the receiver's last payload. Raising a copy
+  brought it to 61 MB.
+- **A long `send` was silent.** Once the kernel buffer was full, nothing more left until the whole message was
+  encrypted, which can exceed the heartbeat timeout. Each chunk now retries the backlog first. A 1 GiB payload took
+  8.3 s before and 4.0 to 6.6 s after.
+
+## Known limit
+
+The binding has no call for a TLS key update, so a connection keeps its keys. RFC 8446 advises an update after about
+2^24.5 full records (380 GB) for a margin of 2^-57; one connection can pass that volume in a run of several epochs.
