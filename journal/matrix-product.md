@@ -1,0 +1,110 @@
+# The matrix product modulo 2^64
+
+## Problem
+
+A step of the main job needs about 5 GMAC (10^9 multiply-accumulates) over all parties, and BLAS has
+no 64-bit integer product. A plain triple loop compiled for AVX-512 reached 5 to 7 GMAC/s on the
+job's shapes and 0.3 to 0.7 on `A @ B.T`. The kernel must give identical bits on every processor.
+
+## Method
+
+One core of a virtual AMD EPYC (Zen 5), GCC 12. The host is shared: the same binary ran at 18 or at
+41 GMAC/s a minute apart. So all variants were loaded into one process and timed alternately, 100 to
+700 samples each. Compare figures within one table only.
+
+## Roofline
+
+Register-only loops of 512-bit instructions, best of 600 samples, while a chain of scalar additions
+ran at 2.78 GHz:
+
+| Inner loop | Instructions per vector of 8 MAC | Limit, GMAC/s |
+|---|---|---|
+| `vpmullq` + `vpaddq` | 2 | 40 |
+| `vpmuldq` + `vpaddq` (32-bit operands) | 2 | 39 |
+| Winograd with `vpmullq` | 2, half as many multiplications | 44 |
+| Three IFMA (a lower bound for a limb split of full words) | 3 | 15 |
+| One IFMA (sums below 2^51) | 1 | 45 |
+| float64 FMA (sums below 2^51) | 1 | 44 |
+| FMA and IFMA alternating | 1 | 44 |
+| Winograd with IFMA (sums below 2^51) | 1.5 | 59 |
+| Winograd with FMA, alternating with plain FMA | 1.33 | 66 |
+
+The core issues two multiplications and four vector instructions per cycle, so the limit for full
+words is 16 MAC per cycle: 44 GMAC/s at 2.78 GHz, 47 at the highest clock seen (2.9 GHz).
+
+Wrong guesses: narrow multiplications are no faster than `vpmullq` on Zen 5, and FMA and IFMA do not
+add up, because they share the two multipliers. A limb split therefore always loses here. That
+includes 16-bit values times full words: two IFMA cost more than one `vpmullq`, so that was not built.
+
+## Design
+
+Operands are packed into strips, and an 8 x 16 tile stays in registers (4 x 8 on AVX2).
+
+- Full words use Winograd's inner product, `a0*b0 + a1*b1 = (a0+b1)*(a1+b0) - a0*a1 - b0*b1`, which
+  is exact in any commutative ring.
+- If a scan of both operands proves that no partial sum exceeds 2^51, the tile uses float64 FMA. The
+  scan stops at the first large element, so shares pay for eight rows at most.
+- Products with at most four rows, matrix-vector products and outer products skip packing.
+
+Median GMAC/s, AVX-512, 700 alternating samples:
+
+| Rows x depth x columns | Words, no Winograd | Words, chosen | 20-bit, word kernel | 20-bit, FMA (chosen) | 20-bit, Winograd + FMA | 20-bit, Winograd + IFMA |
+|---|---|---|---|---|---|---|
+| 256 x 64 x 256 | 32.4 | 33.0 | 41.9 | 42.7 | 48.4 | 51.0 |
+| 256 x 256 x 512 | 34.2 | 35.3 | 41.7 | 43.1 | 49.2 | 51.3 |
+| 256 x 512 x 128 | 37.7 | 40.7 | 39.7 | 39.7 | 44.6 | 47.1 |
+| 512 x 256 x 128, `A.T` | 37.2 | 40.4 | 40.9 | 41.5 | 47.0 | 49.0 |
+| 256 x 256 x 512, `A.T` | 38.6 | 41.8 | 40.9 | 42.8 | 48.2 | 50.0 |
+| 256 x 512 x 256, `B.T` | 37.6 | 40.6 | 40.3 | 41.2 | 46.5 | 48.9 |
+
+The host was busier during the first two rows of words. The best samples of the chosen kernels were
+39 to 45 GMAC/s, about 90% of the roofline. With other work on 14 cores, medians were 25 to 33.
+
+## What each change gained by itself
+
+| Change | Case | Before | After |
+|---|---|---|---|
+| Winograd | AVX-512, words | 37.7 | 40.7 |
+| Winograd | AVX2, words | 6.3 | 7.3 |
+| Winograd | Portable, words | 2.2 | 2.3 |
+| float64 for small operands | AVX-512 | 41.7 | 43.1 |
+| float64 for small operands | AVX2 | 7.2 | 16.5 |
+| Low and cross terms in separate accumulators, instead of GCC's emulated multiplication | AVX2, words | 6.4 | 7.0 |
+| Pack in memory order instead of strip by strip | 512 x 256 x 128, `A.T`, 20-bit | 30.1 | 36.3 |
+| The same | 8 x 256 x 512 | 6.3 | 10.7 |
+| Thin products read `b` by rows instead of by column segments | 4 x 256 x 512 | 4.5 | 11.6 |
+
+Winograd and float64 gain little on Zen 5 with AVX-512. They stay because of AVX2, and because
+`vpmullq` is slow on Intel processors, where they should gain more. No Intel processor was measured.
+
+## What failed or was rejected
+
+- **Block sizes barely matter.** Depths of 128, 256 and 512, 128 to 512 columns and 32 to 128 rows
+  were within about 6% of each other. 128 x 512 with 32 rows was marginally the best.
+- **float64 in the portable build** ran at 1.1 GMAC/s against 3.7 for words, so it is disabled there.
+- **Winograd with IFMA** is 19% faster on small operands. Silo layers need about 1.75 GMAC per step,
+  so it would save about 7 ms of processor time per step, spread over all silos. It issues three
+  instructions where FMA issues two, so it should lose on a core with two 512-bit ports, and it would
+  need a fourth kernel table selected by processor vendor. It is kept as
+  `experiments/ifma-small-operands.patch`; apply it if silo products dominate a profile on Zen 5.
+- **Winograd alternating with plain FMA** has the highest roofline but measured below IFMA. It needs
+  30 loads per 64 arithmetic instructions, and operands of similar magnitude to stay exact.
+
+## The other kernels
+
+Both slow cases looked vectorized in the source (256 x 512 words, AVX-512, best sample):
+
+- `to_bit_planes` took 1.47 ns per element for 131,072 elements but 0.68 for 131,584. Planes that are
+  a power of two apart share cache sets. Vectorizing the input transposition, the first guess, gained
+  nothing (144 to 142 us). Writing each plane in runs of 512 bytes took it from 156 to 86 us.
+- `encode_fixed` did not vectorize while one loop both checked and converted. Two loops took it from
+  231 to 46 us. A version with `floor()` was as fast on AVX-512 but 3 to 7 times slower elsewhere.
+
+A call on 4 x 32 words takes 0.1 to 0.6 us, because the C functions allocate their own results and
+have no Python wrappers.
+
+## Checks
+
+The tests compare every instruction set with NumPy, including sums exactly at the float64 limit. In
+a one-time check, 600 random cases gave one checksum under GCC with AddressSanitizer and
+UndefinedBehaviorSanitizer, under Clang, and on aarch64 in QEMU.
