@@ -129,7 +129,9 @@ INLINE void multiply_word_tile(const Vector *a, const Vector *b, DepthBlock bloc
 INLINE void multiply_float_tile(const Vector *a, const Vector *b, DepthBlock block, Tile tile) {
     /* The sums start at the bias and stay within 2**52..2**53, where integers are exact. */
     FloatVector sums[TILE_ROWS][TILE_VECTORS];
-    FOR_EACH_TILE_VECTOR(row, vector, TILE_VECTORS) sums[row][vector] = (FloatVector){0} + FLOAT_BIAS;
+    FOR_EACH_TILE_VECTOR(row, vector, TILE_VECTORS) {
+        sums[row][vector] = (FloatVector){0} + FLOAT_BIAS;
+    }
     for (ptrdiff_t index = 0; index < block.depth; index++) {
         FOR_EACH_TILE_VECTOR(row, vector, TILE_VECTORS) {
             sums[row][vector] += *(const AliasedFloat *)get_packed_element(a, block, row, index) *
