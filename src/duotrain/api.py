@@ -109,7 +109,12 @@ def iterate_batches(
     for step in range(1, 1 + (job.training.steps if steps is None else steps)):
         wait_counts = stream.get_wait_counts(step)
         counts = wait_counts if plans is None else np.array(plans[step - 1], dtype=np.int64)
-        yield stream.get_batch(step, debts, counts)
+        is_on_schedule = not debts.any() and np.array_equal(counts, wait_counts)
+        yield (
+            stream.get_stream_rows(step)
+            if is_on_schedule
+            else stream.get_batch(step, debts, counts)
+        )
         debts = debts + wait_counts - counts
 
 

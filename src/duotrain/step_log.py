@@ -7,8 +7,7 @@ from typing import Any
 from duotrain.commit.history import History, read_history
 from duotrain.config.job import Job, get_job_hash
 from duotrain.errors import ConfigError
-
-MAX_NAMES_PER_MESSAGE = 5
+from duotrain.formatting import format_names
 
 
 def iterate_steps(state_directory: Path) -> Iterator[dict[str, Any]]:
@@ -73,10 +72,3 @@ def check_same_run(history: History, source: Path, job: Job, silo_names: Sequenc
                 f"the data directory {problem} {format_names(sorted(names))}, unlike the run in "
                 f"{source}; pass the data that started it, or start a new run in another directory"
             )
-
-
-def format_names(names: Sequence[str]) -> str:
-    """Join the first few names, and count the others."""
-    omitted_count = len(names) - MAX_NAMES_PER_MESSAGE
-    suffix = f" and {omitted_count} more" if omitted_count > 0 else ""
-    return ", ".join(names[:MAX_NAMES_PER_MESSAGE]) + suffix

@@ -32,16 +32,32 @@ def check_party(
         Option(min=1, help="The rows of all silos together. Default: assume equal silos."),
     ] = None,
     offline: Annotated[bool, Option("--offline", help="Do not contact the servers.")] = False,
+    save: Annotated[
+        Path | None, Option(help="Write this party's measurements, for another party's --with.")
+    ] = None,
+    others: Annotated[
+        list[Path] | None,
+        Option("--with", help="Include another party's saved measurements. Repeatable."),
+    ] = None,
     as_json: JsonOption = False,
 ) -> None:
     """Test one party's job, data, certificates, disk and links, and predict the speed."""
-    from duotrain.preflight.checks import PreflightOptions, run_checks
+    from duotrain.preflight.checks import Preflight, PreflightOptions
 
     options = PreflightOptions(
-        job, consortium, identity, state_directory, data, validation, total_rows, offline
+        job,
+        consortium,
+        identity,
+        state_directory,
+        data,
+        validation,
+        total_rows,
+        offline,
+        save,
+        others or (),
     )
     failed_names = []
-    for result in run_checks(options):
+    for result in Preflight(options).run_checks():
         if as_json:
             print_json(result)
         else:

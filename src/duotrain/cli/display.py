@@ -3,8 +3,7 @@
 import contextlib
 import sys
 import time
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
-from datetime import timedelta
+from collections.abc import Callable, Iterable, Iterator, Sequence
 
 import msgspec
 from rich import box
@@ -12,8 +11,8 @@ from rich.console import Console
 from rich.progress import BarColumn, MofNCompleteColumn, Progress, TextColumn, TimeElapsedColumn
 from rich.table import Table
 
+from duotrain.formatting import format_duration, format_names
 from duotrain.run_status import RunStatus
-from duotrain.step_log import format_names
 
 PLAIN_PROGRESS_INTERVAL_SECONDS = 10.0
 
@@ -37,17 +36,6 @@ def create_table(headers: Sequence[str], rows: Iterable[Sequence[object]]) -> Ta
     for row in rows:
         table.add_row(*map(str, row))
     return table
-
-
-def format_duration(seconds: float) -> str:
-    return f"{seconds:.1f} s" if seconds < 60 else str(timedelta(seconds=round(seconds)))
-
-
-def format_metrics(metrics: Mapping[str, float]) -> str:
-    return ", ".join(
-        f"{name} {value:,.0f}" if name.endswith("_count") else f"{name} {value:.4f}"
-        for name, value in metrics.items()
-    )
 
 
 def describe_waits(status: RunStatus) -> str:

@@ -28,7 +28,6 @@ from duotrain.errors import ConfigError, DuotrainError
 from duotrain.net.identity import load_identity
 from duotrain.nodes.monitor import Monitor
 from duotrain.nodes.options import NodeOptions
-from duotrain.resources import raise_open_file_limit
 from duotrain.ring.allocator import tune_allocator
 from duotrain.training.schedule import get_stop_step
 
@@ -183,7 +182,6 @@ def _check_role(options: NodeOptions, *expected_roles: Role) -> Role:
 def _run_node(options: NodeOptions, role: str, run: Callable[[Monitor], Awaitable[None]]) -> None:
     """Run a node until it finishes, fails, or receives SIGTERM or SIGINT."""
     tune_allocator()
-    raise_open_file_limit()
     status_interval_seconds = max(
         MIN_STATUS_INTERVAL_SECONDS, len(options.consortium.silos) / SILO_STATUS_WRITES_PER_SECOND
     )

@@ -11,6 +11,7 @@ from duotrain.cli.parameters import JsonOption
 from duotrain.commit import rewind
 from duotrain.commit.audit import audit_directories
 from duotrain.errors import ConfigError, HaltError
+from duotrain.formatting import describe_audit_evidence
 from duotrain.launcher.run_directory import RunDirectory
 from duotrain.step_log import iterate_steps
 
@@ -52,13 +53,7 @@ def audit_logs(
     if as_json:
         print_json(result)
     else:
-        print(
-            f"Checked {result.chain_count} server logs ({result.record_count} records, up to step "
-            f"{result.committed_step}), {result.payload_count} payloads, {result.silo_head_count} "
-            f"silo heads and {result.fingerprint_count} seed fingerprints."
-        )
-        if result.chain_count < 2:
-            print("The servers were not compared: that needs both servers' state directories.")
+        print(describe_audit_evidence(result))
         for finding in result.findings:
             print(f"FAILED {finding.check}: {finding.message}")
         if result.is_passing:

@@ -13,11 +13,11 @@ from duotrain.cli.display import (
     create_console,
     create_table,
     describe_waits,
-    format_duration,
     print_json,
 )
 from duotrain.cli.parameters import JsonOption
 from duotrain.errors import ConfigError
+from duotrain.formatting import format_duration
 from duotrain.nodes.status_files import TIMING_FILE
 from duotrain.run_status import (
     RunStatus,

@@ -7,7 +7,7 @@ from typing import Annotated, Any
 from typer import Option
 
 from duotrain import api
-from duotrain.cli.display import describe_activity, format_metrics, print_json, show_progress
+from duotrain.cli.display import describe_activity, print_json, show_progress
 from duotrain.cli.parameters import (
     DataDirectoryOption,
     JobArgument,
@@ -17,6 +17,7 @@ from duotrain.cli.parameters import (
 )
 from duotrain.config.job import load_job
 from duotrain.errors import HaltError
+from duotrain.formatting import format_metric
 from duotrain.launcher.local import Launcher, LocalOptions
 from duotrain.model_file import MODEL_FILE_NAME
 
@@ -135,5 +136,6 @@ def print_result(result: dict[str, Any], directory: Path) -> None:
     print(f"Steps:      {result['steps']}" + (f" at {rate:,.0f} per minute" if rate else ""))
     print(f"Digest:     {result['model_digest']}")
     if metrics := result.get("validation"):
-        print(f"Validation: {format_metrics(metrics)}")
+        texts = [f"{name} {format_metric(name, value)}" for name, value in metrics.items()]
+        print(f"Validation: {', '.join(texts)}")
     print(f"Model:      {directory / MODEL_FILE_NAME}")

@@ -18,7 +18,7 @@ from duotrain.nodes.status_files import read_node_status, write_atomically
 
 LOG_FILE = "node.log"
 STOP_TIMEOUT_SECONDS = 5.0
-FINISHED_RESTART_DELAY_SECONDS = 10.0
+FINISHED_RESTART_DELAY_SECONDS = 5.0
 """A node that finished is started again after this delay if the run is still incomplete, which
 happens when another node died during the final exchange."""
 MAX_CRASHES_WITHOUT_COMMIT = 5

@@ -41,6 +41,7 @@ LOCK_FILE = "process.lock"
 HEARTBEAT_INTERVAL_SECONDS = 5.0
 RATE_WINDOW_STEPS = 100
 FIRST_WAIT_EVENT_SECONDS = 2.0
+MIN_STALL_SECONDS = 0.05
 MAX_QUEUED_ENTRIES = 4096
 MAX_NAMES_PER_EVENT = 20
 _STEADY_STATES = ("training", "waiting")
@@ -125,10 +126,17 @@ class Monitor:
         self._resources.close()
 
     def set_state(self, state: State, waiting_for: Sequence[str] = (), detail: str = "") -> None:
-        """Set the state. A party that stays in `waiting_for` keeps its waiting time."""
+        """Set the state. A party that stays in `waiting_for` keeps its waiting time.
+
+        Once this process has seen a commit, a party that leaves `waiting_for` is logged as a stall.
+        """
         now = time.time()
         previous_state, self._state, self._detail = self._state, state, detail
-        self._waiting_since = {name: self._waiting_since.get(name, now) for name in waiting_for}
+        previous_waits = self._waiting_since
+        self._waiting_since = {name: previous_waits.get(name, now) for name in waiting_for}
+        for name, since in previous_waits.items() if self._commit_times else ():
+            if name not in self._waiting_since and now - since >= MIN_STALL_SECONDS:
+                self.record_event("stall", party=name, seconds=round(now - since, 3))
         if not waiting_for:
             self._next_wait_event_seconds = FIRST_WAIT_EVENT_SECONDS
         self._has_changed = True

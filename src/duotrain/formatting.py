@@ -1,0 +1,38 @@
+"""Text that the commands and the report share."""
+
+from collections.abc import Sequence
+from datetime import timedelta
+
+from duotrain.commit.audit import AuditResult
+
+MAX_NAMES_PER_MESSAGE = 5
+
+
+def format_names(names: Sequence[str]) -> str:
+    """Join the first few names, and count the others."""
+    omitted_count = len(names) - MAX_NAMES_PER_MESSAGE
+    suffix = f" and {omitted_count} more" if omitted_count > 0 else ""
+    return ", ".join(names[:MAX_NAMES_PER_MESSAGE]) + suffix
+
+
+def format_duration(seconds: float) -> str:
+    return f"{seconds:.1f} s" if seconds < 60 else str(timedelta(seconds=round(seconds)))
+
+
+def format_metric(name: str, value: float | None) -> str:
+    if value is None:
+        return "undefined"
+    return f"{value:,.0f}" if name.endswith("_count") else f"{value:.4f}"
+
+
+def describe_audit_evidence(result: AuditResult) -> str:
+    """Return what an audit has checked, and what it could not."""
+    text = (
+        f"Checked {result.chain_count} server log(s) with {result.record_count:,} records up to "
+        f"step {result.committed_step:,}, {result.payload_count:,} payloads, "
+        f"{result.silo_head_count:,} silo head(s) and {result.fingerprint_count:,} seed "
+        "fingerprints."
+    )
+    if result.chain_count < 2:
+        text += " The servers were not compared: that needs both servers' state directories."
+    return text

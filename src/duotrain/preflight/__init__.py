@@ -1,0 +1,1 @@
+"""`duotrain check`: tests the set-up of one party and predicts the speed of the run."""

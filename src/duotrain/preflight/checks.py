@@ -1,0 +1,293 @@
+"""The checks of one party. None of them changes the run, and the nodes may be running."""
+
+import os
+import shutil
+import statistics
+import tempfile
+import time
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import astuple, dataclass
+from datetime import UTC, datetime, timedelta
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+import uvloop
+
+from duotrain.config.consortium import Address, Server, load_consortium
+from duotrain.config.job import get_job_hash, load_job
+from duotrain.errors import ConfigError, DuotrainError, StorageError
+from duotrain.formatting import format_duration
+from duotrain.net.certificates import inspect_certificate
+from duotrain.net.endpoint import Endpoint, select_credential
+from duotrain.net.errors import NetworkError
+from duotrain.net.frames import MAX_PAYLOAD_BYTES
+from duotrain.net.identity import load_identity
+from duotrain.net.probe import LinkMeasurement
+from duotrain.nodes.messages import Message
+from duotrain.preflight.measurements import (
+    PartyMeasurement,
+    measure_product_rate,
+    read_measurement,
+    write_measurement,
+)
+from duotrain.preflight.prediction import WORD_BYTES, SpeedModel
+from duotrain.preflight.step_cost import measure_step_cost
+from duotrain.resources import get_core_count
+from duotrain.ring.allocator import tune_allocator
+from duotrain.training.model import SplitModel
+from duotrain.training.silo_data import SiloData
+from duotrain.training.silo_state import SiloState
+
+EXPIRY_WARNING_PERIOD = timedelta(days=30)
+DISK_RESERVE_BYTES = 100 * 10**6
+FSYNC_SAMPLE_COUNT = 5
+
+
+class CheckResult(msgspec.Struct):
+    name: str
+    outcome: Literal["ok", "warning", "failed", "skipped"]
+    message: str
+
+
+@dataclass(frozen=True)
+class PreflightOptions:
+    """The arguments of `duotrain check`."""
+
+    job_path: Path
+    consortium_path: Path
+    identity_directory: Path
+    state_directory: Path
+    data_path: Path | None = None
+    validation_path: Path | None = None
+    total_row_count: int | None = None
+    is_offline: bool = False
+    save_path: Path | None = None
+    measurement_paths: Sequence[Path] = ()
+
+
+class Preflight:
+    """Each check returns or yields its results, and leaves what it has learned for later ones."""
+
+    def __init__(self, options: PreflightOptions) -> None:
+        self._options = options
+        self._row_count: int | None = None
+        self._prepared_bytes = 0
+        self._fsync_seconds = 0.0
+        self._links: dict[str, LinkMeasurement] = {}
+
+    def run_checks(self) -> Iterator[CheckResult]:
+        """Yield results as they become known. A stage runs only if the earlier ones passed."""
+        stages: list[dict[str, Callable[[], str | Iterator[CheckResult]]]] = [
+            {"job": self._check_job, "consortium": self._check_consortium},
+            {"identity": self._check_identity},
+            {
+                "certificates": self._check_certificates,
+                "data": self._check_data,
+                "disk": self._check_disk,
+                "link": self._check_links,
+            },
+            {"speed": self._check_speed},
+        ]
+        has_failed = False
+        for stage in stages:
+            is_blocked = has_failed
+            for name, check in stage.items():
+                if is_blocked:
+                    yield CheckResult(name, "skipped", "an earlier check failed")
+                    continue
+                for result in _run_check(name, check):
+                    has_failed |= result.outcome == "failed"
+                    yield result
+
+    def _check_job(self) -> str:
+        self._job = job = load_job(self._options.job_path)
+        self._model = SplitModel(job)
+        self._job_hash = get_job_hash(job)
+        sizes = [self._model.get_sum_sizes(kind) for kind in ("setup", "step", "checkpoint")]
+        self._largest_bytes = WORD_BYTES * max(n for size in sizes for n in size.values())
+        if self._largest_bytes > MAX_PAYLOAD_BYTES:
+            raise ConfigError(
+                f"the model needs a message of {self._largest_bytes / 1e6:,.0f} MB and the limit "
+                f"is {MAX_PAYLOAD_BYTES / 1e6:,.0f} MB; use fewer parameters"
+            )
+        return (
+            f"{job.name}, {job.mode} mode, {job.training.steps:,} steps, largest stored message "
+            f"{self._largest_bytes / 1e6:.1f} MB; hash {self._job_hash.hex()}"
+        )
+
+    def _check_consortium(self) -> str:
+        self._consortium = consortium = load_consortium(self._options.consortium_path)
+        return (
+            f"{len(consortium.silos)} silo(s); servers {consortium.orchestrator.name} and "
+            f"{consortium.helper.name} with {len(consortium.helper.workers)} worker(s) each"
+        )
+
+    def _check_identity(self) -> str:
+        self._identity = identity = load_identity(self._options.identity_directory)
+        _, self._role = self._consortium.get_party(identity.name)
+        self._credential = select_credential(identity, self._consortium)
+        fingerprint = inspect_certificate(self._credential.certificate).fingerprint
+        return f"{identity.name}, role {self._role}, certificate {fingerprint}"
+
+    def _check_certificates(self) -> Iterator[CheckResult]:
+        """A run needs every party, so any party's expired certificate is a failure."""
+        now = datetime.now(UTC)
+        expiry_times = {}
+        for party, _ in self._consortium.iterate_parties():
+            is_own = party.name == self._identity.name
+            pems = [self._credential.certificate] if is_own else party.certificates
+            certificate = max(map(inspect_certificate, pems), key=lambda item: item.not_after)
+            expiry_times[party.name] = certificate.not_after
+            subject = f"the certificate of {party.name}"
+            remedy = "its owner runs `duotrain keygen --rotate`; then update the consortium file"
+            if certificate.not_before > now:
+                message = f"{subject} is valid from {certificate.not_before:%F}; check the clocks"
+                yield CheckResult("certificates", "failed", message)
+            elif certificate.not_after < now:
+                message = f"{subject} expired on {certificate.not_after:%F}; {remedy}"
+                yield CheckResult("certificates", "failed", message)
+            elif certificate.not_after < now + EXPIRY_WARNING_PERIOD:
+                message = f"{subject} expires on {certificate.not_after:%F}; {remedy}"
+                yield CheckResult("certificates", "warning", message)
+        if (first_expiry := min(expiry_times.values())) >= now + EXPIRY_WARNING_PERIOD:
+            yield CheckResult("certificates", "ok", f"none expires before {first_expiry:%F}")
+
+    def _check_data(self) -> str:
+        options = self._options
+        if self._role != "silo":
+            if options.data_path is not None:
+                raise ConfigError(f"the {self._role} holds no data; omit --data")
+            return "a server holds no data"
+        if options.data_path is None:
+            raise ConfigError("a silo needs its data file; pass --data")
+        SiloState(self._model)  # Reads the warm-start file, if the job has one.
+        cache_directory = options.state_directory / "cache"
+        data = SiloData(self._job, options.data_path, options.validation_path, cache_directory)
+        summary = data.scan_files()
+        self._row_count = summary.row_count
+        row_bytes = 4 * (len(self._job.data.column_names) + 2)
+        self._prepared_bytes = row_bytes * (summary.row_count + summary.validation_row_count)
+        return (
+            f"{summary.row_count:,} rows and {summary.validation_row_count:,} rows in a "
+            "validation file; every declared cell is valid"
+        )
+
+    def _check_disk(self) -> str:
+        directory = self._options.state_directory
+        try:
+            directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+            self._fsync_seconds = _measure_fsync_seconds(directory)
+            free_bytes = shutil.disk_usage(directory).free
+        except OSError as error:
+            raise StorageError(
+                f"cannot write to {directory}: {error.strerror}; "
+                "pass a writable directory with free space as --state-dir"
+            ) from error
+        used_bytes = sum(path.stat().st_size for path in directory.glob("cache/*/*.rows"))
+        needed_bytes = DISK_RESERVE_BYTES + max(0, self._estimate_disk_bytes() - used_bytes)
+        sizes = f"{free_bytes / 1e9:,.1f} GB free, about {needed_bytes / 1e9:,.1f} GB needed"
+        if free_bytes < needed_bytes:
+            raise StorageError(f"{directory} has {sizes}; free space or use another --state-dir")
+        return f"{sizes}; fsync takes {1e3 * self._fsync_seconds:.1f} ms"
+
+    def _estimate_disk_bytes(self) -> int:
+        """A silo stores its prepared rows; a server, two checkpoint intervals and the chain."""
+        training = self._job.training
+        if self._role == "silo":
+            return self._prepared_bytes + 100 * training.steps
+        retained_steps = min(training.steps, 2 * training.checkpoint_interval)
+        payload_bytes = WORD_BYTES * self._model.silo.layout.size * retained_steps
+        chain_bytes = training.steps * (500 + 4 * len(self._consortium.silos))
+        return payload_bytes + 6 * self._largest_bytes + chain_bytes
+
+    def _check_links(self) -> Iterator[CheckResult]:
+        if self._options.is_offline:
+            yield CheckResult("link", "skipped", "--offline")
+            return
+        for server in self._consortium.servers:
+            worker_links = []
+            for index, address in enumerate((server.address, *server.workers)):
+                label = f"{server.name} " + (f"worker {index - 1}" if index else "coordinator")
+                try:
+                    link = uvloop.run(self._probe_link(server, address))
+                except NetworkError as error:
+                    yield CheckResult("link", "failed", f"{label}: {error}")
+                    continue
+                worker_links += [link] if index else []
+                yield CheckResult(
+                    "link",
+                    "ok",
+                    f"{label} at {address}: round trip {1e3 * link.round_trip_seconds:.1f} ms, "
+                    f"up {link.upload_bytes_per_second * 8e-6:,.0f} Mbit/s, "
+                    f"down {link.download_bytes_per_second * 8e-6:,.0f} Mbit/s",
+                )
+            if worker_links and server.name != self._identity.name:
+                columns = zip(*map(astuple, worker_links), strict=True)
+                self._links[server.name] = LinkMeasurement(*map(statistics.median, columns))
+
+    async def _probe_link(self, server: Server, address: Address) -> LinkMeasurement:
+        endpoint = Endpoint(
+            self._identity, self._consortium, self._job_hash, Message, lambda reason: None
+        )
+        try:
+            return await endpoint.probe(address, server.name)
+        finally:
+            await endpoint.close()
+
+    def _check_speed(self) -> Iterator[CheckResult]:
+        options = self._options
+        if options.is_offline:
+            yield CheckResult("speed", "skipped", "--offline")
+            return
+        own_measurement = PartyMeasurement(
+            party=self._identity.name,
+            job_hash=self._job_hash.hex(),
+            row_count=self._row_count,
+            core_count=get_core_count(),
+            products_per_second=measure_product_rate(),
+            fsync_seconds=self._fsync_seconds,
+            links=self._links,
+        )
+        if options.save_path is not None:
+            write_measurement(options.save_path, own_measurement)
+        measurements = [
+            read_measurement(path, self._job_hash, self._consortium)
+            for path in options.measurement_paths
+        ]
+        others = {measurement.party: measurement for measurement in measurements}
+        tune_allocator()
+        cost = measure_step_cost(self._model)
+        prediction = SpeedModel(
+            self._model, cost, self._consortium, own_measurement, others, options.total_row_count
+        ).predict_speed()
+        total_seconds = 60 * self._job.training.steps / prediction.steps_per_minute
+        message = (
+            f"about {prediction.steps_per_minute:,.0f} steps per minute "
+            f"({format_duration(total_seconds)} in all), limited by the {prediction.resource} of "
+            f"{prediction.limiting_party}"
+        )
+        if unknown_count := 2 + len(self._consortium.silos) - len({*others, self._identity.name}):
+            message += f"; {unknown_count} other parties may be slower (see --with)"
+        yield CheckResult("speed", "ok", message)
+
+
+def _run_check(
+    name: str, check: Callable[[], str | Iterator[CheckResult]]
+) -> Iterator[CheckResult]:
+    try:
+        outcome = check()
+        yield from [CheckResult(name, "ok", outcome)] if isinstance(outcome, str) else outcome
+    except DuotrainError as error:
+        yield CheckResult(name, "failed", str(error))
+
+
+def _measure_fsync_seconds(directory: Path) -> float:
+    durations = []
+    with tempfile.TemporaryFile(dir=directory, buffering=0) as file:
+        for _ in range(FSYNC_SAMPLE_COUNT):
+            file.write(bytes(4096))
+            start_time = time.perf_counter()
+            os.fsync(file.fileno())
+            durations.append(time.perf_counter() - start_time)
+    return statistics.median(durations)

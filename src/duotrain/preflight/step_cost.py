@@ -1,0 +1,150 @@
+"""Counts the bytes, rounds and processor time of a step by running its programs on zeros.
+
+The dry run uses the real dealer and the real secondary server, which needs no material. So the
+figures follow the protocol without a second description of it.
+"""
+
+import contextlib
+import time
+from dataclasses import dataclass
+
+import numpy as np
+
+from duotrain.data.rows import Rows
+from duotrain.mpc.dealer import DealerEngine
+from duotrain.mpc.deferred import Deferred, evaluate_part
+from duotrain.mpc.plain import run_immediately
+from duotrain.mpc.server import ServerEngine
+from duotrain.mpc.tensors import DealerMasked, Masked, Secret, Shared
+from duotrain.ring.prg import Seed, Stream
+from duotrain.ring.types import Words
+from duotrain.training.model import SplitModel
+from duotrain.training.programs import ParameterTask, list_parameter_tasks, run_parameter_program
+from duotrain.training.silo_data import Chunk
+from duotrain.training.topology import CHUNK_ROW_COUNT
+from duotrain.training.validation import OWNERS, ROW_PROGRAMS, get_exchange_counts
+
+_REPEAT_COUNT = 3
+
+
+@dataclass
+class Cost:
+    """The cost of some tasks. Material that is independent of the inputs is sent a step ahead."""
+
+    early_upload_bytes: float = 0.0
+    upload_bytes: float = 0.0
+    download_bytes: float = 0.0
+    peer_bytes: float = 0.0
+    """Both directions between the servers together."""
+    round_count: int = 0
+    silo_seconds: float = 0.0
+    server_seconds: float = 0.0
+
+
+@dataclass(frozen=True)
+class StepCost:
+    """`chunk` is for `chunk_row_count` rows, and `parameters` is for one whole step."""
+
+    chunk_row_count: int
+    chunk: Cost
+    parameters: Cost
+
+
+class _EchoLink:
+    """A ServerLink whose peer returns each message. What it never returns is for the owner."""
+
+    def __init__(self, cost: Cost) -> None:
+        self._cost = cost
+        self._last_words: Words = np.empty(0, np.int64)
+
+    def send_to_peer(self, words: Words) -> None:
+        self._last_words = words
+        self._cost.peer_bytes += words.nbytes
+        self._cost.download_bytes += words.nbytes
+
+    async def receive_from_peer(self) -> Words:
+        self._cost.peer_bytes += self._last_words.nbytes
+        self._cost.download_bytes -= self._last_words.nbytes
+        return self._last_words.flatten()
+
+    def send_to_owner(self, words: Words) -> None:
+        self._cost.download_bytes += words.nbytes
+
+    async def receive_material(self, phase: int) -> Words:
+        raise RuntimeError("the secondary server expands all its material from its seed")
+
+
+def measure_step_cost(model: SplitModel) -> StepCost:
+    """Return the cost in secure mode, with the times of the fastest of a few runs."""
+    row_count = min(CHUNK_ROW_COUNT, model.job.training.batch_size)
+    chunk_costs = [_measure_chunk(model, row_count) for _ in range(_REPEAT_COUNT)]
+    parameter_cost = Cost()
+    for task in list_parameter_tasks(model, "step"):
+        _add_parameter_task(parameter_cost, model, task)
+    fastest = min(chunk_costs, key=lambda cost: cost.silo_seconds + cost.server_seconds)
+    return StepCost(row_count, fastest, parameter_cost)
+
+
+def _measure_chunk(model: SplitModel, row_count: int) -> Cost:
+    cost, data = Cost(), model.job.data
+    rows = Rows(
+        np.zeros((row_count, len(data.numeric)), np.int64),
+        np.zeros((row_count, len(data.categorical)), np.int64),
+        np.zeros(row_count),
+    )
+    silo_weights = model.silo.encode_weights(model.silo.create_initial_weights())
+    zeros = np.zeros(model.server.layout.size, np.int64)
+    owner = OWNERS["step"](
+        model, silo_weights, Chunk(rows, np.arange(row_count)), 1, lambda _: None
+    )
+    program = ROW_PROGRAMS["step"]
+    start_time = time.thread_time()
+    inputs = next(owner, ())
+    if model.has_server_layers:
+        dealer, server = _create_engines(cost)
+        mask: Secret = DealerMasked(Deferred.from_words(zeros))
+        offsets = run_immediately(program(dealer, model, mask, row_count))
+        cost.early_upload_bytes = _count_bytes(dealer.take_independent_material())
+        input_count, reveal_count = get_exchange_counts(model, "step")
+        for phase in range(input_count):
+            cost.upload_bytes += _count_bytes(dealer.take_input_material(inputs))
+            if phase < reveal_count:
+                revealed = np.zeros_like(dealer.take_output_correction())
+                with contextlib.suppress(StopIteration):
+                    inputs = owner.send(revealed.reshape(row_count, -1))
+        for offset in offsets:
+            evaluate_part(offset.to_shared().part)
+        server_start_time = time.thread_time()
+        run_immediately(program(server, model, Masked(zeros, zeros, 1), row_count))
+        cost.server_seconds = time.thread_time() - server_start_time
+        cost.round_count = server.round_count
+    cost.silo_seconds = time.thread_time() - start_time - cost.server_seconds
+    return cost
+
+
+def _add_parameter_task(cost: Cost, model: SplitModel, task: ParameterTask) -> None:
+    dealer, server = _create_engines(cost)
+    seconds = []
+    for engine, operands in (
+        (dealer, Shared(Deferred.from_zeros(task.shape))),
+        (server, Shared(np.zeros(task.shape, np.int64))),
+    ):
+        start_time = time.thread_time()
+        run_immediately(
+            run_parameter_program(engine, model, "step", 1, task.program_name, operands)
+        )
+        seconds.append(time.thread_time() - start_time)
+    cost.early_upload_bytes += _count_bytes(dealer.take_independent_material())
+    cost.silo_seconds += seconds[0]
+    cost.server_seconds += seconds[1]
+    cost.round_count = max(cost.round_count, server.round_count)
+
+
+def _create_engines(cost: Cost) -> tuple[DealerEngine, ServerEngine]:
+    seeds = [Seed.generate(), Seed.generate()]
+    dealer = DealerEngine([Stream(seed) for seed in seeds], 0)
+    return dealer, ServerEngine(1, 0, Stream(seeds[1]), _EchoLink(cost))
+
+
+def _count_bytes(arrays: list[Words]) -> int:
+    return sum(array.nbytes for array in arrays)

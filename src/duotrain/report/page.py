@@ -1,0 +1,238 @@
+"""Assembles the report from a party's state directory. The page has no script and no link."""
+
+import contextlib
+import itertools
+from collections import defaultdict
+from collections.abc import Sequence
+from datetime import UTC, datetime
+from pathlib import Path
+from typing import Any
+from xml.etree.ElementTree import Element, tostring
+
+from duotrain.commit.audit import audit_directories
+from duotrain.errors import ConfigError
+from duotrain.formatting import describe_audit_evidence, format_metric
+from duotrain.launcher.run_directory import SERVER_NAMES, RunDirectory
+from duotrain.model_file import MODEL_FILE_NAME, compute_model_digest, read_model, replace_file
+from duotrain.nodes.silo_follower import VALIDATION_FILE_NAME
+from duotrain.nodes.status_files import EVENTS_FILE, PROGRESS_FILE, read_json_lines
+from duotrain.report.charts import Points, create_line_chart
+from duotrain.report.markup import create_element, create_note, create_table
+from duotrain.run_status import RunStatus, get_party_status
+
+MAX_TABLE_ROWS = 40
+
+_STYLE = """
+body { font: 15px/1.45 system-ui, sans-serif; color: #1c2430; max-width: 1000px;
+       margin: 2em auto; padding: 0 1em; overflow-wrap: anywhere }
+h1 { font-size: 1.6em; margin-bottom: 0 }
+h2 { font-size: 1.15em; border-bottom: 1px solid #ccd3dc; margin-top: 1.8em }
+table { border-collapse: collapse; font-variant-numeric: tabular-nums }
+th, td { text-align: left; vertical-align: top; padding: .2em 1.6em .2em 0 }
+th, td:first-child { overflow-wrap: normal }
+th { color: #5a6676; font-weight: 600 }
+figure { display: inline-block; width: 480px; max-width: 100%; margin: 1em 1em 0 0 }
+figcaption { font-weight: 600 }
+figcaption span { font-weight: 400; font-size: .85em; margin-left: 1em }
+svg text { font-size: 12px; fill: #5a6676 }
+svg line { stroke: #e3e7ec }
+svg polyline { fill: none; stroke-width: 1.8; stroke-linejoin: round }
+.note { color: #5a6676 }
+.bar { background: #d1600f; height: .8em; margin-top: .35em }
+.passed { color: #17743a; font-weight: 600 }
+.failed { color: #b3261e; font-weight: 600 }
+"""
+
+Events = dict[str, list[dict[str, Any]]]
+"""The entries of events.jsonl, by the name of the node that logged them."""
+
+
+def write_report_page(
+    state_directory: Path, output_path: Path, other_directories: Sequence[Path] | None = None
+) -> None:
+    """Write the report. `other_directories` defaults to the servers of a surrounding local run."""
+    status = get_party_status(state_directory)
+    if other_directories is None:
+        run = RunDirectory(state_directory.resolve().parent)
+        is_local_run = run.lock_path.exists()
+        other_directories = [run.path / name for name in SERVER_NAMES] if is_local_run else []
+    directories = list(dict.fromkeys(p.resolve() for p in [state_directory, *other_directories]))
+    events = {path.name: read_json_lines(path / EVENTS_FILE) for path in directories}
+    title = f"Training report for {status.party}"
+    sections = {
+        "Run": _create_summary(state_directory, status),
+        "Validation": _create_validation(state_directory, status.party),
+        "Throughput": _create_throughput(state_directory),
+        "Stalls by party": _create_stalls(events),
+        "Recoveries": _create_recoveries(events),
+        "Audit": _create_audit(directories),
+    }
+    body = create_element("body", create_element("h1", title))
+    body.append(create_note(f"Written {_format_time(datetime.now(UTC).timestamp())} UTC"))
+    for heading, content in sections.items():
+        body.append(create_element("section", create_element("h2", heading), *content))
+    policy = "default-src 'none'; style-src 'unsafe-inline'"
+    head = create_element(
+        "head",
+        create_element("meta", charset="utf-8"),
+        create_element("meta", name="viewport", content="width=device-width, initial-scale=1"),
+        Element("meta", {"http-equiv": "Content-Security-Policy", "content": policy}),
+        create_element("title", title),
+        create_element("style", _STYLE),
+    )
+    page = tostring(create_element("html", head, body, lang="en"), "utf-8", method="html")
+    replace_file(output_path, b"<!DOCTYPE html>\n" + page + b"\n")
+
+
+def _create_summary(state_directory: Path, status: RunStatus) -> list[Element]:
+    rows = [("State", f"{status.state}: {status.detail}" if status.detail else status.state)]
+    rows.append(("Committed step", f"{status.committed_step:,}"))
+    with contextlib.suppress(ConfigError):
+        model = read_model(state_directory / MODEL_FILE_NAME)
+        rows += [
+            ("Job", f"{model.job.name} ({model.job.mode} mode)"),
+            ("Label", model.job.data.label),
+            ("Input columns", ", ".join(model.job.data.column_names[:-1])),
+            (
+                "Released model",
+                f"step {model.step:,}, digest {compute_model_digest(model.tensors)}",
+            ),
+        ]
+    return [create_table((), rows)]
+
+
+def _create_validation(state_directory: Path, party_name: str) -> list[Element]:
+    entries = {
+        entry["step"]: entry for entry in read_json_lines(state_directory / VALIDATION_FILE_NAME)
+    }
+    if not entries:
+        return [create_note("No validation has run. Only silos see metrics.")]
+    last = entries[max(entries)]
+    labels = {"consortium": "Whole consortium", "own": f"Rows of {party_name}"}
+
+    def get_series(metric: str) -> dict[str, Points]:
+        return {
+            label: [
+                (step, entry[scope][metric])
+                for step, entry in sorted(entries.items())
+                if metric in entry[scope]
+            ]
+            for scope, label in labels.items()
+        }
+
+    curve = last["curve"]
+    charts: list[tuple[str, str, dict[str, Points]]] = [
+        ("Loss", "step", get_series("loss")),
+        ("Average precision", "step", get_series("average_precision")),
+        (
+            f"Precision against recall at step {last['step']:,}",
+            "recall",
+            {"consortium": list(zip(curve["recall"], curve["precision"], strict=True))},
+        ),
+    ]
+    rows = [
+        [metric, *(format_metric(metric, last[scope].get(metric)) for scope in labels)]
+        for metric in last["consortium"]
+    ]
+    return [
+        create_table((f"Metric at step {last['step']:,}", *labels.values()), rows),
+        *(create_line_chart(*chart) for chart in charts if any(chart[2].values())),
+    ]
+
+
+def _create_throughput(state_directory: Path) -> list[Element]:
+    samples = read_json_lines(state_directory / PROGRESS_FILE)
+    if len(samples) < 2:
+        return [create_note("Too few steps have been committed.")]
+    is_long_run = samples[-1]["time"] - samples[0]["time"] > 600
+    unit_seconds, unit_name = (60, "minutes") if is_long_run else (1, "seconds")
+    steps = [((s["time"] - samples[0]["time"]) / unit_seconds, s["step"]) for s in samples]
+    rates = []
+    for (start, first_step), (end, last_step) in itertools.pairwise(steps):
+        if end > start:
+            rate = 60 * max(0, last_step - first_step) / ((end - start) * unit_seconds)
+            rates += [(start, rate), (end, rate)]
+    x_label = f"{unit_name} since {_format_time(samples[0]['time'])} UTC"
+    return [
+        create_line_chart("Steps per minute", x_label, {"rate": rates}),
+        create_line_chart("Committed step", x_label, {"step": steps}),
+    ]
+
+
+def _create_stalls(events: Events) -> list[Element]:
+    durations: dict[tuple[str, str], list[float]] = defaultdict(list)
+    for observer, entries in events.items():
+        for entry in entries:
+            if entry["event"] == "stall":
+                durations[entry["party"], observer].append(entry["seconds"])
+    if not durations:
+        return [create_note(f"No stall was logged by {', '.join(events)}.")]
+    ranking = sorted(durations.items(), key=lambda item: -sum(item[1]))
+    longest_total = sum(ranking[0][1]) or 1.0
+    rows = [
+        (
+            party,
+            observer,
+            str(len(seconds)),
+            f"{max(seconds):.1f} s",
+            f"{sum(seconds):.1f} s",
+            create_element(
+                "div", class_="bar", style=f"width: {240 * sum(seconds) / longest_total:.0f}px"
+            ),
+        )
+        for (party, observer), seconds in ranking
+    ]
+    return _create_long_table(("Late party", "Logged by", "Stalls", "Longest", "Total", ""), rows)
+
+
+def _create_recoveries(events: Events) -> list[Element]:
+    rows = []
+    for observer, entries in events.items():
+        restarts = [entry for entry in entries if entry["event"] == "start"][1:]
+        others = [
+            entry
+            for entry in entries
+            if entry["event"] in ("recovery", "refusal") or entry.get("state") == "failed"
+        ]
+        for entry in restarts + others:
+            name = {"start": "restart", "state": "failure"}.get(entry["event"], entry["event"])
+            details = ", ".join(
+                f"{key}: {value}"
+                for key, value in entry.items()
+                if key not in ("time", "event", "state")
+            )
+            rows.append((_format_time(entry["time"]), observer, name, details))
+    if not rows:
+        return [create_note(f"No restart, recovery or refusal was logged by {', '.join(events)}.")]
+    headers = ("Time (UTC)", "Logged by", "Event", "Details")
+    return _create_long_table(headers, sorted(rows, reverse=True))
+
+
+def _create_audit(directories: list[Path]) -> list[Element]:
+    result = audit_directories(directories)
+    outcome = "passed" if result.is_passing else "failed"
+    elements = [
+        create_element(
+            "p",
+            create_element("span", f"The audit {outcome}. ", class_=outcome),
+            describe_audit_evidence(result),
+        )
+    ]
+    if result.findings:
+        rows = [(finding.check, finding.message) for finding in result.findings]
+        elements += _create_long_table(("Check", "Finding"), rows)
+    return elements
+
+
+def _create_long_table(
+    headers: Sequence[str], rows: Sequence[Sequence[Element | str]]
+) -> list[Element]:
+    table = create_table(headers, rows[:MAX_TABLE_ROWS])
+    omitted_count = len(rows) - MAX_TABLE_ROWS
+    return (
+        [table, create_note(f"{omitted_count} more are omitted.")] if omitted_count > 0 else [table]
+    )
+
+
+def _format_time(unix_seconds: float) -> str:
+    return datetime.fromtimestamp(unix_seconds, UTC).strftime("%Y-%m-%d %H:%M:%S")
