@@ -1,17 +1,21 @@
 """Central training with PyTorch's own layers, autograd, optimizers, schedulers and clipping.
 
 From duotrain it takes only what defines a run: the job, the batches, the initial weights, the
-category indexes and the dropout masks.
+category indexes and the dropout masks. It standardizes the raw columns itself.
 """
 
 import pkgutil
 
 import numpy as np
+import pyarrow as pa
+import pyarrow.parquet
 import torch
 import torch.nn.functional as F
 from torch import nn
+from torch.optim import lr_scheduler
 
 from duotrain.config.job import (
+    AdamSpec,
     BceSpec,
     CrossEntropySpec,
     DropoutSpec,
@@ -19,8 +23,11 @@ from duotrain.config.job import (
     LayerNormSpec,
     LinearSpec,
     ReluSpec,
+    SgdSpec,
     get_output_width,
 )
+from duotrain.data.batches import BatchStream
+from duotrain.data.categories import CategoryEncoder
 from duotrain.nn.float_model import FloatModel
 from duotrain.nn.silo_layers import draw_dropout_factors
 
@@ -107,6 +114,86 @@ def _create_layers(specs, width):
             layers.append(pkgutil.resolve_name(spec.factory)(width, spec.out_features))
         width = get_output_width([spec], width)
     return layers
+
+
+class OracleData:
+    """A directory of Parquet files as one table, standardized in float64 without rounding."""
+
+    def __init__(self, job, data_directory):
+        paths = sorted(data_directory.glob("*.parquet"), key=lambda path: path.stem)
+        tables = [pyarrow.parquet.read_table(path) for path in paths]
+        table = pa.concat_tables(tables)
+        self.stream = BatchStream(job, [len(each) for each in tables])
+        self.labels = table[job.data.label].to_numpy().astype(np.float64)
+        self.numeric = np.empty((len(table), len(job.data.numeric)))
+        for index, name in enumerate(job.data.numeric):
+            values = table[name].to_numpy().astype(np.float64)
+            if name in job.data.log1p:
+                values = np.sign(values) * np.log1p(np.abs(values))
+            if job.data.standardize:
+                values = (values - np.nanmean(values)) / np.nanstd(values)
+            self.numeric[:, index] = np.nan_to_num(values)
+        self.categories = np.empty((len(table), len(job.data.categorical)), dtype=np.int64)
+        for index, (name, spec) in enumerate(sorted(job.data.categorical.items())):
+            self.categories[:, index] = CategoryEncoder(spec).encode_cells(table[name].to_pylist())
+
+    def score_holdout(self, model):
+        """Return the logits and the labels of the held-out rows."""
+        silo_indexes = range(len(self.stream.row_counts))
+        rows = np.concatenate([self.stream.get_validation_rows(index) for index in silo_indexes])
+        with torch.no_grad():
+            parts = np.array_split(rows, len(rows) // 4096 + 1)
+            logits = torch.cat([model(self.numeric[part], self.categories[part]) for part in parts])
+        return logits.double().numpy(), self.labels[rows]
+
+
+class OracleRun:
+    """Trains `model` on the batches of the "wait" policy."""
+
+    def __init__(self, job, data, dtype=torch.float64, tensors=None):
+        self.job, self.data, self.step = job, data, 0
+        self.model = TorchModel(job, tensors, dtype)
+        self._optimizer = _create_optimizer(job.training.optimizer, self.model.parameters())
+        self._scheduler = _create_scheduler(job.training, self._optimizer)
+
+    def train_until(self, last_step):
+        """Return the tensors after `last_step`."""
+        job, data, model = self.job, self.data, self.model
+        while self.step < last_step:
+            self.step += 1
+            rows = data.stream.get_stream_rows(self.step)
+            logits = model(data.numeric[rows], data.categories[rows], self.step, rows)
+            labels = torch.as_tensor(data.labels[rows], dtype=model.dtype)
+            self._optimizer.zero_grad()
+            compute_torch_losses(job.model.loss, logits, labels).mean().backward()
+            if job.training.max_grad_norm is not None:
+                nn.utils.clip_grad_norm_(model.parameters(), job.training.max_grad_norm)
+            self._optimizer.step()
+            self._scheduler.step()
+        return model.get_tensors()
+
+
+def _create_optimizer(spec, parameters):
+    if isinstance(spec, SgdSpec):
+        options = {"weight_decay": spec.weight_decay, "nesterov": spec.nesterov}
+        return torch.optim.SGD(parameters, spec.lr, spec.momentum, **options)
+    optimizer_type = torch.optim.Adam if isinstance(spec, AdamSpec) else torch.optim.AdamW
+    return optimizer_type(parameters, spec.lr, spec.betas, spec.eps, spec.weight_decay)
+
+
+def _create_scheduler(training, optimizer):
+    spec, warmup_steps = training.schedule, training.schedule.warmup_steps
+    decay_steps = training.steps - warmup_steps
+    if spec.type == "cosine":
+        end_rate = spec.end_factor * training.optimizer.lr
+        decay = lr_scheduler.CosineAnnealingLR(optimizer, decay_steps, end_rate)
+    else:
+        end_factor = spec.end_factor if spec.type == "linear" else 1.0
+        decay = lr_scheduler.LinearLR(optimizer, 1.0, end_factor, decay_steps)
+    if not warmup_steps:
+        return decay
+    warmup = lr_scheduler.LambdaLR(optimizer, lambda index: (index + 1) / warmup_steps)
+    return lr_scheduler.SequentialLR(optimizer, [warmup, decay], [warmup_steps])
 
 
 def compute_distance(tensors, expected_tensors):

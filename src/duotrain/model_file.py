@@ -133,6 +133,23 @@ def read_warm_start(job: Job, shapes: Mapping[str, tuple[int, ...]]) -> dict[str
     return model.tensors
 
 
+def write_outputs(
+    directory: Path,
+    job: Job,
+    tensors: Mapping[str, Floats],
+    statistics: Statistics,
+    step: int,
+    metrics: Mapping[str, float],
+) -> dict[str, object]:
+    """Write the model file and then the result file, and return the result."""
+    write_model(directory / MODEL_FILE_NAME, job, tensors, statistics, step)
+    result: dict[str, object] = {"steps": step, "model_digest": compute_model_digest(tensors)}
+    if metrics:
+        result["validation"] = metrics
+    write_result(directory, result)
+    return result
+
+
 def write_result(directory: Path, result: Mapping[str, object]) -> None:
     """Replace `directory`/result.json atomically and durably."""
     content = msgspec.json.format(msgspec.json.encode(result), indent=2)

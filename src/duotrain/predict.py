@@ -12,7 +12,7 @@ from threadpoolctl import ThreadpoolController
 
 from duotrain.data.features import ValueBatch, prepare_rows
 from duotrain.data.files import PARQUET_SUFFIXES
-from duotrain.data.reader import create_thread_pool, read_values
+from duotrain.data.reader import read_values
 from duotrain.errors import ConfigError
 from duotrain.model_file import Model, open_replacement, read_model
 from duotrain.nn.float_model import FloatModel
@@ -36,8 +36,8 @@ def iterate_scores(model: Model, data_path: Path) -> Iterator[tuple[Words, Float
 
     libraries = ThreadpoolController()
     thread_count = min(get_core_count(), _MAX_THREAD_COUNT)
-    with create_thread_pool(data_path) as reader_pool, ThreadPoolExecutor(thread_count) as pool:
-        for batch in read_values(job, data_path, reader_pool, has_labels=False):
+    with ThreadPoolExecutor(thread_count) as pool:
+        for batch in read_values(job, data_path, has_labels=False):
             starts = range(0, len(batch), _SLICE_ROW_COUNT)
             slices = [batch[start : start + _SLICE_ROW_COUNT] for start in starts]
             # One slice per thread parallelizes the elementwise steps too, which BLAS does not.

@@ -1,0 +1,107 @@
+"""Central training in NumPy float64, to compare with fixed point where PyTorch is not installed.
+
+It has the fixed-point reference's prepared features, batches, initial weights and schedule.
+"""
+
+import asyncio
+import functools
+import tempfile
+from collections.abc import Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import numpy as np
+
+from duotrain.config.job import Job
+from duotrain.data.table import find_silo_files, find_validation_file
+from duotrain.errors import ConfigError, RangeError
+from duotrain.model_file import read_warm_start, write_outputs
+from duotrain.nn.float_model import FloatModel, TrainingBatch
+from duotrain.nn.losses import compute_loss_gradient
+from duotrain.nn.metrics import get_summary_size, summarize_scores
+from duotrain.nn.optimizers.clipping import NORM_EPSILON
+from duotrain.nn.optimizers.silo import SiloOptimizer
+from duotrain.reference import CentralRun, _follow_schedule
+from duotrain.training.schedule import get_stop_step
+from duotrain.training.silo_data import SiloData
+
+_VALIDATION_CHUNK_SIZE = 4096
+
+
+class FloatRun(CentralRun):
+    """One optimizer updates all weights. `silo_state` keeps the statistics and the metrics."""
+
+    def __init__(self, job: Job, silos: Sequence[SiloData], executor: ThreadPoolExecutor) -> None:
+        super().__init__(job, silos, executor)
+        self._job, self._float_model = job, FloatModel(job)
+        layout = self._float_model.layout
+        tensors = read_warm_start(job, {item.name: item.shape for item in layout.parameters})
+        weights = (
+            layout.from_tensors(tensors) if tensors else layout.create_initial_weights(job.seed)
+        )
+        self._optimizer = SiloOptimizer(job, gradient_fraction_bits=0)
+        self._state = self._optimizer.create_state(weights)
+
+    async def train_step(self, step: int, debts: Sequence[int], counts: Sequence[int]) -> None:
+        self.layout.check_counts(step, debts, counts)
+        stream, training = self.layout.stream, self._job.training
+        indexes = stream.get_batch(step, self.layout.expand_debts(debts), np.array(counts))
+        silo_indexes = np.repeat(np.arange(len(counts)), counts)
+        chunk = self._read_chunk(silo_indexes, indexes - stream.offsets[silo_indexes])
+        with np.errstate(over="ignore", invalid="ignore"):
+            gradient_sum = self._float_model.compute_gradient(
+                self._state[0],
+                chunk.rows,
+                TrainingBatch(step, chunk.indexes),
+                functools.partial(compute_loss_gradient, self._job.model.loss),
+            )
+            norm = np.linalg.norm(gradient_sum) / training.batch_size
+        if not np.isfinite(norm):
+            raise RangeError(f"the gradient of step {step} is not finite; lower lr")
+        if training.max_grad_norm is not None:
+            gradient_sum *= min(1.0, training.max_grad_norm / (norm + NORM_EPSILON))
+        self._optimizer.update(self._state, gradient_sum, step)
+        self.silo_state.metrics = {}
+
+    async def validate(self, step: int) -> None:
+        summary = np.zeros(get_summary_size(self._job), dtype=np.int64)
+        for silo_index, silo in enumerate(self._silos):
+            indexes = silo.get_validation_indexes(self.layout.stream, silo_index)
+            for start in range(0, len(indexes), _VALIDATION_CHUNK_SIZE):
+                rows = silo.read_chunk(indexes[start : start + _VALIDATION_CHUNK_SIZE], 0).rows
+                logits = self._float_model.compute_logits(self._state[0], rows)
+                summary += summarize_scores(self._job, logits, rows.labels)
+        self.silo_state.apply_validation(summary, step)
+
+    def write_outputs(self, directory: Path, step: int) -> dict[str, object]:
+        tensors, state = self._float_model.layout.to_tensors(self._state[0]), self.silo_state
+        return write_outputs(directory, self._job, tensors, state.statistics, step, state.metrics)
+
+
+def run_float_reference(
+    job: Job,
+    data_directory: Path,
+    output_directory: Path,
+    steps: int | None = None,
+    plans: Sequence[Sequence[int]] | None = None,
+    on_step: Callable[[int], None] | None = None,
+) -> dict[str, object]:
+    """Train as `run_reference` does, but without rounding and without range limits."""
+    if plans is None:
+        stop_step = get_stop_step(job, steps)
+    elif (stop_step := len(plans) if steps is None else steps) > len(plans):
+        raise ConfigError(f"--steps is {steps}, but the log has {len(plans)} steps; lower it")
+    output_directory.mkdir(parents=True, exist_ok=True)
+    with (
+        tempfile.TemporaryDirectory(prefix=".cache-", dir=output_directory) as cache,
+        ThreadPoolExecutor() as executor,
+    ):
+        silos = [
+            SiloData(
+                job, path, find_validation_file(data_directory, name), Path(cache, name), False
+            )
+            for name, path in find_silo_files(data_directory).items()
+        ]
+        run = FloatRun(job, silos, executor)
+        last_step = asyncio.run(_follow_schedule(run, stop_step, plans, on_step))
+    return run.write_outputs(output_directory, last_step)
