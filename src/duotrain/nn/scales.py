@@ -16,7 +16,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-from duotrain.config.job import Job, LinearSpec
+from duotrain.config.job import Job, LinearSpec, MseSpec
 from duotrain.errors import ConfigError
 from duotrain.nn.layers import Layer, Linear, Relu, Rescale, add_linear_parameters
 from duotrain.nn.parameters import ParameterLayout
@@ -100,7 +100,10 @@ def plan_server_layers(job: Job, input_width: int, needs_cut_gradient: bool) -> 
     if max(bounds) <= PRODUCT_BOUND:
         _plan_lazy_backward(job, plan, bounds, input_width)
         resolution_bits = plan.loss_gradient_bits - LAZY_INPUT_BITS
-        if resolution_bits + math.log2(job.get_gradient_scale()) >= LAZY_MIN_GRADIENT_BITS:
+        # Class weights enlarge the dominant gradients, whereas regression errors shrink.
+        if not isinstance(job.model.loss, MseSpec):
+            resolution_bits += job.get_gradient_scale().bit_length() - 1
+        if resolution_bits >= LAZY_MIN_GRADIENT_BITS:
             return plan
     plan, bounds = _plan_forward(job, input_width, needs_cut_gradient, truncates=True)
     _plan_truncating_backward(job, plan, max(bounds[:-1], default=plan.input_norm), input_width)
