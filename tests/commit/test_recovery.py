@@ -1,5 +1,6 @@
 """Recovery from damaged, full and foreign state directories, on the real file system."""
 
+import asyncio
 import errno
 import os
 import shutil
@@ -124,6 +125,24 @@ async def test_a_payload_that_both_servers_lost_halts_the_run(pair):
         overwrite_payloads(directory)
     with pytest.raises(HaltError, match="Neither server"):
         await pair.restart()
+
+
+@run_with_pair
+async def test_an_unconfirmed_record_with_lost_payloads_is_discarded(pair):
+    record, has_decided = await pair.stage_record("step"), asyncio.Event()
+    pair.should_drop = lambda message: has_decided.set()
+    commit = asyncio.create_task(pair.ledgers[0].commit(record))
+    await has_decided.wait()
+    commit.cancel()
+    for directory in pair.directories:
+        get_payload_path(directory, record.payload_digests["state"]).unlink()
+    pair.ledgers[1].close()
+    pair.ledgers[1] = Ledger(pair.directories[1], JOB_HASH, STORAGE_KEYS[1], 1)
+    with pytest.raises(SessionError, match="unconfirmed record 1"):
+        await pair.connect()
+    await pair.connect()
+    assert ("orchestrator", "discard_pending") in pair.recoveries
+    assert (await pair.commit_kinds("step"))[0].step == 1
 
 
 @run_with_pair

@@ -1,5 +1,7 @@
 """Fault injection. Each schedule enables a random subset of the faults."""
 
+from dataclasses import replace
+
 from duotrain.commit.silo_head import find_current_slot
 from simulation.checker import list_required_digests
 from simulation.disks import CORRUPT_PAYLOAD, DiskImage
@@ -28,8 +30,14 @@ class FaultInjector:
     def inject_fault(self):
         node = self.random.choice(self.world.get_nodes())
         if node.server_index is None or self.world.checker.is_complete(node.image):
-            node.backups.append(node.image.create_crash_image(self.random, is_power_loss=True))
+            node.backups.append(self.create_backup(node))
         self.random.choice(self.faults)()
+
+    def create_backup(self, node):
+        # If the orchestrator loses its copy of a record that the helper failed to fsync, a backup
+        # that revives the record is a fork. Forks halt the run by design, so they are left out.
+        image = replace(node.image, failed_chain=None) if node.server_index == 1 else node.image
+        return image.create_crash_image(self.random, is_power_loss=True)
 
     def stop_faults(self):
         world = self.world
@@ -118,7 +126,9 @@ class FaultInjector:
             self.world.count_event("corrupt payload", node.name)
 
     def damage_silo_disk(self):
-        if (node := self.random.choice(self.world.silos)) not in self.world.required_approvers:
+        # Without the head of any silo that saw the lost records, nothing can demand a rewind.
+        if not self.world.required_approvers:
+            node = self.random.choice(self.world.silos)
             self.world.crash_node(node)
             corrupt = DiskImage(slots=[self.random.randbytes(120), b""])
             node.image = self.random.choice([*node.backups, corrupt]).copy()
@@ -138,6 +148,7 @@ class FaultInjector:
         if len(world.servers) == 2:
             if (original := self.choose_redundant_server()) is None:
                 return
+            original.image.failed_chain = None  # For the same reason as in create_backup.
             image = self.random.choice([*original.backups, original.image]).copy()
             world.servers.append(Node(f"{original.name}-copy", original.server_index, image))
             world.start_node(world.servers[2])

@@ -39,7 +39,7 @@ class Coordinator:
         self.server_index = node.server_index
         self.storage_key = storage_key
         self.peer = self.attempt_task = None
-        self.silos, self.checked_silos = {}, set()
+        self.silos, self.checked_silos = [], set()
         self.mailbox = defaultdict(self.process.loop.create_future)
         self.has_changed = asyncio.Event()
         self.observed_count = 0
@@ -132,9 +132,9 @@ class Coordinator:
 
     def reset_session(self, connection):
         self.cancel_attempt()
-        for silo in self.silos.values():
+        for _, silo in self.silos:
             silo.close()
-        self.peer, self.silos, self.checked_silos = connection, {}, set()
+        self.peer, self.silos, self.checked_silos = connection, [], set()
 
     def cancel_attempt(self):
         if self.attempt_task is not None:
@@ -143,7 +143,7 @@ class Coordinator:
     async def serve_silo(self, connection, silo_index, head, next_index):
         await self.ledger.check_silo_head(head, f"silo{silo_index}")
         self.world.observe_serving(self)
-        self.silos[silo_index] = connection
+        self.silos.append((silo_index, connection))
         self.checked_silos.add(silo_index)
         self.has_changed.set()
         while next_index is not None:
@@ -205,8 +205,9 @@ class Coordinator:
             checker.observe_weight(self.node.name, ledger.record_count - 1, head_hash, weight)
 
         await self.wait_until(lambda: len(self.checked_silos) == SILO_COUNT)
-        for silo_index in find_contributors(plan):
-            self.silos[silo_index].send("request", attempt, head_hash, kind, plan[silo_index])
+        for silo_index, silo in self.silos:
+            if silo_index in find_contributors(plan):
+                silo.send("request", attempt, head_hash, kind, plan[silo_index])
         total = sum([await self.mailbox[attempt, index] for index in find_contributors(plan)])
         process.reach_point("exchange")
         seed_hashes = [compute_seed_hash(self.storage_key, attempt)] * 2
@@ -242,6 +243,8 @@ class Silo:
 
     async def connect_to_servers(self):
         while True:
+            if not self.store.has_current_weights:
+                self.next_index = 0
             has_closed = asyncio.Event()
             source_index = self.process.random.randrange(2)
             connections = [self.connect(index, index == source_index) for index in range(2)]
@@ -283,6 +286,8 @@ class Silo:
         self.next_index, self.head_hash = record.index + 1, compute_record_hash(record)
         if record.kind == "step":
             self.weight, self.step = update_weight(self.weight, value), self.step + 1
+        elif record.kind == "setup":
+            self.weight = self.step = 0
         elif record.kind == "checkpoint":
             self.weight, self.step = value, record.step
         if record.kind in ("step", "checkpoint"):

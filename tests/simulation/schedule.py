@@ -15,6 +15,8 @@ from simulation.world import World
 FAULT_COUNT = 30
 LIVENESS_STEP_COUNT = 5
 LIVENESS_TIMEOUT_SECONDS = 20
+# A synchronization shows its records before it removes files.
+SETTLING_SECONDS = 1
 
 
 class Outcome(NamedTuple):
@@ -52,6 +54,7 @@ async def _run_phases(seed: int) -> Outcome:
         checker.require(world.loop.time() < deadline, "no progress after the faults stopped")
         await asyncio.sleep(0.05)
     if not checker.violations:
+        await asyncio.sleep(SETTLING_SECONDS)
         _check_disk_use(world)
     outcome = Outcome(checker.violations.copy(), world.counters.copy(), world.trace.copy())
     for node in world.get_nodes():

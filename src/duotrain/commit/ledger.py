@@ -181,8 +181,9 @@ class Ledger:
     def get_replay_records(self, start_index: int) -> list[Record]:
         """Return the records from `start_index` on whose "released" payload is retained.
 
-        Applied in order, they take a silo that has applied the earlier records to the head. Where
-        pruned step records are missing, a checkpoint record precedes the next step record.
+        Applied in order, they take a silo whose weights were current at `start_index` - 1 to the
+        head: where pruned step records are missing, a checkpoint precedes the next step record.
+        A silo that was interrupted in such a gap must resume at a checkpoint or at index 0.
         """
         prune_index = self.prune_index
         entries = self._store.entries[start_index : self.record_count]

@@ -124,6 +124,13 @@ class SiloHeadStore:
         # Writes never go to the slot that holds the newest durable head.
         self._slot_index = 0 if slot is None else 1 - slot.slot_index
         self._previous: SiloHead | None = None
+        # The step of the silo's weights. Validation and export records do not advance them.
+        self._weight_step: int | None = None
+
+    @property
+    def has_current_weights(self) -> bool:
+        """False before the setup record, and from a skipped step until the next checkpoint."""
+        return self._previous is not None and self._previous.step == self._weight_step
 
     @property
     def head(self) -> SiloHead | None:
@@ -145,12 +152,14 @@ class SiloHeadStore:
         for known in (self._previous, None if is_rewinding else self._head):
             if known is not None:
                 _check_against(known, record, current.record_hash)
-        if record.kind == "step" and (not self._previous or record.step != self._previous.step + 1):
+        if record.kind == "step" and self._weight_step != record.step - 1:
             raise HaltError(
                 f"The servers sent step {record.step} out of order; "
                 "check their state directories with `duotrain audit`."
             )
         self._previous = current
+        if record.kind in ("setup", "step", "checkpoint"):
+            self._weight_step = record.step
         if is_rewinding or self._head is None or record.index > self._head.index:
             self._head, self._rewind_hash = current, None
             with suppress(DiskFullError):

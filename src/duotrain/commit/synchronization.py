@@ -79,13 +79,11 @@ class Synchronization:
             raise SessionError(f"The peer sent an invalid chain: {error}.") from error
         if chain:
             store.check_ownership(chain[-1])
-        await self._fetch_payloads(find_retained_digests(chain, prune_index))
+        confirmed_count = max(own.confirmed_count, peer.confirmed_count)
+        await self._fetch_payloads(find_retained_digests(chain, prune_index), confirmed_count)
 
         # The sender of a pending record may confirm it only after the peer has stored it.
-        is_pending_kept = own.pending_record is not None and len(chain) > max(
-            own.confirmed_count, peer.confirmed_count
-        )
-        if is_pending_kept:
+        if own.pending_record is not None and len(chain) > confirmed_count:
             await host.call_store(store.prune_payloads, prune_index)
         else:
             await self._write_chain(chain, prune_index)
@@ -127,7 +125,9 @@ class Synchronization:
                     _extend_chain(chain, [pending])
         return chain
 
-    async def _fetch_payloads(self, entries_by_digest: dict[bytes, Entry]) -> None:
+    async def _fetch_payloads(
+        self, entries_by_digest: dict[bytes, Entry], confirmed_count: int
+    ) -> None:
         host, store = self._host, self._store
         missing_digests = await host.call_store(store.find_missing_digests, entries_by_digest)
         for start in range(0, len(missing_digests), PAYLOAD_BATCH_COUNT):
@@ -136,10 +136,14 @@ class Synchronization:
                 host.send_message(ChainPayloadRequest(digest))
             for digest in batch:
                 message, payload = await self._receive_reply(ChainPayload)
+                index = entries_by_digest[digest].header.index
+                if not message.is_available and index >= confirmed_count:
+                    # The orchestrator now knows of the damage, and will not offer the record again.
+                    raise SessionError(f"A payload of unconfirmed record {index} is corrupt.")
                 if not message.is_available:
                     raise HaltError(
                         f"Neither server has an intact copy of payload {digest.hex()} of record "
-                        f"{entries_by_digest[digest].header.index}; restore that file, or both "
+                        f"{index}; restore that file, or both "
                         "state directories, from a backup."
                     )
                 await host.call_store(store.import_payload, digest, payload)
