@@ -23,7 +23,7 @@ MAX_ARITY = 4
 
 class BitDealer(Protocol):
     def deal_bits(self, planes: Words) -> None: ...
-    def draw_bit_masks(self, shape: Shape) -> Words: ...
+    async def draw_bit_masks(self, shape: Shape) -> Words: ...
 
 
 class BitServer(Protocol):
@@ -117,18 +117,42 @@ def _fold_table(table: Words, public: Words) -> Words:
     return (table[:half] & public) ^ table[half:]
 
 
-def deal_comparison(dealer: BitDealer, mask: Words, bit_count: int) -> None:
-    mask_bits = _group_planes(to_bit_planes(mask, bit_count), LEAF_BITS, 0)
-    table = np.empty((2**LEAF_BITS, *mask_bits.shape[1:]), np.int64)
+def deal_leaves(dealer: BitDealer, mask_bits: Words) -> Words:
+    """Deal and return the AND of each subset of mask_bits' rows, in binary order."""
+    table = np.empty((2 ** len(mask_bits), *mask_bits.shape[1:]), np.int64)
     table[0] = -1
     for index, plane in enumerate(mask_bits):
         np.bitwise_and(table[: 2**index], plane, out=table[2**index : 2 ** (index + 1)])
     dealer.deal_bits(table[1:])
+    return table
+
+
+async def take_leaves(server: BitServer, bits_shape: Shape) -> Words:
+    """Return this server's share of the table of `deal_leaves`."""
+    bit_count, *shape = bits_shape
+    dealt = await server.take_bits((2**bit_count - 1, *shape))
+    one = -1 if server.server_index == 0 else 0
+    return np.concatenate([np.full((1, *shape), one, np.int64), dealt])
+
+
+def compare_leaves(table: Words, inverted_public: Words) -> tuple[Words, Words]:
+    """Return shares of [public < mask] and [public == mask] for each block."""
+    less = np.zeros(table.shape[1:], np.int64)
+    for plane in inverted_public[::-1]:
+        # Row 0 says that all bits folded so far are equal.
+        higher_equal, table = table[0], _fold_table(table, plane)
+        less ^= plane & (higher_equal ^ table[0])
+    return less, table[0]
+
+
+async def deal_comparison(dealer: BitDealer, mask: Words, bit_count: int) -> None:
+    mask_bits = _group_planes(to_bit_planes(mask, bit_count), LEAF_BITS, 0)
+    deal_leaves(dealer, mask_bits)
     for level in plan_levels(bit_count):
         shape = (level.group_count, mask_bits.shape[2])
         first_dealt = 1 + level.wire_count
         table = np.empty((first_dealt + len(level.dealt_factors), *shape), np.int64)
-        table[1:first_dealt] = dealer.draw_bit_masks((level.wire_count, *shape))
+        table[1:first_dealt] = await dealer.draw_bit_masks((level.wire_count, *shape))
         for row, (left, right) in enumerate(level.dealt_factors, first_dealt):
             np.bitwise_and(table[left], table[right], out=table[row])
         dealer.deal_bits(table[first_dealt:])
@@ -138,16 +162,7 @@ async def evaluate_comparison(server: BitServer, public: Words, bit_count: int) 
     """Return this server's XOR share of the result, as one bit plane."""
     one = -1 if server.server_index == 0 else 0
     inverted = ~_group_planes(to_bit_planes(public, bit_count), LEAF_BITS, 0)
-    shape = inverted.shape[1:]
-    dealt = await server.take_bits((2**LEAF_BITS - 1, *shape))
-    table = np.concatenate([np.full((1, *shape), one, np.int64), dealt])
-    less = np.zeros(shape, np.int64)
-    for plane in inverted[::-1]:
-        # Row 0 says that all bits folded so far are equal.
-        higher_equal, table = table[0], _fold_table(table, plane)
-        less ^= plane & (higher_equal ^ table[0])
-    equal = table[0]
-
+    less, equal = compare_leaves(await take_leaves(server, inverted.shape), inverted)
     for level in plan_levels(bit_count):
         less, equal = _group_planes(less, level.arity, 0), _group_planes(equal, level.arity, one)
         shape = less.shape[1:]

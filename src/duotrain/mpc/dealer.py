@@ -11,17 +11,24 @@ i-th inputs and the offsets that the program needs before the inputs after those
 import math
 import operator
 from collections.abc import Callable, Sequence
+from typing import Any
 
 import numpy as np
 
 from duotrain.mpc.comparison import deal_comparison
 from duotrain.mpc.deferred import Deferred, Part, evaluate_part, remove_axis
-from duotrain.mpc.engine import Shape
+from duotrain.mpc.engine import Branch, MantissaTable, Shape
+from duotrain.mpc.gates import DealerGates
+from duotrain.mpc.lockstep import Lockstep
+from duotrain.mpc.lookup import look_up_on_shares
+from duotrain.mpc.narrow import get_packed_shape, unpack_words, view_packed
 from duotrain.mpc.plain import sum_products
 from duotrain.mpc.tensors import Bits, DealerMasked, Owned, Secret, Shared, concatenate_secrets
 from duotrain.ring import kernels
 from duotrain.ring.prg import Stream
 from duotrain.ring.types import Words
+
+_NO_WORDS = np.empty(0, np.int64)
 
 
 class DealerEngine:
@@ -30,6 +37,7 @@ class DealerEngine:
     def __init__(self, streams: Sequence[Stream], primary_index: int) -> None:
         self._streams = streams
         self._pads = streams[1 - primary_index]
+        self._lockstep = Lockstep(_skip_exchange)
         self._independent_material: list[Words] = []
         self._inputs: list[Sequence[Words]] = []
         self._pending_phases: list[list[tuple[Part, Words]]] = []
@@ -56,8 +64,9 @@ class DealerEngine:
         pad = self._pads.draw_words(planes.shape)
         self._independent_material.append(np.bitwise_xor(planes, pad, out=pad))
 
-    def draw_bit_masks(self, shape: Shape) -> Words:
-        return self._streams[0].draw_words(shape) ^ self._streams[1].draw_words(shape)
+    async def draw_bit_masks(self, shape: Shape) -> Words:
+        first, second = await self._draw_round(shape)
+        return np.bitwise_xor(first, second, out=first)
 
     def add_constant(self, value: Secret, constant: int | Words) -> Secret:
         return value.to_shared()
@@ -80,15 +89,28 @@ class DealerEngine:
         return _compute_offset(lambda a, b: sum_products(a, b, axis), shape, value, value)
 
     async def truncate(self, value: Secret, shift: int) -> Secret:
-        mask = evaluate_part((await self._mask(value)).part)
-        self._deal_borrow(mask, shift, 0)
-        self._deal_words(mask >> shift)
-        self._deal_words((mask >> 63) << (64 - shift))
-        return Shared(Deferred.from_zeros(value.shape))
+        shape, packed_shape = value.shape, get_packed_shape(value.shape, shift + 1)
+        if isinstance(value, DealerMasked):
+            mask = evaluate_part(value.part)
+        else:
+            await self.absorb_offset(value)
+            first, second = await self._draw_round(packed_shape)
+            mask = unpack_words(first, shape, shift + 1) + view_packed(second, shape, shift + 1)
+        await deal_comparison(self, mask, shift)
+        carry_mask, sign_mask = await self._draw_opening_masks(2, shape)
+        self._deal_words(carry_mask ^ ((mask >> shift) & 1))
+        packed = self._pads.draw_words(packed_shape)
+        pad = view_packed(packed, shape, shift + 1)
+        np.subtract(sign_mask.astype(pad.dtype, copy=False), pad, out=pad)
+        self._independent_material.append(packed)
+        return Shared(Deferred.from_zeros(shape))
 
     async def is_positive(self, value: Secret, bit_count: int) -> Secret:
         mask = evaluate_part((await self._mask(value)).part)
-        bit_mask = self._deal_borrow(mask, bit_count, (mask >> bit_count) & 1)
+        await deal_comparison(self, mask, bit_count)
+        (bit_mask,) = await self._draw_opening_masks(1, value.shape)
+        bit_mask ^= (mask >> bit_count) & 1
+        self._deal_words(bit_mask)
         return Bits(Deferred.from_zeros(value.shape), bit_mask)
 
     async def select(self, bits: Secret, value: Secret) -> Secret:
@@ -96,6 +118,18 @@ class DealerEngine:
             raise TypeError(f"select needs the result of is_positive, not {bits!r}")
         self._deal_words(bits.xor_term * evaluate_part((await self._mask(value)).part))
         return Shared(Deferred.from_zeros(value.shape))
+
+    async def look_up(
+        self, views: Secret, exponent_table: Words, mantissa_tables: Sequence[MantissaTable]
+    ) -> list[Secret]:
+        mask = evaluate_part((await self._mask(views)).part)
+        gates = DealerGates(self, -(-views.shape[1] // 64))
+        return await look_up_on_shares(
+            self, gates, self._lockstep, mask, exponent_table, mantissa_tables
+        )
+
+    async def gather(self, *branches: Branch) -> list[Any]:
+        return await self._lockstep.gather(branches)
 
     async def absorb_offset(self, value: Secret) -> Secret:
         shared = value.to_shared()
@@ -124,9 +158,20 @@ class DealerEngine:
         if isinstance(value, DealerMasked):
             return value
         await self.absorb_offset(value)
-        mask = self._streams[0].draw_words(value.shape)
-        mask += self._streams[1].draw_words(value.shape)
-        return DealerMasked(Deferred.from_words(mask))
+        first, second = await self._draw_round(value.shape)
+        return DealerMasked(Deferred.from_words(np.add(first, second, out=first)))
+
+    async def _draw_round(self, shape: Shape) -> list[Words]:
+        """Return each server's mask for one message, and stop where the servers exchange it."""
+        masks = [stream.draw_words(shape) for stream in self._streams]
+        await self._lockstep.exchange(_NO_WORDS)
+        return masks
+
+    async def _draw_opening_masks(self, plane_count: int, shape: Shape) -> list[Words]:
+        """Return the masks under which the servers open bit planes, as zeros and ones."""
+        count = math.prod(shape)
+        planes = await self.draw_bit_masks((plane_count, -(-count // 64)))
+        return [kernels.from_bit_plane(plane, count).reshape(shape) for plane in planes]
 
     def _deal_words(self, value: Words) -> None:
         pad = self._pads.draw_words(value.shape)
@@ -135,15 +180,9 @@ class DealerEngine:
     def _deal_later(self, value: Part) -> None:
         self._pending_phases[-1].append((value, self._pads.draw_words(value.shape)))
 
-    def _deal_borrow(self, mask: Words, bit_count: int, flip: int | Words) -> Words:
-        """Deal for the bit `borrow XOR flip`, and return the mask under which it is opened."""
-        deal_comparison(self, mask, bit_count)
-        count = math.prod(mask.shape)
-        plane = self.draw_bit_masks((-(-count // 64),))
-        bit_mask = kernels.from_bit_plane(plane, count).reshape(mask.shape)
-        bit_mask ^= flip
-        self._deal_words(bit_mask)
-        return bit_mask
+
+async def _skip_exchange(words: Words) -> Words:
+    return words
 
 
 def _compute_offset(

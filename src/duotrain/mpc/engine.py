@@ -6,15 +6,26 @@ depend on public values only. All arithmetic is modulo 2**64, and tensors carry 
 caller plans fraction bits and bounds statically.
 """
 
-from collections.abc import Generator, Sequence
-from typing import Any, Protocol, Self, TypeVar
+from collections.abc import Coroutine, Generator, Sequence
+from typing import Any, NamedTuple, Protocol, Self, TypeVar
 
 from duotrain.ring.types import Words
 
 Shape = tuple[int, ...]
+Branch = Coroutine[Any, Any, Any]
 
 Owner = Generator[Sequence[Words], Words, None]
 """The rows' owner: it yields a program's inputs and is sent each revealed tensor in turn."""
+
+VIEW_SHIFT = 32
+MANTISSA_BITS = 11
+
+
+class MantissaTable(NamedTuple):
+    """Bit i of the index into `rows` is bit bit_indexes[i] of the mantissa."""
+
+    bit_indexes: tuple[int, ...]
+    rows: Words
 
 
 class Tensor(Protocol):
@@ -69,6 +80,20 @@ class Engine(Protocol[T]):
 
     async def select(self, bits: T, value: T) -> T:
         """Return bits * value, where bits is a result of `is_positive` with the same shape."""
+
+    async def look_up(
+        self, views: T, exponent_table: Words, mantissa_tables: Sequence[MantissaTable]
+    ) -> list[T]:
+        """Return, as one column per element, the row that a positive integer selects in each table.
+
+        views[i] approximates the integer / 2**(VIEW_SHIFT * i) modulo 2**64. The last view of at
+        least 2**VIEW_SHIFT is read, or else view 0, so a view below that must be an upper bound.
+        The exponent is the index of its leading 1 plus VIEW_SHIFT * i, and the mantissa is the
+        MANTISSA_BITS bits below that 1. exponent_table has VIEW_SHIFT * (len(views) + 1) rows.
+        """
+
+    async def gather(self, *branches: Branch) -> list[Any]:
+        """Run independent branches in the same rounds. They must not communicate with the owner."""
 
     async def absorb_offset(self, value: T) -> T:
         """Return value in a form whose two server shares add up to it without the dealer."""

@@ -6,7 +6,7 @@ from typing import Any, TypeVar
 
 import numpy as np
 
-from duotrain.mpc.engine import Owner, Shape
+from duotrain.mpc.engine import MANTISSA_BITS, VIEW_SHIFT, Branch, MantissaTable, Owner, Shape
 from duotrain.ring import kernels
 from duotrain.ring.types import Words
 
@@ -58,6 +58,21 @@ class PlainEngine:
     async def select(self, bits: Words, value: Words) -> Words:
         return bits * value
 
+    async def look_up(
+        self, views: Words, exponent_table: Words, mantissa_tables: Sequence[MantissaTable]
+    ) -> list[Words]:
+        exponent, mantissa = _split_float(views)
+        indexes = [
+            sum((mantissa >> bit & 1) << position for position, bit in enumerate(bit_indexes))
+            for bit_indexes, _ in mantissa_tables
+        ]
+        tables = [exponent_table, *(table.rows for table in mantissa_tables)]
+        pairs = zip(tables, [exponent, *indexes], strict=True)
+        return [table.T.take(index, axis=1) for table, index in pairs]
+
+    async def gather(self, *branches: Branch) -> list[Any]:
+        return [await branch for branch in branches]
+
     async def absorb_offset(self, value: Words) -> Words:
         return value
 
@@ -69,6 +84,20 @@ class PlainEngine:
             raise RuntimeError("reveal needs an engine with an owner")
         with contextlib.suppress(StopIteration):
             self._inputs = self._owner.send(value)
+
+
+def _split_float(views: Words) -> tuple[Words, Words]:
+    """Return the exponent and the mantissa that `Engine.look_up` defines."""
+    value, view_index = views[0], np.zeros_like(views[0])
+    for index in range(1, len(views)):
+        is_read = views[index] >> VIEW_SHIFT != 0
+        value = np.where(is_read, views[index], value)
+        view_index[is_read] = index
+    # Without its low bits, a large word converts to float64 exactly.
+    value = np.where(value >> VIEW_SHIFT != 0, value & -(2**11), value)
+    fields = value.view(np.uint64).astype(np.float64).view(np.int64)
+    mantissa = fields >> (52 - MANTISSA_BITS) & (2**MANTISSA_BITS - 1)
+    return (fields >> 52) - 1023 + VIEW_SHIFT * view_index, mantissa
 
 
 def sum_products(left: Words, right: Words, axis: int) -> Words:

@@ -8,13 +8,17 @@ in the same order as its twin in dealer.py.
 import math
 import operator
 from collections.abc import Callable, Sequence
-from typing import Protocol
+from typing import Any, Protocol
 
 import numpy as np
 
 from duotrain.mpc.comparison import evaluate_comparison
 from duotrain.mpc.deferred import evaluate_part, remove_axis
-from duotrain.mpc.engine import Shape
+from duotrain.mpc.engine import Branch, MantissaTable, Shape
+from duotrain.mpc.gates import ServerGates
+from duotrain.mpc.lockstep import Lockstep
+from duotrain.mpc.lookup import look_up_on_shares
+from duotrain.mpc.narrow import get_packed_shape, unpack_words, view_packed
 from duotrain.mpc.plain import sum_products
 from duotrain.mpc.tensors import Bits, Masked, Owned, Secret, Shared, concatenate_secrets
 from duotrain.ring import kernels
@@ -42,6 +46,7 @@ class ServerEngine:
         self._is_primary = server_index == primary_index
         self._stream = stream
         self._link = link
+        self._lockstep = Lockstep(self._exchange)
         self._phase = 0
         self._material: dict[int, Words] = {}
 
@@ -52,7 +57,7 @@ class ServerEngine:
         """Return the bits XOR both servers' fresh masks, and this server's mask."""
         mask = self._stream.draw_words(shares.shape)
         own = shares ^ mask
-        own ^= await self._exchange(own)
+        own ^= await self._lockstep.exchange(own)
         return own, mask
 
     def add_constant(self, value: Secret, constant: int | Words) -> Secret:
@@ -79,25 +84,35 @@ class ServerEngine:
         return _compute_product(lambda a, b: sum_products(a, b, axis), shape, value, value)
 
     async def truncate(self, value: Secret, shift: int) -> Secret:
-        # Adding 2**62 makes the value a 63-bit unsigned number. The masked sum then wrapped
-        # exactly if the mask's top bit is 1 and its own is 0. The dealer's arithmetic shift of the
-        # mask assumes a wrap whenever the mask's top bit is 1, and `excess` undoes that.
-        public = (await self._mask(value)).public + (2**62 + 2 ** (shift - 1))
-        borrow = await self._compute_borrow(public, shift, 0)
-        mask_high = await self._take_dealt(value.shape, 0)
-        excess = await self._take_dealt(value.shape, 0)
-        excess &= public >> 63
-        excess -= mask_high
-        excess -= evaluate_part(borrow.part)
+        # Each server shifts its own share. The sum lacks the carry out of the shares' low bits,
+        # which is the XOR of bit `shift` of both shares and of the value. Adding 2**62 makes the
+        # value a 63-bit unsigned number, so the sum of the signed shares wrapped exactly if both
+        # are negative, and for bits, a AND b = (a + b - (a XOR b)) / 2.
+        bias = 2**62 + 2 ** (shift - 1)
+        share = evaluate_part((await self.absorb_offset(value)).part)
+        public = await self._open_low_bits(value, share, shift + 1) + bias
         if self.server_index == 0:
-            excess += (public.view(np.uint64) >> np.uint64(shift)).view(np.int64)
-            excess -= 2 ** (62 - shift)
-        return Shared(excess)
+            share = share + bias
+        result, sign = share >> shift, share >> 63
+        planes = np.concatenate([kernels.to_bit_planes(words, 1) for words in (result, sign)])
+        planes[0] ^= await evaluate_comparison(self, public, shift)
+        planes, _ = await self.open_bits(planes)
+        carry_mask = await self._take_dealt(value.shape, 0)
+        result += self._convert_bits(planes[0], carry_mask, (public >> shift) & 1)[0]
+        packed = await self._take_dealt(get_packed_shape(value.shape, shift + 1), 0)
+        sign_mask = unpack_words(packed, value.shape, shift + 1)
+        sign += self._convert_bits(planes[1], sign_mask, 0)[0]
+        result -= np.left_shift(sign, 63 - shift, out=sign)
+        if self.server_index == 0:
+            result -= 2 ** (62 - shift)
+        return Shared(result)
 
     async def is_positive(self, value: Secret, bit_count: int) -> Secret:
         # value > 0 exactly if bit `bit_count` of value + 2**bit_count - 1 is set.
         public = (await self._mask(value)).public + (2**bit_count - 1)
-        return await self._compute_borrow(public, bit_count, (public >> bit_count) & 1)
+        plane, _ = await self.open_bits(await evaluate_comparison(self, public, bit_count))
+        bit_mask = await self._take_dealt(value.shape, 0)
+        return Bits(*self._convert_bits(plane, bit_mask, (public >> bit_count) & 1))
 
     async def select(self, bits: Secret, value: Secret) -> Secret:
         if not isinstance(bits, Bits):
@@ -108,6 +123,17 @@ class ServerEngine:
         return Shared(
             kernels.select_share(bits.xor_term, bit_share, masked.public, masked.part, product)
         )
+
+    async def look_up(
+        self, views: Secret, exponent_table: Words, mantissa_tables: Sequence[MantissaTable]
+    ) -> list[Secret]:
+        public = (await self._mask(views)).public
+        return await look_up_on_shares(
+            self, ServerGates(self), self._lockstep, public, exponent_table, mantissa_tables
+        )
+
+    async def gather(self, *branches: Branch) -> list[Any]:
+        return await self._lockstep.gather(branches)
 
     async def absorb_offset(self, value: Secret) -> Secret:
         shared = value.to_shared()
@@ -136,13 +162,15 @@ class ServerEngine:
     async def _exchange(self, words: Words) -> Words:
         self.round_count += 1
         self._link.send_to_peer(words)
-        return (await self._link.receive_from_peer()).reshape(words.shape)
+        return await self._link.receive_from_peer()
 
     async def _take_dealt(self, shape: Shape, phase: int) -> Words:
         if not self._is_primary:
             return self._stream.draw_words(shape)
         if phase not in self._material:
-            self._material[phase] = await self._link.receive_material(phase)
+            self._material[phase] = await self._lockstep.wait_for(
+                lambda: self._link.receive_material(phase)
+            )
         count, material = math.prod(shape), self._material[phase]
         self._material[phase] = material[count:]
         return material[:count].reshape(shape)
@@ -153,19 +181,27 @@ class ServerEngine:
         share = evaluate_part((await self.absorb_offset(value)).part)
         mask = self._stream.draw_words(value.shape)
         public = np.add(share, mask, order="C")
-        public += await self._exchange(public)
+        public += await self._lockstep.exchange(public)
         return Masked(public, mask, self.server_index)
 
-    async def _compute_borrow(self, public: Words, bit_count: int, flip: int | Words) -> Bits:
-        """Return [public < mask] on the low bits, XOR flip, XOR the dealer's own flip."""
-        plane, _ = await self.open_bits(await evaluate_comparison(self, public, bit_count))
-        opened = kernels.from_bit_plane(plane, public.size).reshape(public.shape)
+    async def _open_low_bits(self, value: Secret, share: Words, bit_count: int) -> Words:
+        """Return value + mask, of which only the low bit_count bits are valid."""
+        if isinstance(value, Masked):
+            return value.public
+        message = self._stream.draw_words(get_packed_shape(value.shape, bit_count))
+        own = view_packed(message, value.shape, bit_count)
+        own += share.astype(own.dtype, copy=False)
+        own += view_packed(await self._lockstep.exchange(message), value.shape, bit_count)
+        return own.astype(np.int64, copy=False)
+
+    def _convert_bits(self, plane: Words, share: Words, flip: int | Words) -> tuple[Words, Words]:
+        """Turn a share of mask bits into one of mask XOR opened, where opened = plane XOR flip."""
+        opened = kernels.from_bit_plane(plane, share.size).reshape(share.shape)
         opened ^= flip
-        share = await self._take_dealt(public.shape, 0)
         share *= 1 - 2 * opened
         if self.server_index == 0:
             share += opened
-        return Bits(share, opened)
+        return share, opened
 
 
 def _compute_product(

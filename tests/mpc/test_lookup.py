@@ -1,0 +1,127 @@
+"""Table lookups and concurrent branches on shares equal their definitions, for extreme masks."""
+
+import asyncio
+
+import numpy as np
+import pytest
+
+from duotrain.mpc.engine import MANTISSA_BITS, VIEW_SHIFT, MantissaTable
+from duotrain.mpc.lockstep import Lockstep
+from duotrain.mpc.plain import PlainEngine, run_immediately
+from duotrain.ring.prg import Stream
+from mpc_harness import ExtremeStream, Traffic, run_on_shares
+
+sharings = pytest.mark.parametrize(
+    "sharing",
+    [
+        {"stream_type": stream_type, "primary_index": index, "seed": index}
+        for stream_type in (Stream, ExtremeStream)
+        for index in (0, 1)
+    ],
+)
+
+
+def list_integers(bit_count):
+    """Return the neighbours of every power of two, and random integers of every length."""
+    generator = np.random.default_rng(bit_count)
+    integers = []
+    for exponent in range(bit_count):
+        integers += [2**exponent, 2**exponent + (exponent > 0), 2 ** (exponent + 1) - 1]
+        integers += [
+            2**exponent + int.from_bytes(generator.bytes(32)) % 2**exponent for _ in range(4)
+        ]
+    return integers
+
+
+def create_views(integers, view_count):
+    shifted = [[x >> VIEW_SHIFT * index for x in integers] for index in range(view_count)]
+    return (np.array(shifted, object) % 2**64).astype(np.uint64).view(np.int64)
+
+
+@sharings
+@pytest.mark.parametrize("view_count", [2, 3, 5])
+def test_lookup_selects_by_exponent_and_mantissa(view_count, sharing):
+    exponent_count = VIEW_SHIFT * (view_count + 1)
+    integers = list_integers(exponent_count)
+    generator = np.random.default_rng(0)
+    tables = [generator.integers(-(2**63), 2**63, (rows, 2)) for rows in (exponent_count, 64, 128)]
+    bit_indexes = [(10, 9, 8, 7, 6, 5), (0, 1, 2, 3, 4, 9, 10)]
+    mantissa_tables = list(map(MantissaTable, bit_indexes, tables[1:]))
+
+    async def program(engine, views):
+        return engine.concatenate(await engine.look_up(views, tables[0], mantissa_tables))
+
+    exponents = [x.bit_length() - 1 for x in integers]
+    mantissas = [x << MANTISSA_BITS >> e for x, e in zip(integers, exponents, strict=True)]
+    indexes = [exponents] + [
+        [sum((m >> bit & 1) << position for position, bit in enumerate(bits)) for m in mantissas]
+        for bits in bit_indexes
+    ]
+    expected = np.concatenate([table[rows].T for table, rows in zip(tables, indexes, strict=True)])
+    views = create_views(integers, view_count)
+    np.testing.assert_array_equal(run_immediately(program(PlainEngine(), views)), expected)
+    np.testing.assert_array_equal(run_on_shares(program, views, **sharing), expected)
+
+
+@sharings
+@pytest.mark.parametrize("shift", [1, 14, 15, 16, 30, 31, 32, 48, 61])
+def test_truncation_of_shared_masked_and_product_values(shift, sharing):
+    """The shifts surround each width at which the low bits are packed."""
+    limit, half = 2**62 - 2**shift, 2 ** (shift - 1)
+    edges = [sign * x for x in (0, 1, half - 1, half, limit - 1, limit) for sign in (1, -1)]
+    values = np.concatenate(
+        [np.repeat(edges, 40), np.random.default_rng(shift).integers(-limit, limit, 501)]
+    )
+
+    async def program(engine, value, one):
+        masked = await engine.mask(value)
+        operands = value, masked, engine.multiply(masked, await engine.mask(one))
+        return engine.concatenate([await engine.truncate(x, shift) for x in operands])
+
+    actual = run_on_shares(program, values, np.ones(1, np.int64), **sharing)
+    assert actual.tolist() == [(x + half) >> shift for x in values.tolist()] * 3
+
+
+@sharings
+def test_branches_share_their_rounds(sharing):
+    async def run_long_branch(engine, value):
+        parts = await engine.gather(engine.truncate(value, 40), engine.is_positive(value, 63))
+        return await engine.truncate(parts[0] + parts[1], 3)
+
+    async def run_local_branch(value):
+        return value * 3
+
+    async def program(engine, value):
+        branches = engine.truncate(value[:7], 5), run_long_branch(engine, value)
+        return engine.concatenate(await engine.gather(run_local_branch(value), *branches))
+
+    values = np.random.default_rng(0).integers(-(2**61), 2**61, 131)
+    together, alone = Traffic(), Traffic()
+    actual = run_on_shares(program, values, traffic=together, **sharing)
+    np.testing.assert_array_equal(actual, run_immediately(program(PlainEngine(), values)))
+    run_on_shares(run_long_branch, values, traffic=alone, **sharing)
+    assert together.round_count == alone.round_count == 5 + 2
+
+
+def test_cancellation_closes_every_branch():
+    closed_indexes = []
+
+    async def wait_forever(words):
+        await asyncio.Event().wait()
+
+    async def run_branch(lockstep, index):
+        try:
+            await lockstep.exchange(np.zeros(1, np.int64))
+        finally:
+            closed_indexes.append(index)
+
+    async def cancel_branches():
+        lockstep = Lockstep(wait_forever)
+        task = asyncio.create_task(lockstep.gather([run_branch(lockstep, i) for i in range(2)]))
+        await asyncio.sleep(0)
+        task.cancel()
+        await asyncio.wait([task])
+        return task.cancelled()
+
+    assert asyncio.run(cancel_branches())
+    assert closed_indexes == [0, 1]
