@@ -5,20 +5,33 @@ cannot overflow when summed over the whole model. The summary holds one sum per 
 limbs' base.
 """
 
+import functools
+import itertools
+import math
+
 import numpy as np
 
 from duotrain.config.job import Job
-from duotrain.mpc.engine import Engine, T
+from duotrain.mpc.engine import VIEW_SHIFT, Engine, T
 from duotrain.nn.optimizers.gradient import (
+    CLIP_FACTOR_BITS,
     MAX_GRADIENT_SUM,
     create_budget_error,
     get_bit_count,
     shift_right,
 )
+from duotrain.nn.optimizers.inverse_root import (
+    evaluate_inverse_root,
+    fit_coefficients,
+    list_exponents,
+)
+from duotrain.ring.types import Words
 
 MAX_LIMB_COUNT = 4
 NORM_PRECISION_BITS = 12
 NORM_EPSILON = 1e-6  # As in torch.nn.utils.clip_grad_norm_.
+GUARD_BITS = 20  # They keep a small factor accurate until its final rounding.
+VIEW_ERROR_BITS = 17  # A view omits the sums that add less than 2**VIEW_ERROR_BITS to it.
 
 
 class GradientClipper:
@@ -33,12 +46,10 @@ class GradientClipper:
         # MAX_LIMB_COUNT * parameter_count products of limbs within 2**(limb_bits - 1) fit 2**61.
         self._limb_bits = min((61 - count_bits) // 2, 24)
         # Rounding to this many fraction bits changes the norm by under 2**-13 * max_grad_norm.
-        self._fraction_bits = (
-            NORM_PRECISION_BITS
-            + (count_bits + 1) // 2
-            + 1
-            - get_bit_count(self._max_norm * self._batch_size)
-        )
+        norm_bits = get_bit_count(self._max_norm * self._batch_size) - 1
+        self._fraction_bits = max(0, NORM_PRECISION_BITS + (count_bits + 1) // 2 - norm_bits)
+        largest_power_bits = (self.summary_size - 1) * self._limb_bits
+        self._view_count = 1 + -(-largest_power_bits // VIEW_SHIFT)
 
     async def sum_squares(
         self, engine: Engine[T], gradient_slice: T, gradient_fraction_bits: int
@@ -54,15 +65,51 @@ class GradientClipper:
             target = shift + index * self._limb_bits
             prefixes.append(await shift_right(engine, value, target - dropped_bits))
             if target > 0:
-                value = prefixes[-1] = await engine.mask(prefixes[-1])
-                dropped_bits = target
-        limbs = [
-            low - high * 2**self._limb_bits
-            for low, high in zip(prefixes, prefixes[1:], strict=False)
-        ]
+                value, dropped_bits = prefixes[-1], target
+        limbs = [low - high * 2**self._limb_bits for low, high in itertools.pairwise(prefixes)]
         matrix = engine.concatenate([*limbs, prefixes[-1]]).reshape((limb_count, -1))
         matrix = await engine.mask(matrix)
         powers = np.add.outer(np.arange(limb_count), np.arange(limb_count)).ravel()
         selector = (np.arange(self.summary_size)[:, None] == powers).astype(np.int64)
         summary: T = (engine.matmul(matrix, matrix.T).reshape((1, -1)) * selector).sum(1)
         return summary
+
+    async def compute_factor(self, engine: Engine[T], total: T) -> T:
+        """Return min(1, max_grad_norm / (norm + NORM_EPSILON)) with CLIP_FACTOR_BITS."""
+        views = await engine.gather(
+            *(self._compute_view(engine, total, index) for index in range(self._view_count))
+        )
+        ratio, _ = await evaluate_inverse_root(
+            engine, engine.concatenate(views).reshape((-1, 1)), self._table
+        )
+        one = 2 ** (CLIP_FACTOR_BITS + GUARD_BITS)
+        reduction = await engine.mask(engine.add_constant(-ratio, one))
+        is_clipped, rounded = await engine.gather(
+            engine.is_positive(reduction, one.bit_length()), engine.truncate(reduction, GUARD_BITS)
+        )
+        return engine.add_constant(-await engine.select(is_clipped, rounded), 2**CLIP_FACTOR_BITS)
+
+    async def _compute_view(self, engine: Engine[T], total: T, view_index: int) -> T:
+        """Return a view of the squared norm, as `Engine.look_up` takes it."""
+        shifts = [view_index * VIEW_SHIFT - i * self._limb_bits for i in range(self.summary_size)]
+        terms = await engine.gather(
+            *(
+                shift_right(engine, total[index : index + 1], shift)
+                for index, shift in enumerate(shifts)
+                if shift < 61 - VIEW_ERROR_BITS
+            )
+        )
+        view = engine.concatenate(terms).reshape((1, -1)).sum(1)
+        return engine.add_constant(view, 2 ** (VIEW_ERROR_BITS + 1) if view_index else 1)
+
+    @functools.cached_property
+    def _table(self) -> Words:
+        words_per_unit = math.ldexp(self._batch_size, self._fraction_bits)
+        max_norm, epsilon = self._max_norm * words_per_unit, NORM_EPSILON * words_per_unit
+        one = 2 ** (CLIP_FACTOR_BITS + GUARD_BITS)
+        exponents = list_exponents(self._view_count)
+        # Below the limit the ratio has no bound, so those exponents get the constant 1.
+        may_clip = np.sqrt(np.ldexp(2.0, exponents)) + epsilon > max_norm
+        table = fit_coefficients(exponents, may_clip * (one * max_norm), epsilon)
+        table[~may_clip, 0] = one
+        return table

@@ -5,6 +5,7 @@ import math
 from duotrain.config.job import Job
 from duotrain.errors import ConfigError
 from duotrain.mpc.engine import Engine, T
+from duotrain.nn.optimizers.velocity import GRADIENT_LIMIT
 
 MAX_GRADIENT_SUM = 2**61
 CLIP_FACTOR_BITS = 26
@@ -42,7 +43,7 @@ def create_budget_error(cause: str) -> ConfigError:
 class GradientPlan:
     """`compute_gradient` returns words of at most `bound`, each worth `unit` of mean gradient.
 
-    `bound` is at most bound_limit. `weight_bound` is in units of the weights' rounded copy.
+    `bound` is at most GRADIENT_LIMIT. `weight_bound` is in units of the weights' rounded copy.
     """
 
     def __init__(
@@ -52,7 +53,6 @@ class GradientPlan:
         sum_bound: float,
         decay_per_weight_word: float,
         weight_bound: float,
-        bound_limit: float,
     ) -> None:
         unit = 2.0**-fraction_bits / job.training.batch_size
         real_bound = sum_bound * unit
@@ -65,7 +65,7 @@ class GradientPlan:
         real_bound += decay_per_weight_word * weight_bound
         # Rounding the gradient and the decay coefficient adds less than the slack.
         slack = 2**CLIP_FACTOR_BITS + weight_bound
-        shift = get_excess_bits(real_bound / unit, bound_limit - slack)
+        shift = get_excess_bits(real_bound / unit, GRADIENT_LIMIT - slack)
         if not self._is_clipped:
             shift = max(shift, 0)
         self.unit = math.ldexp(unit, shift)

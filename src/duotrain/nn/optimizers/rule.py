@@ -36,6 +36,7 @@ class UpdateRule:
         self.momentum, self.square_momentum = (
             (spec.momentum, 0.0) if isinstance(spec, SgdSpec) else spec.betas
         )
+        self.eps = 0.0 if isinstance(spec, SgdSpec) else spec.eps
         self.decoupled_decay = spec.weight_decay if isinstance(spec, AdamWSpec) else 0.0
         self.gradient_decay = spec.weight_decay - self.decoupled_decay
 
@@ -47,7 +48,7 @@ class UpdateRule:
         return StepRates(
             velocity_rate=rate * root_scale / sum_powers(self.momentum, step),
             weight_rate=rate * self.decoupled_decay,
-            epsilon=spec.eps * root_scale,
+            epsilon=self.eps * root_scale,
         )
 
 

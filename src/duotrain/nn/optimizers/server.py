@@ -11,11 +11,13 @@ import numpy as np
 
 from duotrain.config.job import Job
 from duotrain.mpc.engine import Engine, T
+from duotrain.nn.optimizers.adam import FixedAdam
 from duotrain.nn.optimizers.gradient import (
     MAX_GRADIENT_SUM,
     TRUNCATION_BOUND,
     GradientPlan,
     create_budget_error,
+    get_bit_count,
     get_excess_bits,
 )
 from duotrain.nn.optimizers.rule import UpdateRule
@@ -24,7 +26,8 @@ from duotrain.ring.fixed import decode_fixed, encode_fixed
 from duotrain.ring.types import Floats, Words
 
 MIN_RESIDUAL_BITS = 8
-MAX_RESIDUAL_BITS = 52
+RATE_BITS = 53
+"""lr gets this many bits at the residual's scale if they fit. More would only cost comparisons."""
 
 
 class ServerOptimizer:
@@ -46,27 +49,29 @@ class ServerOptimizer:
         self._rule = rule = UpdateRule(job.training)
         self._weight_bits = weight_fraction_bits
         weight_unit = 2.0**-weight_fraction_bits
-        fixed_rule_type = FixedSgd
         self._gradient = GradientPlan(
             job,
             gradient_fraction_bits,
             gradient_sum_bound,
             rule.gradient_decay * weight_unit,
             weight_limit / weight_unit,
-            fixed_rule_type.GRADIENT_LIMIT,
         )
-        self._fixed_rule = fixed_rule_type(rule, self._gradient)
-        self.slot_count = 2 + self._fixed_rule.slot_count
+        self.fixed_rule = (FixedAdam if rule.is_adaptive else FixedSgd)(rule, self._gradient)
+        self.slot_count = 2 + self.fixed_rule.slot_count
 
-        decay_bound = (
-            2 * rule.spec.lr * rule.decoupled_decay * weight_limit
-        )  # Twice: it is rounded.
-        residual_bound = self._fixed_rule.change_bound + decay_bound + weight_unit
+        # Rounding can at most double the decoupled decay's coefficient.
+        decay_bound = 2 * rule.spec.lr * rule.decoupled_decay * weight_limit
+        residual_bound = self.fixed_rule.change_bound + decay_bound + weight_unit
         self.weight_bound = weight_limit + residual_bound
-        free_bits = -get_excess_bits(residual_bound / weight_unit, TRUNCATION_BOUND)
-        self._residual_bits = min(free_bits, MAX_RESIDUAL_BITS)
+        free_bits = -get_excess_bits(residual_bound / weight_unit + 1, TRUNCATION_BOUND)
         if free_bits < MIN_RESIDUAL_BITS:
             raise create_budget_error("lower lr, momentum or precision.gradient_scale")
+        rate_bits = get_bit_count(rule.spec.lr / weight_unit) - 1
+        self._residual_bits = min(free_bits, RATE_BITS - rate_bits)
+        if rate_bits + self._residual_bits < self.fixed_rule.min_rate_bits:
+            raise create_budget_error(
+                "raise lr or eps, or lower weight_decay, betas or precision.weight_limit"
+            )
 
     def create_state(self, weights: Floats) -> Words:
         state = np.zeros((self.slot_count, weights.size), np.int64)
@@ -85,14 +90,14 @@ class ServerOptimizer:
         """Return the state after a 1-based step. Columns are independent of each other."""
         rates, weights = self._rule.compute_rates(step), state[0]
         gradient = await self._gradient.compute_gradient(engine, gradient_sum, weights, clip_factor)
-        change, slots = await self._fixed_rule.compute_change(
-            engine, state[2:], gradient, rates, self._weight_bits + self._residual_bits
+        change, slots = await self.fixed_rule.compute_change(
+            engine, state[2:], gradient, step, self._weight_bits + self._residual_bits
         )
         residual = state[1] - change
         if rates.weight_rate:
             decay = round(math.ldexp(rates.weight_rate, self._residual_bits))
             residual = residual - weights * decay
-        residual = await engine.mask(residual)
+        residual = await engine.absorb_offset(residual)
         carry = await engine.truncate(residual, self._residual_bits)
         rows = [weights + carry, residual - carry * 2**self._residual_bits, *slots]
         result: T = engine.concatenate(rows).reshape(state.shape)

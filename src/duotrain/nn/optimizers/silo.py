@@ -29,7 +29,11 @@ class SiloOptimizer:
         return state
 
     def update(
-        self, state: Floats, gradient_sum: Words, step: int, clip_factor: Words | None = None
+        self,
+        state: Floats,
+        gradient_sum: Words | Floats,
+        step: int,
+        clip_factor: Words | None = None,
     ) -> None:
         """Apply a 1-based step in place."""
         rates, unit = self._rule.compute_rates(step), self._gradient_unit

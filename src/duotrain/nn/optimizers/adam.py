@@ -1,0 +1,150 @@
+"""The adaptive rule in fixed point.
+
+The gradient is rounded to about 42 bits, so `squares` needs up to 94. It is kept exactly, as
+high * 2**VIEW_SHIFT + low, and both words may exceed VIEW_SHIFT bits. The product of the velocity
+and rate / (sqrt(squares) + epsilon) is bounded although each factor spans a wide range, so neither
+needs to be normalized. See journal/adam-on-shares.md for the alternatives.
+"""
+
+import math
+from fractions import Fraction
+
+import numpy as np
+
+from duotrain.config.job import MAX_STEP_COUNT
+from duotrain.mpc.engine import VIEW_SHIFT, Engine, T
+from duotrain.nn.optimizers.gradient import (
+    TRUNCATION_BOUND,
+    GradientPlan,
+    create_budget_error,
+    get_bit_count,
+    get_excess_bits,
+)
+from duotrain.nn.optimizers.inverse_root import (
+    evaluate_inverse_root,
+    fit_coefficients,
+    list_exponents,
+)
+from duotrain.nn.optimizers.rule import UpdateRule, sum_powers
+from duotrain.nn.optimizers.velocity import FixedVelocity
+
+MAX_BETAS = (0.999, 0.99999)
+LIMB_BITS = VIEW_SHIFT // 2
+MAX_HIGH_LIMB = 2**28  # Its cross term in the square, times 2**VIEW_SHIFT, must fit `low`.
+DECAY_BITS = 12
+DAMPING_BITS = 14
+MARGIN = 1.01  # Covers the rounding of the decay rates, and the inverse root's error.
+
+HIGH_VIEW_OFFSET = 2**17
+"""More than `low` adds to the high view, while that is below 2**VIEW_SHIFT."""
+
+COARSE_SHIFT = 15
+COARSE_BITS = 13
+"""Where the velocity keeps COARSE_BITS without its COARSE_SHIFT low bits, the product takes that
+coarse copy. This leaves the inverse root enough bits also at the largest gradients."""
+
+
+class FixedAdam:
+    """The slots are the velocity, `high` and `low`. The last two are stored after their decay."""
+
+    slot_count = 3
+    min_rate_bits = 49
+    """Below this many bits of lr, the rounding of the inverse root's table would exceed MARGIN."""
+
+    def __init__(self, rule: UpdateRule, gradient: GradientPlan) -> None:
+        self._rule = rule
+        if rule.momentum > MAX_BETAS[0] or rule.square_momentum > MAX_BETAS[1]:
+            raise create_budget_error(f"use betas of at most {list(MAX_BETAS)}")
+        square_count = MARGIN / (1 - rule.square_momentum)
+        high_limit = min(math.sqrt(TRUNCATION_BOUND / square_count) - 1, MAX_HIGH_LIMB)
+        self._shift = max(
+            get_excess_bits(gradient.bound, high_limit) - LIMB_BITS,
+            DAMPING_BITS + get_bit_count(1 / (1 - rule.momentum)),
+        )
+        self._velocity = FixedVelocity(rule.momentum, self._shift, gradient.bound)
+        self._decay_rate = (1 - Fraction(rule.square_momentum)) * 2**DECAY_BITS
+        self.resolution = math.ldexp(gradient.unit, self._shift)
+        """The unit to which a mean gradient is rounded. A smaller eps is raised to it."""
+        self._epsilon_scale = max(1 / self.resolution, 1 / rule.eps)
+
+        gain = _bound_bias_gain(rule)
+        ratio_bound = gain * self._bound_velocity_ratio()
+        rounding_bound = (1 + ratio_bound / 2) / (rule.eps * self._epsilon_scale)
+        self.change_bound = MARGIN * rule.spec.lr * (ratio_bound + rounding_bound)
+        self._is_coarse = list_exponents(2) >= 2 * (
+            COARSE_SHIFT + COARSE_BITS + get_bit_count(gain)
+        )
+
+    def _bound_velocity_ratio(self) -> float:
+        """Bound velocity / sqrt(squares) by Cauchy-Schwarz, for the rounded decay rates."""
+        momentum = self._rule.momentum + 2.0**-self._shift if self._rule.momentum else 0.0
+        square_momentum = 1 - math.ceil(self._decay_rate) / 2**DECAY_BITS
+        if momentum == 0:
+            return 1.0
+        if momentum * momentum >= square_momentum:
+            raise create_budget_error(
+                "one update has no bound unless betas[1] clearly exceeds the square of betas[0]; "
+                "raise betas[1] or lower betas[0]"
+            )
+        return 1 / math.sqrt(1 - momentum * momentum / square_momentum)
+
+    async def compute_change(
+        self, engine: Engine[T], slots: T, gradient: T, step: int, fraction_bits: int
+    ) -> tuple[T, list[T]]:
+        """Return what to subtract from the weights, with fraction_bits, and the new slots."""
+        velocity, *limbs = await engine.gather(
+            self._velocity.update(engine, slots[0], gradient, step),
+            engine.truncate(gradient, self._shift + LIMB_BITS),
+            engine.truncate(gradient, self._shift),
+        )
+        rounded = await engine.mask(engine.concatenate(limbs).reshape((2, -1)))
+        terms = await engine.absorb_offset(engine.multiply(rounded, rounded))
+        high = slots[1] + terms[0]
+        low = slots[2] + terms[1] - terms[0] * 2**VIEW_SHIFT
+        (factor, is_coarse), coarse_difference, squares = await engine.gather(
+            self._compute_factor(engine, high, low, step, fraction_bits),
+            self._compute_coarse_difference(engine, velocity),
+            self._decay_squares(engine, high, low, step),
+        )
+        operand = velocity + engine.multiply(is_coarse[0], coarse_difference)
+        operands = await engine.mask(engine.concatenate([operand, factor]).reshape((2, -1)))
+        return engine.multiply(operands[0], operands[1]), [velocity, *squares]
+
+    async def _compute_factor(
+        self, engine: Engine[T], high: T, low: T, step: int, fraction_bits: int
+    ) -> tuple[T, T]:
+        """Return rate / (sqrt(squares) + epsilon), and whether it is for the coarse velocity."""
+        rates = self._rule.compute_rates(step)
+        numerators = np.ldexp(rates.velocity_rate, fraction_bits + COARSE_SHIFT * self._is_coarse)
+        table = fit_coefficients(list_exponents(2), numerators, rates.epsilon * self._epsilon_scale)
+        views = engine.concatenate([high * 2**VIEW_SHIFT + low, high]).reshape((2, -1))
+        views = engine.add_constant(views, np.array([[1], [HIGH_VIEW_OFFSET]]))
+        return await evaluate_inverse_root(engine, views, np.column_stack([table, self._is_coarse]))
+
+    async def _compute_coarse_difference(self, engine: Engine[T], velocity: T) -> T:
+        return await engine.mask(await engine.truncate(velocity, COARSE_SHIFT) - velocity)
+
+    async def _decay_squares(self, engine: Engine[T], high: T, low: T, step: int) -> list[T]:
+        """Subtract count * floor(squares / 2**DECAY_BITS), and carry from `low` to `high`.
+
+        `count` alternates between two integers so that its running sum follows the exact rate. So
+        the weight of every past gradient is right to 2**-DECAY_BITS, whatever its age.
+        """
+        count = math.floor(step * self._decay_rate) - math.floor((step - 1) * self._decay_rate)
+        carry_shift = VIEW_SHIFT - DECAY_BITS
+        low_part = await engine.truncate(
+            engine.add_constant(low, -(2 ** (DECAY_BITS - 1))), DECAY_BITS
+        )
+        carry = await engine.truncate(low_part, carry_shift)
+        high, low = high + carry, low - carry * 2**VIEW_SHIFT
+        high_part = await engine.truncate(high, DECAY_BITS)
+        low_part = low_part + (high - high_part * 2**DECAY_BITS - carry) * 2**carry_shift
+        return [high - high_part * count, low - low_part * count]
+
+
+def _bound_bias_gain(rule: UpdateRule) -> float:
+    """Bound velocity_rate / lr over all steps, by the steps from each power of two to the next."""
+    return max(
+        math.sqrt(sum_powers(rule.square_momentum, 2 * step - 1)) / sum_powers(rule.momentum, step)
+        for step in (2**exponent for exponent in range(MAX_STEP_COUNT.bit_length()))
+    )
