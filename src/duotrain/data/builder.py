@@ -1,25 +1,24 @@
 """Builds a table's cache files. Run as a module, it serves one BuildRequest from stdin."""
 
-import hashlib
 import os
 import sys
 import threading
-from concurrent.futures import ThreadPoolExecutor
-from functools import partial
 from pathlib import Path
 from typing import BinaryIO
 
 import msgspec
 import numpy as np
+from blake3 import blake3
 
 from duotrain.config.job import Job
 from duotrain.data.build_request import BuildRequest
 from duotrain.data.cache import RowFormat, Scan, replace_cache_file, write_scan
 from duotrain.data.features import ValueBatch, prepare_rows
 from duotrain.data.files import get_file_signature
-from duotrain.data.reader import create_thread_pool, read_values
+from duotrain.data.reader import read_values
 from duotrain.data.statistics import ColumnMoments, Statistics, encode_moments
 from duotrain.errors import DataError, StorageError
+from duotrain.ring.allocator import tune_allocator
 
 # A table with at most this many values is prepared from its scan, in the silo's own memory.
 SMALL_TABLE_VALUE_COUNT = 2**18
@@ -29,33 +28,30 @@ _SLICE_VALUE_COUNT = 2**17
 
 def build_cache_file(request: BuildRequest) -> None:
     path = Path(request.data_path)
-    with create_thread_pool(path) as pool, replace_cache_file(Path(request.cache_path)) as file:
+    with replace_cache_file(Path(request.cache_path)) as file:
         if request.statistics is None:
-            write_scan(file, request.cache_key, _scan_file(request.job, path, pool))
+            write_scan(file, request.cache_key, _scan_file(request.job, path))
         else:
             statistics = Statistics(*map(np.array, request.statistics))
-            row_format = RowFormat(request.job, request.cache_key)
-            _write_records(file, row_format, request.job, path, statistics, pool)
+            _write_records(file, request.job, path, request.cache_key, statistics)
         if get_file_signature(path) != request.file_signature:
             raise DataError(
                 f"{path}: the file changed while it was in use; start again once it is complete"
             )
 
 
-def _scan_file(job: Job, path: Path, pool: ThreadPoolExecutor) -> Scan:
+def _scan_file(job: Job, path: Path) -> Scan:
     # One hash per column makes the digest independent of where batches end.
-    hashes = [hashlib.sha256() for _ in job.data.column_names]
+    hashes = [blake3() for _ in job.data.column_names]
     moments = [ColumnMoments() for _ in job.data.numeric if job.data.standardize]
-
-    def add_column(batch: ValueBatch, index: int) -> None:
-        hashes[index].update(batch.values[index])
-        if index < len(moments):
-            moments[index].add_values(batch.values[index])
 
     row_count = 0
     kept_batches: list[ValueBatch] = []
-    for batch in read_values(job, path, pool):
-        list(pool.map(partial(add_column, batch), range(len(hashes))))
+    for batch in read_values(job, path):
+        for index, column in enumerate(batch.values):
+            hashes[index].update(column.data.cast("B"))
+            if index < len(moments):
+                moments[index].add_values(column)
         row_count += len(batch)
         is_small = row_count * len(hashes) <= SMALL_TABLE_VALUE_COUNT
         kept_batches = [*kept_batches, batch] if is_small else []
@@ -63,31 +59,23 @@ def _scan_file(job: Job, path: Path, pool: ThreadPoolExecutor) -> Scan:
     if kept_batches:
         values = np.hstack([batch.values for batch in kept_batches]).tobytes()
         row_numbers = np.hstack([batch.row_numbers for batch in kept_batches]).tobytes()
-    content_digest = hashlib.sha256(b"".join(each.digest() for each in hashes)).digest()
+    content_digest = blake3(b"".join(each.digest() for each in hashes)).digest()
     encoded_moments = encode_moments(row_count, moments).tobytes()
     return Scan(row_count, content_digest, encoded_moments, values, row_numbers)
 
 
 def _write_records(
-    file: BinaryIO,
-    row_format: RowFormat,
-    job: Job,
-    path: Path,
-    statistics: Statistics,
-    pool: ThreadPoolExecutor,
+    file: BinaryIO, job: Job, path: Path, key: bytes, statistics: Statistics
 ) -> None:
+    row_format = RowFormat(job, key)
     slice_size = _SLICE_VALUE_COUNT // len(job.data.column_names)
-
-    def encode_slice(batch: ValueBatch, first_index: int, start: int) -> memoryview:
-        rows = prepare_rows(job, path, batch[start : start + slice_size], statistics)
-        return row_format.encode_records(rows, first_index + start).data
-
-    file.write(row_format.key)
+    file.write(key)
     row_count = 0
-    for batch in read_values(job, path, pool):
-        starts = range(0, len(batch), slice_size)
-        file.writelines(pool.map(partial(encode_slice, batch, row_count), starts))
-        row_count += len(batch)
+    for batch in read_values(job, path):
+        for start in range(0, len(batch), slice_size):
+            rows = prepare_rows(job, path, batch[start : start + slice_size], statistics)
+            file.write(row_format.encode_records(rows, row_count).data)
+            row_count += len(rows)
 
 
 def _exit_with_parent() -> None:
@@ -99,6 +87,7 @@ def _exit_with_parent() -> None:
 def _serve_request() -> None:
     request = msgspec.json.decode(sys.stdin.buffer.readline(), type=BuildRequest)
     threading.Thread(target=_exit_with_parent, daemon=True).start()
+    tune_allocator()
     failure = None
     try:
         build_cache_file(request)

@@ -69,7 +69,7 @@ class RowFormat:
     """
 
     def __init__(self, job: Job, key: bytes) -> None:
-        self.key = key
+        self._key = key
         self._numeric_count = len(job.data.numeric)
         self._width = len(job.data.column_names) + 2
         factors = np.frombuffer(hashlib.shake_128(key).digest(8 * self._width), dtype=np.int64)
@@ -108,7 +108,7 @@ class RowFormat:
         except (OSError, ValueError):
             return None
         expected_size = _KEY_BYTES + 4 * self._width * row_count
-        if len(mapping) != expected_size or mapping[:_KEY_BYTES] != self.key:
+        if len(mapping) != expected_size or mapping[:_KEY_BYTES] != self._key:
             return None
         return np.frombuffer(mapping, np.int32, offset=_KEY_BYTES).reshape(row_count, self._width)
 

@@ -1,6 +1,7 @@
 """Maps the cells of a categorical column to category indexes."""
 
 import math
+import unicodedata
 from collections.abc import Iterable
 
 import mmh3
@@ -17,6 +18,13 @@ class CategoryEncoder:
         self._listed_indexes = {
             normalize_category(value): index for index, value in enumerate(spec.values or ())
         }
+        self._listed_by_folded_text = {_fold_text(text): text for text in self._listed_indexes}
+
+    def find_misspelled_value(self, cell: object) -> str | None:
+        """Return the listed value that an unlisted `cell` differs from only in form."""
+        if not self._listed_indexes or (text := _convert_to_text(cell)) in self._listed_indexes:
+            return None
+        return self._listed_by_folded_text.get(_fold_text(text)) if text else None
 
     def encode_cells(self, cells: Iterable[object]) -> list[int]:
         """Return the category index of each cell, where None is null."""
@@ -33,6 +41,10 @@ def _convert_to_text(cell: object) -> str:
     if isinstance(cell, float) and cell.is_integer():
         return str(int(cell))
     return normalize_category(str(cell))
+
+
+def _fold_text(text: str) -> str:
+    return unicodedata.normalize("NFKC", text).casefold().rstrip(".")
 
 
 def _hash_text(text: str) -> int:

@@ -71,9 +71,16 @@ def decode_categories(
     if pa.types.is_temporal(column.type):
         column = column.cast(pa.string())
     distinct_cells = pc.unique(column)
-    indexes = np.array(encoder.encode_cells(distinct_cells.to_pylist()), dtype=np.int64)
+    cells = distinct_cells.to_pylist()
     positions: Words = pc.index_in(column, value_set=distinct_cells).to_numpy(zero_copy_only=False)
-    return indexes[positions]
+    for position, cell in enumerate(cells):
+        if (listed_value := encoder.find_misspelled_value(cell)) is not None:
+            raise location.create_error(
+                int(np.argmax(positions == position)),
+                f"{cell!a} is not a listed value, but resembles {listed_value!a}; "
+                "spell it as listed, or list it too",
+            )
+    return np.array(encoder.encode_cells(cells), dtype=np.int64)[positions]
 
 
 def _simplify_type(column: pa.ChunkedArray, location: ColumnLocation) -> pa.ChunkedArray:

@@ -1,6 +1,5 @@
 """Streams a Parquet or CSV file as checked values. Silos import this only in a child process."""
 
-import os
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
@@ -26,32 +25,19 @@ from duotrain.data.rows import Rows
 from duotrain.data.statistics import Statistics
 from duotrain.errors import DataError
 
-_BATCH_VALUE_COUNT = 2**22
+_BATCH_VALUE_COUNT = 2**21
 _MAX_BATCH_ROW_COUNT = 2**16
-_MAX_THREAD_COUNT = 4
-_BYTES_PER_THREAD = 2**23
-
-
-def create_thread_pool(path: Path) -> ThreadPoolExecutor:
-    """Return a pool that suits the file's size. NumPy, Arrow and SHA-256 release the GIL."""
-    try:
-        thread_count = 1 + path.stat().st_size // _BYTES_PER_THREAD
-    except OSError as error:
-        raise create_read_error(path, error) from error
-    return ThreadPoolExecutor(min(thread_count, _MAX_THREAD_COUNT, os.cpu_count() or 1))
+_TEXT_THREAD_COUNT = 4
 
 
 def read_rows(job: Job, path: Path, statistics: Statistics) -> Iterator[Rows]:
     """Yield the file's rows in order, for scoring. No label column is read; labels are 0."""
-    with create_thread_pool(path) as pool:
-        for batch in read_values(job, path, pool, has_labels=False):
-            yield prepare_rows(job, path, batch, statistics)
+    for batch in read_values(job, path, has_labels=False):
+        yield prepare_rows(job, path, batch, statistics)
 
 
-def read_values(
-    job: Job, path: Path, pool: ThreadPoolExecutor, *, has_labels: bool = True
-) -> Iterator[ValueBatch]:
-    """Yield non-empty batches. The next batch is parsed while the caller works on this one."""
+def read_values(job: Job, path: Path, *, has_labels: bool = True) -> Iterator[ValueBatch]:
+    """Yield non-empty batches of checked values."""
     names = job.data.column_names if has_labels else job.data.column_names[:-1]
     encoders = {name: CategoryEncoder(spec) for name, spec in job.data.categorical.items()}
 
@@ -67,19 +53,29 @@ def read_values(
             numbers = decode_numbers(column, cells.decimal_mark, location)
             batch.values[index] = transform_numbers(job, numbers, location)
 
+    # Parsing text releases the GIL for long enough to gain from threads. Converting binary
+    # columns does not: see journal/data-loading.md.
+    is_text = path.suffix.lower() in CSV_SUFFIXES
     row_count = 0
-    cell_batches = _read_cells(job, path, names)
-    next_cells = pool.submit(next, cell_batches, None)
-    while (cells := next_cells.result()) is not None:
-        next_cells = pool.submit(next, cell_batches, None)
-        if len(cells.row_numbers):
-            values = np.zeros((len(job.data.column_names), len(cells.row_numbers)))
-            batch = ValueBatch(values, cells.row_numbers)
-            list(pool.map(partial(decode_column, cells, batch), range(len(names))))
-            row_count += len(batch)
-            yield batch
+    with ThreadPoolExecutor(_TEXT_THREAD_COUNT) as pool:
+        for cells in _prefetch_cells(_read_cells(job, path, names), pool):
+            if len(cells.row_numbers):
+                values = np.zeros((len(job.data.column_names), len(cells.row_numbers)))
+                batch = ValueBatch(values, cells.row_numbers)
+                decode, indexes = partial(decode_column, cells, batch), range(len(names))
+                list(pool.map(decode, indexes) if is_text else map(decode, indexes))
+                row_count += len(batch)
+                yield batch
     if row_count == 0:
         raise DataError(f"{path}: the file has no rows; add at least one row or remove the file")
+
+
+def _prefetch_cells(batches: Iterator[CellBatch], pool: ThreadPoolExecutor) -> Iterator[CellBatch]:
+    """Read the next batch while the caller works on this one."""
+    next_cells = pool.submit(next, batches, None)
+    while (cells := next_cells.result()) is not None:
+        next_cells = pool.submit(next, batches, None)
+        yield cells
 
 
 def _read_cells(job: Job, path: Path, names: tuple[str, ...]) -> Iterator[CellBatch]:
