@@ -1,0 +1,94 @@
+"""SIGKILL of each role before and after each durable write and each message that it handles."""
+
+import pytest
+
+from cluster_harness import create_workspace
+from duotrain.commit.history import read_history
+from fault_injection.runner import start_run
+
+pytestmark = pytest.mark.cluster
+
+# The run has every kind of record, and prunes.
+JOB = {
+    "data": {"validation_fraction": 0.2},
+    "training": {"steps": 24, "checkpoint_interval": 4, "export_interval": 12},
+    "validation": {"interval": 6},
+}
+ROW_COUNTS = (300, 100)
+KINDS = ("setup", "step", "checkpoint", "validation", "export")
+SERVER_WRITES = [
+    *(f"record {kind}" for kind in KINDS),
+    *("payload following step", "fsync", "prune_index", "removal"),
+]
+# Each test kills at every point that occurs. These points must be among them.
+EXPECTED_OPERATIONS = {
+    ("orchestrator", "store"): [*SERVER_WRITES, "mark step"],
+    ("helper", "store"): SERVER_WRITES,
+    ("bank-000", "store"): [
+        *(f"head {kind}" for kind in KINDS),
+        "model.safetensors",
+        "result.json",
+    ],
+    ("orchestrator", "send"): [
+        "Propose",
+        "Announce",
+        "Opening",
+        "ChainCommit",
+        "Release",
+        "Finish",
+    ],
+    ("orchestrator", "receive"): ["Accept", "Done", "Opening", "ChainAcknowledgement", "Applied"],
+    ("helper", "send"): ["Accept", "Opening", "ChainAcknowledgement", "ChainSummary", "Release"],
+    ("helper", "receive"): ["Propose", "Begin", "Opening", "ChainCommit", "ChainSynchronized"],
+    ("orchestrator/worker-0", "send"): ["TaskWords", "PartialSum"],
+    ("orchestrator/worker-0", "receive"): ["Assignment", "TaskSeed", "TaskWords", "Contribution"],
+    ("helper/worker-0", "send"): ["TaskWords", "PartialSum"],
+    ("helper/worker-0", "receive"): ["Assignment", "TaskSeed", "TaskWords", "Contribution"],
+    ("bank-000", "send"): ["SiloHello", "TaskSeed", "Contribution", "Done", "Applied"],
+    ("bank-000", "receive"): ["Welcome", "Announce", "TaskWords", "Release"],
+}
+
+
+@pytest.mark.parametrize("timing", ["before", "after"])
+@pytest.mark.parametrize(("node_name", "verb"), EXPECTED_OPERATIONS)
+def test_kill_at_every_point(tmp_path, node_name, verb, timing):
+    with start_run(create_workspace(tmp_path, ROW_COUNTS, JOB)) as run:
+        if verb != "store":
+            run.advance_to(1)  # The first occurrence of a message then belongs to a training step.
+        run.control.add_kill(node_name, f"{timing} {verb} *")
+        run.finish_and_verify()
+    points = {event["point"] for event in run.control.find_events(event="kill")}
+    assert points >= {f"{timing} {verb} {name}" for name in EXPECTED_OPERATIONS[node_name, verb]}
+
+
+@pytest.mark.timeout(900)
+def test_orchestrator_commits_step_9001_while_the_helper_crashes(tmp_path):
+    job = {
+        "model": {
+            "silo": [{"type": "linear", "out_features": 2}],
+            "server": [{"type": "linear", "out_features": 1}],
+        },
+        "training": {"steps": 9010, "batch_size": 4, "optimizer": {"type": "sgd", "lr": 0.01}},
+    }
+    with start_run(create_workspace(tmp_path, (200,), job)) as run:
+        for step in range(1000, 9001, 1000):
+            run.advance_to(step)
+        helper = run.nodes["helper"]
+        helper.is_supervised = False
+        run.control.add_kill("helper", "before store record step")
+        run.control.set_step_limit(None)
+        run.wait_until(lambda: helper.process.poll() is not None, "crash of the helper")
+        run.wait_until_awaited("helper")
+
+        # Only the orchestrator holds step 9,001, so nobody may see it or build on it.
+        (decided,) = run.control.find_events(node="orchestrator", event="store")[-1]["records"]
+        assert decided["step"] == 9001
+        assert run.workspace.read_log("orchestrator")[-1]["step"] == 9000
+        assert run.workspace.read_log("helper")[-1]["step"] == 9000
+        assert not run.control.find_events(event="report", step=9001)
+        assert not run.control.find_events(event="apply", step=9001)
+
+        run.start_nodes("helper")
+        run.finish_and_verify()
+    steps = read_history(run.get_state_directory("helper")).get_steps()
+    assert steps[9000].record_hash.hex() == decided["hash"]

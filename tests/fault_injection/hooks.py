@@ -1,0 +1,183 @@
+"""Wrappers in a node process. They record its history and kill it at the requested points.
+
+A claim ("send", "report", "apply") is recorded before it takes effect, and evidence ("store",
+"load") after it. So a kill can hide evidence from the history, but never a claim.
+"""
+
+import asyncio
+import contextlib
+import ctypes
+import functools
+import os
+import signal
+from collections.abc import Callable, Iterator
+from typing import Any
+
+from duotrain.commit.record import compute_record_hash
+from duotrain.net.connection import Connection
+from duotrain.nodes.monitor import Monitor
+from fault_injection.control import Control
+
+# The fields that the history keeps of a sent message. Other types are only kill points.
+MESSAGE_FIELDS: dict[str, Callable[[Any], dict[str, Any]]] = {
+    "Begin": lambda message: {"hash": message.head_hash.hex()},
+    "ChainCommit": lambda message: {"hash": message.record_hash.hex()},
+    "ChainAcknowledgement": lambda message: {"hash": message.record_hash.hex()},
+    "ChainSynchronized": lambda message: {"hash": message.head_hash.hex()},
+    "Release": lambda message: {"hash": compute_record_hash(message.record).hex()},
+    "Assignment": lambda message: {"attempt": message.attempt_id.hex(), "routes": message.routes},
+    "Done": lambda message: {"attempt": message.attempt_id.hex()},
+}
+
+
+def wrap_function(owner: object, name: str) -> Callable[[Callable[..., Any]], None]:
+    """Replace `owner.name` by the decorated function, which gets the original first."""
+
+    def install_wrapper(wrapper: Callable[..., Any]) -> None:
+        original = getattr(owner, name)
+
+        @functools.wraps(original)
+        def call_wrapper(*arguments: Any, **keywords: Any) -> Any:
+            return wrapper(original, *arguments, **keywords)
+
+        setattr(owner, name, call_wrapper)
+
+    return install_wrapper
+
+
+class Hooks:
+    def __init__(self, control: Control, node_name: str) -> None:
+        self._control = control
+        self._node_name = node_name
+        self._get_sync_count = ctypes.CDLL(str(control.library_path)).get_thread_sync_count
+        self._record_kind = "none"
+
+    def install(self, role: str) -> None:
+        self._record_event("start")
+        self._hook_connections()
+        if role == "silo":
+            self._hook_silo()
+        elif role != "worker":
+            self._hook_server_disk()
+        if role == "orchestrator":
+            self._hook_step_limit()
+
+    def _record_event(self, event: str, **fields: object) -> None:
+        header = {"node": self._node_name, "process_id": os.getpid(), "event": event}
+        self._control.append_event(header | fields)
+
+    def _reach_point(self, point: str) -> None:
+        if self._control.claim_kill(self._node_name, point):
+            self._record_event("kill", point=point)
+            os.kill(os.getpid(), signal.SIGKILL)
+
+    @contextlib.contextmanager
+    def _surround_with_points(self, operation: str) -> Iterator[None]:
+        self._reach_point(f"before {operation}")
+        yield
+        self._reach_point(f"after {operation}")
+
+    def _add_points(self, owner: object, name: str, describe: Callable[[], str]) -> None:
+        @wrap_function(owner, name)
+        def call_with_points(original, *arguments, **keywords):
+            with self._surround_with_points(describe()):
+                return original(*arguments, **keywords)
+
+    def _hook_connections(self) -> None:
+        @wrap_function(Connection, "send")
+        def send(original, connection, message, *arrays):
+            name = type(message).__name__
+            with self._surround_with_points(f"send {name}"):
+                if name in MESSAGE_FIELDS:
+                    self._record_event("send", type=name, **MESSAGE_FIELDS[name](message))
+                original(connection, message, *arrays)
+
+        @wrap_function(Connection, "deliver_message")
+        def deliver_message(original, connection, message, payload):
+            with self._surround_with_points(f"receive {type(message).__name__}"):
+                original(connection, message, payload)
+
+        @wrap_function(Connection, "handle_close")
+        def handle_close(original, connection, error):
+            if "sent nothing for" in str(error):
+                self._record_event("timeout", peer=connection.stream.peer_label)
+            original(connection, error)
+
+        @wrap_function(Monitor, "record_commit")
+        def record_commit(original, monitor, step):
+            self._record_event("report", step=step)
+            original(monitor, step)
+
+    def _hook_server_disk(self) -> None:
+        from duotrain.commit.database import ChainDatabase
+        from duotrain.commit.payload_files import PayloadFiles
+
+        def describe_entry(entry: Any) -> dict[str, Any]:
+            digests = [digest.hex() for digest in entry.header.payload_digests.values()]
+            return {"hash": entry.record_hash.hex(), "step": entry.header.step, "digests": digests}
+
+        @wrap_function(ChainDatabase, "load_chain")
+        def load_chain(original, database):
+            sync_count, chain = self._get_sync_count(), original(database)
+            hashes = [entry.record_hash.hex() for entry in chain.entries]
+            self._record_event("load", hashes=hashes, is_synced=self._get_sync_count() > sync_count)
+            return chain
+
+        @wrap_function(ChainDatabase, "write_records")
+        def write_records(original, database, start_index, entries, *arguments):
+            self._record_kind = entries[-1].header.kind if entries else "none"
+            with self._surround_with_points(f"store record {self._record_kind}"):
+                sync_count = self._get_sync_count()
+                original(database, start_index, entries, *arguments)
+                is_synced = self._get_sync_count() > sync_count
+                records = list(map(describe_entry, entries))
+                self._record_event("store", records=records, is_synced=is_synced)
+
+        def store_payload(original, files, digest, *arguments):
+            with self._surround_with_points(f"store payload following {self._record_kind}"):
+                sync_count = self._get_sync_count()
+                original(files, digest, *arguments)
+                is_synced = self._get_sync_count() > sync_count
+                self._record_event("store_payload", digest=digest.hex(), is_synced=is_synced)
+
+        wrap_function(PayloadFiles, "write_payload")(store_payload)
+        wrap_function(PayloadFiles, "sync_payload")(store_payload)
+        self._add_points(ChainDatabase, "mark_confirmed", lambda: f"store mark {self._record_kind}")
+        self._add_points(ChainDatabase, "write_prune_index", lambda: "store prune_index")
+        self._add_points(PayloadFiles, "remove_payload", lambda: "store removal")
+        self._add_points(os, "fsync", lambda: "store fsync")
+
+    def _hook_step_limit(self) -> None:
+        from duotrain.commit.ledger import Ledger
+
+        @wrap_function(Ledger, "commit")
+        async def commit(original, ledger, record):
+            if record.step > self._control.get_step_limit():
+                self._record_event("hold", step=record.step)
+            while record.step > self._control.get_step_limit():
+                await asyncio.sleep(0.005)
+            await original(ledger, record)
+
+    def _hook_silo(self) -> None:
+        from duotrain import model_file
+        from duotrain.commit.silo_head import SiloDisk, SiloHeadStore
+        from duotrain.training.silo_state import SiloState
+
+        @wrap_function(SiloHeadStore, "accept_record")
+        def accept_record(original, store, record):
+            self._record_kind, record_hash = record.kind, compute_record_hash(record).hex()
+            self._record_event("accept", hash=record_hash, kind=record.kind, step=record.step)
+            original(store, record)
+
+        @wrap_function(SiloState, "apply_step")
+        def apply_step(original, state, released, step):
+            self._record_event("apply", step=step)
+            original(state, released, step)
+
+        @wrap_function(model_file, "replace_file")
+        def replace_file(original, path, content):
+            with self._surround_with_points(f"store {path.name}"):
+                original(path, content)
+
+        self._add_points(SiloDisk, "write_slot", lambda: f"store head {self._record_kind}")
+        self._add_points(os, "fsync", lambda: f"store fsync {self._record_kind}")

@@ -1,0 +1,35 @@
+"""A node's entry point: CONTROL_DIRECTORY RUN_DIRECTORY PLANTED_BUG, then `duotrain` arguments."""
+
+import ctypes
+import os
+import signal
+import sys
+from pathlib import Path
+
+from fault_injection.control import Control
+
+PR_SET_PDEATHSIG = 1
+
+
+def run_node(control_directory: str, run_directory: str, bug_name: str, *arguments: str) -> int:
+    ctypes.CDLL(None).prctl(PR_SET_PDEATHSIG, signal.SIGKILL)  # No node outlives its test.
+    control = Control(Path(control_directory))
+    state_directory = Path(arguments[arguments.index("--state-dir") + 1])
+    node_name = str(state_directory.relative_to(run_directory))
+    os.environ["FAULT_STATE_DIRECTORY"] = str(state_directory.resolve())
+    os.environ["FAULT_FULL_FLAG"] = str(control.get_full_flag_path(node_name))
+    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")  # The imports below load NumPy.
+
+    from duotrain.cli.main import run_command
+    from fault_injection.hooks import Hooks
+
+    Hooks(control, node_name).install(role=arguments[0])
+    if bug_name:
+        from fault_injection.planted_bugs import PLANTED_BUGS
+
+        PLANTED_BUGS[bug_name]()
+    return run_command(arguments)
+
+
+if __name__ == "__main__":
+    sys.exit(run_node(*sys.argv[1:]))
