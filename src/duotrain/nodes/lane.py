@@ -74,6 +74,11 @@ class Lane:
             for attempt_id in list(self._attempts):
                 self._close_attempt(attempt_id)
 
+    @property
+    def is_ready(self) -> bool:
+        worker_count = len(set(self._settings.worker_indexes.values()))
+        return len(self._connections) == len(self._servers) * worker_count
+
     async def get_connections(self, route_index: int) -> list[Connection]:
         """Wait for the route's connection to each server."""
         keys = [(j, self._settings.worker_indexes[route_index]) for j in self._servers]

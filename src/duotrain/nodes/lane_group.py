@@ -47,9 +47,14 @@ class LaneGroup:
             monitor.set_process_ids(lane.process_id for lane in children if lane.process_id)
 
         self.first = Lane(get_settings(0), 0, model, self.memory, endpoint, send_event)
-        children = [
+        self._on_pong: Callable[[bool], None] | None = None
+        self._children = children = [
             LaneProcess(
-                get_settings(i), (i, self.count, descriptor), send_event, publish_process_ids
+                get_settings(i),
+                (i, self.count, descriptor),
+                send_event,
+                publish_process_ids,
+                self._collect_pongs,
             )
             for i in range(1, self.count)
         ]
@@ -61,3 +66,15 @@ class LaneGroup:
     def broadcast(self, command: Command) -> None:
         for lane in reversed(self.lanes):
             lane.send_command(command)
+
+    def ping_lanes(self, on_pong: Callable[[bool], None]) -> None:
+        """Once every running child has answered, call on_pong with whether all lanes are ready."""
+        self._on_pong = on_pong
+        for child in self._children:
+            child.send_ping()
+        self._collect_pongs()
+
+    def _collect_pongs(self) -> None:
+        if self._on_pong and not any(child.has_ping_in_flight for child in self._children):
+            on_pong, self._on_pong = self._on_pong, None
+            on_pong(all(lane.is_ready for lane in self.lanes))

@@ -11,7 +11,7 @@ import numpy as np
 
 from duotrain.config.consortium import Consortium
 from duotrain.config.job import Job
-from duotrain.nodes.messages import Close, Failure
+from duotrain.nodes.messages import Close, Failure, Ping, Pong
 from duotrain.ring.types import Words
 from duotrain.training.model import SplitModel, Sum
 from duotrain.training.schedule import Kind
@@ -62,6 +62,8 @@ class SumReady(msgspec.Struct, frozen=True, tag=True):
 
 Command = OpenTables | Prepare | Start | Close
 Event = SumReady | Failure
+ChildCommand = Command | Ping
+ChildEvent = Event | Pong
 
 
 class LaneMemory:

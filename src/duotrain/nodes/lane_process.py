@@ -15,9 +15,17 @@ import uvloop
 from duotrain.concurrency import run_first
 from duotrain.net.identity import load_identity
 from duotrain.nodes.lane import Lane
-from duotrain.nodes.lane_messages import Command, Event, LaneMemory, LaneSettings, OpenTables
+from duotrain.nodes.lane_messages import (
+    ChildCommand,
+    ChildEvent,
+    Command,
+    Event,
+    LaneMemory,
+    LaneSettings,
+    OpenTables,
+)
 from duotrain.nodes.links import open_endpoint
-from duotrain.nodes.messages import Failure
+from duotrain.nodes.messages import Failure, Ping, Pong
 from duotrain.nodes.options import NodeOptions
 from duotrain.ring.allocator import tune_allocator
 from duotrain.training.model import SplitModel
@@ -55,9 +63,14 @@ class LaneProcess:
         arguments: tuple[int, int, int],
         send_event: Callable[[Event], None],
         on_start: Callable[[], None],
+        on_pong: Callable[[], None],
     ) -> None:
         """arguments are the lane index, the lane count and the shared memory's descriptor."""
         self.process_id: int | None = None
+        self.is_ready = False
+        self.has_ping_in_flight = False
+        self._has_started = False
+        self._on_pong = on_pong
         self._settings = settings
         self._arguments = arguments
         self._send_event = send_event
@@ -73,6 +86,19 @@ class LaneProcess:
         elif not isinstance(command, OpenTables):
             self._send_event(Failure(command.attempt_id, "a silo's child process is restarting"))
 
+    def send_ping(self) -> None:
+        """A child that is still starting gets no Ping. It counts as not ready."""
+        if self._writer is not None and self._has_started and not self.has_ping_in_flight:
+            self.has_ping_in_flight = True
+            _write_message(self._writer, Ping())
+
+    def _handle_event(self, event: ChildEvent) -> None:
+        if isinstance(event, Pong):
+            self._has_started, self.is_ready, self.has_ping_in_flight = True, event.is_ready, False
+            self._on_pong()
+        else:
+            self._send_event(event)
+
     async def run(self) -> None:
         while True:
             await self._run_child()
@@ -84,6 +110,7 @@ class LaneProcess:
         reader, writer = await asyncio.open_unix_connection(sock=parent_socket)
         self._writer = writer
         _write_message(writer, self._settings)
+        _write_message(writer, Ping())
         if self._tables is not None:
             _write_message(writer, self._tables)
         with child_socket:
@@ -95,9 +122,11 @@ class LaneProcess:
         self.process_id = process.pid
         self._on_start()
         try:
-            await _deliver_messages(reader, Event, self._send_event)
+            await _deliver_messages(reader, ChildEvent, self._handle_event)
         finally:
             self._writer = self.process_id = None
+            self._has_started = self.is_ready = self.has_ping_in_flight = False
+            self._on_pong()
             writer.close()
             with contextlib.suppress(ProcessLookupError):
                 process.kill()
@@ -121,7 +150,14 @@ async def _run_lane(socket_descriptor: int, lane_index: int, lane_count: int, me
             endpoint,
             lambda event: _write_message(writer, event),
         )
-        await run_first(lane.run(), _deliver_messages(reader, Command, lane.send_command))
+
+        def handle_command(command: ChildCommand) -> None:
+            if isinstance(command, Ping):
+                _write_message(writer, Pong(lane.is_ready))
+            else:
+                lane.send_command(command)
+
+        await run_first(lane.run(), _deliver_messages(reader, ChildCommand, handle_command))
 
 
 if __name__ == "__main__":

@@ -88,7 +88,10 @@ class Ping(_Message, frozen=True):
 
 
 class Pong(_Message, frozen=True):
-    """Shows that the sender's event loop runs."""
+    """Shows that the sender's event loop runs. A silo answers once all of its processes have, and
+    is ready if they have their tables and their connections to the workers."""
+
+    is_ready: bool = True
 
 
 class Announce(_Message, frozen=True):
@@ -149,7 +152,8 @@ class Opening(_Message, frozen=True):
 
 
 class Waiting(_Message, frozen=True):
-    """Helper to orchestrator: the parties without which it cannot accept a proposal."""
+    """Helper to orchestrator: the parties without which it cannot accept a proposal.
+    Orchestrator to silos: the parties that training waits for."""
 
     names: list[str]
 

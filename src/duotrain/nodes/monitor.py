@@ -125,15 +125,26 @@ class Monitor:
         self._wakeup.set()
         self._resources.close()
 
-    def set_state(self, state: State, waiting_for: Sequence[str] = (), detail: str = "") -> None:
+    def set_state(
+        self,
+        state: State,
+        waiting_for: Sequence[str] = (),
+        detail: str = "",
+        waited_seconds: Mapping[str, float] | None = None,
+    ) -> None:
         """Set the state. A party that stays in `waiting_for` keeps its waiting time.
+
+        `waited_seconds` backdates the wait for a party that is new in `waiting_for`.
 
         Once this process has seen a commit, a party that leaves `waiting_for` is logged as a stall.
         """
         now = time.time()
         previous_state, self._state, self._detail = self._state, state, detail
         previous_waits = self._waiting_since
-        self._waiting_since = {name: previous_waits.get(name, now) for name in waiting_for}
+        self._waiting_since = {
+            name: previous_waits.get(name, now - (waited_seconds or {}).get(name, 0.0))
+            for name in waiting_for
+        }
         for name, since in previous_waits.items() if self._commit_times else ():
             if name not in self._waiting_since and now - since >= MIN_STALL_SECONDS:
                 self.record_event("stall", party=name, seconds=round(now - since, 3))

@@ -6,9 +6,8 @@ successor is dropped whenever its parent is.
 
 import asyncio
 import secrets
-import time
 from collections import Counter
-from typing import Any
+from typing import Any, cast
 
 import msgspec
 
@@ -27,6 +26,8 @@ from duotrain.training.schedule import Kind, Position, get_next_kind, get_stop_s
 from duotrain.training.topology import choose_dealers
 
 STATUS_INTERVAL_SECONDS = 0.1
+EXPORT_GRACE_SECONDS = 1.0
+MAX_FORWARDED_NAME_COUNT = 20
 MAX_RETRY_DELAY_SECONDS = 0.5
 MAX_RETRY_COUNT = 12  # For unexpected errors. A missing party is awaited without limit.
 
@@ -68,6 +69,7 @@ class Orchestrator:
         self._stragglers = StragglerPolicy(context)
         self._attempts: list[OpenAttempt] = []  # The running attempt, then its successor.
         self._missing_at_helper: list[str] = []
+        self._is_export_overdue = False
         self._traffic = TrafficMeter()
         context.workers.on_failure = self._handle_failure
         context.silos.on_message = self._handle_silo_message
@@ -75,7 +77,12 @@ class Orchestrator:
 
     async def run(self) -> None:
         try:
-            await run_first(self._run_attempts(), self._follow_helper(), self._report_status())
+            await run_first(
+                self._run_attempts(),
+                self._follow_helper(),
+                self._report_status(),
+                self._stragglers.run(),
+            )
         finally:
             self._drop_attempts()
 
@@ -101,7 +108,15 @@ class Orchestrator:
                     raise RunHalted(f"every attempt fails: {error}; report this as a bug") from None
                 await asyncio.sleep(min(MAX_RETRY_DELAY_SECONDS, 0.005 * failure_count**2))
                 failure_count += 1
-        await context.changes.wait_until(lambda: not self._get_names_behind(position.record_index))
+        await self._wait_for_export(position.record_index)
+
+    async def _wait_for_export(self, index: int) -> None:
+        """A silo that is merely writing its model file is not named as late."""
+        wait_until = self._context.changes.wait_until
+        grace_period = asyncio.sleep(EXPORT_GRACE_SECONDS)
+        await run_first(grace_period, wait_until(lambda: not self._get_names_behind(index)))
+        self._is_export_overdue = True
+        await wait_until(lambda: not self._get_names_behind(index))
 
     async def _choose_next_kind(self, position: Position) -> Kind | None:
         silos = self._context.silos
@@ -186,19 +201,20 @@ class Orchestrator:
 
         async def wait_for_silos() -> None:
             if attempt.unfinished_links:
-                remedy = self._stragglers.wait_for_remedy(
-                    attempt.kind, attempt.position, attempt.unfinished_links
-                )
-                if isinstance(reason := await run_first(attempt.all_finished.wait(), remedy), str):
-                    raise AttemptFailedError(reason)
+                await attempt.all_finished.wait()
             if len(attempt.state_digests) > 1:
                 raise RunHalted(
                     f"the silos' weights differ at step {attempt.position.step}; check that all "
                     "use the same duotrain release and warm-start file, then restart them"
                 )
 
-        results: list[Any] = await run_all([execution.compute_record(), wait_for_silos()])
-        return execution, results[0]
+        remedy = self._stragglers.wait_for_remedy(
+            attempt.kind, attempt.position, cast("Plan", attempt.plan), attempt.unfinished_links
+        )
+        outcome = await run_first(run_all([execution.compute_record(), wait_for_silos()]), remedy)
+        if isinstance(outcome, str):
+            raise AttemptFailedError(outcome)
+        return execution, outcome[0]
 
     def _drop_attempts(self) -> None:
         for attempt in self._attempts:
@@ -220,11 +236,13 @@ class Orchestrator:
             attempt.fail(failure)
 
     def _handle_disconnection(self, link: SiloLink) -> None:
+        self._stragglers.remove_link(link)
         for attempt in self._attempts:
             if attempt.plan is not None and link in attempt.plan.links:
                 attempt.fail(messages.Failure(b"", f"{link.name} is disconnected"))
 
     def _handle_silo_message(self, link: SiloLink, message: Any) -> None:
+        self._stragglers.handle_message(link, message)
         if isinstance(message, messages.Done):
             for attempt in self._find_attempts(message.attempt_id):
                 attempt.unfinished_links.discard(link)
@@ -233,10 +251,8 @@ class Orchestrator:
                     attempt.all_finished.set()
         elif isinstance(message, messages.Failure):
             self._handle_failure(message)
-        else:
-            self._stragglers.handle_message(link, message)
-            if not self._attempts or self._attempts[-1].plan is None:
-                self._context.changes.notify()
+        elif not self._attempts or self._attempts[-1].plan is None:
+            self._context.changes.notify()
 
     async def _follow_helper(self) -> None:
         while True:
@@ -262,23 +278,26 @@ class Orchestrator:
         names = context.workers.get_missing_names() + context.silos.get_unseen_names()
         if names := list(dict.fromkeys(names + self._missing_at_helper)):
             return names
-        if not self._attempts:
+        if self._is_export_overdue:
             return self._get_names_behind(context.ledger.record_count - 1)
-        attempt = self._attempts[0]
-        if attempt.plan is None:
+        if self._attempts and (attempt := self._attempts[0]).plan is None:
             return self._stragglers.get_absent_names(attempt.kind, attempt.position)
-        return [link.name for link in attempt.unfinished_links if link.is_late]
+        return list(self._stragglers.awaited_seconds)
 
     async def _report_status(self) -> None:
-        """Name who is awaited, and log how long each wait lasted once it is over."""
-        monitor, start_times = self._context.monitor, dict[str, float]()
+        """Name who is awaited, in this server's status and in that of every silo."""
+        context = self._context
+        sent_names: dict[SiloLink, list[str]] = {}
         while True:
-            names, now = self._get_awaited_names(), time.monotonic()
-            monitor.set_state("waiting" if names else "training", names)
-            if self._context.ledger.record_count:
-                for name in start_times.keys() - set(names):
-                    monitor.record_event("stall", party=name, seconds=now - start_times[name])
-            start_times = {name: start_times.get(name, now) for name in names}
+            names, seconds = self._get_awaited_names(), self._stragglers.awaited_seconds
+            context.monitor.set_state("waiting" if names else "training", names, "", seconds)
+            if names or sent_names:
+                names = names[:MAX_FORWARDED_NAME_COUNT]
+                links = [link for link in context.silos.iterate_links() if link.is_subscribed]
+                for link in links:
+                    if sent_names.get(link, []) != names:
+                        link.connection.send(messages.Waiting(names))
+                sent_names = dict.fromkeys(links, names) if names else {}
             await asyncio.sleep(STATUS_INTERVAL_SECONDS)
 
     def _record_timing(self, execution: Execution) -> None:

@@ -206,8 +206,12 @@ class Silo:
                 self._attempts[spec.id] = attempt, task
             case messages.Close(attempt_id):
                 self._close_attempt(attempt_id)
-            case messages.Ping():
-                connection.send(messages.Pong())
+            case messages.Ping() if self._context and connection.peer_role == "orchestrator":
+                self._context.lanes.ping_lanes(
+                    lambda ready: connection.send(messages.Pong(ready and self._has_open_tables))
+                )
+            case messages.Waiting(names):
+                self._monitor.set_state("waiting" if names else "training", names)
             case messages.Finish(reason):
                 self._finish(None if reason is None else HaltError(reason))
             case _:

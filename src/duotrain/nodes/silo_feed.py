@@ -50,14 +50,13 @@ class ReleaseSource:
 
 
 class SiloLink:
-    """One replica of a silo. is_late is the orchestrator's judgement; see stragglers.py."""
+    """One replica of a silo."""
 
     def __init__(self, connection: Connection, silo_index: int, source: ReleaseSource) -> None:
         self.connection = connection
         self.silo_index = silo_index
         self.hello: messages.SiloHello = connection.hello
         self.is_subscribed = False
-        self.is_late = False
         self.applied = messages.Applied(-1, 0, False)
         self._source = source
         self._next_index = 0

@@ -1,20 +1,35 @@
 """The orchestrator's choice of who serves an attempt, and when to retry without a late silo."""
 
 import asyncio
-import collections
 import statistics
+from collections import defaultdict, deque
+from collections.abc import Collection
 from typing import Any, NamedTuple
 
 from duotrain.data.deferral import plan_step
 from duotrain.nodes import messages
 from duotrain.nodes.execution import ServerContext
+from duotrain.nodes.lateness import TICK_SECONDS, LatenessDetector
 from duotrain.nodes.silo_feed import SiloLink
 from duotrain.training.schedule import Kind, Position
 
-INITIAL_DEADLINE_SECONDS = 2.0
-MIN_DEADLINE_SECONDS = 0.15
-DEADLINE_FACTOR = 2.5
-POLL_SECONDS = 0.02
+# Times within an attempt, as multiples of the median step time.
+EARLY_PROBE_STEPS = 0.75
+OVERDUE_STEPS = 1.25
+PROBE_INTERVAL_STEPS = 0.25
+
+MAX_EARLY_PROBE_LINK_COUNT = 64
+"""Early probes cost two messages per link in nearly every step, to find a pause sooner."""
+
+MIN_PROBE_INTERVAL_SECONDS = 0.03
+MAX_PROBE_INTERVAL_SECONDS = 0.5
+MIN_REPORTED_SECONDS = 0.5
+VALIDATION_TIMEOUT_FACTOR = 2.0
+VALIDATION_LOSS_FRACTION = 0.25
+"""A retry discards the whole pass, so a replica may be silent for this fraction of its age."""
+
+SLOWNESS_WINDOW_STEPS = 5
+MIN_SLOWNESS = 2.0
 
 
 class Plan(NamedTuple):
@@ -26,18 +41,46 @@ class Plan(NamedTuple):
 
 class StragglerPolicy:
     def __init__(self, context: ServerContext) -> None:
+        self.awaited_seconds: dict[str, float] = {}
+        """The late silos that block the running attempt, and for how long they have done so."""
         self._context = context
-        self._step_seconds: collections.deque[float] = collections.deque(maxlen=15)
+        self._silos = context.silos
+        self._detector = LatenessDetector(context.ledger)
+        self._start_time = 0.0
+        self._done_seconds: dict[SiloLink, float] = {}
+        self._done_ratios: defaultdict[SiloLink, deque[float]] = defaultdict(
+            lambda: deque([0.0], maxlen=SLOWNESS_WINDOW_STEPS)
+        )
+
+    async def run(self) -> None:
+        await self._detector.run()
 
     def record_step_seconds(self, seconds: float) -> None:
-        self._step_seconds.append(seconds)
+        self._detector.record_step(seconds)
+        if median_seconds := statistics.median_low(self._done_seconds.values() or [0.0]):
+            for link, done_seconds in self._done_seconds.items():
+                if len(self._silos.links[link.silo_index]) > 1:
+                    self._done_ratios[link].append(done_seconds / median_seconds)
 
     def handle_message(self, link: SiloLink, message: Any) -> None:
-        """A silo is no longer late once it applies records again and has caught up."""
-        if isinstance(message, messages.Applied):
-            link.is_late = message.index < self._context.ledger.record_count - 2
+        if isinstance(message, messages.Done):
+            self._done_seconds[link] = asyncio.get_running_loop().time() - self._start_time
         elif isinstance(message, messages.Subscribe):
-            link.is_late = message.applied.index < self._context.ledger.record_count - 2
+            self._detector.add_link(link)
+        elif isinstance(message, messages.Pong) and (
+            seconds := self._detector.handle_pong(link, message)
+        ):
+            self._context.monitor.record_event(
+                "caught_up",
+                party=link.name,
+                replica=link.hello.replica_index,
+                seconds=round(seconds, 3),
+            )
+
+    def remove_link(self, link: SiloLink) -> None:
+        self._detector.remove_link(link)
+        self._done_seconds.pop(link, None)
+        self._done_ratios.pop(link, None)
 
     def find_plan(self, kind: Kind, position: Position) -> Plan | None:
         """Return None while a silo that the attempt needs has no connection."""
@@ -47,32 +90,88 @@ class StragglerPolicy:
 
     def get_absent_names(self, kind: Kind, position: Position) -> list[str]:
         _, links = self._choose_links(kind, position)
-        return [self._context.silos.names[index] for index, link in links.items() if link is None]
+        return [self._silos.names[index] for index, link in links.items() if link is None]
 
     async def wait_for_remedy(
-        self, kind: Kind, position: Position, unfinished_links: set[SiloLink]
+        self, kind: Kind, position: Position, plan: Plan, unfinished_links: Collection[SiloLink]
     ) -> str:
-        """Return the reason for a retry, once the deadline has passed and a better plan exists."""
-        await asyncio.sleep(self._get_deadline_seconds())
-        while True:
-            for link in unfinished_links:
-                link.is_late = True
-            plan = None if kind == "validation" else self.find_plan(kind, position)
-            if plan is not None and not any(link.is_late for link in plan.links):
-                return f"{', '.join(sorted(link.name for link in unfinished_links))} is late"
-            await asyncio.sleep(POLL_SECONDS)
+        """Watch an attempt from its start. Return the reason for a retry, once one would help.
 
-    def _get_deadline_seconds(self) -> float:
-        if not self._step_seconds:
-            return INITIAL_DEADLINE_SECONDS
-        return max(MIN_DEADLINE_SECONDS, DEADLINE_FACTOR * statistics.median(self._step_seconds))
+        A participant that has reported Done is watched too: its last upload, or the material that
+        one of its child processes deals, may not have left its process.
+        """
+        detector, step_seconds = self._detector, self._detector.step_seconds
+        self._start_time, start_clock = asyncio.get_running_loop().time(), detector.clock_seconds
+        self._done_seconds.clear()
+        next_probe_seconds = self._get_first_probe_steps(plan) * step_seconds
+        try:
+            while True:
+                elapsed_seconds = detector.clock_seconds - start_clock
+                if elapsed_seconds >= next_probe_seconds:
+                    self._probe_replicas(plan)
+                    interval = PROBE_INTERVAL_STEPS * max(step_seconds, elapsed_seconds / 2)
+                    interval = max(MIN_PROBE_INTERVAL_SECONDS, interval)
+                    next_probe_seconds = elapsed_seconds + min(MAX_PROBE_INTERVAL_SECONDS, interval)
+                is_overdue = elapsed_seconds >= OVERDUE_STEPS * step_seconds
+                candidates = plan.links if is_overdue else unfinished_links
+                late_links = [link for link in candidates if detector.is_late(link)]
+                self._report_links(kind, late_links, elapsed_seconds)
+                if kind == "validation":
+                    late_links = self._select_long_silent(late_links, elapsed_seconds)
+                if late_links and self._has_remedy(kind, position):
+                    return f"late: {', '.join(sorted(link.name for link in late_links))}"
+                await asyncio.sleep(max(TICK_SECONDS, step_seconds / 50))
+        finally:
+            self.awaited_seconds = {}
+
+    def _get_first_probe_steps(self, plan: Plan) -> float:
+        link_count = sum(len(self._silos.links[link.silo_index]) for link in plan.links)
+        can_defer = self._silos.layout.job.training.straggler_policy == "defer"
+        can_retry = can_defer or link_count > len(plan.links)
+        is_early = can_retry and link_count <= MAX_EARLY_PROBE_LINK_COUNT
+        return EARLY_PROBE_STEPS if is_early else OVERDUE_STEPS
+
+    def _probe_replicas(self, plan: Plan) -> None:
+        """Standby replicas are probed too, so that a retry does not go to another paused one."""
+        for participant in plan.links:
+            replicas = self._silos.links[participant.silo_index]
+            self._detector.probe_links(link for link in replicas if link.is_subscribed)
+
+    def _report_links(self, kind: Kind, late_links: list[SiloLink], elapsed_seconds: float) -> None:
+        detector = self._detector
+        factor = VALIDATION_TIMEOUT_FACTOR if kind == "validation" else 1
+        self.awaited_seconds = {
+            link.name: min(seconds, elapsed_seconds)
+            for link in late_links
+            if (seconds := detector.get_probe_seconds(link)) >= factor * MIN_REPORTED_SECONDS
+            or detector.is_joining(link)
+        }
+
+    def _select_long_silent(self, links: list[SiloLink], elapsed_seconds: float) -> list[SiloLink]:
+        """A validation pass saturates a silo's cores and uplink, which delays its answers."""
+        detector, affordable_seconds = self._detector, VALIDATION_LOSS_FRACTION * elapsed_seconds
+        return [
+            link
+            for link in links
+            if detector.get_probe_seconds(link)
+            >= max(affordable_seconds, VALIDATION_TIMEOUT_FACTOR * detector.get_timeout(link))
+        ]
+
+    def _has_remedy(self, kind: Kind, position: Position) -> bool:
+        """Return whether a retry would need no late replica."""
+        retry = self.find_plan(kind, position)
+        return retry is not None and not any(map(self._detector.is_late, retry.links))
 
     def _choose_links(
         self, kind: Kind, position: Position
     ) -> tuple[list[int], dict[int, SiloLink | None]]:
-        silos = self._context.silos
-        best_links = [_choose_replica(links) for links in silos.links]
-        late_silos = {i for i, link in enumerate(best_links) if link is None or link.is_late}
+        silos = self._silos
+        best_links = [self._choose_replica(links) for links in silos.links]
+        late_silos = {
+            index
+            for index, link in enumerate(best_links)
+            if link is None or self._detector.is_late(link)
+        }
         if kind == "step":
             row_counts = self._plan_step(position, late_silos)
         elif kind == "validation":
@@ -90,19 +189,32 @@ class StragglerPolicy:
         return row_counts, {index: best_links[index] for index in participants}
 
     def _plan_step(self, position: Position, late_silos: set[int]) -> list[int]:
-        layout, step = self._context.silos.layout, position.step + 1
-        counts = layout.stream.get_wait_counts(step)
+        layout, step = self._silos.layout, position.step + 1
+        counts = None
         if layout.job.training.straggler_policy == "defer":
             debts = layout.expand_debts(position.debts)
-            for excluded_silos in (late_silos, set[int]()):
-                if (planned := plan_step(layout.stream, step, debts, excluded_silos)) is not None:
-                    counts = planned
-                    break
+            counts = plan_step(layout.stream, step, debts, late_silos)
+            if counts is None:
+                counts = plan_step(layout.stream, step, debts, ())
+        if counts is None:
+            counts = layout.stream.get_wait_counts(step)
         row_counts: list[int] = counts.tolist()
         return row_counts
 
+    def _choose_replica(self, links: list[SiloLink]) -> SiloLink | None:
+        """Among equal replicas, prefer the lowest replica index and then the newest connection."""
+        subscribed = [link for link in reversed(links) if link.is_subscribed]
+        if len(subscribed) == 1:
+            return subscribed[0]
+        return min(subscribed, key=self._rank_replica, default=None)
 
-def _choose_replica(links: list[SiloLink]) -> SiloLink | None:
-    """Prefer a replica that is on time, then the lowest replica index, then the newest link."""
-    subscribed = [link for link in reversed(links) if link.is_subscribed]
-    return min(subscribed, key=lambda link: (link.is_late, link.hello.replica_index), default=None)
+    def _rank_replica(self, link: SiloLink) -> tuple[bool, bool, float, int]:
+        """slowness is the replica's time to Done over the median participant's, in each of the
+        last steps that it served. A change of replica between steps needs no abort."""
+        slowness = min(self._done_ratios[link])
+        return (
+            self._detector.is_late(link),
+            self._detector.is_behind(link),
+            slowness if slowness >= MIN_SLOWNESS else 0.0,
+            link.hello.replica_index,
+        )

@@ -1,0 +1,117 @@
+"""The orchestrator's failure detector, which tells a late silo replica from a busy one.
+
+A probe of a replica lasts from a Ping until a Pong that says all of its processes are ready, at a
+time when it has applied the newest records. A replica is late while its probe is older than its
+timeout. A silo that computes, or that waits for a slow server, still answers and is never late.
+journal/slow-banks.md compares this with a deadline on the step.
+"""
+
+import asyncio
+import dataclasses
+import statistics
+from collections import deque
+from collections.abc import Iterable
+
+from duotrain.commit.ledger import Ledger
+from duotrain.nodes import messages
+from duotrain.nodes.silo_feed import SiloLink
+
+TICK_SECONDS = 0.01
+MAX_TICK_SECONDS = 0.05
+"""The most that one tick adds to the clock, so the orchestrator's own pause makes no silo late."""
+
+INITIAL_STEP_SECONDS = 2.0
+STEP_WINDOW = 15
+MIN_TIMEOUT_SECONDS = 0.12
+TIMEOUT_STEP_FRACTION = 0.6
+LATENCY_MARGIN = 1.5
+LATENCY_DECAY_PER_STEP = 0.99
+MAX_LAG_RECORD_COUNT = 1
+
+
+@dataclasses.dataclass
+class _Probe:
+    start_time: float
+    is_joining: bool
+    has_ping_in_flight: bool = False
+
+
+class LatenessDetector:
+    def __init__(self, ledger: Ledger) -> None:
+        self.clock_seconds = 0.0
+        self.step_seconds = INITIAL_STEP_SECONDS
+        """The median duration of the recent steps' successful attempts."""
+        self._ledger = ledger
+        self._step_durations: deque[float] = deque(maxlen=STEP_WINDOW)
+        self._probes: dict[SiloLink, _Probe] = {}
+        self._peak_latencies: dict[SiloLink, float] = {}
+
+    async def run(self) -> None:
+        """Advance the clock, and repeat the Ping of each probe whose answer was insufficient."""
+        loop = asyncio.get_running_loop()
+        while True:
+            start_time = loop.time()
+            await asyncio.sleep(TICK_SECONDS)
+            self.clock_seconds += min(loop.time() - start_time, MAX_TICK_SECONDS)
+            self.probe_links(list(self._probes))
+
+    def record_step(self, seconds: float) -> None:
+        self._step_durations.append(seconds)
+        self.step_seconds = statistics.median_low(self._step_durations)
+        for link in self._peak_latencies:
+            self._peak_latencies[link] *= LATENCY_DECAY_PER_STEP
+
+    def add_link(self, link: SiloLink) -> None:
+        """A replica that joins a running session is late until its first probe ends."""
+        if self._step_durations:
+            self._probes[link] = _Probe(self.clock_seconds, is_joining=True)
+            self.probe_links([link])
+
+    def remove_link(self, link: SiloLink) -> None:
+        self._probes.pop(link, None)
+        self._peak_latencies.pop(link, None)
+
+    def probe_links(self, links: Iterable[SiloLink]) -> None:
+        """Each link has at most one Ping in flight."""
+        for link in links:
+            probe = self._probes.setdefault(link, _Probe(self.clock_seconds, is_joining=False))
+            if not probe.has_ping_in_flight:
+                probe.has_ping_in_flight = True
+                link.connection.send(messages.Ping())
+
+    def handle_pong(self, link: SiloLink, pong: messages.Pong) -> float | None:
+        """Return how long the replica has been late, if this answer ends its lateness."""
+        if (probe := self._probes.get(link)) is None:
+            return None
+        probe.has_ping_in_flight = False
+        # Until the session's first step, every silo is starting and any answer is sufficient.
+        if self._step_durations and (not pong.is_ready or self.is_behind(link)):
+            return None
+        seconds, was_late = self.get_probe_seconds(link), self.is_late(link)
+        # A retry gains nothing over an answer that is this quick, so the timeout must exceed it.
+        if not probe.is_joining and seconds < self.get_timeout(link) + 2 * self.step_seconds:
+            self._peak_latencies[link] = max(self._peak_latencies.get(link, 0.0), seconds)
+        del self._probes[link]
+        return seconds if was_late else None
+
+    def get_timeout(self, link: SiloLink) -> float:
+        return max(
+            MIN_TIMEOUT_SECONDS,
+            TIMEOUT_STEP_FRACTION * self.step_seconds,
+            LATENCY_MARGIN * self._peak_latencies.get(link, 0.0),
+        )
+
+    def get_probe_seconds(self, link: SiloLink) -> float:
+        probe = self._probes.get(link)
+        return 0.0 if probe is None else self.clock_seconds - probe.start_time
+
+    def is_joining(self, link: SiloLink) -> bool:
+        return link in self._probes and self._probes[link].is_joining
+
+    def is_late(self, link: SiloLink) -> bool:
+        return link in self._probes and (
+            self.is_joining(link) or self.get_probe_seconds(link) >= self.get_timeout(link)
+        )
+
+    def is_behind(self, link: SiloLink) -> bool:
+        return self._ledger.record_count - 1 - link.applied.index > MAX_LAG_RECORD_COUNT
