@@ -123,9 +123,7 @@ def compare_weights(label: str, job: Job, directory: Path, data: OracleData) -> 
         )
         if distance > tolerance:
             control_distance = compute_distance(control_run.train_until(steps), expected)
-            print(
-                f"{label} step {steps:5}: float64 from 16-bit initial weights {control_distance:.1e}"
-            )
+            print(f"{label} step {steps:5}: control {control_distance:.1e}")
     return is_within_tolerance
 
 

@@ -2,8 +2,9 @@
 
 The input "numeric" is [rows, len(data.numeric)] with NaN for null. The input "categorical" is
 [rows, len(data.categorical)] text in sorted column order, as `normalize_category` returns it, with
-"" for null. A job without columns of a kind has no such input. The outputs are "logits" and
-"scores". Only hashed columns need an operator outside the standard: ONNX Runtime's MurmurHash3.
+"" for null and, if hashed, for `NULL_TEXTS`. A job without columns of a kind has no such input. The
+outputs are "logits" and "scores". Only hashed columns need an operator outside the standard: ONNX
+Runtime's MurmurHash3.
 """
 
 import io

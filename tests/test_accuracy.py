@@ -1,0 +1,135 @@
+"""Whole training runs of both references against PyTorch float64 autograd."""
+
+import numpy as np
+import pyarrow as pa
+import pytest
+from sklearn.metrics import roc_auc_score
+
+from cluster_harness import create_table, write_job, write_silos
+from duotrain.config.job import load_job
+from duotrain.data.synthetic import write_synthetic
+from duotrain.errors import RangeError
+from duotrain.float_reference import run_float_reference
+from duotrain.model_file import read_model
+from duotrain.reference import run_reference
+from torch_oracle import OracleData, OracleRun, TorchModel, compute_distance
+
+RELU, LAYER_NORM = {"type": "relu"}, {"type": "layer_norm"}
+MODULE = {"type": "torch", "factory": "torch_modules:ResidualBlock", "out_features": 8}
+CATEGORICAL = {
+    "merchant": {"buckets": 32, "embedding_dim": 3},
+    "channel": {"values": ["pos", "web"]},
+}
+ADAM = {"type": "adam", "lr": 0.003}
+ROW_COUNTS = (2000, 999, 1)
+
+
+def create_layers(*items):
+    """Replace each integer with a linear layer of that width."""
+    return [{"type": "linear", "out_features": x} if isinstance(x, int) else x for x in items]
+
+
+def create_cut(layers, index):
+    return {"model": {"silo": layers[:index], "server": layers[index:]}}
+
+
+DEEP_LAYERS = create_layers(12, RELU, 10, RELU, 8, RELU, 1)
+UNBIASED = {"type": "linear", "out_features": 6, "bias": False}
+THREE_CLASSES = {"server": create_layers(6, RELU, 3)}
+CASES = {
+    **{f"cut_{index}": create_cut(DEEP_LAYERS, index) for index in range(len(DEEP_LAYERS) + 1)},
+    "no_bias": create_cut(create_layers(UNBIASED, RELU, UNBIASED, RELU, 1), 2),
+    "categorical": {"data": {"categorical": CATEGORICAL}},
+    "dropout": {"model": {"silo": create_layers(16, RELU, {"type": "dropout", "p": 0.2})}},
+    "layer_norm": {"model": {"silo": create_layers(16, LAYER_NORM, RELU)}},
+    "module": {"model": {"silo": [MODULE]}, "data": {"categorical": CATEGORICAL}},
+    "not_standardized": {"data": {"standardize": False}},
+    "pos_weight": {"model": {"loss": {"type": "bce", "pos_weight": 5.0}}},
+    "focal": {"model": {"loss": {"type": "focal"}}},
+    "mse": {"data": {"label": "target"}, "model": {"loss": {"type": "mse"}}},
+    "cross_entropy": {
+        "data": {"label": "category"},
+        "model": THREE_CLASSES | {"loss": {"type": "cross_entropy", "weight": [1.0, 2.0, 4.0]}},
+    },
+    "plain_sgd": {"training": {"optimizer": {"type": "sgd", "lr": 0.2}}},
+    "nesterov": {
+        "training": {
+            "optimizer": {
+                "type": "sgd", "lr": 0.05, "momentum": 0.8, "nesterov": True, "weight_decay": 0.01
+            }
+        }
+    },
+    "adam": {"training": {"optimizer": ADAM | {"weight_decay": 0.01}}},
+    "adamw": {"training": {"optimizer": ADAM | {"type": "adamw", "weight_decay": 0.1}}},
+    "warmup": {"training": {"schedule": {"warmup_steps": 8}}},
+    "linear": {"training": {"schedule": {"type": "linear", "end_factor": 0.2}}},
+    "cosine": {"training": {"schedule": {"type": "cosine", "warmup_steps": 5, "end_factor": 0.1}}},
+    "clipping": {"training": {"max_grad_norm": 0.2}},
+    "clipped_adam": {"training": {"max_grad_norm": 0.2, "optimizer": ADAM}},
+}  # fmt: skip
+
+
+@pytest.fixture(scope="module")
+def data_directory(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("data")
+    table = create_table(sum(ROW_COUNTS))
+    target = table["f0"].to_numpy() * table["f1"].to_numpy() + table["f2"].to_numpy()
+    table = table.append_column("target", pa.array(target))
+    table = table.append_column("category", pa.array(np.digitize(target, [-0.5, 1.0])))
+    write_silos(directory, table, ROW_COUNTS)
+    return directory
+
+
+def create_job(directory, overrides):
+    """A large batch keeps the effect of one ReLU whose sign a rounding changes small."""
+    training = {"batch_size": 512} | overrides.get("training", {})
+    write_job(directory / "job.toml", overrides | {"training": training})
+    return load_job(directory / "job.toml")
+
+
+def train_model(run, job, data_directory, output_directory, steps=None):
+    result = run(job, data_directory, output_directory, steps)
+    return read_model(output_directory / "model.safetensors").tensors, result
+
+
+@pytest.mark.parametrize("run", [run_reference, run_float_reference])
+@pytest.mark.parametrize("name", CASES)
+def test_training_follows_pytorch(name, run, data_directory, tmp_path):
+    job = create_job(tmp_path, CASES[name])
+    expected = OracleRun(job, OracleData(job, data_directory)).train_until(job.training.steps)
+    tensors, _ = train_model(run, job, data_directory, tmp_path)
+    trained_distance = compute_distance(TorchModel(job).get_tensors(), expected)
+    tolerance = 2e-3 if run is run_reference else 1e-5
+    assert compute_distance(tensors, expected) < tolerance * trained_distance
+
+
+@pytest.mark.parametrize("run", [run_reference, run_float_reference])
+def test_warm_start_and_validation_follow_pytorch(run, data_directory, tmp_path):
+    overrides = {"data": {"validation_fraction": 0.4, "categorical": CATEGORICAL}}
+    first_tensors, _ = train_model(run, create_job(tmp_path, overrides), data_directory, tmp_path)
+    job = create_job(tmp_path, overrides | {"model": {"warm_start": "model.safetensors"}})
+    tensors, result = train_model(run, job, data_directory, tmp_path / "second")
+    oracle = OracleRun(job, OracleData(job, data_directory), tensors=first_tensors)
+    assert compute_distance(tensors, oracle.train_until(job.training.steps)) < 2e-4
+    logits, labels = oracle.data.score_holdout(oracle.model)
+    expected_loss = np.logaddexp(0, (1 - 2 * labels) * logits[:, 0]).mean()
+    assert result["validation"]["loss"] == pytest.approx(expected_loss, rel=1e-3)
+    assert result["validation"]["roc_auc"] == pytest.approx(roc_auc_score(labels, logits), abs=2e-3)
+
+
+@pytest.mark.parametrize("run", [run_reference, run_float_reference])
+def test_divergence_is_refused_and_writes_no_model(run, data_directory, tmp_path):
+    training = {"optimizer": {"type": "sgd", "lr": 10.0}}
+    model = {"silo": create_layers(8), "server": create_layers(1), "loss": {"type": "mse"}}
+    job = create_job(tmp_path, {"model": model, "training": training})
+    with pytest.raises(RangeError, match="lower lr"):
+        run(job, data_directory, tmp_path)
+    assert not (tmp_path / "model.safetensors").exists()
+
+
+def test_benchmark_job_is_within_tolerance_after_100_steps(tmp_path):
+    write_synthetic(tmp_path, silo_count=14, row_count=100_000)
+    job, data_directory = load_job(tmp_path / "job.toml"), tmp_path / "data"
+    tensors, _ = train_model(run_reference, job, data_directory, tmp_path, steps=100)
+    expected = OracleRun(job, OracleData(job, data_directory)).train_until(100)
+    assert compute_distance(tensors, expected) <= 2e-4
