@@ -19,6 +19,7 @@ from duotrain.errors import ConfigError, DataError, HaltError, RangeError
 from duotrain.net.connection import Connection
 from duotrain.net.endpoint import Endpoint
 from duotrain.nodes import messages
+from duotrain.nodes.disk_space import retry_while_disk_is_full, wait_for_disk_space
 from duotrain.nodes.execution import ServerContext
 from duotrain.nodes.failures import RunHalted
 from duotrain.nodes.helper import Helper
@@ -34,8 +35,6 @@ from duotrain.ring.types import Words
 from duotrain.training.model import SplitModel
 from duotrain.training.schedule import get_stop_step
 
-DISK_RETRY_SECONDS = 1.0
-
 
 async def run_coordinator(options: NodeOptions, server_index: int, monitor: Monitor) -> None:
     def record_recovery(action: str, detail: str) -> None:
@@ -44,20 +43,13 @@ async def run_coordinator(options: NodeOptions, server_index: int, monitor: Moni
     get_stop_step(options.job, options.stop_step)
     model, job_hash = SplitModel(options.job), get_job_hash(options.job)
     state_directory, storage_key = options.state_directory, options.identity.storage_key
-    while True:
-        try:
-            ledger = Ledger(state_directory, job_hash, storage_key, server_index, record_recovery)
-            break
-        except DiskFullError as error:
-            await _wait_for_disk_space(monitor, error)
+    ledger = await retry_while_disk_is_full(
+        monitor,
+        lambda: Ledger(state_directory, job_hash, storage_key, server_index, record_recovery),
+    )
     with contextlib.closing(ledger):
         async with open_endpoint(options, monitor) as endpoint:
             await Coordinator(options, model, server_index, ledger, endpoint, monitor).run()
-
-
-async def _wait_for_disk_space(monitor: Monitor, error: DiskFullError) -> None:
-    monitor.set_state("waiting", [monitor.party_name], str(error))
-    await asyncio.sleep(DISK_RETRY_SECONDS)
 
 
 class Coordinator:
@@ -148,7 +140,7 @@ class Coordinator:
                 self._monitor.record_event("abort", reason=str(error))
             except DiskFullError as error:
                 self._end_session(connection)
-                await _wait_for_disk_space(self._monitor, error)
+                await wait_for_disk_space(self._monitor, error)
             self._end_session(connection)
 
     def _end_session(self, connection: Connection) -> None:

@@ -6,6 +6,7 @@ either coordinator's connection ends, it drops its attempts and reconnects to bo
 
 import asyncio
 import contextlib
+import functools
 from pathlib import Path
 from typing import Any
 
@@ -18,6 +19,7 @@ from duotrain.net.connection import Connection
 from duotrain.net.endpoint import Endpoint
 from duotrain.net.errors import PeerRefused
 from duotrain.nodes import messages
+from duotrain.nodes.disk_space import retry_while_disk_is_full
 from duotrain.nodes.failures import describe_failure
 from duotrain.nodes.lane import open_silo_data
 from duotrain.nodes.lane_group import LaneGroup
@@ -160,7 +162,9 @@ class Silo:
                     half = item[1]
                 releases.append(item[0])
                 halves.append(half)
-            follower.apply_release(releases, halves)
+            # Only an export needs disk space, and applying it again changes no state.
+            apply_release = functools.partial(follower.apply_release, releases, halves)
+            await retry_while_disk_is_full(self._monitor, apply_release)
             self._broadcast(follower.get_report())
             self._monitor.record_commit(releases[0].record.step)
             for attempt_id, (attempt, _) in list(self._attempts.items()):
