@@ -1,0 +1,160 @@
+"""The checks of a captured run. Each returns its findings, so a test can also require some."""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+from pathlib import Path
+
+import numpy as np
+
+from duotrain.commit.payload_files import PAYLOAD_DIRECTORY_NAME
+from duotrain.commit.record import SERVER_NAMES
+from duotrain.config.job import load_job
+from duotrain.net.identity import load_identity
+from duotrain.ring.types import Words
+from duotrain.training.model import SplitModel
+from privacy.capture import Capture, Message
+from privacy.plaintext import Plaintext
+from privacy.statistics import find_bias, find_close_pairs, find_correlations
+
+
+def search_server(capture: Capture, server_name: str, plaintext: Plaintext) -> list[str]:
+    """Search all that the server's processes have received, logged and stored."""
+    messages = capture.messages[server_name]
+    headers = b"".join(message.encoded_header for message in messages)
+    ledger_bytes = b"".join(m.payload.tobytes() for m in messages if m.is_ledger_message)
+    numbers = [v for m in messages for v in m.header_values if isinstance(v, int | float)]
+    payloads, files = [message.payload for message in messages], []
+    for path, content in dict.fromkeys(capture.read_files(server_name)):
+        if Path(path).parent.name == PAYLOAD_DIRECTORY_NAME:
+            payloads.append(np.frombuffer(content, np.int64, len(content) // 8))
+        else:
+            files.append(content)
+    encodings_by_source = {
+        "payloads": plaintext.search_words(np.concatenate(payloads)),
+        "headers": plaintext.search_bytes(headers + ledger_bytes),
+        "header fields": ["numbers"] * plaintext.search_numbers(numbers),
+        "files": plaintext.search_bytes(b"\n".join(files)),
+    }
+    return [
+        f"the {source} of {server_name} hold plaintext as {encoding}"
+        for source, encodings in encodings_by_source.items()
+        for encoding in encodings
+    ]
+
+
+def find_nonuniform_words(capture: Capture, server_name: str) -> list[str]:
+    """Test the foreign words by sender, message type and attempt, and the stored words."""
+    groups: dict[str, list[Words]] = defaultdict(list)
+    for attempt_id, messages in _group_masked_messages(capture, server_name).items():
+        kind, step = capture.attempts.get(attempt_id, ("unknown", 0))
+        for message in messages:
+            sender_name = f"{message.type_name} from {message.sender}"
+            for name in "received words", sender_name, f"{kind} attempts at step {min(step, 2)}":
+                groups[name].append(message.payload)
+    groups["stored words"] = capture.get_staged_payloads(server_name)
+    findings = [(name, text) for name, arrays in groups.items() for text in find_bias(arrays)]
+    # A stored payload is a received one plus the server's share, which may be zero.
+    for name in "received words", "stored words":
+        findings += [(name, text) for text in find_close_pairs(groups[name])]
+    return [f"{server_name}, {name}: {text}" for name, text in findings]
+
+
+def find_first_step_correlations(
+    capture: Capture, server_name: str, first_step: Plaintext
+) -> list[str]:
+    """The weights of step 1 are public, so they hide nothing that they multiply."""
+    payloads = [
+        message.payload
+        for attempt_id, messages in _group_masked_messages(capture, server_name).items()
+        if capture.attempts.get(attempt_id) == ("step", 1)
+        for message in messages
+    ]
+    return find_correlations(np.concatenate(payloads), first_step.get_word_tensors())
+
+
+def compute_retry_differences(capture: Capture, server_name: str) -> dict[int, list[Words]]:
+    """Return, by step, the differences of corresponding payloads of two attempts at that step.
+
+    Each payload is in at most one pair, so the differences are independent.
+    """
+    unpaired, differences = {}, defaultdict(list)
+    for attempt_id, messages in _group_masked_messages(capture, server_name).items():
+        kind, step = capture.attempts.get(attempt_id, ("unknown", 0))
+        for key, payload in _identify_payloads(messages if kind == "step" else []):
+            if (earlier := unpaired.pop((step, key), None)) is None:
+                unpaired[step, key] = payload
+            else:
+                differences[step].append(payload - earlier)
+    return differences
+
+
+def find_key_reuse(capture: Capture) -> list[str]:
+    """Check each construction of a stream against the two legitimate lifetimes of a key.
+
+    A key from the operating system has one stream at one silo and one at one server. A key from a
+    server's storage key names one attempt. It has one stream, at that server, until either server's
+    record of the attempt fixes the ciphertext. Later streams unmask that ciphertext.
+    """
+    identities = capture.workspace.run_directory / "identities"
+    owners = {load_identity(identities / name).storage_key: name for name in SERVER_NAMES}
+    root_counts = Counter(event.fields[0] for event in capture.find_events("generate"))
+    parents = {event.fields[0]: event.fields[1:] for event in capture.find_events("derive")}
+    findings = {"a root seed repeats" for count in root_counts.values() if count > 1}
+    recorded_digests, recorders, used_keys, positions = {}, set(), set(), {}
+    for event in capture.events:
+        if event.kind == "record":
+            attempt_id, _, digests = event.fields
+            has_other_payloads = recorded_digests.setdefault(attempt_id, digests) != digests
+            if has_other_payloads or (event.party, attempt_id) in recorders:
+                findings.add("an attempt ID has two records")
+            recorders.add((event.party, attempt_id))
+        elif event.kind == "draw":
+            key, offset, word = event.fields
+            # A chance collision among a million words is too likely unless it is at one offset.
+            if positions.setdefault((word, offset), key) != key:
+                findings.add("two keys have the same keystream")
+        elif event.kind == "stream":
+            root, labels = (key := event.fields[0]), []
+            while root in parents:
+                root, parent_labels = parents[root]
+                labels += parent_labels
+            is_server = event.party in SERVER_NAMES
+            if root in root_counts:
+                if (key, is_server) in used_keys:
+                    findings.add("a silo's key has a second stream")
+            elif root not in owners:
+                findings.add("a key derives from neither a fresh seed nor a storage key")
+            elif is_server and owners[root] != event.party:
+                findings.add("a server has a key of the other server")
+            elif not any(label in recorded_digests for label in labels) and (
+                (key, True) in used_keys or not is_server
+            ):
+                findings.add("a storage mask has a second stream before its record exists")
+            used_keys.add((key, is_server))
+    return sorted(findings)
+
+
+def _group_masked_messages(capture: Capture, server_name: str) -> dict[bytes | None, list[Message]]:
+    """Leave out each attempt's share of the range check verdict, which the servers open."""
+    model = SplitModel(load_job(capture.workspace.job_path))
+    groups = capture.group_by_attempt(server_name)
+    for attempt_id, messages in groups.items():
+        kind, _ = capture.attempts.get(attempt_id, ("unknown", 0))
+        guard_count = len(model.server.weight_guards + model.get_row_guards(kind))
+        for index, message in enumerate(messages):
+            is_from_coordinator = message.node == server_name and message.sender in SERVER_NAMES
+            has_verdict = kind in ("step", "validation") and is_from_coordinator
+            if has_verdict and message.payload.size == guard_count:
+                del messages[index]
+                break
+    return groups
+
+
+def _identify_payloads(messages: list[Message]) -> Iterator[tuple[tuple, Words]]:
+    """Key each payload by all of its header that is not random, and by its rank among equals."""
+    counts = Counter()
+    for message in messages:
+        fields = [v for v in message.header_values if not isinstance(v, bytes | dict | list)]
+        key = message.node, message.sender, message.payload.size, *fields
+        counts[key] += 1
+        yield (*key, counts[key]), message.payload

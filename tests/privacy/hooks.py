@@ -1,0 +1,231 @@
+"""Wrappers in a node process, which record its input, its seeds and its discarded files.
+
+Each process appends to its own file with one unbuffered write per event, before the event has an
+effect on another process.
+"""
+
+import contextlib
+import itertools
+import os
+import sys
+import time
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from duotrain.commit.ledger import Ledger
+from duotrain.commit.messages import LEDGER_MESSAGE_TYPES
+from duotrain.commit.record import SERVER_NAMES
+from duotrain.net.connection import Connection
+from duotrain.ring.prg import Seed, Stream
+from fault_injection.hooks import wrap_function
+
+SETTINGS_VARIABLE = "PRIVACY_SETTINGS"
+NODE_VARIABLE = "PRIVACY_NODE"
+PROGRESS_FILE_NAME = "progress"
+LENGTH_BYTES = 4
+EXCEPTION_MARKER = "protected-exception-text"
+_ZERO_SUFFIX = b"zeroed!!"
+
+
+class Settings(msgspec.Struct):
+    """`modifications` are keys of MODIFICATIONS."""
+
+    capture_directory: str
+    run_directory: str
+    modifications: list[str]
+
+
+class Event(msgspec.Struct, array_like=True):
+    """`node` is a state directory within the run directory, such as "helper/worker-0"."""
+
+    time_ns: int
+    node: str
+    is_child: bool
+    kind: str
+    fields: list[Any]
+
+    @property
+    def party(self) -> str:
+        return self.node.split("/")[0]
+
+
+class Recorder:
+    def __init__(self, settings: Settings, node: str, is_child: bool) -> None:
+        self.directory = Path(settings.capture_directory)
+        self.node = node
+        self.party = node.split("/")[0]
+        self._is_child = is_child
+        self._file = (self.directory / f"{os.getpid()}-{time.time_ns()}.events").open("ab", 0)
+
+    def record_event(self, kind: str, *fields: Any) -> None:
+        event = Event(time.monotonic_ns(), self.node, self._is_child, kind, list(fields))
+        encoded = msgspec.msgpack.encode(event)
+        self._file.write(len(encoded).to_bytes(LENGTH_BYTES) + encoded)
+
+
+def install_hooks(arguments: list[str]) -> None:
+    settings = msgspec.json.decode(os.environ[SETTINGS_VARIABLE], type=Settings)
+    is_child = NODE_VARIABLE in os.environ
+    if not is_child:
+        state_directory = Path(arguments[arguments.index("--state-dir") + 1])
+        os.environ[NODE_VARIABLE] = str(state_directory.relative_to(settings.run_directory))
+    recorder = Recorder(settings, os.environ[NODE_VARIABLE], is_child)
+    for name in settings.modifications:
+        MODIFICATIONS[name](recorder)
+    _record_randomness(recorder)
+    if recorder.party in SERVER_NAMES:
+        _record_server(recorder)
+
+
+def _record_randomness(recorder: Recorder) -> None:
+    positions: dict[int, tuple[bytes, int]] = {}
+
+    @wrap_function(Seed, "generate")
+    def generate(original):
+        seed = original()
+        recorder.record_event("generate", seed.key)
+        return seed
+
+    @wrap_function(Seed, "derive")
+    def derive(original, parent, *labels):
+        seed = original(parent, *labels)
+        byte_labels = [label for label in labels if isinstance(label, bytes)]
+        recorder.record_event("derive", seed.key, parent.key, byte_labels)
+        return seed
+
+    @wrap_function(Stream, "__init__")
+    def create_stream(original, stream, seed):
+        original(stream, seed)
+        positions[id(stream)] = seed.key, 0
+        recorder.record_event("stream", seed.key)
+
+    @wrap_function(Stream, "draw_words")
+    def draw_words(original, stream, shape):
+        words = original(stream, shape)
+        key, offset = positions[id(stream)]
+        positions[id(stream)] = key, offset + words.size
+        if words.size:
+            recorder.record_event("draw", key, offset, int(words.flat[0]))
+        return words
+
+
+def _record_server(recorder: Recorder) -> None:
+    @wrap_function(Connection, "deliver_message")
+    def deliver_message(original, connection, message, payload):
+        sender = getattr(connection, "peer_name", "")  # A greeting can precede the name.
+        names = sender, type(message).__name__, isinstance(message, LEDGER_MESSAGE_TYPES)
+        recorder.record_event("receive", *names, msgspec.msgpack.encode(message), payload.tobytes())
+        original(connection, message, payload)
+
+    @wrap_function(Ledger, "stage")
+    def stage(original, ledger, payload):
+        recorder.record_event("stage", payload.tobytes())
+        return original(ledger, payload)
+
+    @wrap_function(Ledger, "create_record")
+    def create_record(original, ledger, *arguments, **keywords):
+        record = original(ledger, *arguments, **keywords)
+        recorder.record_event("record", record.attempt, record.kind, record.payload_digests)
+        with (recorder.directory / PROGRESS_FILE_NAME).open("ab") as file:
+            file.write(b"." * (recorder.party == SERVER_NAMES[0]))
+        return record
+
+    def record_file(event_name: str, arguments: tuple[Any, ...]) -> None:
+        """A file that is renamed or removed may be gone by the end of the run."""
+        if event_name in ("os.rename", "os.remove") and "__pycache__" not in str(arguments[0]):
+            with contextlib.suppress(OSError):
+                path = Path(arguments[0])
+                recorder.record_event("file", str(path), path.read_bytes())
+
+    sys.addaudithook(record_file)
+
+
+class _IdentityCipher:
+    def update_into(self, data: memoryview, output: memoryview) -> int:
+        output[: len(data)] = data
+        return len(data)
+
+
+def is_zeroed(key: bytes) -> bool:
+    return key.endswith(_ZERO_SUFFIX)
+
+
+def _zero_masks(recorder: Recorder, server_index: int) -> None:
+    """At every party, make each stream whose seed this server knows all zeros.
+
+    The server then receives what it could otherwise compute by removing its own masks. A silo
+    derives a server's seed with the server's index as the last label.
+    """
+
+    @wrap_function(Seed, "derive")
+    def derive(original, parent, *labels):
+        seed = original(parent, *labels)
+        if labels and isinstance(labels[-1], int):
+            is_known = labels[-1] == server_index
+        else:
+            is_known = is_zeroed(parent.key) or recorder.party == SERVER_NAMES[server_index]
+        return Seed(seed.key[: -len(_ZERO_SUFFIX)] + _ZERO_SUFFIX) if is_known else seed
+
+    @wrap_function(Stream, "__init__")
+    def create_stream(original, stream, seed):
+        original(stream, seed)
+        if is_zeroed(seed.key):
+            stream._encryptor = _IdentityCipher()
+
+
+def _omit_attempt_ids(recorder: Recorder) -> None:
+    """A planted bug: the storage masks are the same in every attempt."""
+
+    @wrap_function(Seed, "derive")
+    def derive(original, parent, *labels):
+        return original(parent, *(label for label in labels if not isinstance(label, bytes)))
+
+
+def _repeat_root_seed(recorder: Recorder) -> None:
+    """A planted bug: a silo has one root seed."""
+    Seed.generate = lambda: Seed(recorder.party.encode().ljust(32))
+
+
+def _raise_exceptions(recorder: Recorder) -> None:
+    """Fail some calls that handle words, once each per node, with the words in the message."""
+    call_counts = {name: itertools.count(1) for name in ("draw", "send", "handle")}
+
+    def raise_if_due(name: str, value: object) -> None:
+        if (call_count := next(call_counts[name])) in (3, 12):
+            claim_name = f"{recorder.node.replace('/', '-')}-{name}-{call_count}.claim"
+            with contextlib.suppress(FileExistsError):
+                (recorder.directory / claim_name).touch(exist_ok=False)
+                recorder.record_event("exception", name)
+                raise ValueError(f"{EXCEPTION_MARKER} {value!r}")
+
+    @wrap_function(Stream, "draw_words")
+    def draw_words(original, stream, shape):
+        words = original(stream, shape)
+        raise_if_due("draw", words)
+        return words
+
+    @wrap_function(Connection, "send")
+    def send(original, connection, message, *arrays):
+        if arrays:
+            raise_if_due("send", arrays)
+        original(connection, message, *arrays)
+
+    @wrap_function(Connection, "set_handler")
+    def set_handler(original, connection, handler):
+        def handle_message(message, payload):
+            if payload.size:
+                raise_if_due("handle", payload)
+            handler(message, payload)
+
+        original(connection, handler and handle_message)
+
+
+MODIFICATIONS = {
+    "zero_orchestrator_masks": lambda recorder: _zero_masks(recorder, 0),
+    "zero_helper_masks": lambda recorder: _zero_masks(recorder, 1),
+    "omit_attempt_ids": _omit_attempt_ids,
+    "repeat_root_seed": _repeat_root_seed,
+    "raise_exceptions": _raise_exceptions,
+}

@@ -1,0 +1,63 @@
+"""Small jobs that together use every kind of record, server depth, optimizer and cut position."""
+
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import pyarrow as pa
+
+from cluster_harness import Workspace, create_table, create_workspace
+
+ROW_COUNTS = (1700, 240, 60)
+CHILD_BATCH_SIZE = 1024
+"""The largest silo's part of such a batch has several routes, so it starts a child process."""
+SGD = {"type": "sgd", "lr": 0.05, "momentum": 0.9}
+ADAM = {"type": "adam", "lr": 0.01}
+
+
+def create_server_layers(*hidden_widths: int) -> list[dict[str, Any]]:
+    layers = []
+    for width in hidden_widths:
+        layers += [{"type": "linear", "out_features": width}, {"type": "relu"}]
+    return [*layers, {"type": "linear", "out_features": 1}]
+
+
+JOBS: dict[str, dict[str, Any]] = {
+    # Real-valued labels are distinctive enough for a search.
+    "linear_server": {
+        "data": {"label": "f2", "numeric": ["amount", "f0", "f1"]},
+        "model": {"server": create_server_layers(), "loss": {"type": "mse"}},
+    },
+    "one_hidden_layer": {"training": {"batch_size": CHILD_BATCH_SIZE}},
+    "two_hidden_layers_adam": {
+        "data": {"categorical": {"merchant": {"buckets": 16, "embedding_dim": 2}}},
+        "model": {"server": create_server_layers(5, 3)},
+        "training": {"optimizer": ADAM, "max_grad_norm": 0.1},
+    },
+    "no_silo_layers_adam": {
+        "model": {"silo": []},
+        "training": {"optimizer": ADAM, "max_grad_norm": 0.1},
+    },
+    "no_server_layers": {
+        "model": {"silo": create_server_layers(8), "server": []},
+        "training": {"max_grad_norm": 0.1},
+    },
+    # Without a bias, the zero features give zero activations.
+    "zero_input": {"model": {"silo": [{"type": "linear", "out_features": 8, "bias": False}]}},
+}
+_DEFAULTS = {
+    "data": {"validation_fraction": 0.1},
+    "training": {"batch_size": 128, "steps": 3, "optimizer": SGD, "checkpoint_interval": 2},
+    "validation": {"interval": 2},
+}
+
+
+def create_job_workspace(directory: Path, job_name: str, **overrides: Any) -> Workspace:
+    job = {}
+    for source in _DEFAULTS, JOBS[job_name], overrides:
+        for key, value in source.items():
+            job[key] = job.get(key, {}) | value if isinstance(value, dict) else value
+    table = create_table(sum(ROW_COUNTS))
+    if job_name == "zero_input":
+        table = pa.table({name: np.zeros(len(table), np.int64) for name in table.column_names})
+    return create_workspace(directory, ROW_COUNTS, job, table)

@@ -1,0 +1,166 @@
+"""Every word that a server receives has its own one-time pad from the other server's stream.
+
+Uniform words are not enough: a share without a pad is uniform, but the receiver can combine it
+with its own share. So these tests fix the receiver's stream and the inputs, and vary one draw of
+the other stream at a time. A draw pads some words if flipping bit b of one of its words changes one
+of them from bit b upward, as addition, subtraction and XOR do. If it affects no other word, those
+words are uniform whatever the others are, and can be removed. No word may remain.
+"""
+
+import itertools
+from collections import Counter
+from collections.abc import Callable
+
+import numpy as np
+import pytest
+
+import mpc_harness
+from duotrain.config.job import load_job
+from duotrain.data.rows import Rows
+from duotrain.mpc.server import ServerEngine
+from duotrain.ring.fixed import encode_fixed
+from duotrain.ring.prg import Stream
+from duotrain.ring.types import Words
+from duotrain.training.model import SplitModel
+from duotrain.training.programs import list_parameter_tasks, run_parameter_program
+from duotrain.training.silo_data import Chunk
+from duotrain.training.validation import OWNERS, ROW_PROGRAMS
+from privacy.jobs import create_job_workspace
+
+ROW_COUNT = 6
+RECEIVER_AND_PRIMARY_INDEXES = [(0, 0), (1, 0)]
+
+
+class RecordingLink:
+    def __init__(self, link, received: list[Words]) -> None:
+        self._link = link
+        self._received = received
+
+    def __getattr__(self, name: str):
+        method = getattr(self._link, name)
+
+        async def receive_words(*arguments):
+            words = await method(*arguments)
+            self._received.append(words.flatten())
+            return words
+
+        return receive_words if name.startswith("receive") else method
+
+
+class Experiment:
+    """Repeats `run(**harness_options)` with changes to the stream that the receiver lacks."""
+
+    def __init__(self, run: Callable[..., object], receiver_index: int, primary_index: int) -> None:
+        self.draw_sizes: dict[int, int] = {}
+        self.missing_draw_index: int | None = None
+        self._run = run
+        self._receiver_index = receiver_index
+        self._primary_index = primary_index
+        self._unknown_seed = None
+
+    def count_unpadded_words(self) -> int:
+        self.receive_words()  # Finds the unknown seed.
+        baseline, generator, effects = self.receive_words(), np.random.default_rng(0), []
+        for index, size in reversed(self.draw_sizes.items()):
+            flips = 1 << generator.integers(0, 64, size)
+            noise = generator.integers(-(2**63), 2**63, size)
+            changes = self.receive_words(index, flips) ^ baseline
+            is_affected = (self.receive_words(index, noise) != baseline) | (changes != 0)
+            effects.append((Counter(flips.tolist()), changes & -changes, is_affected))
+        is_unpadded, previous_count = np.ones(len(baseline), bool), None
+        while previous_count != (previous_count := int(is_unpadded.sum())):
+            for flip_counts, lowest_changes, is_affected in effects:
+                if Counter(lowest_changes[is_affected & is_unpadded].tolist()) <= flip_counts:
+                    is_unpadded &= ~is_affected
+        assert len(baseline)
+        return previous_count
+
+    def receive_words(self, varied_index: int | None = None, xor_words: Words | None = None):
+        experiment, received = self, []
+
+        class VariedStream(Stream):
+            def __init__(self, seed):
+                super().__init__(seed)
+                self.seed, self._indexes = seed, itertools.count()
+
+            def draw_words(self, shape):
+                words, index = super().draw_words(shape), next(self._indexes)
+                if self.seed == experiment._unknown_seed:
+                    experiment.draw_sizes[index] = words.size
+                    if index == varied_index:
+                        words ^= xor_words.reshape(words.shape)
+                    words *= index != experiment.missing_draw_index
+                return words
+
+        def create_engine(server_index, primary_index, stream, link):
+            if server_index == self._receiver_index:
+                link = RecordingLink(link, received)
+            else:
+                self._unknown_seed = stream.seed
+            return ServerEngine(server_index, primary_index, stream, link)
+
+        with pytest.MonkeyPatch.context() as patch:
+            patch.setattr(mpc_harness, "ServerEngine", create_engine)
+            self._run(primary_index=self._primary_index, stream_type=VariedStream)
+        return np.concatenate(received)
+
+
+def create_model(directory, job_name: str) -> SplitModel:
+    return SplitModel(load_job(create_job_workspace(directory, job_name).job_path))
+
+
+def create_row_run(model: SplitModel, kind: str) -> Callable[..., object]:
+    generator, data = np.random.default_rng(0), model.job.data
+    rows = Rows(
+        encode_fixed(generator.normal(size=(ROW_COUNT, len(data.numeric))), 16),
+        np.zeros((ROW_COUNT, len(data.categorical)), np.int64),
+        np.arange(ROW_COUNT) % 2.0,
+    )
+    chunk = Chunk(rows, np.arange(ROW_COUNT))
+    silo_weights = model.silo.encode_weights(model.silo.create_initial_weights())
+    server = model.server
+    state = server.optimizer.create_state(server.layout.create_initial_weights(model.job.seed))
+
+    async def run_program(engine, weights):
+        await ROW_PROGRAMS[kind](engine, model, await engine.mask(weights), ROW_COUNT)
+
+    def run(**options):
+        owner = OWNERS[kind](model, silo_weights, chunk, 1, lambda term: None)
+        mpc_harness.run_on_shares(run_program, state[0], owner=owner, **options)
+
+    return run
+
+
+@pytest.mark.parametrize("indexes", [*RECEIVER_AND_PRIMARY_INDEXES, (0, 1), (1, 1)], ids=str)
+@pytest.mark.parametrize("kind", ROW_PROGRAMS)
+@pytest.mark.parametrize(
+    "job_name", ["linear_server", "one_hidden_layer", "two_hidden_layers_adam"]
+)
+def test_row_programs_pad_every_word(tmp_path, job_name, kind, indexes):
+    run = create_row_run(create_model(tmp_path, job_name), kind)
+    assert Experiment(run, *indexes).count_unpadded_words() == 0
+
+
+@pytest.mark.parametrize("indexes", RECEIVER_AND_PRIMARY_INDEXES, ids=str)
+@pytest.mark.parametrize("job_name", ["one_hidden_layer", "no_silo_layers_adam"])
+def test_parameter_programs_pad_every_word(tmp_path, job_name, indexes):
+    model = create_model(tmp_path, job_name)
+    for task in list_parameter_tasks(model, "step"):
+
+        def run(task=task, **options):
+            async def run_program(engine, operands):
+                await run_parameter_program(engine, model, "step", 1, task.program_name, operands)
+
+            mpc_harness.run_on_shares(run_program, np.ones(task.shape, np.int64), **options)
+
+        assert Experiment(run, *indexes).count_unpadded_words() == 0, task.program_name
+
+
+@pytest.mark.parametrize("indexes", RECEIVER_AND_PRIMARY_INDEXES, ids=str)
+def test_check_detects_each_single_missing_mask(tmp_path, indexes):
+    run = create_row_run(create_model(tmp_path, "linear_server"), "step")
+    experiment = Experiment(run, *indexes)
+    assert experiment.count_unpadded_words() == 0
+    for index in [index for index, size in experiment.draw_sizes.items() if size]:
+        experiment.missing_draw_index = index
+        assert experiment.count_unpadded_words() > 0, f"draw {index}"
