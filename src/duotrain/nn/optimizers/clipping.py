@@ -14,10 +14,9 @@ import numpy as np
 from duotrain.config.job import Job
 from duotrain.mpc.engine import VIEW_SHIFT, Engine, T
 from duotrain.nn.optimizers.gradient import (
-    CLIP_FACTOR_BITS,
     MAX_GRADIENT_SUM,
-    create_budget_error,
     get_bit_count,
+    get_clip_factor_bits,
     shift_right,
 )
 from duotrain.nn.optimizers.inverse_root import (
@@ -27,38 +26,44 @@ from duotrain.nn.optimizers.inverse_root import (
 )
 from duotrain.ring.types import Words
 
-MAX_LIMB_COUNT = 4
 NORM_PRECISION_BITS = 12
 NORM_EPSILON = 1e-6  # As in torch.nn.utils.clip_grad_norm_.
-GUARD_BITS = 20  # They keep a small factor accurate until its final rounding.
-VIEW_ERROR_BITS = 17  # A view omits the sums that add less than 2**VIEW_ERROR_BITS to it.
+RATIO_BITS = 46  # They keep a small factor accurate until its final rounding.
+VIEW_ERROR_BITS = 17  # A view omits the sums that add about 2**VIEW_ERROR_BITS or less.
 
 
 class GradientClipper:
-    summary_size = 2 * MAX_LIMB_COUNT - 1
+    """Computes the factor of torch.nn.utils.clip_grad_norm_ from sums over slices."""
 
     def __init__(self, job: Job, parameter_count: int) -> None:
         if job.training.max_grad_norm is None:
             raise ValueError("GradientClipper needs a job that sets max_grad_norm")
         self._max_norm = job.training.max_grad_norm
+        self.factor_bits = get_clip_factor_bits(self._max_norm)
         self._batch_size = job.training.batch_size
         count_bits = parameter_count.bit_length()
-        # MAX_LIMB_COUNT * parameter_count products of limbs within 2**(limb_bits - 1) fit 2**61.
+        # Limbs are within 2**(limb_bits - 1). There are at most 6, so a sum of one power's products
+        # over all parameters is within 1.5 * 2**61.
         self._limb_bits = min((61 - count_bits) // 2, 24)
         # Rounding to this many fraction bits changes the norm by under 2**-13 * max_grad_norm.
         norm_bits = get_bit_count(self._max_norm * self._batch_size) - 1
         self._fraction_bits = max(0, NORM_PRECISION_BITS + (count_bits + 1) // 2 - norm_bits)
+        self.summary_size = 2 * self._count_limbs(0) - 1
         largest_power_bits = (self.summary_size - 1) * self._limb_bits
         self._view_count = 1 + -(-largest_power_bits // VIEW_SHIFT)
+
+    def _count_limbs(self, gradient_fraction_bits: int) -> int:
+        bit_count = MAX_GRADIENT_SUM.bit_length() - gradient_fraction_bits + self._fraction_bits
+        return max(1, -(-bit_count // self._limb_bits))
 
     async def sum_squares(
         self, engine: Engine[T], gradient_slice: T, gradient_fraction_bits: int
     ) -> T:
         """Return this slice's term of the summary. Each element is rounded by itself."""
+        if not 0 <= gradient_fraction_bits <= 61:
+            raise ValueError(f"gradient_fraction_bits is {gradient_fraction_bits}, not 0 to 61")
         shift = gradient_fraction_bits - self._fraction_bits
-        limb_count = max(1, -(-(MAX_GRADIENT_SUM.bit_length() - shift) // self._limb_bits))
-        if limb_count > MAX_LIMB_COUNT:
-            raise create_budget_error("raise max_grad_norm or lower precision.gradient_scale")
+        limb_count = self._count_limbs(gradient_fraction_bits)
         # prefixes[i] is the value without its i lowest limbs. It may wrap, but a limb cannot.
         prefixes, value, dropped_bits = [], gradient_slice, 0
         for index in range(limb_count):
@@ -75,19 +80,19 @@ class GradientClipper:
         return summary
 
     async def compute_factor(self, engine: Engine[T], total: T) -> T:
-        """Return min(1, max_grad_norm / (norm + NORM_EPSILON)) with CLIP_FACTOR_BITS."""
+        """Return min(1, max_grad_norm / (norm + NORM_EPSILON)) with `factor_bits` fraction bits."""
         views = await engine.gather(
             *(self._compute_view(engine, total, index) for index in range(self._view_count))
         )
         ratio, _ = await evaluate_inverse_root(
             engine, engine.concatenate(views).reshape((-1, 1)), self._table
         )
-        one = 2 ** (CLIP_FACTOR_BITS + GUARD_BITS)
-        reduction = await engine.mask(engine.add_constant(-ratio, one))
+        reduction = await engine.mask(engine.add_constant(-ratio, 2**RATIO_BITS))
         is_clipped, rounded = await engine.gather(
-            engine.is_positive(reduction, one.bit_length()), engine.truncate(reduction, GUARD_BITS)
+            engine.is_positive(reduction, RATIO_BITS + 1),
+            engine.truncate(reduction, RATIO_BITS - self.factor_bits),
         )
-        return engine.add_constant(-await engine.select(is_clipped, rounded), 2**CLIP_FACTOR_BITS)
+        return engine.add_constant(-await engine.select(is_clipped, rounded), 2**self.factor_bits)
 
     async def _compute_view(self, engine: Engine[T], total: T, view_index: int) -> T:
         """Return a view of the squared norm, as `Engine.look_up` takes it."""
@@ -106,10 +111,10 @@ class GradientClipper:
     def _table(self) -> Words:
         words_per_unit = math.ldexp(self._batch_size, self._fraction_bits)
         max_norm, epsilon = self._max_norm * words_per_unit, NORM_EPSILON * words_per_unit
-        one = 2 ** (CLIP_FACTOR_BITS + GUARD_BITS)
         exponents = list_exponents(self._view_count)
         # Below the limit the ratio has no bound, so those exponents get the constant 1.
         may_clip = np.sqrt(np.ldexp(2.0, exponents)) + epsilon > max_norm
-        table = fit_coefficients(exponents, may_clip * (one * max_norm), epsilon)
-        table[~may_clip, 0] = one
+        numerators = np.where(may_clip, math.ldexp(max_norm, RATIO_BITS), 0.0)
+        table = fit_coefficients(exponents, numerators, epsilon)
+        table[~may_clip, 0] = 2**RATIO_BITS
         return table

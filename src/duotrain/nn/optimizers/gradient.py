@@ -8,17 +8,23 @@ from duotrain.mpc.engine import Engine, T
 from duotrain.nn.optimizers.velocity import GRADIENT_LIMIT
 
 MAX_GRADIENT_SUM = 2**61
-CLIP_FACTOR_BITS = 26
+MAX_CLIP_FACTOR_BITS = 26
 CLIP_MARGIN = 1.01
 """A clipped element exceeds max_grad_norm by less than this factor, plus the factor's rounding."""
 
 TRUNCATION_BOUND = 0.999 * 2**62
-"""`Engine.truncate` accepts this magnitude for every shift up to 52."""
+MAX_SHIFT = 52
+"""`Engine.truncate` accepts TRUNCATION_BOUND for every shift up to this."""
 
 
 def get_bit_count(bound: float) -> int:
     """Return the least integer n with bound < 2**n, without the platform's `log2`."""
     return math.frexp(bound)[1]
+
+
+def get_clip_factor_bits(max_norm: float) -> int:
+    """Return the factor's fraction bits. They leave the gradient a resolution of about 2**-34."""
+    return MAX_CLIP_FACTOR_BITS - max(0, get_bit_count(max_norm) - 1)
 
 
 def get_excess_bits(bound: float, limit: float) -> int:
@@ -58,21 +64,22 @@ class GradientPlan:
         real_bound = sum_bound * unit
         max_norm = job.training.max_grad_norm
         self._is_clipped = max_norm is not None
+        factor_bits = 0 if max_norm is None else get_clip_factor_bits(max_norm)
         if max_norm is not None:
             # The product with the factor is small whenever the gradient is large, so its scale
             # follows from max_norm.
-            real_bound = CLIP_MARGIN * min(real_bound, max_norm + real_bound / 2**CLIP_FACTOR_BITS)
+            real_bound = CLIP_MARGIN * min(real_bound, max_norm + real_bound / 2**factor_bits)
         real_bound += decay_per_weight_word * weight_bound
         # Rounding the gradient and the decay coefficient adds less than the slack.
-        slack = 2**CLIP_FACTOR_BITS + weight_bound
+        slack = 2**factor_bits + weight_bound
         shift = get_excess_bits(real_bound / unit, GRADIENT_LIMIT - slack)
         if not self._is_clipped:
             shift = max(shift, 0)
         self.unit = math.ldexp(unit, shift)
         self.bound = real_bound / self.unit + slack
-        self._shift = shift + CLIP_FACTOR_BITS * self._is_clipped
+        self._shift = shift + factor_bits
         self._decay = round(decay_per_weight_word / self.unit)
-        if self._shift > 52:
+        if self._shift > MAX_SHIFT:
             raise create_budget_error("lower weight_decay")
 
     async def compute_gradient(
@@ -83,7 +90,7 @@ class GradientPlan:
         gradient = await shift_right(engine, gradient_sum, self._shift)
         if clip_factor is not None:
             operands = await engine.mask(engine.concatenate([gradient, clip_factor]))
-            gradient = engine.multiply(operands[:-1], operands[-1:])
+            gradient = await engine.absorb_offset(engine.multiply(operands[:-1], operands[-1:]))
         if self._decay:
             gradient = gradient + weights * self._decay
         return gradient

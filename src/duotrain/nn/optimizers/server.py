@@ -97,7 +97,7 @@ class ServerOptimizer:
         if rates.weight_rate:
             decay = round(math.ldexp(rates.weight_rate, self._residual_bits))
             residual = residual - weights * decay
-        residual = await engine.absorb_offset(residual)
+        residual = await engine.absorb_offset(residual)  # Once, for both of its uses.
         carry = await engine.truncate(residual, self._residual_bits)
         rows = [weights + carry, residual - carry * 2**self._residual_bits, *slots]
         result: T = engine.concatenate(rows).reshape(state.shape)

@@ -24,18 +24,19 @@ class FixedSgd:
         self._rule = rule
         self._shift = COEFFICIENT_BITS + get_bit_count(1 / (1 - rule.momentum))
         self._velocity = FixedVelocity(rule.momentum, self._shift, gradient.bound)
-        self._velocity_unit = math.ldexp(gradient.unit, self._shift)
+        self.resolution = math.ldexp(gradient.unit, self._shift)
+        """The unit of the velocity, as a mean gradient."""
         self.slot_count = 1 if rule.momentum else 0
         # Nesterov's gradient + momentum * velocity has the velocity's bound too. The margin covers
         # the rounding of the coefficients.
-        self.change_bound = 1.01 * rule.spec.lr * self._velocity.bound * self._velocity_unit
+        self.change_bound = 1.01 * rule.spec.lr * self._velocity.bound * self.resolution
 
     async def compute_change(
         self, engine: Engine[T], slots: T, gradient: T, step: int, fraction_bits: int
     ) -> tuple[T, list[T]]:
         """Return what to subtract from the weights, with fraction_bits, and the new slots."""
         rates = self._rule.compute_rates(step)
-        scale = math.ldexp(self._velocity_unit, fraction_bits)
+        scale = math.ldexp(self.resolution, fraction_bits)
         rate = round((rates.velocity_rate + rates.gradient_rate) * scale)
         if not self.slot_count:
             return await engine.truncate(gradient, self._shift) * rate, []

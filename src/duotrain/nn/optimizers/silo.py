@@ -3,7 +3,7 @@
 import numpy as np
 
 from duotrain.config.job import Job
-from duotrain.nn.optimizers.gradient import CLIP_FACTOR_BITS
+from duotrain.nn.optimizers.gradient import get_clip_factor_bits
 from duotrain.nn.optimizers.rule import StepRates, UpdateRule
 from duotrain.ring.types import Floats, Words
 
@@ -21,6 +21,7 @@ class SiloOptimizer:
     def __init__(self, job: Job, gradient_fraction_bits: int) -> None:
         self._rule = rule = UpdateRule(job.training)
         self._gradient_unit = 2.0**-gradient_fraction_bits / job.training.batch_size
+        self._factor_bits = get_clip_factor_bits(job.training.max_grad_norm or 1)
         self.slot_count = 3 if rule.is_adaptive else 2 if rule.momentum else 1
 
     def create_state(self, weights: Floats) -> Floats:
@@ -38,7 +39,7 @@ class SiloOptimizer:
         """Apply a 1-based step in place."""
         rates, unit = self._rule.compute_rates(step), self._gradient_unit
         if clip_factor is not None:
-            unit *= int(clip_factor[0]) / 2**CLIP_FACTOR_BITS
+            unit *= int(clip_factor[0]) / 2**self._factor_bits
         scratch = np.empty((2, min(BLOCK_SIZE, gradient_sum.size)))
         for start in range(0, gradient_sum.size, BLOCK_SIZE):
             block = state[:, start : start + BLOCK_SIZE]
