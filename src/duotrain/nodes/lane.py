@@ -10,6 +10,7 @@ import numpy as np
 from duotrain.commit.fingerprints import FingerprintLog
 from duotrain.concurrency import Notifier, run_all
 from duotrain.data.statistics import Statistics
+from duotrain.errors import DataError, StorageError
 from duotrain.net.connection import Connection
 from duotrain.net.endpoint import Endpoint
 from duotrain.nodes import messages
@@ -17,6 +18,7 @@ from duotrain.nodes.failures import describe_failure
 from duotrain.nodes.lane_attempt import LaneAttempt, LaneContext
 from duotrain.nodes.lane_messages import (
     Command,
+    DataUnavailable,
     Event,
     LaneMemory,
     LaneSettings,
@@ -87,8 +89,8 @@ class Lane:
 
     def send_command(self, command: Command) -> None:
         match command:
-            case OpenTables(mean, std):
-                self._context.data.open_tables(Statistics(np.array(mean), np.array(std)))
+            case OpenTables():
+                self._open_tables(command)
             case Prepare(attempt_id):
                 attempt = LaneAttempt(self._context, command)
                 self._attempts[attempt_id] = attempt, asyncio.create_task(self._run(attempt))
@@ -97,9 +99,20 @@ class Lane:
             case messages.Close(attempt_id):
                 self._close_attempt(attempt_id)
 
+    def _open_tables(self, command: OpenTables) -> None:
+        """A restarted child process must find the content that the main process scanned."""
+        data = self._context.data
+        data.file_digests = command.file_digests
+        try:
+            data.open_tables(Statistics(np.array(command.mean), np.array(command.std)))
+        except (DataError, StorageError) as error:
+            self._send_event(DataUnavailable(str(error)))
+
     async def _run(self, attempt: LaneAttempt) -> None:
         try:
             await attempt.run()
+        except (DataError, StorageError) as error:
+            self._send_event(DataUnavailable(str(error)))
         except Exception as error:
             self._send_event(describe_failure(attempt.id, error))
 

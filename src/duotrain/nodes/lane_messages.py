@@ -34,6 +34,7 @@ class LaneSettings(msgspec.Struct, frozen=True):
 class OpenTables(msgspec.Struct, frozen=True, tag=True):
     mean: list[float]
     std: list[float]
+    file_digests: list[bytes]
 
 
 class Prepare(msgspec.Struct, frozen=True, tag=True):
@@ -60,8 +61,14 @@ class SumReady(msgspec.Struct, frozen=True, tag=True):
     name: Sum
 
 
+class DataUnavailable(msgspec.Struct, frozen=True, tag=True):
+    """The lane cannot read the silo's rows. The reason may quote a cell, so it stays here."""
+
+    reason: str
+
+
 Command = OpenTables | Prepare | Start | Close
-Event = SumReady | Failure
+Event = SumReady | DataUnavailable | Failure
 ChildCommand = Command | Ping
 ChildEvent = Event | Pong
 

@@ -14,16 +14,15 @@ from duotrain.commit.fingerprints import FingerprintLog
 from duotrain.commit.silo_head import SiloHeadStore
 from duotrain.concurrency import Notifier, run_all, run_first, run_in_daemon_thread
 from duotrain.config.job import get_job_hash
-from duotrain.errors import DuotrainError, HaltError
+from duotrain.errors import DataError, DuotrainError, HaltError
 from duotrain.net.connection import Connection
 from duotrain.net.endpoint import Endpoint
-from duotrain.net.errors import PeerRefused
 from duotrain.nodes import messages
 from duotrain.nodes.disk_space import retry_while_disk_is_full
 from duotrain.nodes.failures import describe_failure
 from duotrain.nodes.lane import open_silo_data
 from duotrain.nodes.lane_group import LaneGroup
-from duotrain.nodes.lane_messages import Event, LaneSettings, OpenTables, SumReady
+from duotrain.nodes.lane_messages import DataUnavailable, Event, LaneSettings, OpenTables, SumReady
 from duotrain.nodes.links import open_endpoint, refuse_message
 from duotrain.nodes.mailbox import Mailbox
 from duotrain.nodes.monitor import Monitor
@@ -107,7 +106,8 @@ class Silo:
             await self._changes.wait_until(lambda: self._follower.record)
             statistics = self._follower.state.statistics
             await run_in_daemon_thread(lambda: self._data.open_tables(statistics))
-            lanes.broadcast(OpenTables(statistics.mean.tolist(), statistics.std.tolist()))
+            mean, std = statistics.mean.tolist(), statistics.std.tolist()
+            lanes.broadcast(OpenTables(mean, std, self._data.file_digests))
             self._has_open_tables = True
             self._changes.notify()
 
@@ -118,12 +118,9 @@ class Silo:
     async def _run_session(self, hello: messages.SiloHello) -> None:
         servers, connections, inbox = self._options.consortium.servers, self._connections, Mailbox()
 
-        welcomed: set[int] = set()  # A refusal before the welcome concerns the data, and is final.
-
         async def serve_connection(index: int) -> None:
             def handle_message(message: Any, payload: Words) -> None:
                 if isinstance(message, messages.Welcome | messages.ReleasedHalf | messages.Release):
-                    welcomed.add(index)
                     inbox.put(index, (message, payload))
                 else:
                     self._handle_message(connection, message)
@@ -133,8 +130,6 @@ class Silo:
             connections.insert(index, connection)
             connection.set_handler(handle_message)
             await connection.wait_closed()
-            if isinstance(connection.close_error, PeerRefused) and index not in welcomed:
-                raise HaltError(connection.close_error.reason)
 
         self._monitor.set_state("connecting", [server.name for server in servers])
         try:
@@ -252,6 +247,9 @@ class Silo:
             orchestrator.send(describe_failure(spec.id, error))
 
     def _handle_lane_event(self, event: Event) -> None:
+        if isinstance(event, DataUnavailable):
+            self._finish(DataError(event.reason))
+            return
         for attempt_id, (attempt, _) in self._attempts.items():
             if isinstance(event, SumReady):
                 if event.attempt_id == attempt_id:

@@ -73,8 +73,17 @@ class SiloRegistry:
     async def serve_silo(self, connection: Connection) -> None:
         link = SiloLink(connection, self._indexes[connection.peer_name], self._source)
         await self._ledger.check_silo_head(link.hello.head, link.name)
-        if refusal := self._find_refusal(link):
-            connection.refuse(refusal)
+        if self._has_changed_data(link):
+            reason = (
+                f"the data of {link.name} differs from the data that this run began with; "
+                "restore its data files and identity, or start a new run"
+            )
+            connection.send(messages.Finish(reason))  # After a refusal alone, it would retry.
+            connection.refuse(reason)
+            return
+        if len(self.links[link.silo_index]) >= MAX_REPLICA_COUNT:
+            # Half-open connections count until they time out, so a retry can succeed.
+            connection.refuse(f"{link.name} already has {MAX_REPLICA_COUNT} replicas; stop one")
             return
         self._add_link(link)
         try:
@@ -87,20 +96,11 @@ class SiloRegistry:
             self.on_disconnection(link)
             self._changes.notify()
 
-    def _find_refusal(self, link: SiloLink) -> str | None:
+    def _has_changed_data(self, link: SiloLink) -> bool:
         index, digest = link.silo_index, link.hello.table_digest
-        if len(self.links[index]) >= MAX_REPLICA_COUNT:
-            return f"{link.name} already has {MAX_REPLICA_COUNT} replicas; stop one"
         if self._setup_roster:
-            is_changed = digest != self._setup_roster[index].table_digest
-        else:
-            is_changed = digest != self.hellos.get(index, link.hello).table_digest
-        if is_changed:
-            return (
-                f"the data of {link.name} differs from the data that this run began with; "
-                "restore its data files and identity, or start a new run"
-            )
-        return None
+            return digest != self._setup_roster[index].table_digest
+        return digest != self.hellos.get(index, link.hello).table_digest
 
     def _add_link(self, link: SiloLink) -> None:
         self.links[link.silo_index].append(link)

@@ -56,7 +56,8 @@ class SiloData:
         isolate: bool = True,
     ) -> None:
         self._isolate = isolate
-        self._digests: list[bytes] = []
+        self.file_digests: list[bytes] = []
+        """The content that `open_tables` requires. A process that does not scan must set it."""
         self._job = job
         self._files = [(path, cache_directory / "training")]
         if validation_path is not None:
@@ -67,22 +68,23 @@ class SiloData:
         training, *others = summaries = [
             scan_table(self._job, *file, isolate=self._isolate) for file in self._files
         ]
-        self._digests = [summary.content_digest for summary in summaries]
-        digest = hashlib.sha256(b"".join(self._digests)).digest()
+        self.file_digests = [summary.content_digest for summary in summaries]
+        digest = hashlib.sha256(b"".join(self.file_digests)).digest()
         validation_row_count = sum(summary.row_count for summary in others)
         return DataSummary(training.row_count, validation_row_count, digest, training.moments)
 
     def open_tables(self, statistics: Statistics) -> None:
-        self._tables = [
+        tables = [
             open_table(self._job, path, statistics, cache, isolate=self._isolate)
             for path, cache in self._files
         ]
-
-        for table, digest, (path, _) in zip(self._tables, self._digests, self._files, strict=False):
+        expected = zip(self._files, self.file_digests, strict=True)
+        for table, ((path, _), digest) in zip(tables, expected, strict=True):
             if table.content_digest != digest:
                 raise DataError(
                     f"{path} changed while this silo was running; restore it and restart"
                 )
+        self._tables = tables
 
     def get_validation_indexes(self, stream: BatchStream, silo_index: int) -> Words:
         """Return the local indexes of the held-out rows and of the validation file's rows."""
