@@ -42,8 +42,9 @@ class Control:
         self._history_path.touch()
         source = PACKAGE_DIRECTORY / "preload.c"
         subprocess.run(["cc", "-shared", "-fPIC", "-o", self.library_path, source], check=True)
+        paths = filter(None, [str(PACKAGE_DIRECTORY.parent), os.environ.get("PYTHONPATH")])
         return [
-            *("env", f"LD_PRELOAD={self.library_path}", f"PYTHONPATH={PACKAGE_DIRECTORY.parent}"),
+            *("env", f"LD_PRELOAD={self.library_path}", f"PYTHONPATH={os.pathsep.join(paths)}"),
             *(sys.executable, "-m", "fault_injection.node"),
             *(str(self.directory), str(run_directory), planted_bug),
         ]

@@ -10,6 +10,7 @@ import ctypes
 import functools
 import os
 import signal
+import time
 from collections.abc import Callable, Iterator
 from typing import Any
 
@@ -20,6 +21,7 @@ from fault_injection.control import Control
 
 # The fields that the history keeps of a sent message. Other types are only kill points.
 MESSAGE_FIELDS: dict[str, Callable[[Any], dict[str, Any]]] = {
+    "SiloHello": lambda message: {},
     "Begin": lambda message: {"hash": message.head_hash.hex()},
     "ChainCommit": lambda message: {"hash": message.record_hash.hex()},
     "ChainAcknowledgement": lambda message: {"hash": message.record_hash.hex()},
@@ -63,8 +65,8 @@ class Hooks:
             self._hook_step_limit()
 
     def _record_event(self, event: str, **fields: object) -> None:
-        header = {"node": self._node_name, "process_id": os.getpid(), "event": event}
-        self._control.append_event(header | fields)
+        header = {"node": self._node_name, "process_id": os.getpid(), "time": time.time()}
+        self._control.append_event(header | {"event": event} | fields)
 
     def _reach_point(self, point: str) -> None:
         if self._control.claim_kill(self._node_name, point):

@@ -1,4 +1,4 @@
-"""A loopback TCP proxy that partitions, resets and half-closes the links between parties."""
+"""A loopback TCP proxy that partitions, corrupts, resets and half-closes the links between parties."""
 
 import asyncio
 import contextlib
@@ -23,6 +23,7 @@ class Proxy:
 
     def __init__(self) -> None:
         self._blocked_directions: set[tuple[str, str]] = set()
+        self._corrupted_directions: set[tuple[str, str]] = set()
         self._links: set[_Link] = set()
         self._servers: list[asyncio.Server] = []
         self._loop = asyncio.new_event_loop()
@@ -52,6 +53,9 @@ class Proxy:
     def block_direction(self, sender_name: str, receiver_name: str) -> None:
         self._blocked_directions.add((sender_name, receiver_name))
 
+    def corrupt_next_segment(self, sender_name: str, receiver_name: str) -> None:
+        self._corrupted_directions.add((sender_name, receiver_name))
+
     def heal_partitions(self) -> None:
         self._blocked_directions.clear()
 
@@ -61,7 +65,7 @@ class Proxy:
         async def abort_transports() -> None:
             for link in list(self._links):
                 if {party for party, _ in link.writers_by_party} == {name, peer_name}:
-                    link.is_half_open = is_half_open
+                    link.is_half_open |= is_half_open
                     dict(link.writers_by_party)[name].transport.abort()
 
         self._run(abort_transports())
@@ -94,6 +98,9 @@ class Proxy:
                 await asyncio.sleep(0.01)
             if not content:
                 break
+            if direction in self._corrupted_directions:
+                self._corrupted_directions.remove(direction)
+                content = content[:-1] + bytes([content[-1] ^ 1])
             if not link.is_half_open and not writer.is_closing():
                 writer.write(content)
         if not link.is_half_open:

@@ -35,6 +35,7 @@ class RandomFaults:
             self._pause_node,
             self._partition_link,
             self._reset_link,
+            self._corrupt_link,
             self._fill_server_disk,
             self._replace_disk,
         ]
@@ -52,7 +53,7 @@ class RandomFaults:
 
     def _choose_link(self) -> list[str]:
         server = self._generator.choice(SERVER_NAMES)
-        peer = self._generator.choice([name for name in self._party_names if name != server])
+        peer = self._generator.choice(self._party_names)  # A server's peer may be its workers.
         return self._generator.sample([server, peer], 2)
 
     def _kill_nodes(self) -> Iterator[None]:
@@ -82,6 +83,10 @@ class RandomFaults:
         yield
         self._run.proxy.reset_links(*self._choose_link())
 
+    def _corrupt_link(self) -> Iterator[None]:
+        self._run.proxy.corrupt_next_segment(*self._choose_link())
+        yield
+
     def _fill_server_disk(self) -> Iterator[None]:
         flag_path = self._run.control.get_full_flag_path(self._generator.choice(SERVER_NAMES))
         flag_path.touch()
@@ -110,6 +115,7 @@ def create_random_job(generator: random.Random) -> dict[str, Any]:
             "export_interval": generator.choice([7, 100]),
             "straggler_policy": generator.choice(["wait", "wait", "defer"]),
             "min_contributing_silos": 1,
+            **generator.choice([{}, {"optimizer": {"type": "adam"}, "max_grad_norm": 0.1}]),
         },
         "validation": {"interval": generator.choice([2, 9])},
     }
