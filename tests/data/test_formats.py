@@ -13,6 +13,7 @@ from data_fixtures import assert_rows_equal, create_job, load_rows
 from duotrain.config.job import CategoricalSpec
 from duotrain.data import csv_reader, reader
 from duotrain.data.categories import CategoryEncoder
+from duotrain.data.features import prepare_rows
 from duotrain.data.statistics import Statistics
 from duotrain.errors import DataError
 
@@ -222,5 +223,6 @@ def test_labels_are_checked_against_the_loss(tmp_path, loss, width, valid, inval
 def test_scoring_needs_no_label_and_keeps_all_null_rows(tmp_path):
     path = tmp_path / "new.csv"
     path.write_text("id,x\n1,5\n2,\n3,1\n")
-    (rows,) = reader.read_rows(create_job(), path, Statistics(np.array([3.0]), np.array([2.0])))
+    (batch,) = reader.read_values(create_job(), path, has_labels=False)
+    rows = prepare_rows(create_job(), path, batch, Statistics(np.array([3.0]), np.array([2.0])))
     assert rows.numeric.ravel().tolist() == [2**16, 0, -(2**16)]

@@ -16,13 +16,10 @@ from duotrain.data.features import (
     ColumnLocation,
     ValueBatch,
     check_labels,
-    prepare_rows,
     transform_numbers,
 )
 from duotrain.data.files import CSV_SUFFIXES, PARQUET_SUFFIXES, create_read_error
 from duotrain.data.parquet_reader import read_parquet_cells
-from duotrain.data.rows import Rows
-from duotrain.data.statistics import Statistics
 from duotrain.errors import DataError
 
 _BATCH_VALUE_COUNT = 2**21
@@ -30,14 +27,8 @@ _MAX_BATCH_ROW_COUNT = 2**16
 _TEXT_THREAD_COUNT = 4
 
 
-def read_rows(job: Job, path: Path, statistics: Statistics) -> Iterator[Rows]:
-    """Yield the file's rows in order, for scoring. No label column is read; labels are 0."""
-    for batch in read_values(job, path, has_labels=False):
-        yield prepare_rows(job, path, batch, statistics)
-
-
 def read_values(job: Job, path: Path, *, has_labels: bool = True) -> Iterator[ValueBatch]:
-    """Yield non-empty batches of checked values."""
+    """Yield non-empty batches of checked values. Without `has_labels`, every label is 0."""
     names = job.data.column_names if has_labels else job.data.column_names[:-1]
     encoders = {name: CategoryEncoder(spec) for name, spec in job.data.categorical.items()}
 
