@@ -92,45 +92,37 @@ def find_key_reuse(capture: Capture) -> list[str]:
     """Check each construction of a stream against the two legitimate lifetimes of a key.
 
     A key from the operating system has one stream at one silo and one at one server. A key from a
-    server's storage key names one attempt. It has one stream, at that server, until either server's
-    record of the attempt fixes the ciphertext. Later streams unmask that ciphertext.
+    server's storage key masks one value, and may unmask it any number of times. A call site masks
+    if it is ever a server's first to use a key, and no key may reach such a site again.
     """
     identities = capture.workspace.run_directory / "identities"
     owners = {load_identity(identities / name).storage_key: name for name in SERVER_NAMES}
     root_counts = Counter(event.fields[0] for event in capture.find_events("generate"))
-    parents = {event.fields[0]: event.fields[1:] for event in capture.find_events("derive")}
+    parents = dict(event.fields for event in capture.find_events("derive"))
     findings = {"a root seed repeats" for count in root_counts.values() if count > 1}
-    recorded_digests, recorders, used_keys, positions = {}, set(), set(), {}
-    for event in capture.events:
-        if event.kind == "record":
-            attempt_id, _, digests = event.fields
-            has_other_payloads = recorded_digests.setdefault(attempt_id, digests) != digests
-            if has_other_payloads or (event.party, attempt_id) in recorders:
-                findings.add("an attempt ID has two records")
-            recorders.add((event.party, attempt_id))
-        elif event.kind == "draw":
-            key, offset, word = event.fields
-            # A chance collision among a million words is too likely unless it is at one offset.
-            if positions.setdefault((word, offset), key) != key:
-                findings.add("two keys have the same keystream")
-        elif event.kind == "stream":
-            root, labels = (key := event.fields[0]), []
-            while root in parents:
-                root, parent_labels = parents[root]
-                labels += parent_labels
-            is_server = event.party in SERVER_NAMES
-            if root in root_counts:
-                if (key, is_server) in used_keys:
-                    findings.add("a silo's key has a second stream")
-            elif root not in owners:
-                findings.add("a key derives from neither a fresh seed nor a storage key")
-            elif is_server and owners[root] != event.party:
-                findings.add("a server has a key of the other server")
-            elif not any(label in recorded_digests for label in labels) and (
-                (key, True) in used_keys or not is_server
-            ):
-                findings.add("a storage mask has a second stream before its record exists")
-            used_keys.add((key, is_server))
+    used_keys, masking_sites, later_sites = set(), set(), set()
+    for event in capture.find_events("stream"):
+        key, call_site = event.fields
+        root, is_server = key, event.party in SERVER_NAMES
+        while root in parents:
+            root = parents[root]
+        is_used = (key, is_server) in used_keys
+        used_keys.add((key, is_server))
+        if root in root_counts:
+            findings.update(["a silo's key has a second stream"] * is_used)
+        elif root not in owners:
+            findings.add("a key derives from neither a fresh seed nor a storage key")
+        elif is_server and owners[root] != event.party:
+            findings.add("a server has a key of the other server")
+        elif is_server:
+            (later_sites if is_used else masking_sites).add(call_site)
+    findings.update(f"a storage mask is reused at {site}" for site in masking_sites & later_sites)
+    records = Counter((event.party, event.fields[0]) for event in capture.find_events("record"))
+    findings.update("an attempt ID has two records" for count in records.values() if count > 1)
+    keys_by_word = {}
+    for key, offset, word in (event.fields for event in capture.find_events("draw")):
+        if keys_by_word.setdefault((offset, word), key) != key:
+            findings.add("two keys have the same keystream")
     return sorted(findings)
 
 

@@ -9,6 +9,7 @@ import itertools
 import os
 import sys
 import time
+import traceback
 from pathlib import Path
 from typing import Any
 
@@ -91,15 +92,14 @@ def _record_randomness(recorder: Recorder) -> None:
     @wrap_function(Seed, "derive")
     def derive(original, parent, *labels):
         seed = original(parent, *labels)
-        byte_labels = [label for label in labels if isinstance(label, bytes)]
-        recorder.record_event("derive", seed.key, parent.key, byte_labels)
+        recorder.record_event("derive", seed.key, parent.key)
         return seed
 
     @wrap_function(Stream, "__init__")
     def create_stream(original, stream, seed):
         original(stream, seed)
         positions[id(stream)] = seed.key, 0
-        recorder.record_event("stream", seed.key)
+        recorder.record_event("stream", seed.key, _get_call_site())
 
     @wrap_function(Stream, "draw_words")
     def draw_words(original, stream, shape):
@@ -109,6 +109,16 @@ def _record_randomness(recorder: Recorder) -> None:
         if words.size:
             recorder.record_event("draw", key, offset, int(words.flat[0]))
         return words
+
+
+def _get_call_site() -> str:
+    """Return the two innermost lines of product code on the stack."""
+    lines = (
+        f"{Path(frame.f_code.co_filename).name}:{line_number}"
+        for frame, line_number in traceback.walk_stack(None)
+        if frame.f_globals["__name__"].startswith("duotrain.")
+    )
+    return " < ".join(itertools.islice(lines, 2))
 
 
 def _record_server(recorder: Recorder) -> None:
@@ -127,7 +137,7 @@ def _record_server(recorder: Recorder) -> None:
     @wrap_function(Ledger, "create_record")
     def create_record(original, ledger, *arguments, **keywords):
         record = original(ledger, *arguments, **keywords)
-        recorder.record_event("record", record.attempt, record.kind, record.payload_digests)
+        recorder.record_event("record", record.attempt, record.kind)
         with (recorder.directory / PROGRESS_FILE_NAME).open("ab") as file:
             file.write(b"." * (recorder.party == SERVER_NAMES[0]))
         return record

@@ -29,6 +29,7 @@ JOBS: dict[str, dict[str, Any]] = {
         "model": {"server": create_server_layers(), "loss": {"type": "mse"}},
     },
     "one_hidden_layer": {"training": {"batch_size": CHILD_BATCH_SIZE}},
+    "clipped_sgd": {"training": {"max_grad_norm": 0.1}},
     "two_hidden_layers_adam": {
         "data": {"categorical": {"merchant": {"buckets": 16, "embedding_dim": 2}}},
         "model": {"server": create_server_layers(5, 3)},

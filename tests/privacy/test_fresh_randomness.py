@@ -120,7 +120,7 @@ def test_no_key_is_reused_through_kills_and_restores(tmp_path):
 @pytest.mark.parametrize(
     ("modifications", "expected_finding", "expected_words"),
     [
-        (["omit_attempt_ids"], "a storage mask has a second stream", "stored words"),
+        (["omit_attempt_ids"], "a storage mask is reused", "stored words"),
         (["repeat_root_seed", "omit_attempt_ids"], "a silo's key has a second", "received words"),
     ],
     ids=["storage_seed", "silo_seed"],

@@ -24,8 +24,16 @@ from duotrain.ring.types import Words
 from duotrain.training.model import SplitModel
 from duotrain.training.programs import list_parameter_tasks, run_parameter_program
 from duotrain.training.silo_data import Chunk
-from duotrain.training.validation import OWNERS, ROW_PROGRAMS
 from privacy.jobs import create_job_workspace
+
+try:
+    from duotrain.training.passes import get_row_pass
+except ImportError:
+    from duotrain.training.validation import OWNERS, ROW_PROGRAMS
+
+    def get_row_pass(model, kind):
+        return OWNERS[kind], ROW_PROGRAMS[kind]
+
 
 ROW_COUNT = 6
 RECEIVER_AND_PRIMARY_INDEXES = [(0, 0), (1, 0)]
@@ -92,12 +100,12 @@ class Experiment:
                     words *= index != experiment.missing_draw_index
                 return words
 
-        def create_engine(server_index, primary_index, stream, link):
+        def create_engine(server_index, primary_index, stream, link, *arguments):
             if server_index == self._receiver_index:
                 link = RecordingLink(link, received)
             else:
                 self._unknown_seed = stream.seed
-            return ServerEngine(server_index, primary_index, stream, link)
+            return ServerEngine(server_index, primary_index, stream, link, *arguments)
 
         with pytest.MonkeyPatch.context() as patch:
             patch.setattr(mpc_harness, "ServerEngine", create_engine)
@@ -121,18 +129,22 @@ def create_row_run(model: SplitModel, kind: str) -> Callable[..., object]:
     server = model.server
     state = server.optimizer.create_state(server.layout.create_initial_weights(model.job.seed))
 
+    weights = np.resize(state[0], getattr(model, "row_weight_count", server.layout.size))
+    own_rows, run_rows, *_ = get_row_pass(model, kind)
+
     async def run_program(engine, weights):
-        await ROW_PROGRAMS[kind](engine, model, await engine.mask(weights), ROW_COUNT)
+        await run_rows(engine, model, await engine.mask(weights), ROW_COUNT)
+        await engine.reveal(weights[:1])  # The harness expects an answer to the last input.
 
     def run(**options):
-        owner = OWNERS[kind](model, silo_weights, chunk, 1, lambda term: None)
-        mpc_harness.run_on_shares(run_program, state[0], owner=owner, **options)
+        owner = own_rows(model, silo_weights, chunk, 1, lambda term: None)
+        mpc_harness.run_on_shares(run_program, weights, owner=owner, **options)
 
     return run
 
 
 @pytest.mark.parametrize("indexes", [*RECEIVER_AND_PRIMARY_INDEXES, (0, 1), (1, 1)], ids=str)
-@pytest.mark.parametrize("kind", ROW_PROGRAMS)
+@pytest.mark.parametrize("kind", ["step", "validation"])
 @pytest.mark.parametrize(
     "job_name", ["linear_server", "one_hidden_layer", "two_hidden_layers_adam"]
 )
@@ -142,14 +154,14 @@ def test_row_programs_pad_every_word(tmp_path, job_name, kind, indexes):
 
 
 @pytest.mark.parametrize("indexes", RECEIVER_AND_PRIMARY_INDEXES, ids=str)
-@pytest.mark.parametrize("job_name", ["one_hidden_layer", "no_silo_layers_adam"])
+@pytest.mark.parametrize("job_name", ["one_hidden_layer", "no_silo_layers_adam", "clipped_sgd"])
 def test_parameter_programs_pad_every_word(tmp_path, job_name, indexes):
     model = create_model(tmp_path, job_name)
     for task in list_parameter_tasks(model, "step"):
 
         def run(task=task, **options):
             async def run_program(engine, operands):
-                await run_parameter_program(engine, model, "step", 1, task.program_name, operands)
+                await run_parameter_program(engine, model, "step", 2, task.program_name, operands)
 
             mpc_harness.run_on_shares(run_program, np.ones(task.shape, np.int64), **options)
 
