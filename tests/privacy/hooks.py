@@ -200,6 +200,9 @@ def _repeat_root_seed(recorder: Recorder) -> None:
 
 def _raise_exceptions(recorder: Recorder) -> None:
     """Fail some calls that handle words, once each per node, with the words in the message."""
+    from duotrain.nodes import orchestrator
+
+    orchestrator.MAX_RETRY_COUNT = sys.maxsize  # Many of the failures fall into the first step.
     call_counts = {name: itertools.count(1) for name in ("draw", "send", "handle")}
 
     def raise_if_due(name: str, value: object) -> None:

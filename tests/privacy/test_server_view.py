@@ -4,6 +4,7 @@ import pytest
 
 from duotrain.commit.record import SERVER_NAMES
 from duotrain.errors import DuotrainError
+from duotrain.launcher import supervisor
 from privacy import checks
 from privacy.capture import Capture, create_cluster_options
 from privacy.hooks import EXCEPTION_MARKER, is_zeroed
@@ -73,7 +74,8 @@ def test_checks_detect_plaintext_mode(tmp_path):
     assert checks.search_server(capture, "helper", plaintext) == []
 
 
-def test_exception_text_never_reaches_a_server(tmp_path):
+def test_exception_text_never_reaches_a_server(tmp_path, monkeypatch):
+    monkeypatch.setattr(supervisor, "MAX_CRASHES_WITHOUT_COMMIT", 100)
     workspace = create_job_workspace(tmp_path, "one_hidden_layer", training={"steps": 8})
     capture, plaintext = run_captured(workspace, "raise_exceptions")
     failed_nodes = {event.node for event in capture.find_events("exception")}
