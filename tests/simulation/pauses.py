@@ -1,0 +1,178 @@
+"""The real straggler policy on a simulated clock, with silos reduced to their timing.
+
+A step is 65% silo work, 5% the upload after Done, 20% server work and 10% the commit. A retry has
+no material in advance, which adds a quarter of a step and two round trips.
+"""
+
+import asyncio
+from dataclasses import dataclass, field
+from random import Random
+from types import SimpleNamespace
+
+import numpy as np
+import tomli_w
+
+from cluster_harness import SMALL_JOB
+from duotrain.concurrency import run_first
+from duotrain.config.job import parse_job
+from duotrain.nodes import messages
+from duotrain.nodes.stragglers import StragglerPolicy
+from duotrain.training.run_layout import RunLayout
+from duotrain.training.schedule import Position
+from simulation.runtime import SimulatedLoop
+
+TABLE_SIZES = [6000 // rank for rank in range(1, 7)]
+NAMES = [f"bank-{index}" for index in range(len(TABLE_SIZES))]
+
+
+@dataclass(frozen=True)
+class Pause:
+    """party is a silo's name (its replica 0), "worker" or "orchestrator"."""
+
+    party: str
+    start_time: float
+    seconds: float = 2.0
+    is_child_only: bool = False
+
+
+@dataclass
+class Outcome:
+    commit_times: list[float] = field(default_factory=list)
+    plans: list[list[int]] = field(default_factory=list)
+    abort_reasons: list[str] = field(default_factory=list)
+    awaited_seconds: dict[str, float] = field(default_factory=dict)
+    final_debts: list[int] = field(default_factory=list)
+
+    @property
+    def longest_gap_seconds(self) -> float:
+        return float(np.diff(self.commit_times).max())
+
+
+def get_finish_time(start_time, work_seconds, pauses):
+    """Return when work_seconds of running time have passed. pauses are in order."""
+    for pause in pauses:
+        end_time = pause.start_time + pause.seconds
+        if end_time > start_time and pause.start_time <= start_time + work_seconds:
+            work_seconds -= max(0.0, pause.start_time - start_time)
+            start_time = end_time
+    return start_time + work_seconds
+
+
+class Replica:
+    """Stands in for a SiloLink and for the silo behind it."""
+
+    is_subscribed = True
+
+    def __init__(self, world, silo_index, replica_index):
+        self.silo_index = silo_index
+        self.name = NAMES[silo_index]
+        self.hello = SimpleNamespace(replica_index=replica_index)
+        self.connection = self
+        self.applied = messages.Applied(0, 0, False)
+        self.pauses = [] if replica_index else world.list_pauses(self.name)
+        self._world = world
+
+    def send(self, ping):
+        """The answer waits for up to a fifth of a step of computation."""
+        world = self._world
+        busy_seconds = world.random.uniform(0, 0.2 * world.step_seconds)
+        self._reply(busy_seconds, self.pauses, world.policy.handle_message, self, messages.Pong())
+
+    def release_record(self, index):
+        def record_applied():
+            self.applied = messages.Applied(max(index, self.applied.index), 0, False)
+
+        self._reply(0.0, [p for p in self.pauses if not p.is_child_only], record_applied)
+
+    def _reply(self, work_seconds, pauses, callback, *arguments):
+        loop, delay = self._world.loop, self._world.round_trip_seconds / 2
+        reply_time = get_finish_time(loop.time() + delay, work_seconds, pauses)
+        loop.call_at(reply_time + delay, callback, *arguments)
+
+
+class World:
+    def __init__(self, remedy, step_seconds, round_trip_seconds, step_count, pauses, seed=0):
+        self.step_seconds = step_seconds
+        self.round_trip_seconds = round_trip_seconds
+        self.random = Random(seed)
+        self.loop = SimulatedLoop()
+        self._pauses = pauses
+        self._outcome = Outcome()
+        training = SMALL_JOB["training"] | {"batch_size": 256, "steps": step_count}
+        training["straggler_policy"] = "defer" if remedy == "defer" else "wait"
+        job = parse_job(tomli_w.dumps(SMALL_JOB | {"training": training}), "job")
+        self._layout = RunLayout(job, TABLE_SIZES, 1)
+        self._links = [
+            [Replica(self, index, replica) for replica in range(1 + (remedy == "replica"))]
+            for index in range(len(NAMES))
+        ]
+        self._ledger = SimpleNamespace(record_count=1)
+        silos = SimpleNamespace(names=NAMES, links=self._links, layout=self._layout)
+        monitor = SimpleNamespace(record_event=lambda event, **fields: None)
+        context = SimpleNamespace(silos=silos, ledger=self._ledger, monitor=monitor)
+        self.policy = StragglerPolicy(context)
+
+    def list_pauses(self, party):
+        return [pause for pause in self._pauses if pause.party == party]
+
+    def run(self) -> Outcome:
+        for pause in self.list_pauses("orchestrator"):
+            self.loop.call_at(pause.start_time, self.loop.select, pause.seconds)
+        with asyncio.Runner(loop_factory=lambda: self.loop) as runner:
+            runner.run(run_first(self._run_steps(), self.policy.run(), self._sample_status()))
+        return self._outcome
+
+    async def _sample_status(self):
+        while True:
+            self._outcome.awaited_seconds |= self.policy.awaited_seconds
+            await asyncio.sleep(0.1)
+
+    async def _run_steps(self):
+        """As in the orchestrator, the successor is planned when its parent begins."""
+        layout, outcome, position, plan = self._layout, self._outcome, Position(), None
+        while (step := position.step + 1) <= layout.job.training.steps:
+            start_time, is_retry = self.loop.time(), plan is None
+            plan = plan or self.policy.find_plan("step", position)
+            layout.check_counts(step, position.debts, plan.row_counts)
+            debts = layout.get_next_debts(step, position.debts, plan.row_counts)
+            next_position = Position(step, "step", step, b"", debts)
+            is_last = step == layout.job.training.steps
+            successor = None if is_last else self.policy.find_plan("step", next_position)
+            unfinished_links = set(plan.links)
+            reason = await run_first(
+                self._compute_step(plan, unfinished_links, is_retry),
+                self.policy.wait_for_remedy("step", position, plan, unfinished_links),
+            )
+            if reason:
+                outcome.abort_reasons.append(reason)
+                plan = None
+                continue
+            await asyncio.sleep(0.1 * self.step_seconds)
+            self._ledger.record_count += 1
+            for replicas in self._links:
+                for replica in replicas:
+                    replica.release_record(step)
+            self.policy.record_step_seconds(self.loop.time() - start_time)
+            outcome.commit_times.append(self.loop.time())
+            outcome.plans.append(plan.row_counts)
+            position, plan, outcome.final_debts = next_position, successor, debts
+
+    async def _compute_step(self, plan, unfinished_links, is_retry):
+        seconds, worker_pauses = self.step_seconds, self.list_pauses("worker")
+
+        async def run_work(work_seconds, pauses):
+            now = self.loop.time()
+            await asyncio.sleep(get_finish_time(now, work_seconds, pauses) - now)
+
+        async def run_silo(link):
+            await run_work(self.random.uniform(0.3, 0.45) * seconds, link.pauses)
+            await run_work(0.0, worker_pauses if link.silo_index % 2 else [])
+            await run_work(0.2 * seconds, link.pauses)
+            unfinished_links.remove(link)
+            self.policy.handle_message(link, messages.Done(b"", b""))
+            await run_work(0.05 * seconds, link.pauses)
+
+        if is_retry:
+            await asyncio.sleep(0.25 * seconds + 2 * self.round_trip_seconds)
+        await asyncio.gather(*map(run_silo, plan.links))
+        await run_work(0.2 * seconds, worker_pauses)

@@ -1,0 +1,84 @@
+"""The entry point of fault_injection.node, with faults that concern slow silos.
+
+A silo claims the file `pause-<party>` when it is announced an attempt of the kind in that file,
+and stops itself at the given point of that attempt. While the file `plan` exists, the orchestrator
+proposes the row counts in it.
+"""
+
+import contextlib
+import json
+import os
+import signal
+import sys
+from pathlib import Path
+
+import psutil
+
+from duotrain.net.connection import Connection
+from duotrain.nodes import messages
+from duotrain.nodes.stragglers import StragglerPolicy
+from fault_injection.hooks import wrap_function
+from fault_injection.node import run_node
+
+
+def get_attempt_id(message):
+    if isinstance(message, messages.Announce):
+        return message.attempt.id
+    if isinstance(message, messages.Release):
+        return message.record.attempt
+    return getattr(message, "attempt_id", None)
+
+
+def install_pause_points(directory: Path, party_name: str) -> None:
+    request_path, armed_points = directory / f"pause-{party_name}", set()
+
+    def claim_request(attempt):
+        with contextlib.suppress(FileNotFoundError):
+            kind, point = json.loads(request_path.read_text())
+            if kind == attempt.kind:
+                request_path.unlink()
+                armed_points.add((attempt.id, point))
+
+    def reach_point(operation, message):
+        is_dealt = isinstance(message, messages.TaskSeed) and message.task.route_index is None
+        point = f"{operation} {type(message).__name__}{' of the optimizer' * is_dealt}"
+        if (key := (get_attempt_id(message), point)) in armed_points:
+            armed_points.remove(key)
+            for child in psutil.Process().children():
+                child.suspend()
+            (directory / f"paused-{os.getpid()}").touch()
+            os.kill(os.getpid(), signal.SIGSTOP)
+
+    @wrap_function(Connection, "send")
+    def send(original, connection, message, *arrays):
+        reach_point("before send", message)
+        original(connection, message, *arrays)
+        reach_point("after send", message)
+
+    @wrap_function(Connection, "deliver_message")
+    def deliver_message(original, connection, message, payload):
+        if isinstance(message, messages.Announce):
+            claim_request(message.attempt)
+        reach_point("before receive", message)
+        original(connection, message, payload)
+
+
+def install_plan_override(directory: Path) -> None:
+    @wrap_function(StragglerPolicy, "find_plan")
+    def find_plan(original, policy, kind, position):
+        plan = original(policy, kind, position)
+        if plan is None or kind != "step" or not (directory / "plan").exists():
+            return plan
+        counts = json.loads((directory / "plan").read_text())
+        links = [link for link in plan.links if counts[link.silo_index]]
+        return plan._replace(row_counts=counts, links=links)
+
+
+if __name__ == "__main__":
+    control_directory, role = Path(sys.argv[1]), sys.argv[4]
+    if role == "silo":
+        identity_directory = Path(sys.argv[sys.argv.index("--identity") + 1])
+        install_pause_points(control_directory, identity_directory.name)
+    elif role == "orchestrator":
+        install_plan_override(control_directory)
+    sys.exit(run_node(*sys.argv[1:]))
