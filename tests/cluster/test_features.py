@@ -224,6 +224,10 @@ def test_silos_with_different_warm_start_files_commit_no_step(tmp_path):
         run.start_nodes(*run.nodes)
         for line in run.expect_failures(*run.nodes):
             assert "warm-start file" in line
+        # The first record already holds server weights from one of the two files.
+        run.nodes["bank-001"].flags["job"] = workspace.job_path
+        run.start_nodes(*run.nodes)
+        assert "start a new run" in run.wait_for_failure("bank-001")
     assert workspace.read_log() == []
 
 

@@ -10,6 +10,7 @@ import pyarrow.parquet
 import pytest
 
 from cluster_harness import create_table, create_workspace, write_job
+from duotrain import api
 from duotrain.config.consortium import Silo, write_consortium
 from duotrain.config.job import get_job_hash
 from duotrain.net import frames
@@ -118,6 +119,57 @@ def test_restarted_child_process_refuses_a_data_file_that_has_changed(tmp_path):
         assert "changed while this silo was running" in run.wait_for_failure("bank-000")
         data_path.write_bytes(original)
         run.start_nodes("bank-000")
+        run.finish_and_verify()
+
+
+def test_warm_start_file_that_changes_for_every_silo_is_refused(tmp_path):
+    """The silos would agree with each other, so only the chain can show the change."""
+    source, model_path = create_workspace(tmp_path / "source"), tmp_path / "model.safetensors"
+    api.train_reference(source.job_path, source.data_directory, tmp_path, steps=1)
+    workspace = create_workspace(tmp_path, (100, 100), {"model": {"warm_start": str(model_path)}})
+    with start_run(workspace) as run:
+        run.advance_to(3)
+        with run.take_offline(*run.silo_names):
+            original = model_path.read_bytes()
+            api.train_reference(source.job_path, source.data_directory, tmp_path, steps=2)
+            run.control.set_step_limit(None)
+            run.start_nodes(*run.silo_names)
+            for line in run.expect_failures(*run.silo_names):
+                assert "warm-start file" in line
+            model_path.write_bytes(original)
+        run.finish_and_verify()
+
+
+def test_silo_with_an_outdated_worker_list_is_told_so(workspace):
+    with create_run(workspace, worker_count=2) as run:
+        servers = {
+            server.name: msgspec.structs.replace(server, workers=server.workers[:1])
+            for server in run.consortium.servers
+        }
+        flags = run.nodes["bank-001"].flags
+        current_path = flags["consortium"]
+        flags["consortium"] = write_changed_consortium(run, "outdated.toml", **servers)
+        run.start_nodes(*run.nodes)
+        assert "consortium file" in run.wait_for_failure("bank-001")
+        flags["consortium"] = current_path
+        run.start_nodes("bank-001")
+        run.finish_and_verify()
+
+
+def test_silo_notices_a_table_that_was_replaced_before_the_first_commit(workspace):
+    """Nothing pins the tables yet, but bank-001 has already derived its row indexes from them."""
+    with create_run(workspace) as run:
+        run.start_nodes("orchestrator", "helper", *run.silo_names)
+        run.wait_until(
+            lambda: run.control.find_events(node="bank-001", type="Subscribe"), "welcome"
+        )
+        with run.take_offline("orchestrator", "helper", "bank-000"):
+            data_path = workspace.data_directory / "bank-000.parquet"
+            pyarrow.parquet.write_table(create_table(301, seed=1), data_path)
+        run.start_nodes("orchestrator/worker-0", "helper/worker-0")
+        run.control.set_step_limit(None)
+        assert "row count" in run.wait_for_failure("bank-001")
+        run.start_nodes("bank-001")
         run.finish_and_verify()
 
 

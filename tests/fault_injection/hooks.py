@@ -22,6 +22,7 @@ from fault_injection.control import Control
 # The fields that the history keeps of a sent message. Other types are only kill points.
 MESSAGE_FIELDS: dict[str, Callable[[Any], dict[str, Any]]] = {
     "SiloHello": lambda message: {},
+    "Subscribe": lambda message: {},
     "Begin": lambda message: {"hash": message.head_hash.hex()},
     "ChainCommit": lambda message: {"hash": message.record_hash.hex()},
     "ChainAcknowledgement": lambda message: {"hash": message.record_hash.hex()},

@@ -1,4 +1,4 @@
-"""A loopback TCP proxy that partitions, corrupts, resets and half-closes the links between parties."""
+"""A loopback TCP proxy that partitions, corrupts, resets and half-closes links."""
 
 import asyncio
 import contextlib

@@ -107,7 +107,8 @@ class FaultRun:
         node = self.nodes[name]
         node.is_supervised = False
         self.wait_until(lambda: node.process.poll() is not None, f"exit of {name}")
-        assert node.process.returncode == 2, self.read_output(name)
+        exit_status = node.process.returncode
+        assert exit_status == 2, f"{name} exited with {exit_status}: {self.read_output(name)}"
         return self.read_output(name).splitlines()[-1]
 
     def expect_failures(self, *names: str) -> list[str]:

@@ -257,6 +257,7 @@ class Welcome(_Message, frozen=True):
     """Coordinator to silo, once every silo has connected."""
 
     table_sizes: list[int]
+    worker_count: int
     checkpoint_index: int
 
 

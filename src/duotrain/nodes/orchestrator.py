@@ -205,7 +205,7 @@ class Orchestrator:
             if len(attempt.state_digests) > 1:
                 raise RunHalted(
                     f"the silos' weights differ at step {attempt.position.step}; check that all "
-                    "use the same duotrain release and warm-start file, then restart them"
+                    "use the same duotrain release and warm-start file, then start a new run"
                 )
 
         remedy = self._stragglers.wait_for_remedy(

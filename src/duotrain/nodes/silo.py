@@ -14,7 +14,7 @@ from duotrain.commit.fingerprints import FingerprintLog
 from duotrain.commit.silo_head import SiloHeadStore
 from duotrain.concurrency import Notifier, run_all, run_first, run_in_daemon_thread
 from duotrain.config.job import get_job_hash
-from duotrain.errors import DataError, DuotrainError, HaltError
+from duotrain.errors import ConfigError, DataError, DuotrainError, HaltError
 from duotrain.net.connection import Connection
 from duotrain.net.endpoint import Endpoint
 from duotrain.nodes import messages
@@ -90,7 +90,9 @@ class Silo:
         self._monitor.set_state("preparing")
         summary = await run_in_daemon_thread(self._data.scan_files)
         self._moments = summary.moments
-        key = Seed(self._options.identity.storage_key).derive("table", summary.content_digest)
+        # The first record pins this key, and with it every input that the job hash omits.
+        digests = summary.content_digest, self._follower.state.warm_start_digest
+        key = Seed(self._options.identity.storage_key).derive("table", *digests)
 
         async def run_sessions() -> None:
             while True:
@@ -143,7 +145,8 @@ class Silo:
     async def _follow_log(self, inbox: Mailbox) -> None:
         follower = self._follower
         welcome, _ = await inbox.get(0)
-        await inbox.get(1)
+        self._check_welcome(welcome)
+        self._check_welcome((await inbox.get(1))[0])
         if self._context is None:
             self._context = self._create_context(welcome.table_sizes)
             self._changes.notify()
@@ -166,6 +169,21 @@ class Silo:
                 if attempt.attempt.index <= follower.index:
                     self._close_attempt(attempt_id)
             self._changes.notify()
+
+    def _check_welcome(self, welcome: messages.Welcome) -> None:
+        """Routes and row indexes follow from these values, so all parties must agree on them."""
+        consortium = self._options.consortium
+        own_counts = len(consortium.silos), len(consortium.helper.workers)
+        if own_counts != (len(welcome.table_sizes), welcome.worker_count):
+            raise ConfigError(
+                f"the consortium file lists {own_counts[0]} silos and {own_counts[1]} workers per "
+                f"server, but a server's lists {len(welcome.table_sizes)} and "
+                f"{welcome.worker_count}; restart this silo with the current file"
+            )
+        if self._context is not None and self._context.layout.table_sizes != welcome.table_sizes:
+            raise ConfigError(
+                "another silo's row count has changed since this silo connected; restart this silo"
+            )
 
     def _create_context(self, table_sizes: list[int]) -> SiloContext:
         options, silo_index = self._options, self._settings.silo_index

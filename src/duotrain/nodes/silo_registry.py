@@ -76,7 +76,7 @@ class SiloRegistry:
         if self._has_changed_data(link):
             reason = (
                 f"the data of {link.name} differs from the data that this run began with; "
-                "restore its data files and identity, or start a new run"
+                "restore its data files, warm-start file and identity, or start a new run"
             )
             connection.send(messages.Finish(reason))  # After a refusal alone, it would retry.
             connection.refuse(reason)
@@ -131,7 +131,8 @@ class SiloRegistry:
         await self._is_complete.wait()
         checkpoint = self._ledger.get_latest("checkpoint")
         checkpoint_index = checkpoint.index if checkpoint else 0
-        connection.send(messages.Welcome(self.layout.table_sizes, checkpoint_index))
+        worker_count = len(self._options.consortium.helper.workers)
+        connection.send(messages.Welcome(self.layout.table_sizes, worker_count, checkpoint_index))
         subscription, _ = await connection.receive()
         if not isinstance(subscription, messages.Subscribe):
             refuse_message(connection, subscription)

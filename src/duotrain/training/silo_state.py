@@ -26,7 +26,10 @@ class SiloState:
         shapes = {item.name: item.shape for layout in layouts for item in layout.parameters}
         tensors = read_warm_start(job, shapes)
         self.warm_start_digest = compute_model_digest(tensors).encode()
-        if tensors:
+        self._warm_statistics: Statistics | None = None
+        if job.model.warm_start is not None:
+            self._warm_statistics = statistics = read_model(Path(job.model.warm_start)).statistics
+            self.warm_start_digest += statistics.mean.tobytes() + statistics.std.tobytes()
             silo_weights, server_weights = (layout.from_tensors(tensors) for layout in layouts)
         else:
             silo_weights = model.silo.create_initial_weights()
@@ -46,11 +49,10 @@ class SiloState:
         return self._model.silo.encode_weights(self._optimizer_state[0])
 
     def apply_setup(self, summed_moments: Words) -> None:
-        job = self._model.job
-        if job.model.warm_start is None:
-            self.statistics = compute_statistics(job, summed_moments)
+        if self._warm_statistics is None:
+            self.statistics = compute_statistics(self._model.job, summed_moments)
         else:
-            self.statistics = read_model(Path(job.model.warm_start)).statistics
+            self.statistics = self._warm_statistics
 
     def apply_step(self, released: Words, step: int) -> None:
         size = self._model.silo.layout.size
