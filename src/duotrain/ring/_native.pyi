@@ -26,6 +26,12 @@ def to_bit_planes(a: Words, bit_count: int, /) -> Words:
 def from_bit_plane(plane: Words, count: int, /) -> Words:
     """Return the first `count` bits of one plane as words that are 0 or 1."""
 
+def pack_low_bits(a: Words, bit_count: int, /) -> Words:
+    """Return the low bits of each block of 512 elements in 8 * bit_count words, then the rest."""
+
+def unpack_low_bits(packed: Words, count: int, bit_count: int, /) -> Words:
+    """Invert `pack_low_bits`, modulo 2**bit_count."""
+
 def get_row_maxima(a: Words, /) -> Words:
     """Return the largest absolute value in each row, saturating at 2**63 - 1."""
 

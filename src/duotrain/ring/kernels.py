@@ -16,10 +16,12 @@ from duotrain.ring._native import (
     get_row_norms,
     list_instruction_sets,
     matmul,
+    pack_low_bits,
     round_shift,
     select_share,
     set_instruction_set,
     to_bit_planes,
+    unpack_low_bits,
 )
 
 __all__ = [
@@ -29,10 +31,12 @@ __all__ = [
     "get_row_norms",
     "list_instruction_sets",
     "matmul",
+    "pack_low_bits",
     "round_shift",
     "select_share",
     "set_instruction_set",
     "to_bit_planes",
+    "unpack_low_bits",
 ]
 
 

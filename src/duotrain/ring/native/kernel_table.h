@@ -20,6 +20,7 @@
 #include "elementwise.h"
 #include "keyed.h"
 #include "matmul.h"
+#include "narrowing.h"
 
 const KernelTable TABLE = {
     .name = TABLE_NAME,
@@ -27,6 +28,8 @@ const KernelTable TABLE = {
     .round_shift = round_shift,
     .to_bit_planes = to_bit_planes,
     .from_bit_plane = from_bit_plane,
+    .pack_blocks = pack_blocks,
+    .unpack_blocks = unpack_blocks,
     .get_row_maxima = get_row_maxima,
     .get_row_norms = get_row_norms,
     .select_share = select_share,

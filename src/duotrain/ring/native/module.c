@@ -150,6 +150,53 @@ static PyObject *from_bit_plane(PyObject *Py_UNUSED(module), PyObject *arguments
     return result;
 }
 
+static npy_intp get_packed_count(npy_intp count, int bit_count) {
+    return count / PACKING_BLOCK_SIZE * bit_count * PACKING_LANE_COUNT + count % PACKING_BLOCK_SIZE;
+}
+
+/* Copies the words after the last whole block, which end both arrays. */
+static void copy_tail(PyArrayObject *source, PyObject *target, npy_intp count) {
+    npy_intp tail_count = count % PACKING_BLOCK_SIZE;
+    memcpy((word *)get_data(target) + PyArray_SIZE((PyArrayObject *)target) - tail_count,
+           (word *)PyArray_DATA(source) + PyArray_SIZE(source) - tail_count,
+           tail_count * sizeof(word));
+}
+
+static PyObject *pack_low_bits(PyObject *Py_UNUSED(module), PyObject *arguments) {
+    SCOPED_ARRAY *a = NULL;
+    int bit_count;
+    if (!PyArg_ParseTuple(arguments, "O&i:pack_low_bits", convert_words, &a, &bit_count) ||
+        !check_range("bit_count", bit_count, 1, 63))
+        return NULL;
+    npy_intp count = PyArray_SIZE(a);
+    PyObject *result = create_vector(get_packed_count(count, bit_count));
+    if (!result) return NULL;
+    RUN_KERNEL(count, kernels->pack_blocks(PyArray_DATA(a), count / PACKING_BLOCK_SIZE, bit_count,
+                                           get_data(result)));
+    copy_tail(a, result, count);
+    return result;
+}
+
+static PyObject *unpack_low_bits(PyObject *Py_UNUSED(module), PyObject *arguments) {
+    SCOPED_ARRAY *packed = NULL;
+    Py_ssize_t count;
+    int bit_count;
+    if (!PyArg_ParseTuple(arguments, "O&ni:unpack_low_bits", convert_words, &packed, &count,
+                          &bit_count) ||
+        !check_range("bit_count", bit_count, 1, 63) ||
+        !check_range("count", count, 0, PY_SSIZE_T_MAX))
+        return NULL;
+    if (PyArray_SIZE(packed) != get_packed_count(count, bit_count))
+        return PyErr_Format(PyExc_ValueError, "packed must have %zd words, got %zd",
+                            get_packed_count(count, bit_count), PyArray_SIZE(packed));
+    PyObject *result = create_vector(count);
+    if (!result) return NULL;
+    RUN_KERNEL(count, kernels->unpack_blocks(PyArray_DATA(packed), count / PACKING_BLOCK_SIZE,
+                                             bit_count, get_data(result)));
+    copy_tail(packed, result, count);
+    return result;
+}
+
 static PyObject *reduce_rows(PyObject *argument,
                              void (*kernel)(const word *, ptrdiff_t, ptrdiff_t, word *)) {
     SCOPED_ARRAY *a = NULL;
@@ -296,6 +343,8 @@ static PyMethodDef methods[] = {
     {"round_shift", round_shift, METH_VARARGS, NULL},
     {"to_bit_planes", to_bit_planes, METH_VARARGS, NULL},
     {"from_bit_plane", from_bit_plane, METH_VARARGS, NULL},
+    {"pack_low_bits", pack_low_bits, METH_VARARGS, NULL},
+    {"unpack_low_bits", unpack_low_bits, METH_VARARGS, NULL},
     {"get_row_maxima", get_row_maxima, METH_O, NULL},
     {"get_row_norms", get_row_norms, METH_O, NULL},
     {"select_share", select_share, METH_VARARGS, NULL},

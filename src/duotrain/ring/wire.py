@@ -1,0 +1,37 @@
+"""Words on the wire, in a ring of `bit_count` bits. Their higher bits carry no meaning."""
+
+import math
+from typing import NamedTuple
+
+from duotrain.ring.kernels import pack_low_bits, unpack_low_bits
+from duotrain.ring.types import Words
+
+_BLOCK_SIZE = 512
+
+
+class Ring(NamedTuple):
+    """Words after the last whole block stay as they are, so a message never has padding bits."""
+
+    bit_count: int = 64
+
+    def count_packed_words(self, shape: tuple[int, ...]) -> int:
+        block_count, tail_count = divmod(math.prod(shape), _BLOCK_SIZE)
+        return block_count * _BLOCK_SIZE * self.bit_count // 64 + tail_count
+
+    def pack(self, words: Words) -> Words:
+        return words if self.bit_count == 64 else pack_low_bits(words, self.bit_count)
+
+    def unpack(self, packed: Words, shape: tuple[int, ...]) -> Words:
+        if self.bit_count < 64:
+            packed = unpack_low_bits(packed, math.prod(shape), self.bit_count)
+        return packed.reshape(shape)
+
+    def extend_sign(self, words: Words) -> Words:
+        """Replace each word, in place, by the signed number that its low bits represent."""
+        if self.bit_count < 64:
+            words <<= 64 - self.bit_count
+            words >>= 64 - self.bit_count
+        return words
+
+
+FULL_RING = Ring()
