@@ -82,7 +82,7 @@ def run_on_shares(
             values = next(owner)
             for phase in range(1, len(link.material)):
                 link.put_material(phase, dealer.take_input_material(values))
-                values = owner.send(dealer.take_output_correction() + await link.owner_inbox.get())
+                values = owner.send(dealer.take_output_decoder()(await link.owner_inbox.get()))
 
     async def run_parties():
         queues = [asyncio.Queue() for _ in range(3)]

@@ -92,12 +92,12 @@ def _create_level(group_count: int, arity: int) -> Level:
 
 @functools.cache
 def plan_levels(bit_count: int) -> tuple[Level, ...]:
-    """Use the fewest levels, and on each the lowest arity that allows this."""
+    """Use the fewest levels. A wide group is costly, so the widest are nearest to the root."""
     node_count = -(-bit_count // LEAF_BITS)
     depth = next(depth for depth in itertools.count() if MAX_ARITY**depth >= node_count)
     levels = []
     for remaining in range(depth, 0, -1):
-        arity = next(arity for arity in itertools.count(2) if arity**remaining >= node_count)
+        arity = max(2, -(-node_count // MAX_ARITY ** (remaining - 1)))
         node_count = -(-node_count // arity)
         levels.append(_create_level(node_count, arity))
     return tuple(levels)

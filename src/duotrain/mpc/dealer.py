@@ -27,6 +27,7 @@ from duotrain.mpc.tensors import Bits, DealerMasked, Owned, Secret, Shared, conc
 from duotrain.ring import kernels
 from duotrain.ring.prg import Stream
 from duotrain.ring.types import Words
+from duotrain.ring.wire import FULL_RING, Ring
 
 _NO_WORDS = np.empty(0, np.int64)
 
@@ -34,7 +35,10 @@ _NO_WORDS = np.empty(0, np.int64)
 class DealerEngine:
     """Runs a program without suspending, then hands out its material phase by phase."""
 
-    def __init__(self, streams: Sequence[Stream], primary_index: int) -> None:
+    def __init__(
+        self, streams: Sequence[Stream], primary_index: int, ring: Ring = FULL_RING
+    ) -> None:
+        self._ring = ring
         self._streams = streams
         self._pads = streams[1 - primary_index]
         self._lockstep = Lockstep(_skip_exchange)
@@ -51,14 +55,20 @@ class DealerEngine:
         """Bind the owner's next inputs and return that phase's material. Each pad is used once."""
         self._inputs.append(inputs)
         return [
-            np.subtract(evaluate_part(value), pad, out=pad)
+            self._ring.pack(np.subtract(evaluate_part(value), pad, out=pad))
             for value, pad in self._pending_phases.pop(0)
         ]
 
-    def take_output_correction(self) -> Words:
-        """Return what the owner adds to the primary's next message to get the revealed value."""
-        value, pad = self._pending_outputs.pop(0)
-        return np.add(evaluate_part(value.part), pad, out=pad)
+    def take_output_decoder(self) -> Callable[[Words], Words]:
+        """Compute the next offset now. The function decodes the primary's next message."""
+        value, correction = self._pending_outputs.pop(0)
+        correction += evaluate_part(value.part)
+
+        def decode_output(message: Words) -> Words:
+            words = self._ring.unpack(message, correction.shape)
+            return self._ring.extend_sign(np.add(words, correction, out=correction))
+
+        return decode_output
 
     def deal_bits(self, planes: Words) -> None:
         pad = self._pads.draw_words(planes.shape)
@@ -76,6 +86,16 @@ class DealerEngine:
 
     async def mask(self, value: Secret) -> Secret:
         return value if isinstance(value, Owned) else await self._mask(value)
+
+    async def mask_for_owner(self, value: Secret) -> Secret:
+        offset = value.to_shared().part
+        first, second = await self._draw_round(value.shape)
+        return DealerMasked(Deferred(value.shape, lambda: first + second - evaluate_part(offset)))
+
+    async def extend(self, value: Secret, bit_count: int) -> Secret:
+        await self.absorb_offset(value)
+        (sign_mask,) = await self._draw_opening_masks(1, value.shape)
+        return self._deal_sign_mask(sign_mask, 64 - bit_count)
 
     def matmul(self, left: Secret, right: Secret) -> Secret:
         return _compute_offset(kernels.matmul, (left.shape[0], right.shape[1]), left, right)
@@ -99,11 +119,7 @@ class DealerEngine:
         await deal_comparison(self, mask, shift)
         carry_mask, sign_mask = await self._draw_opening_masks(2, shape)
         self._deal_words(carry_mask ^ ((mask >> shift) & 1))
-        packed = self._pads.draw_words(packed_shape)
-        pad = view_packed(packed, shape, shift + 1)
-        np.subtract(sign_mask.astype(pad.dtype, copy=False), pad, out=pad)
-        self._independent_material.append(packed)
-        return Shared(Deferred.from_zeros(shape))
+        return self._deal_sign_mask(sign_mask, shift)
 
     async def is_positive(self, value: Secret, bit_count: int) -> Secret:
         mask = evaluate_part((await self._mask(value)).part)
@@ -173,9 +189,16 @@ class DealerEngine:
         planes = await self.draw_bit_masks((plane_count, -(-count // 64)))
         return [kernels.from_bit_plane(plane, count).reshape(shape) for plane in planes]
 
+    def _deal_sign_mask(self, sign_mask: Words, shift: int) -> Shared:
+        packed = self._pads.draw_words(get_packed_shape(sign_mask.shape, shift + 1))
+        pad = view_packed(packed, sign_mask.shape, shift + 1)
+        np.subtract(sign_mask.astype(pad.dtype, copy=False), pad, out=pad)
+        self._independent_material.append(packed)
+        return Shared(Deferred.from_zeros(sign_mask.shape))
+
     def _deal_words(self, value: Words) -> None:
         pad = self._pads.draw_words(value.shape)
-        self._independent_material.append(np.subtract(value, pad, out=pad))
+        self._independent_material.append(self._ring.pack(np.subtract(value, pad, out=pad)))
 
     def _deal_later(self, value: Part) -> None:
         self._pending_phases[-1].append((value, self._pads.draw_words(value.shape)))

@@ -4,6 +4,9 @@ A program is a coroutine that takes an `Engine`. The plain engine runs it on int
 three parties run the same program: one dealer and two servers. Its control flow must therefore
 depend on public values only. All arithmetic is modulo 2**64, and tensors carry no scale: the
 caller plans fraction bits and bounds statically.
+
+An engine on shares may be created with a narrower `Ring`. It then sends only that many bits of each
+word, its results are valid modulo that ring, and it cannot truncate, extend or look up.
 """
 
 from collections.abc import Coroutine, Generator, Sequence
@@ -62,6 +65,12 @@ class Engine(Protocol[T]):
 
     async def mask(self, value: T) -> T:
         """Make value an operand for products, in one round. Masked and owned values pass as is."""
+
+    async def mask_for_owner(self, value: T) -> T:
+        """Like `mask` without dealing, but the result only multiplies owned tensors."""
+
+    async def extend(self, value: T, bit_count: int) -> T:
+        """Return a value that is known modulo 2**bit_count, for abs(value) < 2**(bit_count - 2)."""
 
     def matmul(self, left: T, right: T) -> T:
         """Multiply two matrices, each masked or owned."""

@@ -9,6 +9,7 @@ import numpy as np
 from duotrain.mpc.engine import MANTISSA_BITS, VIEW_SHIFT, Branch, MantissaTable, Owner, Shape
 from duotrain.ring import kernels
 from duotrain.ring.types import Words
+from duotrain.ring.wire import Ring
 
 Result = TypeVar("Result")
 
@@ -39,6 +40,12 @@ class PlainEngine:
 
     async def mask(self, value: Words) -> Words:
         return value
+
+    async def mask_for_owner(self, value: Words) -> Words:
+        return value
+
+    async def extend(self, value: Words, bit_count: int) -> Words:
+        return Ring(bit_count).extend_sign(value.copy())
 
     def matmul(self, left: Words, right: Words) -> Words:
         return kernels.matmul(left, right)

@@ -20,10 +20,19 @@ from duotrain.mpc.lockstep import Lockstep
 from duotrain.mpc.lookup import look_up_on_shares
 from duotrain.mpc.narrow import get_packed_shape, unpack_words, view_packed
 from duotrain.mpc.plain import sum_products
-from duotrain.mpc.tensors import Bits, Masked, Owned, Secret, Shared, concatenate_secrets
+from duotrain.mpc.tensors import (
+    Bits,
+    Masked,
+    Owned,
+    OwnerMasked,
+    Secret,
+    Shared,
+    concatenate_secrets,
+)
 from duotrain.ring import kernels
 from duotrain.ring.prg import Stream
 from duotrain.ring.types import Words
+from duotrain.ring.wire import FULL_RING, Ring
 
 
 class ServerLink(Protocol):
@@ -39,8 +48,14 @@ class ServerEngine:
     """See `Engine` for the contracts and dealer.py for the phases of the material."""
 
     def __init__(
-        self, server_index: int, primary_index: int, stream: Stream, link: ServerLink
+        self,
+        server_index: int,
+        primary_index: int,
+        stream: Stream,
+        link: ServerLink,
+        ring: Ring = FULL_RING,
     ) -> None:
+        self._ring = ring
         self.server_index = server_index
         self.round_count = 0
         self._is_primary = server_index == primary_index
@@ -72,6 +87,21 @@ class ServerEngine:
     async def mask(self, value: Secret) -> Secret:
         return value if isinstance(value, Owned) else await self._mask(value)
 
+    async def mask_for_owner(self, value: Secret) -> Secret:
+        # The offset becomes part of the mask, which the servers' own draws keep uniform.
+        public, _ = await self._open_words(evaluate_part(value.to_shared().part))
+        return OwnerMasked(public)
+
+    async def extend(self, value: Secret, bit_count: int) -> Secret:
+        # This truncates value * 2**shift, whose shares have no carry out of their low bits.
+        shift = 64 - bit_count
+        share = evaluate_part((await self.absorb_offset(value)).part) << shift
+        if self.server_index == 0:
+            share += 2**62
+        result, sign = share >> shift, share >> 63
+        planes, _ = await self.open_bits(kernels.to_bit_planes(sign, 1))
+        return await self._undo_wrap(result, sign, planes[0], shift)
+
     def matmul(self, left: Secret, right: Secret) -> Secret:
         return _compute_product(kernels.matmul, (left.shape[0], right.shape[1]), left, right)
 
@@ -97,28 +127,22 @@ class ServerEngine:
         planes = np.concatenate([kernels.to_bit_planes(words, 1) for words in (result, sign)])
         planes[0] ^= await evaluate_comparison(self, public, shift)
         planes, _ = await self.open_bits(planes)
-        carry_mask = await self._take_dealt(value.shape, 0)
+        carry_mask = await self._take_words(value.shape, 0)
         result += self._convert_bits(planes[0], carry_mask, (public >> shift) & 1)[0]
-        packed = await self._take_dealt(get_packed_shape(value.shape, shift + 1), 0)
-        sign_mask = unpack_words(packed, value.shape, shift + 1)
-        sign += self._convert_bits(planes[1], sign_mask, 0)[0]
-        result -= np.left_shift(sign, 63 - shift, out=sign)
-        if self.server_index == 0:
-            result -= 2 ** (62 - shift)
-        return Shared(result)
+        return await self._undo_wrap(result, sign, planes[1], shift)
 
     async def is_positive(self, value: Secret, bit_count: int) -> Secret:
         # value > 0 exactly if bit `bit_count` of value + 2**bit_count - 1 is set.
         public = (await self._mask(value)).public + (2**bit_count - 1)
         plane, _ = await self.open_bits(await evaluate_comparison(self, public, bit_count))
-        bit_mask = await self._take_dealt(value.shape, 0)
+        bit_mask = await self._take_words(value.shape, 0)
         return Bits(*self._convert_bits(plane, bit_mask, (public >> bit_count) & 1))
 
     async def select(self, bits: Secret, value: Secret) -> Secret:
         if not isinstance(bits, Bits):
             raise TypeError(f"select needs the result of is_positive, not {bits!r}")
         masked = await self._mask(value)
-        product = await self._take_dealt(value.shape, 0)
+        product = await self._take_words(value.shape, 0)
         bit_share = evaluate_part(bits.part)
         return Shared(
             kernels.select_share(bits.xor_term, bit_share, masked.public, masked.part, product)
@@ -139,13 +163,13 @@ class ServerEngine:
         shared = value.to_shared()
         if not shared.has_offset:
             return shared
-        share = await self._take_dealt(value.shape, self._phase)
+        share = await self._take_words(value.shape, self._phase)
         share += evaluate_part(shared.part)
         return Shared(share)
 
     async def receive_inputs(self, *shapes: Shape) -> list[Secret]:
         self._phase += 1
-        return [Owned(await self._take_dealt(shape, self._phase)) for shape in shapes]
+        return [Owned(await self._take_words(shape, self._phase)) for shape in shapes]
 
     async def reveal(self, value: Secret) -> None:
         # The primary combines the shares, so that the owner downloads one tensor. The secondary's
@@ -153,11 +177,35 @@ class ServerEngine:
         share = evaluate_part(value.to_shared().part)
         self.round_count += 1
         if self._is_primary:
-            padded = (await self._link.receive_from_peer()).reshape(value.shape)
-            self._link.send_to_owner(np.add(padded, share, out=padded))
+            padded = self._ring.unpack(await self._link.receive_from_peer(), value.shape)
+            self._link.send_to_owner(self._ring.pack(np.add(padded, share, out=padded)))
         else:
             pad = self._stream.draw_words(value.shape)
-            self._link.send_to_peer(np.subtract(share, pad, out=pad))
+            self._link.send_to_peer(self._ring.pack(np.subtract(share, pad, out=pad)))
+
+    async def _undo_wrap(self, result: Words, sign: Words, plane: Words, shift: int) -> Shared:
+        """Remove a wrap and the bias from shifted shares. plane is their signs' XOR, opened."""
+        packed = await self._take_dealt(get_packed_shape(result.shape, shift + 1), 0)
+        sign += self._convert_bits(plane, unpack_words(packed, result.shape, shift + 1), 0)[0]
+        result -= np.left_shift(sign, 63 - shift, out=sign)
+        if self.server_index == 0:
+            result -= 2 ** (62 - shift)
+        return Shared(result)
+
+    async def _take_words(self, shape: Shape, phase: int) -> Words:
+        """Return this server's share of dealt ring elements."""
+        if not self._is_primary:
+            return self._stream.draw_words(shape)
+        packed = await self._take_dealt((self._ring.count_packed_words(shape),), phase)
+        return self._ring.unpack(packed, shape)
+
+    async def _open_words(self, share: Words) -> tuple[Words, Words]:
+        """Return the sum of both shares and both servers' fresh masks, and this server's mask."""
+        mask = self._stream.draw_words(share.shape)
+        public = np.add(share, mask, order="C")
+        reply = await self._lockstep.exchange(self._ring.pack(public))
+        public += self._ring.unpack(reply, share.shape)
+        return public, mask
 
     async def _exchange(self, words: Words) -> Words:
         self.round_count += 1
@@ -179,10 +227,7 @@ class ServerEngine:
         if isinstance(value, Masked):
             return value
         share = evaluate_part((await self.absorb_offset(value)).part)
-        mask = self._stream.draw_words(value.shape)
-        public = np.add(share, mask, order="C")
-        public += await self._lockstep.exchange(public)
-        return Masked(public, mask, self.server_index)
+        return Masked(*await self._open_words(share), self.server_index)
 
     async def _open_low_bits(self, value: Secret, share: Words, bit_count: int) -> Words:
         """Return value + mask, of which only the low bit_count bits are valid."""
@@ -210,9 +255,9 @@ def _compute_product(
     """Return this server's share of a bilinear product, which lacks the dealer's offset."""
     if isinstance(left, Owned) and isinstance(right, Owned):
         share = np.zeros(shape, np.int64)
-    elif isinstance(left, Owned) and isinstance(right, Masked):
+    elif isinstance(left, Owned) and isinstance(right, Masked | OwnerMasked):
         share = product(evaluate_part(left.part), right.public)
-    elif isinstance(left, Masked) and isinstance(right, Owned):
+    elif isinstance(left, Masked | OwnerMasked) and isinstance(right, Owned):
         share = product(left.public, evaluate_part(right.part))
     elif isinstance(left, Masked) and isinstance(right, Masked):
         share = product(left.get_share(), right.public)

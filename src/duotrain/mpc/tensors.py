@@ -141,6 +141,26 @@ class Masked(Secret):
         return Masked(view(self.public), view(self.part), self.server_index)
 
 
+class OwnerMasked(Secret):
+    """A server's side of a masked tensor whose mask only the dealer knows: the public part."""
+
+    __slots__ = ()
+    part: Words
+
+    def __init__(self, public: Words) -> None:
+        self.part = public
+
+    @property
+    def public(self) -> Words:
+        return self.part
+
+    def to_shared(self) -> Shared:
+        raise TypeError(f"{self!r} can only multiply an owned tensor")
+
+    def apply_view(self, view: View) -> "OwnerMasked":
+        return OwnerMasked(view(self.part))
+
+
 class Bits(Shared):
     """Shared zeros and ones, where bit = opened XOR mask.
 
