@@ -15,7 +15,7 @@ async def run_all(awaitables: Iterable[Awaitable[Result]]) -> list[Result]:
     try:
         return await asyncio.gather(*futures)
     finally:
-        _discard_futures(futures)
+        discard_futures(futures)
 
 
 async def run_first(*awaitables: Awaitable[Any]) -> Any:
@@ -25,7 +25,7 @@ async def run_first(*awaitables: Awaitable[Any]) -> Any:
         await asyncio.wait(futures, return_when=asyncio.FIRST_COMPLETED)
         return next(future for future in futures if future.done()).result()
     finally:
-        _discard_futures(futures)
+        discard_futures(futures)
 
 
 async def run_window(run_index: Callable[[int], Awaitable[None]], count: int, size: int) -> None:
@@ -54,7 +54,7 @@ async def run_in_daemon_thread(function: Callable[[], Result]) -> Result:
     return await asyncio.wrap_future(future)
 
 
-def _discard_futures(futures: Iterable[asyncio.Future[Any]]) -> None:
+def discard_futures(futures: Iterable[asyncio.Future[Any]]) -> None:
     for future in futures:
         if not future.cancel() and not future.cancelled():
             future.exception()  # Marks a second error as retrieved.

@@ -4,7 +4,7 @@ import asyncio
 import functools
 import os
 import tempfile
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -17,30 +17,50 @@ from duotrain.errors import ConfigError
 from duotrain.mpc.plain import PlainEngine, run_immediately
 from duotrain.ring.allocator import tune_allocator
 from duotrain.ring.types import Words
+from duotrain.training.aggregation import update_server_state
 from duotrain.training.model import SplitModel, Sum
+from duotrain.training.passes import COORDINATOR_PASSES, get_row_pass
 from duotrain.training.programs import run_parameter_program
 from duotrain.training.run_layout import RunLayout
 from duotrain.training.schedule import Kind, Position, get_next_kind, get_stop_step
 from duotrain.training.silo_data import Chunk, SiloData
 from duotrain.training.silo_state import SiloState
 from duotrain.training.topology import split_chunks
-from duotrain.training.validation import FINISHERS, OWNERS, ROW_PROGRAMS
 
 MAX_THREAD_COUNT = 8
 
 
 class PlainAggregator:
-    def __init__(self, model: SplitModel, kind: Kind, step: int) -> None:
+    """sum_rows maps the row weights to each chunk's terms."""
+
+    def __init__(
+        self,
+        model: SplitModel,
+        kind: Kind,
+        step: int,
+        stored: dict[PayloadName, Words],
+        sum_rows: Callable[[Words], Iterable[dict[Sum, Words]]] = lambda weights: (),
+    ) -> None:
         sizes = model.get_sum_sizes(kind)
-        self.sums = {name: np.zeros(sizes.get(name, 0), np.int64) for name in Sum}
         self.payloads: dict[PayloadName, Words] = {}
+        self._sums = {name: np.zeros(sizes.get(name, 0), np.int64) for name in Sum}
+        self._stored = stored
+        self._sum_rows = sum_rows
         self._run = functools.partial(run_parameter_program, PlainEngine(), model, kind, step)
 
+    async def load(self, payload_name: PayloadName) -> Words | None:
+        return self._stored.get(payload_name)
+
+    async def start_rows(self, weights: Words) -> None:
+        for terms in self._sum_rows(weights):
+            for name, term in terms.items():
+                self._sums[name] += term
+
     async def get_sum(self, name: Sum) -> Words:
-        return self.sums[name]
+        return self._sums[name]
 
     async def run_program(self, name: str, operands: Words) -> Words:
-        return await self._run(name, operands) if operands.size else operands[:-1]
+        return await self._run(name, operands)
 
     async def open_verdict(self, bits: Words) -> Words:
         return bits
@@ -53,9 +73,10 @@ class CentralRun:
     """Treats the silos' files as one table, in order of silo name."""
 
     def __init__(self, job: Job, silos: Sequence[SiloData], executor: ThreadPoolExecutor) -> None:
-        self.model = SplitModel(job)
+        self.model = SplitModel(job, allows_fusing=False)
         self.silo_state = SiloState(self.model)
-        self.server_state = self.silo_state.create_server_state()
+        self._stored: dict[PayloadName, Words] = {"state": self.silo_state.create_server_state()}
+        self._step = 0
         self._silos = silos
         self._executor = executor
         summaries = list(executor.map(SiloData.scan_files, silos))
@@ -65,6 +86,11 @@ class CentralRun:
         self.has_validation_rows = any(summary.validation_row_count for summary in summaries)
         self.has_validation_rows |= bool(np.any(self.layout.stream.get_validation_counts()))
 
+    async def compute_server_state(self) -> Words:
+        """Return the server weights and the optimizer's state after the newest step."""
+        aggregator = PlainAggregator(self.model, "export", self._step, self._stored)
+        return (await update_server_state(aggregator, self.model))[0]
+
     async def train_step(self, step: int, debts: Sequence[int], counts: Sequence[int]) -> None:
         self.layout.check_counts(step, debts, counts)
         stream, silo_debts = self.layout.stream, self.layout.expand_debts(debts)
@@ -73,7 +99,7 @@ class CentralRun:
             for index, count in enumerate(counts)
         ]
         payloads = await self._run_pass("step", step, indexes)
-        self.server_state = payloads["state"].reshape(self.model.server_state_shape)
+        self._stored, self._step = payloads, step
         self.silo_state.apply_step(payloads["released"], step)
 
     async def validate(self, step: int) -> None:
@@ -89,25 +115,28 @@ class CentralRun:
         silo_indexes = np.repeat(np.arange(len(self._silos)), list(map(len, local_indexes)))
         row_indexes = np.concatenate(local_indexes)
 
-        def run_chunk(span: slice) -> dict[Sum, Words]:
+        def run_chunk(server_weights: Words, span: slice) -> dict[Sum, Words]:
             terms: dict[Sum, Words] = {}
             chunk = self._read_chunk(silo_indexes[span], row_indexes[span])
             add_sum = functools.partial(terms.__setitem__, Sum.SILO)
-            owner = OWNERS[kind](model, weights, chunk, step, add_sum)
+            owner = row_pass.own_rows(model, weights, chunk, step, add_sum)
             if not model.has_server_layers:
                 next(owner, None)
                 return terms
-            row_count, server_weights = len(chunk.indexes), self.server_state[0]
-            program = ROW_PROGRAMS[kind](PlainEngine(owner), model, server_weights, row_count)
+            program = row_pass.run_rows(
+                PlainEngine(owner), model, server_weights, len(chunk.indexes)
+            )
             if parts := run_immediately(program):
                 terms[Sum.SERVER] = np.concatenate(parts)
             return terms
 
-        aggregator = PlainAggregator(model, kind, step)
-        for terms in self._executor.map(run_chunk, split_chunks(len(row_indexes))):
-            for name, term in terms.items():
-                aggregator.sums[name] += term
-        await FINISHERS[kind](aggregator, model, self.server_state)
+        def sum_rows(server_weights: Words) -> Iterable[dict[Sum, Words]]:
+            spans = split_chunks(len(row_indexes))
+            return self._executor.map(functools.partial(run_chunk, server_weights), spans)
+
+        row_pass = get_row_pass(model, kind)
+        aggregator = PlainAggregator(model, kind, step, self._stored, sum_rows)
+        await COORDINATOR_PASSES[kind](aggregator, model)
         return aggregator.payloads
 
     def _read_chunk(self, silo_indexes: Words, row_indexes: Words) -> Chunk:
@@ -151,7 +180,7 @@ def run_reference(
         ]
         run = CentralRun(job, silos, executor)
         last_step = asyncio.run(_follow_schedule(run, stop_step, plans, on_step))
-    exported = run.model.server.get_exported_rows(run.server_state)
+    exported = run.model.server.get_exported_rows(run_immediately(run.compute_server_state()))
     return run.silo_state.write_outputs(output_directory, exported.ravel(), last_step)
 
 

@@ -59,7 +59,10 @@ def check_links(parent: Entry | None, entries: Iterable[Entry]) -> None:
         if (header.kind == "setup") != (index == 0):
             raise InvalidChainError(f"record {index} cannot have kind {header.kind!r}")
         names = {"released", "state"} if header.kind in ("setup", "step") else {"released"}
-        if header.payload_digests.keys() != names:
+        if (
+            header.payload_digests.keys() - ({"gradient"} if header.kind == "step" else set())
+            != names
+        ):
             raise InvalidChainError(f"record {index} must have the payloads {sorted(names)}")
         parent = entry
 
@@ -78,6 +81,8 @@ def find_retained_payloads(
         if "state" in header.payload_digests and not has_state:
             has_state = True
             yield entry, "state"
+            if "gradient" in header.payload_digests:
+                yield entry, "gradient"
         is_newest_export = header.kind == "export" and not has_export
         has_export |= is_newest_export
         if (

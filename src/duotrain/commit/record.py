@@ -13,7 +13,7 @@ from duotrain.ring.prg import Seed
 from duotrain.ring.types import Words
 
 RecordKind = Literal["setup", "step", "validation", "checkpoint", "export"]
-PayloadName = Literal["released", "state"]
+PayloadName = Literal["released", "state", "gradient"]
 
 SERVER_NAMES = ("orchestrator", "helper")
 HASH_SIZE_BYTES = 32
@@ -36,7 +36,8 @@ class RecordHeader(msgspec.Struct, frozen=True, array_like=True):
         index: Position in the chain, from 0.
         step: Number of training steps in the chain up to and including this record.
         attempt: ID of the attempt that produced the record.
-        payload_digests: "released", and also "state" for the kinds "setup" and "step".
+        payload_digests: "released", and also "state" for the kinds "setup" and "step". A step
+            may add "gradient", the part of the server state that is not applied yet.
         seed_hashes: Fingerprint of each server's mask seed, the orchestrator's first.
     """
 

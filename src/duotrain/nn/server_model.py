@@ -96,7 +96,7 @@ class ServerModel:
         counts = []
         for layer, checks in zip(self.plan.linears, self._weight_checks, strict=True):
             matrix = layer.get_matrix(weights)
-            views = (matrix.T, matrix[: layer.in_features])
+            views = (matrix.T, matrix)
             pairs = zip(views, checks, strict=True)
             counts.append([await _compute_excess(engine, *pair) for pair in pairs])
         return await _count_positive(engine, [engine.concatenate(pair) for pair in counts])

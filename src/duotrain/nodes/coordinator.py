@@ -209,6 +209,7 @@ class Coordinator:
             self._changes,
             self._fingerprints,
             self._monitor,
+            {},
         )
         if self._server_index == 0:
             await Orchestrator(context, inbox, self._options).run()

@@ -22,14 +22,15 @@ from duotrain.nodes import messages
 from duotrain.nodes.lane_messages import Event, LaneMemory, LaneSettings, Prepare, SumReady
 from duotrain.nodes.mailbox import Mailbox
 from duotrain.nodes.messages import TaskId
-from duotrain.nodes.sharing import draw_mask_sum
+from duotrain.nodes.sharing import derive_weight_seed, draw_mask_sum
 from duotrain.ring.prg import Seed, Stream
 from duotrain.ring.types import Words
+from duotrain.ring.wire import FULL_RING, Ring
 from duotrain.training.model import SplitModel, Sum
+from duotrain.training.passes import get_row_pass
 from duotrain.training.programs import list_parameter_tasks, run_parameter_program
 from duotrain.training.silo_data import SiloData
 from duotrain.training.topology import CHUNK_WINDOW, split_chunks
-from duotrain.training.validation import OWNERS, ROW_PROGRAMS, get_exchange_counts
 
 
 class LaneContext(NamedTuple):
@@ -52,7 +53,7 @@ class LaneAttempt:
         self._is_plaintext = context.model.job.mode == "plaintext"
         self._root_seed = context.fingerprints.generate_seed().derive(self.id)
         self._has_started = asyncio.Event()
-        self._state_seeds: list[Seed] = []
+        self._weight_seeds: list[Seed] = []
         sizes = context.model.get_sum_sizes(command.kind) if command.row_indexes else {}
         self._terms = {
             name: context.memory.get_term(context.lane_index, name, sizes.get(name, 0))
@@ -66,14 +67,14 @@ class LaneAttempt:
         self._missing_chunk_counts = dict.fromkeys(Sum, chunk_count)
 
     def start(self, state_seeds: Sequence[bytes]) -> None:
-        self._state_seeds = [Seed(key) for key in state_seeds]
+        self._weight_seeds = [derive_weight_seed(Seed(key), self.id) for key in state_seeds]
         for term in self._terms.values():
             term.fill(0)
         self._has_started.set()
 
     async def run(self) -> None:
-        job, size = self._context.model.job, self._context.model.server.layout.size
-        weight_mask = Deferred((size,), lambda: draw_mask_sum(job, self._state_seeds, size))
+        job, size = self._context.model.job, self._context.model.row_weight_count
+        weight_mask = Deferred((size,), lambda: draw_mask_sum(job, self._weight_seeds, size))
         await run_all(
             [self._run_route(route, DealerMasked(weight_mask)) for route in self._row_indexes]
             + [self._deal_parameter_task(*item) for item in self._command.parameter_routes.items()]
@@ -101,7 +102,7 @@ class LaneAttempt:
             chunk = context.data.read_chunk(
                 row_indexes[spans[index]], context.settings.global_offset
             )
-            owner = OWNERS[command.kind](
+            owner = get_row_pass(model, command.kind).own_rows(
                 model, context.memory.weights, chunk, command.step, self._add_silo_term
             )
             if model.has_server_layers:
@@ -125,35 +126,35 @@ class LaneAttempt:
         owner: Owner,
     ) -> None:
         model, kind = self._context.model, self._command.kind
+        row_pass = get_row_pass(model, kind)
         parts: list[Secret] = []
 
         def run_program(dealer: DealerEngine) -> None:
-            parts.extend(run_immediately(ROW_PROGRAMS[kind](dealer, model, weights, row_count)))
+            parts.extend(run_immediately(row_pass.run_rows(dealer, model, weights, row_count)))
 
-        dealer = self._open_task(task, connections, run_program)
+        dealer = self._open_task(task, connections, run_program, model.get_ring(kind))
         primary = connections[0 if dealer is None else task.primary_index]
-        input_count, reveal_count = get_exchange_counts(model, kind)
         await self._has_started.wait()
         inputs = next(owner)
-        for phase in range(1, input_count + 1):
+        for phase in range(1, row_pass.input_count + 1):
             material = inputs if dealer is None else dealer.take_input_material(inputs)
             primary.send(messages.Material(self.id, task, phase), *material)
             await asyncio.sleep(0)  # The other chunks' uploads come before the work below.
-            if phase == input_count:
+            if phase == row_pass.input_count:
                 self._add_offsets(parts)
-            if phase <= reveal_count:
-                correction = None if dealer is None else dealer.take_output_correction().ravel()
-                revealed = await self.mailbox.get(task)
-                if correction is not None:
-                    revealed += correction
-                with contextlib.suppress(StopIteration):
-                    inputs = owner.send(revealed.reshape(row_count, -1))
+            revealed: Words = np.empty(0, np.int64)
+            if phase <= row_pass.reveal_count:
+                decode_output = np.asarray if dealer is None else dealer.take_output_decoder()
+                revealed = decode_output(await self.mailbox.get(task)).reshape(row_count, -1)
+            with contextlib.suppress(StopIteration):
+                inputs = owner.send(revealed)
 
     def _open_task(
         self,
         task: TaskId,
         connections: list[Connection],
         run_program: Callable[[DealerEngine], None],
+        ring: Ring = FULL_RING,
     ) -> DealerEngine | None:
         """Send each server its seed, and the primary the input-independent material."""
         if self._is_plaintext:
@@ -161,7 +162,7 @@ class LaneAttempt:
             return None
         route_label = "parameters" if task.route_index is None else task.route_index
         seeds = [self._root_seed.derive(route_label, task.index, index) for index in range(2)]
-        dealer = DealerEngine([Stream(seed) for seed in seeds], task.primary_index)
+        dealer = DealerEngine([Stream(seed) for seed in seeds], task.primary_index, ring)
         run_program(dealer)
         for index, (seed, connection) in enumerate(zip(seeds, connections, strict=True)):
             material = dealer.take_independent_material() if index == task.primary_index else []

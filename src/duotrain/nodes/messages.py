@@ -4,16 +4,20 @@ No field holds a value that promise P3 protects. Payloads are additive shares or
 except in plaintext mode.
 """
 
+from typing import Literal
+
 import msgspec
 
 from duotrain.commit.messages import LedgerMessage
-from duotrain.commit.record import PayloadName, Record
+from duotrain.commit.record import Record
 from duotrain.commit.silo_head import SiloHead
 from duotrain.training.model import Sum
 from duotrain.training.schedule import Kind
 
 NONCE_BYTES = 16
 """An attempt ID is the orchestrator's nonce followed by the helper's."""
+
+OpeningName = Literal["released", "state", "gradient", "weights", "verdict"]
 
 
 class _Message(msgspec.Struct, frozen=True, tag=True):
@@ -144,10 +148,10 @@ class Begin(_Message, frozen=True):
 
 
 class Opening(_Message, frozen=True):
-    """Either way. Payload: a share plus the sender's storage mask, or a share of the verdict."""
+    """Either way. Payload: a share plus the sender's mask, or a share of the verdict."""
 
     attempt_id: bytes
-    name: PayloadName | None
+    name: OpeningName
     seed_hash: bytes
 
 

@@ -155,16 +155,18 @@ class Orchestrator:
             await context.changes.wait_for_change()
         attempt.unfinished_links = set(plan.links)
         task_count = len(list_parameter_tasks(context.model, kind))
+        counts = plan.row_counts or [0] * len(context.silos.names)
+        row_counts = {link.silo_index: counts[link.silo_index] for link in plan.links}
         proposal = messages.Attempt(
             attempt.proposal_id,
             kind,
             position.record_index + 1,
             position.step + (kind == "step"),
             position.attempt,
-            [link.silo_index for link in plan.links],
+            list(row_counts),
             plan.row_counts,
             list(position.debts),
-            choose_dealers(context.silos.layout.routes, plan.row_counts, task_count),
+            choose_dealers(context.silos.layout.routes, row_counts, task_count),
         )
         context.peer.send(messages.Propose(proposal))
         accepted = msgspec.structs.replace(proposal, id=proposal.id + await attempt.helper_nonce)

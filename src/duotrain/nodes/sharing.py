@@ -9,6 +9,7 @@ from duotrain.config.job import Job
 from duotrain.nodes.messages import Attempt
 from duotrain.ring.prg import Seed, Stream
 from duotrain.ring.types import Words
+from duotrain.ring.wire import Ring
 from duotrain.training.model import Sum
 
 
@@ -32,7 +33,7 @@ def list_contributions(
     return [name for name in sum_sizes if name is Sum.SILO or has_server_term]
 
 
-def share_term(job: Job, term: Words, seed: Seed) -> list[tuple[bytes, Words]]:
+def share_term(job: Job, term: Words, seed: Seed, ring: Ring) -> list[tuple[bytes, Words]]:
     """Return each server's seed and words. It expands the other half of its share from its seed."""
     if job.mode == "plaintext":
         return [(b"", term)]
@@ -41,22 +42,30 @@ def share_term(job: Job, term: Words, seed: Seed) -> list[tuple[bytes, Words]]:
     for server_index in range(2):
         half = term[get_half(len(term), server_index)]
         pad = Stream(seeds[1 - server_index]).draw_words(half.shape)
-        messages.append((seeds[server_index].key, np.subtract(half, pad, out=pad)))
+        messages.append((seeds[server_index].key, ring.pack(np.subtract(half, pad, out=pad))))
     return messages
 
 
-def add_share(job: Job, total: Words, server_index: int, seed: bytes, words: Words) -> None:
+def add_share(
+    job: Job, total: Words, server_index: int, seed: bytes, words: Words, ring: Ring
+) -> None:
     """Add one result of `share_term` to total."""
     if job.mode == "plaintext":
         total += words
         return
-    total[get_half(len(total), server_index)] += words
+    half = total[get_half(len(total), server_index)]
+    half += ring.unpack(words, half.shape)
     other_half = total[get_half(len(total), 1 - server_index)]
     other_half += Stream(Seed(seed)).draw_words(other_half.shape)
 
 
 def derive_payload_seed(mask_seed: Seed, name: PayloadName) -> Seed:
     return mask_seed.derive("payload", name)
+
+
+def derive_weight_seed(state_seed: Seed, attempt_id: bytes) -> Seed:
+    """Return a server's seed for the mask of an attempt's row weights. The silos derive it too."""
+    return state_seed.derive("row weights", attempt_id)
 
 
 def draw_mask_sum(job: Job, payload_seeds: Sequence[Seed], size: int) -> Words:

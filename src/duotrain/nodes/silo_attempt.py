@@ -60,7 +60,8 @@ class SiloAttempt:
             for _ in self._row_lanes:
                 await self.lane_events.get(name)
             if name in names:
-                shares = share_term(job, self._get_term(name), seed.derive(name))
+                ring = context.model.get_ring(attempt.kind, name)
+                shares = share_term(job, self._get_term(name), seed.derive(name), ring)
                 for connection, (key, words) in zip(connections, shares, strict=True):
                     connection.send(messages.Contribution(attempt.id, silo_index, name, key), words)
             if name is Sum.SERVER:

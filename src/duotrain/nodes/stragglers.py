@@ -181,7 +181,7 @@ class StragglerPolicy:
         else:
             row_counts = []
         participants = [index for index, count in enumerate(row_counts) if count]
-        if kind == "checkpoint":
+        if kind in ("checkpoint", "export"):  # One silo shares its state, or deals for the update.
             sizes = silos.layout.table_sizes
             participants = [
                 min(range(len(sizes)), key=lambda i: (not best_links[i], i in late_silos, sizes[i]))

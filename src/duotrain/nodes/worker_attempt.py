@@ -20,10 +20,11 @@ from duotrain.nodes.plaintext import PlaintextServerEngine
 from duotrain.nodes.sharing import add_share
 from duotrain.ring.prg import Seed, Stream
 from duotrain.ring.types import Words
+from duotrain.ring.wire import FULL_RING, Ring
 from duotrain.training.model import SplitModel, Sum
+from duotrain.training.passes import get_row_pass
 from duotrain.training.programs import list_parameter_tasks, run_parameter_program
 from duotrain.training.topology import CHUNK_WINDOW, split_chunks
-from duotrain.training.validation import ROW_PROGRAMS
 
 
 class WorkerContext(NamedTuple):
@@ -95,23 +96,29 @@ class WorkerAttempt:
             contributors = assignment.contributors.get(name, [])
             has_routes = name is Sum.SERVER and bool(assignment.routes)
             total = np.zeros(sizes.get(name, 0) if contributors or has_routes else 0, np.int64)
-            parts = [self._add_contributions(name, total, set(contributors))]
-            await run_all(parts + ([self._run_routes(total)] if has_routes else []))
+            ring = context.model.get_ring(assignment.kind, name)
+            parts = [self._add_contributions(name, total, set(contributors), ring)]
+            await run_all(parts + ([self._run_routes(total, ring)] if has_routes else []))
             if total.size:
-                context.coordinator.send(messages.PartialSum(assignment.attempt_id, name), total)
+                message = messages.PartialSum(assignment.attempt_id, name)
+                context.coordinator.send(message, ring.pack(total))
 
         await run_all(map(form_sum, Sum))
 
-    async def _add_contributions(self, name: Sum, total: Words, missing_silos: set[int]) -> None:
+    async def _add_contributions(
+        self, name: Sum, total: Words, missing_silos: set[int], ring: Ring
+    ) -> None:
         while missing_silos:
             message, words = await self._mailbox.get(name)
             missing_silos.remove(message.silo_index)
             job, server_index = self._context.model.job, self._context.server_index
-            add_share(job, total, server_index, message.seed, words)
+            add_share(job, total, server_index, message.seed, words, ring)
 
-    async def _run_routes(self, total: Words) -> None:
-        model, program = self._context.model, ROW_PROGRAMS[self._assignment.kind]
-        mask_seed, public = await self._mailbox.get("weights")
+    async def _run_routes(self, total: Words, ring: Ring) -> None:
+        model = self._context.model
+        program = get_row_pass(model, self._assignment.kind).run_rows
+        mask_seed, packed = await self._mailbox.get("weights")
+        public = ring.unpack(packed, (model.row_weight_count,))
         mask = Stream(Seed(mask_seed)).draw_words(public.shape)
         masked = Masked(public, mask, self._context.server_index)
         weights: Any = masked.get_share() if self._is_plaintext else masked
@@ -120,7 +127,7 @@ class WorkerAttempt:
             chunks = split_chunks(row_count)
 
             async def run_chunk(index: int) -> None:
-                engine = await self._create_engine(TaskId(silo_index, route_index, index))
+                engine = await self._create_engine(TaskId(silo_index, route_index, index), ring)
                 offset, rows = 0, chunks[index]
                 for part in await program(engine, model, weights, rows.stop - rows.start):
                     share = _get_share(part)
@@ -138,14 +145,14 @@ class WorkerAttempt:
         definition = list_parameter_tasks(model, kind)[task.index]
         share = share.reshape(definition.shape)
         operands: Any = share if self._is_plaintext else Shared(share)
-        engine = await self._create_engine(task)
+        engine = await self._create_engine(task, FULL_RING)
         name = definition.program_name
         result = _get_share(await run_parameter_program(engine, model, kind, step, name, operands))
         self.round_counts[1] = max(self.round_counts[1], engine.round_count)
         output = messages.TaskOutput(assignment.attempt_id, task.index, len(result))
         self._context.coordinator.send(output, result)
 
-    async def _create_engine(self, task: TaskId) -> Any:
+    async def _create_engine(self, task: TaskId, ring: Ring) -> Any:
         """Return a ServerEngine, or its stand-in in plaintext mode."""
         seed, owner = await self._mailbox.get((task, "seed"))
         header = messages.TaskWords(self._assignment.attempt_id, task)
@@ -153,7 +160,7 @@ class WorkerAttempt:
         if self._is_plaintext:
             return PlaintextServerEngine(link)
         return ServerEngine(
-            self._context.server_index, task.primary_index, Stream(Seed(seed)), link
+            self._context.server_index, task.primary_index, Stream(Seed(seed)), link, ring
         )
 
 

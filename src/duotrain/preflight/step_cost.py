@@ -18,11 +18,12 @@ from duotrain.mpc.server import ServerEngine
 from duotrain.mpc.tensors import DealerMasked, Masked, Secret, Shared
 from duotrain.ring.prg import Seed, Stream
 from duotrain.ring.types import Words
+from duotrain.ring.wire import FULL_RING, Ring
 from duotrain.training.model import SplitModel
+from duotrain.training.passes import get_row_pass
 from duotrain.training.programs import ParameterTask, list_parameter_tasks, run_parameter_program
 from duotrain.training.silo_data import Chunk
 from duotrain.training.topology import CHUNK_ROW_COUNT
-from duotrain.training.validation import OWNERS, ROW_PROGRAMS, get_exchange_counts
 
 _REPEAT_COUNT = 3
 
@@ -93,25 +94,28 @@ def _measure_chunk(model: SplitModel, row_count: int) -> Cost:
         np.zeros(row_count),
     )
     silo_weights = model.silo.encode_weights(model.silo.create_initial_weights())
-    zeros = np.zeros(model.server.layout.size, np.int64)
-    owner = OWNERS["step"](
+    zeros = np.zeros(model.row_weight_count, np.int64)
+    row_pass, ring = get_row_pass(model, "step"), model.get_ring("step")
+    owner = row_pass.own_rows(
         model, silo_weights, Chunk(rows, np.arange(row_count)), 1, lambda _: None
     )
-    program = ROW_PROGRAMS["step"]
+    program = row_pass.run_rows
     start_time = time.thread_time()
     inputs = next(owner, ())
     if model.has_server_layers:
-        dealer, server = _create_engines(cost)
+        dealer, server = _create_engines(cost, ring)
         mask: Secret = DealerMasked(Deferred.from_words(zeros))
         offsets = run_immediately(program(dealer, model, mask, row_count))
         cost.early_upload_bytes = _count_bytes(dealer.take_independent_material())
-        input_count, reveal_count = get_exchange_counts(model, "step")
-        for phase in range(input_count):
+        widths = [model.server.plan.output_width, model.server.input_width]
+        if model.fused is not None:
+            widths = [model.server.input_width + 1, 0]
+        for phase in range(row_pass.input_count):
             cost.upload_bytes += _count_bytes(dealer.take_input_material(inputs))
-            if phase < reveal_count:
-                revealed = np.zeros_like(dealer.take_output_correction())
-                with contextlib.suppress(StopIteration):
-                    inputs = owner.send(revealed.reshape(row_count, -1))
+            if phase < row_pass.reveal_count:
+                dealer.take_output_decoder()
+            with contextlib.suppress(StopIteration):
+                inputs = owner.send(np.zeros((row_count, widths[phase]), np.int64))
         for offset in offsets:
             evaluate_part(offset.to_shared().part)
         server_start_time = time.thread_time()
@@ -131,7 +135,7 @@ def _add_parameter_task(cost: Cost, model: SplitModel, task: ParameterTask) -> N
     ):
         start_time = time.thread_time()
         run_immediately(
-            run_parameter_program(engine, model, "step", 1, task.program_name, operands)
+            run_parameter_program(engine, model, "step", 2, task.program_name, operands)
         )
         seconds.append(time.thread_time() - start_time)
     cost.early_upload_bytes += _count_bytes(dealer.take_independent_material())
@@ -140,10 +144,10 @@ def _add_parameter_task(cost: Cost, model: SplitModel, task: ParameterTask) -> N
     cost.round_count = max(cost.round_count, server.round_count)
 
 
-def _create_engines(cost: Cost) -> tuple[DealerEngine, ServerEngine]:
+def _create_engines(cost: Cost, ring: Ring = FULL_RING) -> tuple[DealerEngine, ServerEngine]:
     seeds = [Seed.generate(), Seed.generate()]
-    dealer = DealerEngine([Stream(seed) for seed in seeds], 0)
-    return dealer, ServerEngine(1, 0, Stream(seeds[1]), _EchoLink(cost))
+    dealer = DealerEngine([Stream(seed) for seed in seeds], 0, ring)
+    return dealer, ServerEngine(1, 0, Stream(seeds[1]), _EchoLink(cost), ring)
 
 
 def _count_bytes(arrays: list[Words]) -> int:

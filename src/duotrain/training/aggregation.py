@@ -1,4 +1,4 @@
-"""The work on batch sums: range checks and the gradient norm.
+"""The work on parameters and batch sums: the update, range checks and the gradient norm.
 
 A coordinator holds additive shares and the reference holds values. Both apply only linear
 operations to them and leave the rest to `Aggregator.run_program`.
@@ -16,17 +16,42 @@ from duotrain.training.model import SplitModel, Sum
 
 
 class Aggregator(Protocol):
+    async def load(self, payload_name: PayloadName) -> Words | None:
+        """Return a payload of the newest step or setup record, if that record has it."""
+
+    async def start_rows(self, weights: Words) -> None:
+        """Let the row tasks run with these weights."""
+
     async def get_sum(self, name: Sum) -> Words:
         """Wait for a sum over the whole batch."""
 
     async def run_program(self, name: str, operands: Words) -> Words:
-        """Run one of programs.py on slices of the columns, and join the results' columns."""
+        """Run one of programs.py as tasks on parts of the columns; see `join_outputs`."""
 
     async def open_verdict(self, bits: Words) -> Words:
         """Return which range checks failed: the only plaintext that a server computes."""
 
     async def store(self, payload_name: PayloadName, value: Words) -> None:
         """Make value a payload of the attempt's record."""
+
+
+async def update_server_state(aggregator: Aggregator, model: SplitModel) -> tuple[Words, Words]:
+    """Return the state after the newest step, and the flat weights for the row tasks.
+
+    A step's record holds the state before the step and its gradient, so the commit never waits
+    for the optimizer.
+    """
+    slot_count, size = model.server_state_shape
+    operands = np.zeros((slot_count + 1 + (model.clipper is not None), size), np.int64)
+    stored_state, gradient = await aggregator.load("state"), await aggregator.load("gradient")
+    if stored_state is None or not size:
+        return operands[:slot_count], operands[0]
+    operands[:slot_count] = stored_state.reshape(slot_count, size)
+    if gradient is not None:
+        operands[slot_count] = gradient[:size]
+        operands[slot_count + 1 :] = gradient[-1]
+    updated = await aggregator.run_program("update", operands)
+    return updated[:slot_count], np.concatenate([updated[0], *updated[slot_count:]])
 
 
 async def check_ranges(aggregator: Aggregator, model: SplitModel, state: Words, kind: str) -> None:
@@ -44,11 +69,15 @@ async def check_ranges(aggregator: Aggregator, model: SplitModel, state: Words, 
             raise RangeError(guard.message)
 
 
-async def compute_clip_factor(aggregator: Aggregator, model: SplitModel) -> Words:
+async def compute_clip_factor(aggregator: Aggregator, model: SplitModel, state: Words) -> Words:
     async def sum_squares(name: Sum, program_name: str, size: int) -> list[Words]:
         if not size:
             return []
         gradient = (await aggregator.get_sum(name))[None, :size]
+        if name is Sum.SERVER and model.fused is not None:
+            gradient = await aggregator.run_program(
+                "expand_gradient", np.vstack([state[0], gradient])
+            )
         return [await aggregator.run_program(program_name, gradient)]
 
     server_terms, silo_terms = await run_all(

@@ -4,11 +4,13 @@ import enum
 
 from duotrain.config.job import Job
 from duotrain.data.statistics import get_moment_count
+from duotrain.nn.fused_layers import fuse_layers
 from duotrain.nn.metrics import get_summary_size
 from duotrain.nn.optimizers.clipping import GradientClipper
 from duotrain.nn.optimizers.silo import SiloOptimizer
 from duotrain.nn.server_model import Guard, ServerModel
 from duotrain.nn.silo_model import create_silo_model
+from duotrain.ring.wire import FULL_RING, Ring
 
 
 class Sum(enum.IntEnum):
@@ -19,16 +21,27 @@ class Sum(enum.IntEnum):
 
 
 class SplitModel:
-    def __init__(self, job: Job) -> None:
+    """Without allows_fusing, the server layers always run one by one, as in the reference."""
+
+    def __init__(self, job: Job, allows_fusing: bool = True) -> None:
         self.job = job
         self.silo = create_silo_model(job)
         self.silo_optimizer = SiloOptimizer(job, self.silo.gradient_fraction_bits)
         self.server = ServerModel(job, self.silo.output_width, self.silo.layout.size > 0)
         self.has_server_layers = bool(job.model.server)
         self.server_state_shape = (self.server.optimizer.slot_count, self.server.layout.size)
+        self.fused = (
+            fuse_layers(self.server.plan) if allows_fusing and job.mode == "secure" else None
+        )
+        self.row_weight_count = self.server.layout.size * (1 if self.fused is None else 2)
         self.clipper = None
         if job.training.max_grad_norm is not None:
             self.clipper = GradientClipper(job, self.silo.layout.size + self.server.layout.size)
+
+    def get_ring(self, kind: str, name: Sum = Sum.SERVER) -> Ring:
+        """Return the ring of a sum. The row tasks and their weights use that of the server sum."""
+        is_fused = kind == "step" and name is Sum.SERVER
+        return Ring(self.fused.ring_bits) if is_fused and self.fused is not None else FULL_RING
 
     def get_row_guards(self, kind: str) -> list[Guard]:
         """Return the guards whose values end the server sum of an attempt of this kind."""

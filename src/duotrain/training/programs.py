@@ -1,14 +1,17 @@
 """The programs on parameters and batch sums, and their division into tasks.
 
-Each takes one matrix and returns one. A contributing silo deals for each task. It needs no input
+Each takes one matrix and returns one. A participating silo deals for each task. It needs no input
 for that, so all of this material can be sent before the step starts.
 """
 
+import functools
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
 
 from duotrain.mpc.engine import Engine, T
+from duotrain.ring.types import Words
 from duotrain.training.model import SplitModel
 from duotrain.training.topology import split_evenly
 
@@ -17,53 +20,68 @@ MAX_TASKS_PER_PROGRAM = 16
 
 
 class ParameterTask(NamedTuple):
+    """The task takes these columns of the program's operands."""
+
     program_name: str
     row_count: int
-    columns: slice
+    columns: Words
 
     @property
     def shape(self) -> tuple[int, int]:
-        return self.row_count, self.columns.stop - self.columns.start
+        return self.row_count, len(self.columns)
 
 
+@functools.lru_cache(maxsize=16)
 def list_parameter_tasks(model: SplitModel, kind: str) -> list[ParameterTask]:
     tasks: list[ParameterTask] = []
-
-    def add_program(name: str, row_count: int, column_count: int, is_divisible: bool) -> None:
-        limit = MAX_TASKS_PER_PROGRAM if is_divisible else 1
-        count = min(limit, -(-column_count // TASK_COLUMN_COUNT))
-        for columns in split_evenly(column_count, count):
-            tasks.append(ParameterTask(name, row_count, columns))
-
     slot_count, parameter_count = model.server_state_shape
-    if kind == "step":
-        add_program("update", slot_count + 1 + (model.clipper is not None), parameter_count, True)
+
+    def add_whole_program(name: str, row_count: int, column_count: int) -> None:
+        if column_count:
+            tasks.append(ParameterTask(name, row_count, np.arange(column_count)))
+
+    def add_divided_program(name: str, row_count: int, size: int, is_server_part: bool) -> None:
+        count = min(MAX_TASKS_PER_PROGRAM, -(-size // TASK_COLUMN_COUNT))
+        if is_server_part and model.fused is not None:
+            unit_count = model.fused.hidden.out_features
+            spans = split_evenly(unit_count, min(count, unit_count))
+            selections = [model.fused.get_parameter_indexes(units) for units in spans]
+        else:
+            selections = [np.arange(span.start, span.stop) for span in split_evenly(size, count)]
+        tasks.extend(ParameterTask(name, row_count, columns) for columns in selections)
+
+    if kind in ("step", "validation", "export"):
+        row_count = slot_count + 1 + (model.clipper is not None)
+        add_divided_program("update", row_count, parameter_count, True)
     if kind == "step" and model.clipper is not None:
-        add_program("square_server_gradient", 1, parameter_count, True)
-        add_program("square_silo_gradient", 1, model.silo.layout.size, True)
-        add_program("compute_clip_factor", model.clipper.summary_size, 1, False)
+        add_divided_program("square_server_gradient", 1, parameter_count, False)
+        add_divided_program("square_silo_gradient", 1, model.silo.layout.size, False)
+        add_whole_program("compute_clip_factor", model.clipper.summary_size, 1)
+        if model.fused is not None:
+            add_divided_program("expand_gradient", 2, parameter_count, True)
     if kind in ("step", "validation"):
         guard_count = len(model.server.weight_guards + model.get_row_guards(kind))
-        add_program("measure_weights", 1, parameter_count, False)
-        add_program("compare_guards", 1, guard_count, False)
+        add_whole_program("measure_weights", 1, parameter_count)
+        add_whole_program("compare_guards", 1, guard_count)
     return tasks
 
 
 async def run_parameter_program(
     engine: Engine[T], model: SplitModel, kind: str, step: int, name: str, operands: T
 ) -> T:
+    """step is that of the attempt's record."""
     server, clipper = model.server, model.clipper
     if name == "update":
-        slot_count = server.optimizer.slot_count
-        factor = None if clipper is None else operands[slot_count + 1, :1]
-        state, gradient = operands[:slot_count], operands[slot_count]
-        result = await server.optimizer.update(engine, state, gradient, step, factor)
+        result = await _update_state(engine, model, step - (kind == "step"), operands)
     elif name == "measure_weights":
         result = (await server.measure_weights(engine, operands[0])).reshape((1, -1))
     elif name == "compare_guards":
         guards = server.weight_guards + model.get_row_guards(kind)
-        limits = np.array([guard.limit for guard in guards], np.int64)
-        result = await engine.is_positive(engine.add_constant(operands, -limits), 63)
+        excesses = engine.add_constant(operands, -np.array([guard.limit for guard in guards]))
+        result = await engine.is_positive(excesses, model.get_ring(kind).bit_count - 1)
+    elif name == "expand_gradient" and model.fused is not None:
+        gradient = await model.fused.expand_terms(engine, operands[0], operands[1])
+        result = gradient.reshape((1, -1))
     elif clipper is None:
         raise ValueError(f"the program {name} needs max_grad_norm")
     elif name == "compute_clip_factor":
@@ -73,3 +91,29 @@ async def run_parameter_program(
         squares = await clipper.sum_squares(engine, operands[0], part.gradient_fraction_bits)
         result = squares.reshape((-1, 1))
     return await engine.absorb_offset(result)
+
+
+async def _update_state(engine: Engine[T], model: SplitModel, step: int, operands: T) -> T:
+    """Apply the gradient of step, if it is not 0. Fused layers add a row of folded weights."""
+    optimizer, fused = model.server.optimizer, model.fused
+    state: T = operands[: optimizer.slot_count]
+    if step:
+        gradient = operands[optimizer.slot_count]
+        if fused is not None:
+            gradient = await fused.expand_terms(engine, state[0], gradient)
+        factor = None if model.clipper is None else operands[-1, :1]
+        state = await optimizer.update(engine, state, gradient, step, factor)
+    if fused is None:
+        return state
+    folded_weights = await engine.absorb_offset(await fused.fold_weights(engine, state[0]))
+    return engine.concatenate([state, folded_weights.reshape((1, -1))])
+
+
+def join_outputs(tasks: Sequence[ParameterTask], outputs: Sequence[Words], size: int) -> Words:
+    """Put elementwise results back into their operands' columns, and join others side by side."""
+    if tasks[0].program_name not in ("update", "expand_gradient"):
+        return np.hstack(outputs)
+    joined = np.empty((len(outputs[0]), size), np.int64)
+    for task, output in zip(tasks, outputs, strict=True):
+        joined[:, task.columns] = output
+    return joined

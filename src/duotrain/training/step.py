@@ -1,17 +1,22 @@
 """The whole training step. The reference run and the cluster both execute these functions.
 
-1. For each chunk of rows, the silo runs `own_training_rows` and the servers run `train_rows`.
+1. Each server's coordinator runs `run_step` on its shares. It first applies the previous step's
+   server gradient, which overlaps with that step's commit.
+2. For each chunk of rows, the silo runs `own_training_rows` and the workers run `train_rows`.
    The silo also runs `train_rows`, on the dealer engine. The two alternate: what the first yields
    is what the second receives, and what the second reveals is sent into the first.
-2. The chunks' results add up, on shares, to the server sum and the silo sum.
-3. Each server's coordinator runs `finish_step` on its shares of those sums.
+3. The chunks' results add up, on shares, to the server sum and the silo sum, which `run_step`
+   checks and stores.
 4. After the commit, every silo applies the silo sum: `SiloState.apply_step`.
+
+fused_step.py replaces item 2 with a cheaper equivalent for one shape of server layers.
 """
 
 from collections.abc import Callable
 
 import numpy as np
 
+from duotrain.commit.record import PayloadName
 from duotrain.concurrency import run_all
 from duotrain.mpc.engine import Engine, Owner, T
 from duotrain.nn.layers import Tape, backward_layers, forward_layers
@@ -20,29 +25,69 @@ from duotrain.nn.server_model import ACTIVATION_FRACTION_BITS
 from duotrain.ring.fixed import decode_fixed
 from duotrain.ring.keyed import derive_key, draw_row_uniforms
 from duotrain.ring.types import Words
-from duotrain.training.aggregation import Aggregator, check_ranges, compute_clip_factor
+from duotrain.training.aggregation import (
+    Aggregator,
+    check_ranges,
+    compute_clip_factor,
+    update_server_state,
+)
 from duotrain.training.model import SplitModel, Sum
 from duotrain.training.silo_data import Chunk
+
+
+async def run_step(aggregator: Aggregator, model: SplitModel) -> None:
+    """Store the server state, the server gradient and the silo sum, or raise RangeError."""
+    state, row_weights = await update_server_state(aggregator, model)
+    await aggregator.start_rows(row_weights)
+
+    async def store_sums() -> None:
+        factor = (
+            [] if model.clipper is None else [await compute_clip_factor(aggregator, model, state)]
+        )
+
+        async def store_sum(payload_name: PayloadName, name: Sum, size: int) -> None:
+            gradient = (await aggregator.get_sum(name))[:size]
+            await aggregator.store(payload_name, np.concatenate([gradient, *factor]))
+
+        await run_all(
+            [
+                store_sum("gradient", Sum.SERVER, model.server.layout.size),
+                store_sum("released", Sum.SILO, model.silo.layout.size),
+            ]
+        )
+
+    checks = check_ranges(aggregator, model, state, "step")
+    await run_all([checks, aggregator.store("state", state), store_sums()])
 
 
 def own_training_rows(
     model: SplitModel, weights: Words, chunk: Chunk, step: int, add_sum: Callable[[Words], None]
 ) -> Owner:
-    """The silo's plaintext side: its layers and the loss. Labels never leave this function."""
-    job, server = model.job, model.server
+    """The silo's plaintext side: its layers and the loss."""
+    server = model.server
     activations, tape = model.silo.forward(weights, chunk.rows, chunk.indexes, step)
     if model.has_server_layers:
         inputs, unit = server.encode_activations(activations)
-        logits = server.decode_logits((yield inputs, unit), unit)
-        loss_gradient = compute_loss_gradient(job.model.loss, logits, chunk.rows.labels)
-        key = derive_key(job.seed, "dither", step)
-        dither = draw_row_uniforms(key, chunk.indexes, logits.shape[1])
-        revealed = yield server.encode_loss_gradient(loss_gradient, unit, dither)
+        outputs = yield inputs, unit
+        revealed = yield encode_loss_gradient(model, chunk, step, outputs, unit)
+        if not server.needs_cut_gradient:
+            return
         cut_gradient = server.decode_cut_gradient(revealed, unit)
     else:
         logits = decode_fixed(activations, ACTIVATION_FRACTION_BITS)
-        cut_gradient = compute_loss_gradient(job.model.loss, logits, chunk.rows.labels)
+        cut_gradient = compute_loss_gradient(model.job.model.loss, logits, chunk.rows.labels)
     add_sum(model.silo.backward(weights, tape, cut_gradient))
+
+
+def encode_loss_gradient(
+    model: SplitModel, chunk: Chunk, step: int, outputs: Words, unit: Words
+) -> tuple[Words, Words]:
+    """Return the owner's second inputs. The labels go no further than this."""
+    logits = model.server.decode_logits(outputs, unit)
+    gradient = compute_loss_gradient(model.job.model.loss, logits, chunk.rows.labels)
+    key = derive_key(model.job.seed, "dither", step)
+    dither = draw_row_uniforms(key, chunk.indexes, logits.shape[1])
+    return model.server.encode_loss_gradient(gradient, unit, dither)
 
 
 async def forward_rows(engine: Engine[T], model: SplitModel, weights: T, row_count: int) -> Tape[T]:
@@ -70,26 +115,3 @@ async def train_rows(engine: Engine[T], model: SplitModel, weights: T, row_count
         parts += layer.compute_gradients(tape, inputs, output_gradient)
     parts += await server.measure_activations(tape)
     return [*parts, gradient_norm, *await server.measure_gradients(tape)]
-
-
-async def finish_step(aggregator: Aggregator, model: SplitModel, state: Words) -> None:
-    """Store the next server state and the silo sum, or raise RangeError."""
-    parameter_count = model.server.layout.size
-
-    async def update_state(*factor_row: Words) -> None:
-        gradient = (await aggregator.get_sum(Sum.SERVER))[:parameter_count]
-        operands = np.vstack([state, gradient, *factor_row])
-        await aggregator.store("state", await aggregator.run_program("update", operands))
-
-    async def release_silo_sum(*factor: Words) -> None:
-        silo_sum = await aggregator.get_sum(Sum.SILO)
-        await aggregator.store("released", np.concatenate([silo_sum, *factor]))
-
-    async def update_both() -> None:
-        if model.clipper is None:
-            await run_all([update_state(), release_silo_sum()])
-        else:
-            factor = await compute_clip_factor(aggregator, model)
-            await run_all([update_state(factor.repeat(parameter_count)), release_silo_sum(factor)])
-
-    await run_all([check_ranges(aggregator, model, state, "step"), update_both()])

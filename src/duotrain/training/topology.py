@@ -7,7 +7,7 @@ the routes from the silos' table sizes. None of this affects the result.
 import heapq
 import itertools
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 
 ROUTE_ROW_COUNT = 256
 MAX_ROUTE_COUNT = 16
@@ -47,13 +47,13 @@ def split_chunks(row_count: int) -> list[slice]:
 
 
 def choose_dealers(
-    routes: Sequence[Sequence[int]], row_counts: Sequence[int], task_count: int
+    routes: Sequence[Sequence[int]], row_counts: Mapping[int, int], task_count: int
 ) -> list[tuple[int, int]]:
-    """Return a (silo index, route index) per task: idle workers first, then idle uplinks."""
-    contributors = heapq.nsmallest(
-        4 * task_count, (index for index, count in enumerate(row_counts) if count),
-        key=row_counts.__getitem__,
-    )  # fmt: skip
+    """Return a (silo index, route index) per task: idle workers first, then idle uplinks.
+
+    row_counts has the participants.
+    """
+    contributors = heapq.nsmallest(4 * task_count, row_counts, key=row_counts.__getitem__)
     candidates = [(silo, route) for silo in contributors for route in range(len(routes[silo]))]
     worker_loads: Counter[int] = Counter()
     silo_loads: Counter[int] = Counter()

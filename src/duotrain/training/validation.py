@@ -8,10 +8,10 @@ from duotrain.nn.metrics import summarize_scores
 from duotrain.nn.server_model import ACTIVATION_FRACTION_BITS
 from duotrain.ring.fixed import decode_fixed
 from duotrain.ring.types import Words
-from duotrain.training.aggregation import Aggregator, check_ranges
+from duotrain.training.aggregation import Aggregator, check_ranges, update_server_state
 from duotrain.training.model import SplitModel, Sum
 from duotrain.training.silo_data import Chunk
-from duotrain.training.step import finish_step, forward_rows, own_training_rows, train_rows
+from duotrain.training.step import forward_rows
 
 
 def own_validation_rows(
@@ -33,19 +33,10 @@ async def validate_rows(
     return await model.server.measure_activations(tape)
 
 
-async def finish_validation(aggregator: Aggregator, model: SplitModel, state: Words) -> None:
+async def run_validation(aggregator: Aggregator, model: SplitModel) -> None:
     async def release_summary() -> None:
         await aggregator.store("released", await aggregator.get_sum(Sum.SILO))
 
+    state, row_weights = await update_server_state(aggregator, model)
+    await aggregator.start_rows(row_weights)
     await run_all([check_ranges(aggregator, model, state, "validation"), release_summary()])
-
-
-# The three functions of each kind of attempt that has rows.
-OWNERS = {"step": own_training_rows, "validation": own_validation_rows}
-ROW_PROGRAMS = {"step": train_rows, "validation": validate_rows}
-FINISHERS = {"step": finish_step, "validation": finish_validation}
-
-
-def get_exchange_counts(model: SplitModel, kind: str) -> tuple[int, int]:
-    """Return how often a row program receives the owner's inputs, and how often it reveals."""
-    return (2, 1 + model.server.needs_cut_gradient) if kind == "step" else (1, 1)

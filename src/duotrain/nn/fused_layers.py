@@ -1,0 +1,100 @@
+"""Another order of evaluation for the server layers linear, ReLU, linear with one output.
+
+With x a row and its bias input, W and v the two layers' weights, s the ReLU's signs and d the loss
+gradient, let u = s @ (W * v).T and t = x.T @ (d * s). Then
+
+    logit = x . u        cut gradient = d * u
+    gradient of W = t * v        gradient of v = column sums of t * W
+
+These are the integers of the layer-by-layer pass, which the reference runs. The owner gets u and
+computes the logit and the cut gradient itself, which saves a round trip. Neither u nor t has more
+than two factors at full scale, so the rows need only `ring_bits` bits. The owner learns no more
+than before: u is its cut gradient divided by d, and the logit determines u's bias element.
+"""
+
+import math
+from dataclasses import dataclass
+
+import numpy as np
+
+from duotrain.mpc.engine import Engine, T
+from duotrain.nn.layers import Linear, Relu, Tape
+from duotrain.nn.scales import WEIGHT_NORM_BITS, ServerPlan, get_outgoing_limit
+from duotrain.ring.types import Words
+
+
+@dataclass(frozen=True)
+class FusedLayers:
+    hidden: Linear
+    relu: Relu
+    output: Linear
+    ring_bits: int
+
+    async def compute_input_gradients(
+        self, tape: Tape[T], folded_weights: T, inputs: T
+    ) -> tuple[T, T]:
+        """Return u and the masked signs s."""
+        engine = tape.engine
+        preactivations = await self.hidden.forward(tape, inputs)
+        signs = await engine.mask(await engine.is_positive(preactivations, self.relu.bit_count))
+        bias_factors = np.zeros(self.hidden.in_features + 1, np.int64)
+        bias_factors[-1] = 2**self.output.unit_shift
+        products = engine.matmul(signs, self.hidden.get_matrix(folded_weights).T)
+        return products + tape.weights[-1:] * bias_factors, signs
+
+    async def sum_terms(self, tape: Tape[T], inputs: T, signs: T, loss_gradient: T) -> list[T]:
+        """Return t in the place of W, zeros in that of v, and the output bias's gradient."""
+        engine = tape.engine
+        gated = await engine.mask_for_owner(engine.multiply(loss_gradient, signs))
+        weight_terms, bias_terms = self.hidden.compute_gradients(tape, inputs, gated)
+        output_bias_term = engine.matmul(tape.unit.T, loss_gradient).reshape((1,))
+        return [weight_terms, bias_terms, bias_terms * 0, output_bias_term]
+
+    def get_parameter_indexes(self, units: slice) -> Words:
+        """Return the flat indexes of some hidden units' W and v, then that of the output bias.
+
+        The methods below take any such selection, so that it can be a task of its own.
+        """
+        indexes = np.arange(self.output.indexes.stop)
+        return np.append(indexes[:-1].reshape(-1, self.hidden.out_features)[:, units], indexes[-1])
+
+    async def expand_terms(self, engine: Engine[T], weights: T, terms: T) -> T:
+        """Turn the batch sum of `sum_terms` into the gradient."""
+        weights, terms = await engine.gather(
+            engine.mask(weights), engine.extend(terms, self.ring_bits)
+        )
+        masked_terms = await engine.mask(terms)
+        (matrix, column), (products, _) = self._split(weights), self._split(masked_terms)
+        return engine.concatenate(
+            [
+                engine.multiply(products, column).reshape((-1,)),
+                engine.multiply(products, matrix).sum(0),
+                terms[-1:] * 2**self.output.unit_shift,
+            ]
+        )
+
+    async def fold_weights(self, engine: Engine[T], weights: T) -> T:
+        """Return W * v in the place of W, and zeros after it."""
+        matrix, column = self._split(await engine.mask(weights))
+        zeros = weights[-1 - column.shape[1] :] * 0
+        return engine.concatenate([engine.multiply(matrix, column).reshape((-1,)), zeros])
+
+    def _split(self, parameters: T) -> tuple[T, T]:
+        rows = parameters[:-1].reshape((self.hidden.in_features + 2, -1))
+        return rows[:-1], rows[-1:]
+
+
+def fuse_layers(plan: ServerPlan) -> FusedLayers | None:
+    """Return None unless the layers have this shape and the owner gets a cut gradient anyway."""
+    match plan.layers:
+        case [
+            Linear(has_bias=True, needs_input_gradient=True) as hidden,
+            Relu() as relu,
+            Linear(has_bias=True, out_features=1) as output,
+        ]:
+            weight_norm = 2.0**WEIGHT_NORM_BITS
+            u_bound = weight_norm * (get_outgoing_limit(hidden) + 2**output.unit_shift)
+            t_bound = plan.input_norm * plan.gradient_sum_limit
+            bit_counts = math.frexp(u_bound)[1] + 1, math.frexp(t_bound)[1] + 2, relu.bit_count + 1
+            return FusedLayers(hidden, relu, output, max(bit_counts))
+    return None

@@ -1,0 +1,41 @@
+"""The two sides of a chunk of rows for the layers of nn/fused_layers.py. See step.py."""
+
+from collections.abc import Callable
+
+import numpy as np
+
+from duotrain.mpc.engine import Engine, Owner, T
+from duotrain.nn.fused_layers import FusedLayers
+from duotrain.nn.layers import Tape
+from duotrain.ring.types import Words
+from duotrain.training.model import SplitModel
+from duotrain.training.silo_data import Chunk
+from duotrain.training.step import encode_loss_gradient
+
+
+def own_fused_rows(
+    model: SplitModel, weights: Words, chunk: Chunk, step: int, add_sum: Callable[[Words], None]
+) -> Owner:
+    activations, tape = model.silo.forward(weights, chunk.rows, chunk.indexes, step)
+    inputs, unit = model.server.encode_activations(activations)
+    revealed = yield inputs, unit
+    input_gradients, bias_gradient = revealed[:, :-1], revealed[:, -1:]
+    outputs = np.einsum("ij,ij->i", inputs, input_gradients)[:, None] + unit * bias_gradient
+    loss_gradient, gradient_norm = encode_loss_gradient(model, chunk, step, outputs, unit)
+    yield loss_gradient, gradient_norm
+    cut_gradient = model.server.decode_cut_gradient(input_gradients * loss_gradient, unit)
+    add_sum(model.silo.backward(weights, tape, cut_gradient))
+
+
+async def train_fused_rows(
+    fused: FusedLayers, engine: Engine[T], model: SplitModel, weights: T, row_count: int
+) -> list[T]:
+    """weights holds the parameters, then the folded weights."""
+    size = model.server.layout.size
+    shapes = (row_count, model.server.input_width), (row_count, 1)
+    inputs, unit = await engine.receive_inputs(*shapes)
+    tape = Tape(engine, weights[:size], unit)
+    input_gradients, signs = await fused.compute_input_gradients(tape, weights[size:], inputs)
+    await engine.reveal(input_gradients)
+    loss_gradient, gradient_norm = await engine.receive_inputs((row_count, 1), (1,))
+    return [*await fused.sum_terms(tape, inputs, signs, loss_gradient), gradient_norm]
