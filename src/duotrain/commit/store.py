@@ -24,7 +24,7 @@ from duotrain.errors import StorageError
 from duotrain.ring.types import Words
 
 # The most recently staged payloads stay in memory and on disk even if no record names them.
-STAGED_PAYLOAD_COUNT = 9
+STAGED_PAYLOAD_COUNT = 8
 
 # Receives the name of a recovery action and a description for the log.
 RecoveryCallback = Callable[[str, str], None]

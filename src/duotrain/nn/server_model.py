@@ -93,13 +93,14 @@ class ServerModel:
     async def measure_weights(self, engine: Engine[T], weights: T) -> T:
         """Return the value of each weight guard: the count of norms above their limits."""
         weights = await engine.mask(weights)
-        counts = []
-        for layer, checks in zip(self.plan.linears, self._weight_checks, strict=True):
+        branches = []
+        for layer, (incoming, outgoing) in zip(self.plan.linears, self._weight_checks, strict=True):
             matrix = layer.get_matrix(weights)
-            views = (matrix.T, matrix)
-            pairs = zip(views, checks, strict=True)
-            counts.append([await _compute_excess(engine, *pair) for pair in pairs])
-        return await _count_positive(engine, [engine.concatenate(pair) for pair in counts])
+            branches.append(_compute_excess(engine, matrix.T, incoming))
+            branches.append(_compute_excess(engine, matrix, outgoing))
+        excesses = await engine.gather(*branches)
+        pairs = zip(excesses[::2], excesses[1::2], strict=True)
+        return await _count_positive(engine, [engine.concatenate(pair) for pair in pairs])
 
     async def measure_activations(self, tape: Tape[T]) -> list[T]:
         """Return these rows' terms of the forward guards."""
@@ -114,10 +115,11 @@ class ServerModel:
     async def measure_gradients(self, tape: Tape[T]) -> list[T]:
         """Return these rows' terms of the backward guards, but for the first."""
         gradients = {operands.layer: operands.output_gradient for operands in tape.linear_operands}
-        return [
-            await _sum_row_squares(tape.engine, gradients[layer].reshape((1, -1)), check)
+        branches = [
+            _sum_row_squares(tape.engine, gradients[layer].reshape((1, -1)), check)
             for layer, check in self.plan.gradient_checks.items()
         ]
+        return await tape.engine.gather(*branches)
 
     def get_exported_rows(self, state: Words) -> Words:
         """Return the master weights' rows. The optimizer's other rows would reveal gradients."""

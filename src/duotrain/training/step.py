@@ -113,5 +113,5 @@ async def train_rows(engine: Engine[T], model: SplitModel, weights: T, row_count
     parts = []
     for layer, inputs, output_gradient in tape.linear_operands:
         parts += layer.compute_gradients(tape, inputs, output_gradient)
-    parts += await server.measure_activations(tape)
-    return [*parts, gradient_norm, *await server.measure_gradients(tape)]
+    guards = await engine.gather(server.measure_activations(tape), server.measure_gradients(tape))
+    return [*parts, *guards[0], gradient_norm, *guards[1]]
