@@ -3,9 +3,7 @@
 It has the fixed-point reference's prepared features, batches, initial weights and schedule.
 """
 
-import asyncio
 import functools
-import tempfile
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -13,16 +11,14 @@ from pathlib import Path
 import numpy as np
 
 from duotrain.config.job import Job
-from duotrain.data.table import find_silo_files, find_validation_file
-from duotrain.errors import ConfigError, RangeError
+from duotrain.errors import RangeError
 from duotrain.model_file import read_warm_start, write_outputs
 from duotrain.nn.float_model import FloatModel, TrainingBatch
 from duotrain.nn.losses import compute_loss_gradient
 from duotrain.nn.metrics import get_summary_size, summarize_scores
 from duotrain.nn.optimizers.clipping import NORM_EPSILON
 from duotrain.nn.optimizers.silo import SiloOptimizer
-from duotrain.reference import CentralRun, _follow_schedule
-from duotrain.training.schedule import get_stop_step
+from duotrain.reference import CentralRun, run_reference
 from duotrain.training.silo_data import SiloData
 
 _VALIDATION_CHUNK_SIZE = 4096
@@ -87,21 +83,4 @@ def run_float_reference(
     on_step: Callable[[int], None] | None = None,
 ) -> dict[str, object]:
     """Train as `run_reference` does, but without rounding and without range limits."""
-    if plans is None:
-        stop_step = get_stop_step(job, steps)
-    elif (stop_step := len(plans) if steps is None else steps) > len(plans):
-        raise ConfigError(f"--steps is {steps}, but the log has {len(plans)} steps; lower it")
-    output_directory.mkdir(parents=True, exist_ok=True)
-    with (
-        tempfile.TemporaryDirectory(prefix=".cache-", dir=output_directory) as cache,
-        ThreadPoolExecutor() as executor,
-    ):
-        silos = [
-            SiloData(
-                job, path, find_validation_file(data_directory, name), Path(cache, name), False
-            )
-            for name, path in find_silo_files(data_directory).items()
-        ]
-        run = FloatRun(job, silos, executor)
-        last_step = asyncio.run(_follow_schedule(run, stop_step, plans, on_step))
-    return run.write_outputs(output_directory, last_step)
+    return run_reference(job, data_directory, output_directory, steps, plans, on_step, FloatRun)

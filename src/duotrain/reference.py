@@ -108,6 +108,10 @@ class CentralRun:
         payloads = await self._run_pass("validation", step, indexes)
         self.silo_state.apply_validation(payloads["released"], step)
 
+    def write_outputs(self, directory: Path, step: int) -> dict[str, object]:
+        exported = self.model.server.get_exported_rows(run_immediately(self.compute_server_state()))
+        return self.silo_state.write_outputs(directory, exported.ravel(), step)
+
     async def _run_pass(
         self, kind: Kind, step: int, local_indexes: Sequence[Words]
     ) -> dict[PayloadName, Words]:
@@ -156,6 +160,7 @@ def run_reference(
     steps: int | None = None,
     plans: Sequence[Sequence[int]] | None = None,
     on_step: Callable[[int], None] | None = None,
+    run_type: type[CentralRun] = CentralRun,
 ) -> dict[str, object]:
     """Train, write the model and the result file, and return the result.
 
@@ -178,10 +183,9 @@ def run_reference(
             )
             for name, path in find_silo_files(data_directory).items()
         ]
-        run = CentralRun(job, silos, executor)
+        run = run_type(job, silos, executor)
         last_step = asyncio.run(_follow_schedule(run, stop_step, plans, on_step))
-    exported = run.model.server.get_exported_rows(run_immediately(run.compute_server_state()))
-    return run.silo_state.write_outputs(output_directory, exported.ravel(), last_step)
+    return run.write_outputs(output_directory, last_step)
 
 
 async def _follow_schedule(

@@ -6,12 +6,10 @@ import numpy as np
 
 from duotrain.data.statistics import Statistics, compute_statistics
 from duotrain.model_file import (
-    MODEL_FILE_NAME,
     compute_model_digest,
     read_model,
     read_warm_start,
-    write_model,
-    write_result,
+    write_outputs,
 )
 from duotrain.nn.early_stopping import create_early_stopping_state, update_early_stopping
 from duotrain.nn.metrics import compute_metrics
@@ -86,9 +84,5 @@ class SiloState:
         server_weights = server.decode_exported(exported)
         tensors = silo.layout.to_tensors(self._optimizer_state[0])
         tensors |= server.layout.to_tensors(server_weights)
-        write_model(directory / MODEL_FILE_NAME, self._model.job, tensors, self.statistics, step)
-        result: dict[str, object] = {"steps": step, "model_digest": compute_model_digest(tensors)}
-        if self.metrics:
-            result["validation"] = self.metrics
-        write_result(directory, result)
-        return result
+        job = self._model.job
+        return write_outputs(directory, job, tensors, self.statistics, step, self.metrics)
