@@ -15,7 +15,7 @@ import pytest
 
 from cluster_harness import create_table, create_workspace, run_cli, write_silos
 from duotrain.commit.history import read_history
-from duotrain.nodes.status_files import read_node_status
+from duotrain.nodes.status_files import EVENTS_FILE, read_json_lines, read_node_status
 from fault_injection.runner import create_run
 
 pytestmark = pytest.mark.cluster
@@ -244,6 +244,14 @@ def test_wait_names_exactly_the_late_bank(tmp_path, is_child_only):
         assert stall["seconds"] >= 0.4
         assert list_abort_reasons(run) == []
         finish_and_verify(run)
+
+
+def test_long_validation_causes_no_abort_and_no_silo_is_named(tmp_path):
+    job = {"data": {"validation_fraction": 0.95}, "validation": {"interval": 10}}
+    workspace = create_workspace(tmp_path, (300_000, 1000, 1000), job)
+    workspace.run_cluster(replica_count=2)
+    events = read_json_lines(workspace.run_directory / "orchestrator" / EVENTS_FILE)
+    assert [event for event in events if event["event"] in ("abort", "stall", "waiting")] == []
 
 
 def test_paused_server_causes_no_abort_and_no_silo_is_named(tmp_path):

@@ -32,7 +32,8 @@ MAX_LAG_RECORD_COUNT = 1
 @dataclasses.dataclass
 class _Probe:
     start_time: float
-    is_joining: bool
+    min_timeout_seconds: float = 0.0
+    is_joining: bool = False
     has_ping_in_flight: bool = False
 
 
@@ -71,10 +72,13 @@ class LatenessDetector:
         self._probes.pop(link, None)
         self._peak_latencies.pop(link, None)
 
-    def probe_links(self, links: Iterable[SiloLink]) -> None:
-        """Each link has at most one Ping in flight."""
+    def probe_links(self, links: Iterable[SiloLink], min_timeout_seconds: float = 0.0) -> None:
+        """Each link has at most one Ping in flight.
+
+        min_timeout_seconds marks a time of unusual load, whose latencies do not adapt the timeout.
+        """
         for link in links:
-            probe = self._probes.setdefault(link, _Probe(self.clock_seconds, is_joining=False))
+            probe = self._probes.setdefault(link, _Probe(self.clock_seconds, min_timeout_seconds))
             if not probe.has_ping_in_flight:
                 probe.has_ping_in_flight = True
                 link.connection.send(messages.Ping())
@@ -89,14 +93,16 @@ class LatenessDetector:
             return None
         seconds, was_late = self.get_probe_seconds(link), self.is_late(link)
         # A retry gains nothing over an answer that is this quick, so the timeout must exceed it.
-        if not probe.is_joining and seconds < self.get_timeout(link) + 2 * self.step_seconds:
+        is_quick = seconds < self._get_timeout(link) + 2 * self.step_seconds
+        if is_quick and not probe.is_joining and not probe.min_timeout_seconds:
             self._peak_latencies[link] = max(self._peak_latencies.get(link, 0.0), seconds)
         del self._probes[link]
         return seconds if was_late else None
 
-    def get_timeout(self, link: SiloLink) -> float:
+    def _get_timeout(self, link: SiloLink) -> float:
         return max(
             MIN_TIMEOUT_SECONDS,
+            self._probes[link].min_timeout_seconds,
             TIMEOUT_STEP_FRACTION * self.step_seconds,
             LATENCY_MARGIN * self._peak_latencies.get(link, 0.0),
         )
@@ -110,7 +116,7 @@ class LatenessDetector:
 
     def is_late(self, link: SiloLink) -> bool:
         return link in self._probes and (
-            self.is_joining(link) or self.get_probe_seconds(link) >= self.get_timeout(link)
+            self.is_joining(link) or self.get_probe_seconds(link) >= self._get_timeout(link)
         )
 
     def is_behind(self, link: SiloLink) -> bool:

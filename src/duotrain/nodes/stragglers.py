@@ -24,9 +24,10 @@ MAX_EARLY_PROBE_LINK_COUNT = 64
 MIN_PROBE_INTERVAL_SECONDS = 0.03
 MAX_PROBE_INTERVAL_SECONDS = 0.5
 MIN_REPORTED_SECONDS = 0.5
-VALIDATION_TIMEOUT_FACTOR = 2.0
-VALIDATION_LOSS_FRACTION = 0.25
-"""A retry discards the whole pass, so a replica may be silent for this fraction of its age."""
+
+MIN_VALIDATION_TIMEOUT_SECONDS = 0.25
+MAX_VALIDATION_TIMEOUT_SECONDS = 2.0
+VALIDATION_TIMEOUT_FRACTION = 0.25
 
 SLOWNESS_WINDOW_STEPS = 5
 MIN_SLOWNESS = 2.0
@@ -108,16 +109,14 @@ class StragglerPolicy:
             while True:
                 elapsed_seconds = detector.clock_seconds - start_clock
                 if elapsed_seconds >= next_probe_seconds:
-                    self._probe_replicas(plan)
+                    self._probe_replicas(kind, plan)
                     interval = PROBE_INTERVAL_STEPS * max(step_seconds, elapsed_seconds / 2)
                     interval = max(MIN_PROBE_INTERVAL_SECONDS, interval)
                     next_probe_seconds = elapsed_seconds + min(MAX_PROBE_INTERVAL_SECONDS, interval)
                 is_overdue = elapsed_seconds >= OVERDUE_STEPS * step_seconds
                 candidates = plan.links if is_overdue else unfinished_links
                 late_links = [link for link in candidates if detector.is_late(link)]
-                self._report_links(kind, late_links, elapsed_seconds)
-                if kind == "validation":
-                    late_links = self._select_long_silent(late_links, elapsed_seconds)
+                self._report_links(late_links, elapsed_seconds)
                 if late_links and self._has_remedy(kind, position):
                     return f"late: {', '.join(sorted(link.name for link in late_links))}"
                 await asyncio.sleep(max(TICK_SECONDS, step_seconds / 50))
@@ -131,31 +130,28 @@ class StragglerPolicy:
         is_early = can_retry and link_count <= MAX_EARLY_PROBE_LINK_COUNT
         return EARLY_PROBE_STEPS if is_early else OVERDUE_STEPS
 
-    def _probe_replicas(self, plan: Plan) -> None:
+    def _probe_replicas(self, kind: Kind, plan: Plan) -> None:
         """Standby replicas are probed too, so that a retry does not go to another paused one."""
-        for participant in plan.links:
-            replicas = self._silos.links[participant.silo_index]
-            self._detector.probe_links(link for link in replicas if link.is_subscribed)
+        replicas = (link for active in plan.links for link in self._silos.links[active.silo_index])
+        self._detector.probe_links(
+            (link for link in replicas if link.is_subscribed),
+            self._get_validation_timeout(plan) if kind == "validation" else 0.0,
+        )
 
-    def _report_links(self, kind: Kind, late_links: list[SiloLink], elapsed_seconds: float) -> None:
+    def _get_validation_timeout(self, plan: Plan) -> float:
+        """A long pass saturates a silo's cores and uplink, and its retry discards all its work."""
+        batch_count = sum(plan.row_counts) / self._silos.layout.job.training.batch_size
+        seconds = self._detector.step_seconds * max(1, VALIDATION_TIMEOUT_FRACTION * batch_count)
+        return min(MAX_VALIDATION_TIMEOUT_SECONDS, max(MIN_VALIDATION_TIMEOUT_SECONDS, seconds))
+
+    def _report_links(self, late_links: list[SiloLink], elapsed_seconds: float) -> None:
         detector = self._detector
-        factor = VALIDATION_TIMEOUT_FACTOR if kind == "validation" else 1
         self.awaited_seconds = {
             link.name: min(seconds, elapsed_seconds)
             for link in late_links
-            if (seconds := detector.get_probe_seconds(link)) >= factor * MIN_REPORTED_SECONDS
+            if (seconds := detector.get_probe_seconds(link)) >= MIN_REPORTED_SECONDS
             or detector.is_joining(link)
         }
-
-    def _select_long_silent(self, links: list[SiloLink], elapsed_seconds: float) -> list[SiloLink]:
-        """A validation pass saturates a silo's cores and uplink, which delays its answers."""
-        detector, affordable_seconds = self._detector, VALIDATION_LOSS_FRACTION * elapsed_seconds
-        return [
-            link
-            for link in links
-            if detector.get_probe_seconds(link)
-            >= max(affordable_seconds, VALIDATION_TIMEOUT_FACTOR * detector.get_timeout(link))
-        ]
 
     def _has_remedy(self, kind: Kind, position: Position) -> bool:
         """Return whether a retry would need no late replica."""
