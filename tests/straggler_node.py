@@ -15,7 +15,7 @@ from pathlib import Path
 import psutil
 
 from duotrain.net.connection import Connection
-from duotrain.nodes import messages
+from duotrain.nodes import lateness, messages
 from duotrain.nodes.stragglers import StragglerPolicy
 from fault_injection.hooks import wrap_function
 from fault_injection.node import run_node
@@ -80,5 +80,6 @@ if __name__ == "__main__":
         identity_directory = Path(sys.argv[sys.argv.index("--identity") + 1])
         install_pause_points(control_directory, identity_directory.name)
     elif role == "orchestrator":
+        lateness.MIN_TIMEOUT_SECONDS = 0.4  # Parallel tests delay a process by tenths of a second.
         install_plan_override(control_directory)
     sys.exit(run_node(*sys.argv[1:]))

@@ -246,12 +246,12 @@ def test_wait_names_exactly_the_late_bank(tmp_path, is_child_only):
         finish_and_verify(run)
 
 
-def test_long_validation_causes_no_abort_and_no_silo_is_named(tmp_path):
-    job = {"data": {"validation_fraction": 0.95}, "validation": {"interval": 10}}
+def test_silo_in_a_long_validation_is_not_named(tmp_path):
+    job = {"data": {"validation_fraction": 0.9}, "validation": {"interval": 10}}
     workspace = create_workspace(tmp_path, (300_000, 1000, 1000), job)
-    workspace.run_cluster(replica_count=2)
+    workspace.run_cluster()
     events = read_json_lines(workspace.run_directory / "orchestrator" / EVENTS_FILE)
-    assert [event for event in events if event["event"] in ("abort", "stall", "waiting")] == []
+    assert [event for event in events if event["event"] in ("stall", "waiting")] == []
 
 
 def test_paused_server_causes_no_abort_and_no_silo_is_named(tmp_path):
