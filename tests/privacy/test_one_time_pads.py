@@ -22,18 +22,10 @@ from duotrain.ring.fixed import encode_fixed
 from duotrain.ring.prg import Stream
 from duotrain.ring.types import Words
 from duotrain.training.model import SplitModel
+from duotrain.training.passes import get_row_pass
 from duotrain.training.programs import list_parameter_tasks, run_parameter_program
 from duotrain.training.silo_data import Chunk
 from privacy.jobs import create_job_workspace
-
-try:
-    from duotrain.training.passes import get_row_pass
-except ImportError:
-    from duotrain.training.validation import OWNERS, ROW_PROGRAMS
-
-    def get_row_pass(model, kind):
-        return OWNERS[kind], ROW_PROGRAMS[kind]
-
 
 ROW_COUNT = 6
 RECEIVER_AND_PRIMARY_INDEXES = [(0, 0), (1, 0)]
@@ -129,15 +121,15 @@ def create_row_run(model: SplitModel, kind: str) -> Callable[..., object]:
     server = model.server
     state = server.optimizer.create_state(server.layout.create_initial_weights(model.job.seed))
 
-    weights = np.resize(state[0], getattr(model, "row_weight_count", server.layout.size))
-    own_rows, run_rows, *_ = get_row_pass(model, kind)
+    weights = np.resize(state[0], model.row_weight_count)
+    row_pass = get_row_pass(model, kind)
 
     async def run_program(engine, weights):
-        await run_rows(engine, model, await engine.mask(weights), ROW_COUNT)
+        await row_pass.run_rows(engine, model, await engine.mask(weights), ROW_COUNT)
         await engine.reveal(weights[:1])  # The harness expects an answer to the last input.
 
     def run(**options):
-        owner = own_rows(model, silo_weights, chunk, 1, lambda term: None)
+        owner = row_pass.own_rows(model, silo_weights, chunk, 1, lambda term: None)
         mpc_harness.run_on_shares(run_program, weights, owner=owner, **options)
 
     return run
