@@ -96,6 +96,7 @@ class World:
         self.round_trip_seconds = round_trip_seconds
         self.random = Random(seed)
         self.loop = SimulatedLoop()
+        self.on_attempt = lambda step, plan: None
         self._pauses = pauses
         self._outcome = Outcome()
         training = SMALL_JOB["training"] | {"batch_size": 256, "steps": step_count}
@@ -138,6 +139,7 @@ class World:
             next_position = Position(step, "step", step, b"", debts)
             is_last = step == layout.job.training.steps
             successor = None if is_last else self.policy.find_plan("step", next_position)
+            self.on_attempt(step, plan)
             unfinished_links = set(plan.links)
             reason = await run_first(
                 self._compute_step(plan, unfinished_links, is_retry),

@@ -84,6 +84,18 @@ def test_slow_replica_is_replaced_after_a_few_steps(network):
     assert outcome.commit_times[-1] < 20 + 30 * network[0]
 
 
+def test_work_that_blocks_every_replica_still_completes():
+    world = World("replica", *ONE_HOST[:2], 20, [])
+
+    def block_serving_replica(step, plan):
+        assert world.loop.time() < 20, "the retries do not end"
+        if step == 10:
+            plan.links[0].pauses.append(Pause(NAMES[0], world.loop.time(), 0.6))
+
+    world.on_attempt = block_serving_replica
+    assert len(world.run().abort_reasons) <= 4
+
+
 def test_defer_waits_when_too_few_silos_respond():
     outcome = simulate("defer", ONE_HOST, [Pause(name, 3) for name in NAMES[:4]])
     assert outcome.longest_gap_seconds > 2

@@ -48,6 +48,7 @@ class StragglerPolicy:
         self._silos = context.silos
         self._detector = LatenessDetector(context.ledger)
         self._start_time = 0.0
+        self._retry_counts: dict[int, int] = {}  # For the running attempt's parent index only.
         self._done_seconds: dict[SiloLink, float] = {}
         self._done_ratios: defaultdict[SiloLink, deque[float]] = defaultdict(
             lambda: deque([0.0], maxlen=SLOWNESS_WINDOW_STEPS)
@@ -99,11 +100,13 @@ class StragglerPolicy:
         """Watch an attempt from its start. Return the reason for a retry, once one would help.
 
         A participant that has reported Done is watched too: its last upload, or the material that
-        one of its child processes deals, may not have left its process.
+        one of its child processes deals, may not have left its process. Each retry of a record
+        doubles the time before the next, so work that blocks every replica still completes.
         """
         detector, step_seconds = self._detector, self._detector.step_seconds
         self._start_time, start_clock = asyncio.get_running_loop().time(), detector.clock_seconds
         self._done_seconds.clear()
+        retry_count = self._retry_counts.get(position.record_index, 0)
         next_probe_seconds = self._get_first_probe_steps(plan) * step_seconds
         try:
             while True:
@@ -117,7 +120,9 @@ class StragglerPolicy:
                 candidates = plan.links if is_overdue else unfinished_links
                 late_links = [link for link in candidates if detector.is_late(link)]
                 self._report_links(late_links, elapsed_seconds)
-                if late_links and self._has_remedy(kind, position):
+                may_retry = elapsed_seconds >= (2**retry_count - 1) * step_seconds
+                if late_links and may_retry and self._has_remedy(kind, position):
+                    self._retry_counts = {position.record_index: retry_count + 1}
                     return f"late: {', '.join(sorted(link.name for link in late_links))}"
                 await asyncio.sleep(max(TICK_SECONDS, step_seconds / 50))
         finally:
