@@ -41,6 +41,20 @@ class Verification:
         return self.run_digest == self.reference_digest
 
 
+def generate_data(
+    directory: PathLike,
+    silo_count: int,
+    row_count: int,
+    *,
+    profile: str = "benchmark",
+    seed: int = 7,
+) -> None:
+    """Write `directory`/job.toml and one file of synthetic transactions per silo."""
+    from duotrain.data.synthetic import write_synthetic
+
+    write_synthetic(Path(directory), silo_count, row_count, profile=profile, seed=seed)
+
+
 def train_local(
     job_path: PathLike,
     data_directory: PathLike,
@@ -71,7 +85,7 @@ def train_reference(
     With `replay_directory`, a server's state directory, the plans come from its log, and `steps`
     defaults to the number of committed steps.
     """
-    job, data_path, plans = load_job(job_path), Path(data_directory), None
+    job, data_path, plans = load_job(Path(job_path)), Path(data_directory), None
     if replay_directory is not None:
         plans = read_plans(Path(replay_directory), job, list(find_silo_files(data_path)), steps)
         steps = len(plans)
@@ -95,7 +109,7 @@ def iterate_batches(
     replay_directory: PathLike | None = None,
 ) -> Iterator[Words]:
     """Yield each step's global row indexes, which number the silos' rows in order of silo name."""
-    job, silo_files, plans = load_job(job_path), find_silo_files(Path(data_directory)), None
+    job, silo_files, plans = load_job(Path(job_path)), find_silo_files(Path(data_directory)), None
     with tempfile.TemporaryDirectory(prefix="duotrain-") as cache_directory:
         row_counts = [
             scan_table(job, path, Path(cache_directory), isolate=False).row_count

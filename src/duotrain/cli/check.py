@@ -32,6 +32,9 @@ def check_party(
         Option(min=1, help="The rows of all silos together. Default: assume equal silos."),
     ] = None,
     offline: Annotated[bool, Option("--offline", help="Do not contact the servers.")] = False,
+    wait: Annotated[
+        float, Option(min=0, metavar="SECONDS", help="Retry unreachable servers for this long.")
+    ] = 0,
     save: Annotated[
         Path | None, Option(help="Write this party's measurements, for another party's --with.")
     ] = None,
@@ -53,6 +56,7 @@ def check_party(
         validation,
         total_rows,
         offline,
+        wait,
         save,
         others or (),
     )

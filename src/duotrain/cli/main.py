@@ -46,6 +46,9 @@ COMMANDS = {
 
 def main() -> NoReturn:
     """Run the command in `sys.argv` and exit with its status."""
+    # OpenBLAS reads this when NumPy loads. Its thread pool would spin on every core, and the
+    # commands that compute have their own threads or processes (journal/node-startup.md).
+    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     sys.exit(run_command(sys.argv[1:]))
 
 
@@ -55,9 +58,6 @@ def run_command(arguments: Sequence[str]) -> int:
     Only that command's module is imported, which keeps node processes small.
     """
     name = arguments[0] if arguments else None
-    if name in COMMANDS and COMMANDS[name][0] == "nodes":
-        # OpenBLAS reads this when NumPy loads, and otherwise starts one thread per core.
-        os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     try:
         application = _create_application([name] if name in COMMANDS else COMMANDS)
         exit_status = application(

@@ -19,7 +19,7 @@ from duotrain.config.consortium import (
 )
 from duotrain.config.job import Job, LinearSpec, load_job
 from duotrain.data.table import find_silo_files, find_validation_file
-from duotrain.errors import ConfigError, DuotrainError
+from duotrain.errors import ConfigError, DuotrainError, StorageError
 from duotrain.launcher.ports import reserve_addresses
 from duotrain.launcher.results import check_resumption, collect_result
 from duotrain.launcher.run_directory import (
@@ -32,15 +32,19 @@ from duotrain.launcher.run_directory import (
 )
 from duotrain.launcher.supervisor import Node, Supervisor
 from duotrain.net.identity import generate_identity, has_identity, load_identity
+from duotrain.nodes.options import CACHE_DIRECTORY_NAME
 from duotrain.resources import get_core_count
 from duotrain.run_status import RunStatus, get_run_status
 from duotrain.training.schedule import get_stop_step
+from duotrain.training.silo_data import SiloData
 
 POLL_INTERVAL_SECONDS = 0.04
 PRODUCTS_PER_WORKER = 2**25
 """Multiplications in the server layers' forward pass of one batch that justify another worker."""
 SILOS_PER_WORKER = 100
 CORES_PER_WORKER_PAIR = 4
+MAX_SMALL_FILE_BYTES = 2**21
+MAX_SCAN_THREAD_COUNT = 4
 
 
 class RunStoppedError(DuotrainError):
@@ -75,6 +79,10 @@ class Launcher:
             check_party_name(name)
             if name.casefold() in SERVER_NAMES:
                 raise ConfigError(f"{path} would give a silo the name of a server; rename the file")
+        self._validation_files = {
+            name: find_validation_file(options.data_directory.absolute(), name)
+            for name in self.silo_files
+        }
         self.worker_count = options.worker_count or choose_worker_count(
             self.job, len(self.silo_files), get_core_count()
         )
@@ -91,6 +99,8 @@ class Launcher:
             first_step = 1 + check_resumption(
                 self._run, self.job, list(self.silo_files), self.stop_step
             )
+            with ThreadPoolExecutor(MAX_SCAN_THREAD_COUNT) as executor:
+                list(executor.map(self._scan_small_files, self.silo_files))
             write_consortium(self._run.consortium_path, self._create_consortium(addresses))
             with self._supervisor.manage_processes(lock_descriptor):
                 return self._supervise_nodes(first_step, on_status)
@@ -137,6 +147,22 @@ class Launcher:
             f"stopped after step {committed_step}; run the same command again to resume"
         )
 
+    def _scan_small_files(self, name: str) -> None:
+        """Validate a small silo's files and fill its cache, as `duotrain check` would.
+
+        The silo then needs no child process, whose start would cost more than the scan itself.
+        """
+        paths = self.silo_files[name], self._validation_files[name]
+        if self._is_stop_requested or any(
+            path is not None and path.stat().st_size > MAX_SMALL_FILE_BYTES for path in paths
+        ):
+            return
+        (self._run.path / name).mkdir(mode=0o700, exist_ok=True)
+        cache_directory = self._run.path / name / CACHE_DIRECTORY_NAME
+        # The silo itself reports and retries a failure of its disk.
+        with contextlib.suppress(StorageError):
+            SiloData(self.job, *paths, cache_directory, isolate=False).scan_files()
+
     def _get_replica_names(self) -> list[list[str]]:
         indexes = range(self.options.replica_count)
         return [[get_replica_name(name, index) for index in indexes] for name in self.silo_files]
@@ -170,14 +196,13 @@ class Launcher:
                 for name in SERVER_NAMES
             ]
         for name, data_path in self.silo_files.items():
-            validation_path = find_validation_file(self.options.data_directory.absolute(), name)
             nodes += [
                 self._create_node(
                     "silo",
                     name,
                     get_replica_name(name, index),
                     data=data_path.absolute(),
-                    validation=validation_path,
+                    validation=self._validation_files[name],
                     replica=index,
                     processes=self.options.silo_process_count,
                 )

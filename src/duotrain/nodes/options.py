@@ -7,6 +7,9 @@ from duotrain.config.consortium import Address, Consortium
 from duotrain.config.job import Job
 from duotrain.net.identity import Identity
 
+CACHE_DIRECTORY_NAME = "cache"
+"""The subdirectory of a silo's state directory that holds its scanned and prepared rows."""
+
 
 @dataclass(frozen=True)
 class NodeOptions:

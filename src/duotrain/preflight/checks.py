@@ -1,5 +1,6 @@
 """The checks of one party. None of them changes the run, and the nodes may be running."""
 
+import asyncio
 import os
 import shutil
 import statistics
@@ -20,11 +21,12 @@ from duotrain.errors import ConfigError, DuotrainError, StorageError
 from duotrain.formatting import format_duration
 from duotrain.net.certificates import inspect_certificate
 from duotrain.net.endpoint import Endpoint, select_credential
-from duotrain.net.errors import NetworkError
+from duotrain.net.errors import NetworkError, PeerRefused
 from duotrain.net.frames import MAX_PAYLOAD_BYTES
 from duotrain.net.identity import load_identity
 from duotrain.net.probe import LinkMeasurement
 from duotrain.nodes.messages import Message
+from duotrain.nodes.options import CACHE_DIRECTORY_NAME
 from duotrain.preflight.measurements import (
     PartyMeasurement,
     measure_product_rate,
@@ -42,6 +44,7 @@ from duotrain.training.silo_state import SiloState
 EXPIRY_WARNING_PERIOD = timedelta(days=30)
 DISK_RESERVE_BYTES = 100 * 10**6
 FSYNC_SAMPLE_COUNT = 5
+RETRY_INTERVAL_SECONDS = 0.25
 
 
 class CheckResult(msgspec.Struct):
@@ -62,6 +65,7 @@ class PreflightOptions:
     validation_path: Path | None = None
     total_row_count: int | None = None
     is_offline: bool = False
+    wait_seconds: float = 0.0
     save_path: Path | None = None
     measurement_paths: Sequence[Path] = ()
 
@@ -162,7 +166,7 @@ class Preflight:
         if options.data_path is None:
             raise ConfigError("a silo needs its data file; pass --data")
         SiloState(self._model)  # Reads the warm-start file, if the job has one.
-        cache_directory = options.state_directory / "cache"
+        cache_directory = options.state_directory / CACHE_DIRECTORY_NAME
         data = SiloData(self._job, options.data_path, options.validation_path, cache_directory)
         summary = data.scan_files()
         self._row_count = summary.row_count
@@ -184,7 +188,8 @@ class Preflight:
                 f"cannot write to {directory}: {error.strerror}; "
                 "pass a writable directory with free space as --state-dir"
             ) from error
-        used_bytes = sum(path.stat().st_size for path in directory.glob("cache/*/*.rows"))
+        prepared_paths = (directory / CACHE_DIRECTORY_NAME).glob("*/*.rows")
+        used_bytes = sum(path.stat().st_size for path in prepared_paths)
         needed_bytes = DISK_RESERVE_BYTES + max(0, self._estimate_disk_bytes() - used_bytes)
         sizes = f"{free_bytes / 1e9:,.1f} GB free, about {needed_bytes / 1e9:,.1f} GB needed"
         if free_bytes < needed_bytes:
@@ -205,12 +210,13 @@ class Preflight:
         if self._options.is_offline:
             yield CheckResult("link", "skipped", "--offline")
             return
+        deadline = time.monotonic() + self._options.wait_seconds
         for server in self._consortium.servers:
             worker_links = []
             for index, address in enumerate((server.address, *server.workers)):
                 label = f"{server.name} " + (f"worker {index - 1}" if index else "coordinator")
                 try:
-                    link = uvloop.run(self._probe_link(server, address))
+                    link = uvloop.run(self._probe_link(server, address, deadline))
                 except NetworkError as error:
                     yield CheckResult("link", "failed", f"{label}: {error}")
                     continue
@@ -226,12 +232,21 @@ class Preflight:
                 columns = zip(*map(astuple, worker_links), strict=True)
                 self._links[server.name] = LinkMeasurement(*map(statistics.median, columns))
 
-    async def _probe_link(self, server: Server, address: Address) -> LinkMeasurement:
+    async def _probe_link(
+        self, server: Server, address: Address, deadline: float
+    ) -> LinkMeasurement:
+        """Retry an unreachable address until the monotonic time `deadline`."""
         endpoint = Endpoint(
             self._identity, self._consortium, self._job_hash, Message, lambda reason: None
         )
         try:
-            return await endpoint.probe(address, server.name)
+            while True:
+                try:
+                    return await endpoint.probe(address, server.name)
+                except NetworkError as error:
+                    if isinstance(error, PeerRefused) or time.monotonic() > deadline:
+                        raise
+                await asyncio.sleep(RETRY_INTERVAL_SECONDS)
         finally:
             await endpoint.close()
 

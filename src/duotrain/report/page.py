@@ -195,7 +195,8 @@ def _create_recoveries(events: Events) -> list[Element]:
             if entry["event"] in ("recovery", "refusal") or entry.get("state") == "failed"
         ]
         for entry in restarts + others:
-            name = {"start": "restart", "state": "failure"}.get(entry["event"], entry["event"])
+            event: str = entry["event"]
+            name = {"start": "restart", "state": "failure"}.get(event, event)
             details = ", ".join(
                 f"{key}: {value}"
                 for key, value in entry.items()

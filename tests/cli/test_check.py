@@ -1,0 +1,108 @@
+"""The preflight check and its model of the speed."""
+
+import json
+
+import msgspec
+import pytest
+
+from cluster_harness import create_workspace
+from duotrain.config.consortium import load_consortium
+from duotrain.config.job import load_job
+from duotrain.launcher.ports import reserve_addresses
+from duotrain.net.probe import LinkMeasurement
+from duotrain.preflight import checks
+from duotrain.preflight.measurements import PartyMeasurement
+from duotrain.preflight.prediction import SpeedModel
+from duotrain.preflight.step_cost import measure_step_cost
+from duotrain.training.model import SplitModel
+
+SILO_ARGUMENTS = [
+    "--identity",
+    "alpha",
+    "--state-dir",
+    "state",
+    "--data",
+    "data/bank-000.parquet",
+    "--json",
+]
+
+
+def get_results(outcome, expected_outcome):
+    results = map(json.loads, outcome.stdout.splitlines())
+    return {
+        item["name"]: item["message"] for item in results if item["outcome"] == expected_outcome
+    }
+
+
+def test_offline_check_passes(invoke, create_consortium, tmp_path):
+    create_workspace(tmp_path)
+    create_consortium()
+    outcome = invoke("check", *SILO_ARGUMENTS, "--offline")
+    assert outcome.exit_status == 0
+    assert "400 rows" in get_results(outcome, "ok")["data"]
+    assert (
+        invoke(*["check", "--identity", "north", "--state-dir", "state", "--offline"]).exit_status
+        == 0
+    )
+
+
+def test_independent_failures_are_all_reported(invoke, create_consortium, tmp_path, monkeypatch):
+    create_workspace(tmp_path, job={"data": {"label": "chargeback"}})
+    monkeypatch.setattr(checks, "DISK_RESERVE_BYTES", 10**18)
+    monkeypatch.setattr(checks, "EXPIRY_WARNING_PERIOD", checks.timedelta(days=1000))
+    with reserve_addresses(4) as addresses:
+        create_consortium(addresses)
+        outcome = invoke("check", *SILO_ARGUMENTS)
+    failures = get_results(outcome, "failed")
+    assert "chargeback" in failures["data"]
+    assert "free space" in failures["disk"]
+    assert "firewalls" in failures["link"]
+    assert "--rotate" in get_results(outcome, "warning")["certificates"]
+    assert "data, disk, link" in outcome.get_error()
+
+
+def test_identity_that_the_consortium_does_not_list_fails(invoke, create_consortium, tmp_path):
+    create_workspace(tmp_path)
+    create_consortium()
+    invoke("keygen", "alpha", "--identity", "other")
+    outcome = invoke(*["check", "--identity", "other", "--state-dir", "state", "--json"])
+    assert "lists no certificate" in get_results(outcome, "failed")["identity"]
+
+
+@pytest.mark.parametrize(
+    "job",
+    [
+        {},
+        {"model": {"silo": []}, "training": {"optimizer": {"type": "adam"}, "max_grad_norm": 1.0}},
+        {"model": {"silo": [{"type": "linear", "out_features": 1}], "server": []}},
+    ],
+    ids=["split", "no-silo-layers", "no-server-layers"],
+)
+@pytest.mark.parametrize(
+    ("slow_party", "link", "resource"),
+    [
+        ("beta", LinkMeasurement(0.001, 100, 1e9), "uplink"),
+        ("alpha", LinkMeasurement(5.0, 1e9, 1e9), "latency"),
+        ("south", LinkMeasurement(0.001, 1e9, 100), "link"),
+    ],
+)
+def test_prediction_names_the_slow_party(
+    create_consortium, tmp_path, job, slow_party, link, resource
+):
+    model = SplitModel(load_job(create_workspace(tmp_path, job=job).job_path))
+    create_consortium()
+    own = PartyMeasurement(
+        party="north",
+        job_hash="",
+        row_count=None,
+        core_count=4,
+        products_per_second=1e10,
+        fsync_seconds=0.001,
+        links={"south": LinkMeasurement(0.001, 1e9, 1e9)},
+    )
+    slow = msgspec.structs.replace(own, party=slow_party, links={"north": link})
+    arguments = model, measure_step_cost(model), load_consortium(tmp_path / "consortium.toml"), own
+    baseline = SpeedModel(*arguments, {}, None).predict_speed()
+    prediction = SpeedModel(*arguments, {slow_party: slow}, None).predict_speed()
+    assert (prediction.limiting_party, prediction.resource) == (slow_party, resource)
+    assert prediction.steps_per_minute < baseline.steps_per_minute
