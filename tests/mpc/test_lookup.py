@@ -66,7 +66,7 @@ def test_lookup_selects_by_exponent_and_mantissa(view_count, sharing):
 @sharings
 @pytest.mark.parametrize("shift", [1, 14, 15, 16, 30, 31, 32, 48, 61])
 def test_truncation_of_shared_masked_and_product_values(shift, sharing):
-    """The shifts surround each width at which the low bits are packed."""
+    """The values fill more than one packed block of a narrow ring."""
     limit, half = 2**62 - 2**shift, 2 ** (shift - 1)
     edges = [sign * x for x in (0, 1, half - 1, half, limit - 1, limit) for sign in (1, -1)]
     values = np.concatenate(

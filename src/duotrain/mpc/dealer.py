@@ -21,7 +21,6 @@ from duotrain.mpc.engine import Branch, MantissaTable, Shape
 from duotrain.mpc.gates import DealerGates
 from duotrain.mpc.lockstep import Lockstep
 from duotrain.mpc.lookup import look_up_on_shares
-from duotrain.mpc.narrow import get_packed_shape, unpack_words, view_packed
 from duotrain.mpc.plain import sum_products
 from duotrain.mpc.tensors import Bits, DealerMasked, Owned, Secret, Shared, concatenate_secrets
 from duotrain.ring import kernels
@@ -109,15 +108,9 @@ class DealerEngine:
         return _compute_offset(lambda a, b: sum_products(a, b, axis), shape, value, value)
 
     async def truncate(self, value: Secret, shift: int) -> Secret:
-        shape, packed_shape = value.shape, get_packed_shape(value.shape, shift + 1)
-        if isinstance(value, DealerMasked):
-            mask = evaluate_part(value.part)
-        else:
-            await self.absorb_offset(value)
-            first, second = await self._draw_round(packed_shape)
-            mask = unpack_words(first, shape, shift + 1) + view_packed(second, shape, shift + 1)
+        mask = evaluate_part((await self._mask(value)).part)
         await deal_comparison(self, mask, shift)
-        carry_mask, sign_mask = await self._draw_opening_masks(2, shape)
+        carry_mask, sign_mask = await self._draw_opening_masks(2, value.shape)
         self._deal_words(carry_mask ^ ((mask >> shift) & 1))
         return self._deal_sign_mask(sign_mask, shift)
 
@@ -190,15 +183,13 @@ class DealerEngine:
         return [kernels.from_bit_plane(plane, count).reshape(shape) for plane in planes]
 
     def _deal_sign_mask(self, sign_mask: Words, shift: int) -> Shared:
-        packed = self._pads.draw_words(get_packed_shape(sign_mask.shape, shift + 1))
-        pad = view_packed(packed, sign_mask.shape, shift + 1)
-        np.subtract(sign_mask.astype(pad.dtype, copy=False), pad, out=pad)
-        self._independent_material.append(packed)
+        self._deal_words(sign_mask, Ring(shift + 1))
         return Shared(Deferred.from_zeros(sign_mask.shape))
 
-    def _deal_words(self, value: Words) -> None:
+    def _deal_words(self, value: Words, ring: Ring | None = None) -> None:
         pad = self._pads.draw_words(value.shape)
-        self._independent_material.append(self._ring.pack(np.subtract(value, pad, out=pad)))
+        np.subtract(value, pad, out=pad)
+        self._independent_material.append((ring or self._ring).pack(pad))
 
     def _deal_later(self, value: Part) -> None:
         self._pending_phases[-1].append((value, self._pads.draw_words(value.shape)))

@@ -6,6 +6,7 @@ as that stream's server.
 """
 
 from collections.abc import Awaitable, Callable, Generator, Sequence
+from itertools import accumulate, chain
 from typing import Any
 
 import numpy as np
@@ -15,12 +16,12 @@ from duotrain.ring.types import Words
 
 
 class _Request:
-    """What a branch yields: words for the peer, or a function whose result it needs."""
+    """What a branch yields: arrays for the peer, or a function whose result it needs."""
 
-    def __init__(self, content: Words | Callable[[], Awaitable[Words]]) -> None:
+    def __init__(self, content: list[Words] | Callable[[], Awaitable[Words]]) -> None:
         self.content = content
 
-    def __await__(self) -> Generator["_Request", Words, Words]:
+    def __await__(self) -> Generator["_Request", list[Words], list[Words]]:
         return (yield self)
 
 
@@ -33,38 +34,47 @@ class Lockstep:
 
     async def exchange(self, words: Words) -> Words:
         """Send words to the peer and return its words of the same round, in the same shape."""
-        reply = await (_Request(words) if self._depth else self._exchange(words))
-        return reply.reshape(words.shape)
+        return (await self._exchange_parts([words]))[0]
 
     async def wait_for(self, receive: Callable[[], Awaitable[Words]]) -> Words:
         """Await receive() without letting another branch run."""
-        return await (_Request(receive) if self._depth else receive())
+        return (await _Request(receive))[0] if self._depth else await receive()
 
     async def gather(self, branches: Sequence[Branch]) -> list[Any]:
         results: dict[int, Any] = {}
-        replies: dict[int, Words | None] = dict.fromkeys(range(len(branches)))
+        replies: dict[int, list[Words] | None] = dict.fromkeys(range(len(branches)))
         try:
             while True:
-                messages: dict[int, Words] = {}
+                messages: dict[int, list[Words]] = {}
                 for index, reply in replies.items():
                     try:
                         while callable(content := self._resume(branches[index], reply).content):
-                            reply = await self.wait_for(content)
-                        messages[index] = content.reshape(-1)
+                            reply = [await self.wait_for(content)]
+                        messages[index] = content
                     except StopIteration as stop:
                         results[index] = stop.value
                 if not messages:
                     return [results[index] for index in range(len(branches))]
-                parts = list(messages.values())
-                joined = await self.exchange(np.concatenate(parts) if parts[1:] else parts[0])
-                replies = {}
-                for index, words in messages.items():
-                    replies[index], joined = joined[: words.size], joined[words.size :]
+                parts = iter(await self._exchange_parts(list(chain(*messages.values()))))
+                replies = {
+                    index: [next(parts) for _ in message] for index, message in messages.items()
+                }
         finally:
             for branch in branches:
                 branch.close()
 
-    def _resume(self, branch: Branch, reply: Words | None) -> _Request:
+    async def _exchange_parts(self, parts: list[Words]) -> list[Words]:
+        """Only the outermost call joins the parts, so nested branches cost no further copy."""
+        if self._depth:
+            return await _Request(parts)
+        reply = await self._exchange(np.concatenate(parts, axis=None) if parts[1:] else parts[0])
+        stops = accumulate(part.size for part in parts)
+        return [
+            reply[stop - part.size : stop].reshape(part.shape)
+            for part, stop in zip(parts, stops, strict=True)
+        ]
+
+    def _resume(self, branch: Branch, reply: list[Words] | None) -> _Request:
         self._depth += 1
         try:
             request: _Request = branch.send(reply)

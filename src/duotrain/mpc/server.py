@@ -18,7 +18,6 @@ from duotrain.mpc.engine import Branch, MantissaTable, Shape
 from duotrain.mpc.gates import ServerGates
 from duotrain.mpc.lockstep import Lockstep
 from duotrain.mpc.lookup import look_up_on_shares
-from duotrain.mpc.narrow import get_packed_shape, unpack_words, view_packed
 from duotrain.mpc.plain import sum_products
 from duotrain.mpc.tensors import (
     Bits,
@@ -120,7 +119,11 @@ class ServerEngine:
         # are negative, and for bits, a AND b = (a + b - (a XOR b)) / 2.
         bias = 2**62 + 2 ** (shift - 1)
         share = evaluate_part((await self.absorb_offset(value)).part)
-        public = await self._open_low_bits(value, share, shift + 1) + bias
+        if isinstance(value, Masked):
+            public = value.public + bias
+        else:
+            public, _ = await self._open_words(share, Ring(shift + 1))
+            public += bias
         if self.server_index == 0:
             share = share + bias
         result, sign = share >> shift, share >> 63
@@ -185,26 +188,26 @@ class ServerEngine:
 
     async def _undo_wrap(self, result: Words, sign: Words, plane: Words, shift: int) -> Shared:
         """Remove a wrap and the bias from shifted shares. plane is their signs' XOR, opened."""
-        packed = await self._take_dealt(get_packed_shape(result.shape, shift + 1), 0)
-        sign += self._convert_bits(plane, unpack_words(packed, result.shape, shift + 1), 0)[0]
+        sign_mask = await self._take_words(result.shape, 0, Ring(shift + 1))
+        sign += self._convert_bits(plane, sign_mask, 0)[0]
         result -= np.left_shift(sign, 63 - shift, out=sign)
         if self.server_index == 0:
             result -= 2 ** (62 - shift)
         return Shared(result)
 
-    async def _take_words(self, shape: Shape, phase: int) -> Words:
+    async def _take_words(self, shape: Shape, phase: int, ring: Ring | None = None) -> Words:
         """Return this server's share of dealt ring elements."""
         if not self._is_primary:
             return self._stream.draw_words(shape)
-        packed = await self._take_dealt((self._ring.count_packed_words(shape),), phase)
-        return self._ring.unpack(packed, shape)
+        ring = ring or self._ring
+        return ring.unpack(await self._take_dealt((ring.count_packed_words(shape),), phase), shape)
 
-    async def _open_words(self, share: Words) -> tuple[Words, Words]:
+    async def _open_words(self, share: Words, ring: Ring | None = None) -> tuple[Words, Words]:
         """Return the sum of both shares and both servers' fresh masks, and this server's mask."""
         mask = self._stream.draw_words(share.shape)
         public = np.add(share, mask, order="C")
-        reply = await self._lockstep.exchange(self._ring.pack(public))
-        public += self._ring.unpack(reply, share.shape)
+        ring = ring or self._ring
+        public += ring.unpack(await self._lockstep.exchange(ring.pack(public)), share.shape)
         return public, mask
 
     async def _exchange(self, words: Words) -> Words:
@@ -228,16 +231,6 @@ class ServerEngine:
             return value
         share = evaluate_part((await self.absorb_offset(value)).part)
         return Masked(*await self._open_words(share), self.server_index)
-
-    async def _open_low_bits(self, value: Secret, share: Words, bit_count: int) -> Words:
-        """Return value + mask, of which only the low bit_count bits are valid."""
-        if isinstance(value, Masked):
-            return value.public
-        message = self._stream.draw_words(get_packed_shape(value.shape, bit_count))
-        own = view_packed(message, value.shape, bit_count)
-        own += share.astype(own.dtype, copy=False)
-        own += view_packed(await self._lockstep.exchange(message), value.shape, bit_count)
-        return own.astype(np.int64, copy=False)
 
     def _convert_bits(self, plane: Words, share: Words, flip: int | Words) -> tuple[Words, Words]:
         """Turn a share of mask bits into one of mask XOR opened, where opened = plane XOR flip."""

@@ -7,8 +7,8 @@ from duotrain.nn.optimizers.gradient import get_clip_factor_bits
 from duotrain.nn.optimizers.rule import StepRates, UpdateRule
 from duotrain.ring.types import Floats, Words
 
-BLOCK_SIZE = 16_384
-"""The state and the scratch rows of one block stay in the L2 cache between NumPy calls."""
+BLOCK_SIZE = 65_536
+"""Bounds the scratch memory. Smaller blocks are slower."""
 
 FLUSH_INTERVAL = 64
 FLUSH_THRESHOLD = 1e-100
