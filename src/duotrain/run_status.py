@@ -125,7 +125,8 @@ def _interpret_status(status: NodeStatus, state: str) -> RunStatus:
         stop_step=status.total_steps,
         steps_per_minute=round(rate, 2),
         remaining_seconds=round(60 * remaining_steps / rate, 1) if is_advancing else None,
-        waiting_for=sorted(waiting_since),
+        # A worker is named "<server>/worker-<index>", and a party name has no slash.
+        waiting_for=sorted({name.partition("/")[0] for name in waiting_since}),
         waiting_seconds={name: round(now - since, 1) for name, since in waiting_since.items()},
         detail=status.detail,
     )

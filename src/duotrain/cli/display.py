@@ -9,11 +9,12 @@ import msgspec
 from rich import box
 from rich.console import Console
 from rich.progress import BarColumn, MofNCompleteColumn, Progress, TextColumn, TimeElapsedColumn
-from rich.table import Table
+from rich.table import Column, Table
 
 from duotrain.formatting import format_duration, format_names
 from duotrain.run_status import RunStatus
 
+BAR_WIDTH = 20
 PLAIN_PROGRESS_INTERVAL_SECONDS = 10.0
 
 
@@ -61,9 +62,11 @@ def show_progress(title: str, total_steps: int) -> Iterator[Callable[[int, str],
     """
     console = create_console(is_standard_error=True)
     if console.is_terminal:
-        columns = (BarColumn(), MofNCompleteColumn(), TimeElapsedColumn())
-        note_column = TextColumn("{task.description}", markup=False)
-        with Progress(title, *columns, note_column, console=console) as progress:
+        columns = (BarColumn(BAR_WIDTH), MofNCompleteColumn(), TimeElapsedColumn())
+        note_column = TextColumn(
+            "{task.description}", markup=False, table_column=Column(ratio=1, no_wrap=True)
+        )
+        with Progress(title, *columns, note_column, console=console, expand=True) as progress:
             task = progress.add_task("", total=total_steps)
             yield lambda step, note: progress.update(task, completed=step, description=note)
             progress.update(task, description="")

@@ -115,7 +115,8 @@ def _render_timing(timings: dict[str, StepTiming]) -> RenderableType:
         for name, timing in timings.items()
     ]
     table = create_table(
-        ("Node", "ms per step by phase", "MB per step by link", "Rounds"), rows[:MAX_TIMING_NODES]
+        ("Node", "End of each phase, ms into the step", "MB per step by link", "Rounds"),
+        rows[:MAX_TIMING_NODES],
     )
     if len(rows) > MAX_TIMING_NODES:
         table.caption = f"{MAX_TIMING_NODES} of {len(rows)} nodes; --json lists all"
