@@ -5,7 +5,6 @@ import datetime as dt
 import shutil
 
 import msgspec
-import psutil
 import pyarrow.parquet
 import pytest
 
@@ -104,22 +103,39 @@ def test_other_job_file_and_changed_data_are_refused(workspace, tmp_path):
         run.finish_and_verify()
 
 
-def test_restarted_child_process_refuses_a_data_file_that_has_changed(tmp_path):
+@pytest.fixture
+def run_with_child(tmp_path):
+    """A run that is held after step 3, in which bank-000 has one child process."""
     workspace = create_workspace(tmp_path, (3000, 100), {"training": {"batch_size": 1024}})
-    data_path = workspace.data_directory / "bank-000.parquet"
     with create_run(workspace) as run:
         run.nodes["bank-000"].flags["processes"] = 2
         run.start_nodes(*run.nodes)
         run.advance_to(3)
-        original = data_path.read_bytes()
-        pyarrow.parquet.write_table(create_table(3000, seed=1), data_path)
-        (child,) = psutil.Process(run.nodes["bank-000"].process.pid).children()
-        child.kill()
-        run.control.set_step_limit(None)
-        assert "changed while this silo was running" in run.wait_for_failure("bank-000")
-        data_path.write_bytes(original)
-        run.start_nodes("bank-000")
-        run.finish_and_verify()
+        yield run
+
+
+def test_restarted_child_process_refuses_a_data_file_that_has_changed(run_with_child):
+    run, data_path = run_with_child, run_with_child.nodes["bank-000"].flags["data"]
+    original = data_path.read_bytes()
+    pyarrow.parquet.write_table(create_table(3000, seed=1), data_path)
+    assert run.kill_children("bank-000") == 1
+    run.control.set_step_limit(None)
+    assert "changed while this silo was running" in run.wait_for_failure("bank-000")
+    data_path.write_bytes(original)
+    run.start_nodes("bank-000")
+    run.finish_and_verify()
+
+
+def test_silo_stops_when_its_child_process_keeps_failing(run_with_child):
+    run, key_path = run_with_child, run_with_child.get_identity_directory("bank-000") / "key-1.pem"
+    key_path.chmod(0o644)
+    assert run.kill_children("bank-000") == 1
+    assert "a child process failed 5 times" in run.wait_for_failure("bank-000")
+    assert "chmod 600" in run.read_output("bank-000")
+    assert "Traceback" not in run.read_output("bank-000")
+    key_path.chmod(0o600)
+    run.start_nodes("bank-000")
+    run.finish_and_verify()
 
 
 def test_warm_start_file_that_changes_for_every_silo_is_refused(tmp_path):

@@ -18,6 +18,7 @@ from pathlib import Path
 from typing import Any
 
 import msgspec
+import psutil
 
 from cluster_harness import Workspace, wait_until
 from duotrain.commit.audit import audit_directories
@@ -93,6 +94,14 @@ class FaultRun:
 
     def signal_node(self, name: str, signal_number: int) -> None:
         self.nodes[name].process.send_signal(signal_number)
+
+    def kill_children(self, name: str) -> int:
+        """Kill the node's child processes, and return how many it had."""
+        children = []
+        with contextlib.suppress(psutil.NoSuchProcess):
+            for child in (children := psutil.Process(self.nodes[name].process.pid).children()):
+                child.kill()
+        return len(children)
 
     def start_copy(self, name: str, **flags: Any) -> str:
         """Start an unsupervised copy with other flags and an empty directory. Return its name."""

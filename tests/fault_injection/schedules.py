@@ -32,6 +32,7 @@ class RandomFaults:
         faults = [
             self._kill_nodes,
             self._kill_at_point,
+            self._kill_silo_children,
             self._pause_node,
             self._partition_link,
             self._reset_link,
@@ -67,6 +68,11 @@ class RandomFaults:
         )
         timing = self._generator.choice(["before", "after"])
         self._run.control.add_kill(self._generator.choice(SERVER_NAMES), f"{timing} {operation}")
+        yield
+
+    def _kill_silo_children(self) -> Iterator[None]:
+        """The largest silo has child processes if the batch is large."""
+        self._run.kill_children(self._run.silo_names[0])
         yield
 
     def _pause_node(self) -> Iterator[None]:
@@ -110,7 +116,7 @@ def create_random_job(generator: random.Random) -> dict[str, Any]:
         "data": {"validation_fraction": 0.2},
         "training": {
             "steps": ROUND_COUNT * STEPS_PER_ROUND + 2,
-            "batch_size": generator.choice([8, 64, 700]),
+            "batch_size": generator.choice([8, 64, 1024]),
             "checkpoint_interval": generator.choice([1, 3, 10]),
             "export_interval": generator.choice([7, 100]),
             "straggler_policy": generator.choice(["wait", "wait", "defer"]),

@@ -13,7 +13,9 @@ import msgspec
 import uvloop
 
 from duotrain.concurrency import run_first
+from duotrain.errors import DuotrainError, HaltError
 from duotrain.net.identity import load_identity
+from duotrain.nodes.failures import describe_failure
 from duotrain.nodes.lane import Lane
 from duotrain.nodes.lane_messages import (
     ChildCommand,
@@ -23,6 +25,7 @@ from duotrain.nodes.lane_messages import (
     LaneMemory,
     LaneSettings,
     OpenTables,
+    SumReady,
 )
 from duotrain.nodes.links import open_endpoint
 from duotrain.nodes.messages import Failure, Ping, Pong
@@ -31,6 +34,7 @@ from duotrain.ring.allocator import tune_allocator
 from duotrain.training.model import SplitModel
 
 RESTART_DELAY_SECONDS = 0.1
+MAX_CRASH_COUNT = 5
 _LENGTH_BYTES = 4
 
 
@@ -70,6 +74,7 @@ class LaneProcess:
         self.is_ready = False
         self.has_ping_in_flight = False
         self._has_started = False
+        self._crash_count = 0
         self._on_pong = on_pong
         self._settings = settings
         self._arguments = arguments
@@ -97,15 +102,24 @@ class LaneProcess:
             self._has_started, self.is_ready, self.has_ping_in_flight = True, event.is_ready, False
             self._on_pong()
         else:
+            if isinstance(event, SumReady):
+                self._crash_count = 0
             self._send_event(event)
 
     async def run(self) -> None:
         while True:
-            await self._run_child()
+            # A child that a signal killed has a negative status, and is restarted without limit.
+            self._crash_count += await self._run_child() > 0
+            if self._crash_count >= MAX_CRASH_COUNT:
+                raise HaltError(
+                    f"a child process failed {MAX_CRASH_COUNT} times in a row; fix the cause that "
+                    "it printed above, then restart this silo"
+                )
             self._send_event(Failure(b"", "a silo's child process ended"))
             await asyncio.sleep(RESTART_DELAY_SECONDS)
 
-    async def _run_child(self) -> None:
+    async def _run_child(self) -> int:
+        """Return the child's exit status."""
         parent_socket, child_socket = socket.socketpair()
         reader, writer = await asyncio.open_unix_connection(sock=parent_socket)
         self._writer = writer
@@ -123,6 +137,7 @@ class LaneProcess:
         self._on_start()
         try:
             await _deliver_messages(reader, ChildEvent, self._handle_event)
+            return await process.wait()
         finally:
             self._writer = self.process_id = None
             self._has_started = self.is_ready = self.has_ping_in_flight = False
@@ -163,4 +178,9 @@ async def _run_lane(socket_descriptor: int, lane_index: int, lane_count: int, me
 if __name__ == "__main__":
     signal.signal(signal.SIGINT, signal.SIG_IGN)  # The parent ends this process.
     tune_allocator()
-    uvloop.run(_run_lane(*map(int, sys.argv[1:])))
+    try:
+        uvloop.run(_run_lane(*map(int, sys.argv[1:])))
+    except DuotrainError as error:
+        sys.exit(f"child process: {error}")
+    except Exception as error:  # A traceback may quote a protected value.
+        sys.exit(f"child process: {describe_failure(b'', error).reason}; report this as a bug")
