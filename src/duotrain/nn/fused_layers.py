@@ -8,8 +8,9 @@ gradient, let u = s @ (W * v).T and t = x.T @ (d * s). Then
 
 These are the integers of the layer-by-layer pass, which the reference runs. The owner gets u and
 computes the logit and the cut gradient itself, which saves a round trip. Neither u nor t has more
-than two factors at full scale, so the rows need only `ring_bits` bits. The owner learns no more
-than before: u is its cut gradient divided by d, and the logit determines u's bias element.
+than two factors at full scale, so the rows need only `ring_bits` bits. Unless d is 0, the owner
+could compute u from the layer-by-layer pass too: it is the cut gradient divided by d, and the
+logit determines its bias element.
 """
 
 import math
