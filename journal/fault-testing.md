@@ -39,9 +39,9 @@ One 32-core host, shared with other work (load average 20 to 150), so the times 
 |---|---|---|
 | Kill points | 26 runs, 338 kills: orchestrator 113, helper 92, silo 59, workers 74 | 0 |
 | Random schedules, seeds 0 to 47 | 827 restarts, 198,000 events | 0 |
-| Random schedules with kills of child processes, seeds 100 to 129 | 30 runs | 0 |
+| Random schedules with kills of child processes, seeds 100 to 129 | 444 restarts, 123,000 events | 0 |
 | One random schedule on 14 silos, batch 4,096, server layers 512-128-1 | 37 restarts in 102 steps | 0 |
-| The helper crashes after the orchestrator has stored step 9,001 | 9,010 steps in 132 s and 188 s | 0 |
+| The helper crashes after the orchestrator has stored step 9,001 | 9,010 steps in 132, 174 and 188 s | 0 |
 
 `FAULT_SEEDS=100:130 pytest tests/cluster/test_random_faults.py` runs other seeds. A seed fixes
 the job and the faults, but not how the processes interleave.

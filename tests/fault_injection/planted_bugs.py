@@ -5,7 +5,6 @@ import os
 from duotrain.commit.database import ChainDatabase
 from duotrain.commit.machine import CommitMachine
 from duotrain.commit.messages import ChainAcknowledgement
-from duotrain.nodes import orchestrator
 from duotrain.nodes.stragglers import StragglerPolicy
 from duotrain.training.silo_state import SiloState
 from fault_injection.hooks import wrap_function
@@ -44,10 +43,6 @@ def skip_silo() -> None:
         if plan is None or (kind, position.step + 1) != ("step", AFFECTED_STEP):
             return plan
         return plan._replace(links=[link for link in plan.links if link.silo_index])
-
-    @wrap_function(orchestrator, "choose_dealers")
-    def choose_dealers(original, routes, row_counts, *arguments):
-        return original(routes, row_counts and [0, *row_counts[1:]], *arguments)
 
 
 def double_step() -> None:
