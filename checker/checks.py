@@ -1,0 +1,304 @@
+"""One function per promise. Each yields a message for every violation in a `History`."""
+
+import bisect
+import json
+import math
+from collections import Counter
+from dataclasses import dataclass
+
+import numpy as np
+
+from checker.deployment import SERVERS
+
+SERVER_LIMIT_BYTES = 2 * 10**9
+NAMING_SECONDS = 3
+UNHEALTHY_SECONDS = 60
+
+
+@dataclass(frozen=True)
+class Limits:
+    clock_skew_seconds: float = 0.1
+    recovery_seconds: float = 2.0
+
+
+def check_completeness(history, limits):
+    """Missing evidence is a failure, so that no other check passes on an empty record."""
+    if len(history.log) != history.training["steps"]:
+        yield f"the log has {len(history.log)} of {history.training['steps']} steps"
+    for name, node in history.deployment.nodes.items():
+        kinds = {"silo": ["result", "fingerprints"], "worker": ["scan"]}.get(
+            node.role, ["final_log", "replay", "scan", "fingerprints"]
+        )
+        for kind in ["events", *kinds]:
+            if not history.get_node_entries(kind, name):
+                yield f"{name} has no `{kind}` entry"
+        exits = history.get_node_entries("exit", name)
+        if not exits or not exits[-1]["is_finished"]:
+            yield f"{name} did not finish by itself"
+
+
+def check_exit_statuses(history, limits):
+    for entry in history.entries["exit"]:
+        if entry["exit_status"] not in (0, -9, -15):
+            yield f"{entry['node']} exited with status {entry['exit_status']}: {entry['message']}"
+
+
+def check_reported_steps(history, limits):
+    final_rows = {row[0]: row[:4] for row in history.log}
+    for entry in history.entries["log"]:
+        for row in entry["rows"]:
+            if final_rows.get(row[0]) != row[:4]:
+                yield f"step {row[0]}, which {entry['node']} logged, was lost or changed"
+    for time, node, step in history.reports:
+        if step and history.commit_times.get(step, math.inf) > time + limits.clock_skew_seconds:
+            yield f"{node} reported step {step} at {time}, which was not committed then"
+    for entry in history.entries["health"] + history.entries["result"]:
+        if entry.get("head"):
+            index, record_hash = entry["head"]
+            if index >= len(history.chain) or history.chain[index][1] != record_hash:
+                yield f"record {index}, which {entry['node']} saw, was lost or changed"
+
+
+def check_durability(history, limits):
+    """A server that is down holds every reported step on disk, and serves only when current."""
+    for server in SERVERS:
+        starts = history.get_node_entries("start", server)
+        replacements = [e["time"] for e in history.get_node_entries("state_replaced", server)]
+        # A record begins anew on a replaced host, whose disk is empty.
+        replacements += [
+            entry["time"]
+            for entry in history.entries["first_start"]
+            if entry["host"] == history.deployment.nodes[server].host
+        ]
+        for start in starts:
+            time = start["time"]
+            reported_step = history.get_reported_step(time - limits.clock_skew_seconds)
+            serving = history.find_state_events(server, ("training", "waiting"), time)
+            if serving and serving[0]["step"] < reported_step:
+                yield f"{server} served at step {serving[0]['step']}, after step {reported_step}"
+            replaced_at = max((t for t in replacements if t <= time), default=-math.inf)
+            caught_up = history.find_state_events(server, ("training", "waiting"), replaced_at)
+            if caught_up and caught_up[0]["time"] < time and start["disk_step"] < reported_step:
+                yield (
+                    f"{server} restarted at {time} with step {start['disk_step']} on disk, "
+                    f"after step {reported_step} was reported"
+                )
+
+
+def check_order(history, limits):
+    for server, entry in history.final_logs.items():
+        if [row[0] for row in entry["rows"]] != list(range(1, len(entry["rows"]) + 1)):
+            yield f"the steps of {server} are not consecutive from 1"
+        if not all(is_linked for *_, is_linked in entry["chain"]):
+            yield f"the hash chain of {server} is broken"
+        chain_hashes = {(step, record_hash) for step, record_hash, *_ in entry["chain"]}
+        if any((row[0], row[2]) not in chain_hashes for row in entry["rows"]):
+            yield f"the log of {server} has a hash that its database does not"
+
+
+def check_agreement(history, limits):
+    contents = [([r[:4] for r in e["rows"]], e["chain"]) for e in history.final_logs.values()]
+    if any(content != contents[0] for content in contents):
+        yield "the servers' logs differ"
+
+
+def check_batches(history, limits):
+    schedule = history.deployment.schedule
+    for (step, _, _, counts, _), scheduled in zip(
+        history.log, schedule["row_counts"], strict=False
+    ):
+        if sum(counts) != history.training["batch_size"]:
+            yield f"step {step} has {sum(counts)} rows"
+        if not history.is_deferring and counts != scheduled:
+            yield f"step {step} has row counts {counts}; expected {scheduled}"
+    if schedule["use_spread"] > 1:
+        yield "the schedule repeats a row within an epoch"
+    for server, replay in history.get_latest_entries("replay").items():
+        if replay["row_counts"] != [row[3] for row in history.log]:
+            yield f"`batches --replay` of {server} differs from the logged row counts"
+        is_complete = replay["steps"] == history.training["steps"]
+        if is_complete and replay["use_digest"] != schedule["use_digest"]:
+            yield f"the batches of {server} lose or repeat rows"
+
+
+def check_deferral(history, limits):
+    if not history.is_deferring or not history.log:
+        return
+    schedule = np.array(history.deployment.schedule["row_counts"])
+    counts = np.array([row[3] for row in history.log])[: len(schedule)]
+    debts = np.cumsum(schedule[: len(counts)] - counts, axis=0)
+    window = history.training.get("max_deferred_steps", 200)
+    # The mean of the schedule only estimates the average that the documented bound refers to.
+    max_counts = 3 * schedule.mean(axis=0) * 1.02 + 1
+    for index, (actual, scheduled) in enumerate(zip(counts, schedule, strict=False)):
+        is_deferred = (actual == 0) & (scheduled > 1)
+        contributor_count = np.count_nonzero(actual)
+        if (debts[index] > schedule[max(0, index + 1 - window) : index + 1].sum(axis=0)).any():
+            yield f"step {index + 1}: debts {debts[index]} exceed {window} steps of rows"
+        if is_deferred.any() and contributor_count < history.training.get(
+            "min_contributing_silos", 3
+        ):
+            yield f"step {index + 1} has only {contributor_count} contributing silos"
+        if (actual > np.maximum(max_counts, scheduled)).any():
+            yield f"step {index + 1}: a count in {actual} is over 3 times its silo's average"
+        if ((actual > 0) & (actual < scheduled // 2)).any():
+            yield f"step {index + 1}: a count in {actual} is under half of {scheduled}"
+    if len(counts) == len(schedule) and debts[-1].any():
+        yield f"debts {debts[-1]} remain after the last step"
+
+
+def check_absences(history, limits):
+    """Only the step whose contributions were already sent can commit without a party."""
+    skew = limits.clock_skew_seconds
+    for party, start, end in history.find_absences():
+        steps = [
+            step
+            for step, _, _, counts, _ in history.log
+            if start + skew < history.commit_times[step] < end - skew
+            and (party in SERVERS or counts[history.silos.index(party)])
+        ]
+        if len(steps) > 1:
+            yield f"steps {steps[:5]} committed while {party} was absent from {start} to {end}"
+
+
+def check_digests(history, limits):
+    for server, replay in history.get_latest_entries("replay").items():
+        for silo, result in history.get_latest_entries("result").items():
+            for key in ("steps", "model_digest"):
+                if result[key] != replay[key]:
+                    yield f"{silo} has {key} {result[key]}; replaying {server} gives {replay[key]}"
+
+
+def check_randomness(history, limits):
+    counts = Counter(item for entry in history.entries["fingerprints"] for item in entry["items"])
+    yield from (f"fingerprint {item} repeats" for item, count in counts.items() if count > 1)
+    counts = Counter(attempt for _, _, attempt, _ in history.chain)
+    yield from (f"attempt {item} repeats" for item, count in counts.items() if count > 1)
+
+
+def check_audits(history, limits):
+    for host, entry in history.get_latest_entries("audit").items():
+        if entry["exit_status"]:
+            yield f"`audit` on {host} failed: {entry['output'].strip()}"
+
+
+def check_plaintext(history, limits):
+    for entry in history.entries["scan"]:
+        yield from (f"{entry['node']}: {finding}" for finding in entry["findings"])
+    for entry in history.entries["metrics"]:
+        if entry["unknown_names"]:
+            yield f"{entry['node']} serves undocumented metrics {entry['unknown_names']}"
+
+
+def check_resources(history, limits):
+    for kind, key in (("metrics", "resident_bytes"), ("scan", "size_bytes")):
+        for entry in history.entries[kind]:
+            is_server = history.deployment.nodes[entry["node"]].party in SERVERS
+            if is_server and entry[key] > SERVER_LIMIT_BYTES:
+                yield f"{entry['node']} has {key} {entry[key]}"
+
+
+def check_states(history, limits):
+    for entry in history.entries["fault_status"]:
+        if entry["state"] not in (entry["expected_state"], "finished", "stopped"):
+            yield f"{entry['node']} is shown as {entry['state']}, not {entry['expected_state']}"
+    for entry in history.entries["health"]:
+        has_reason = entry["state"] == "failed" or entry["waiting_for"]
+        if entry["http_status"] not in ((200, 503) if has_reason else (200,)):
+            yield f"/health of {entry['node']} returned {json.dumps(entry)}"
+
+
+def check_late_parties(history, limits):
+    """The orchestrator names a party that alone blocks training, and never a working silo."""
+    health = history.get_node_entries("health", "orchestrator")
+    times = sorted(history.commit_times.values())
+    for party, start, end in history.find_absences():
+        stall_start = max([start, *(time for time in times if time < end)])
+        is_blocking = end - stall_start > NAMING_SECONDS and any(time > end for time in times)
+        is_alone = history.find_impaired_parties(start, end) == {party}
+        if party == "orchestrator" or not is_blocking or not is_alone:
+            continue
+        answers = [entry for entry in health if entry["time"] < start][-1:]
+        answers += [entry for entry in health if start <= entry["time"] <= end]
+        names = {name for entry in answers for name in entry["waiting_for"]}
+        if not any(name.startswith(party) for name in names):
+            yield f"{party} was absent from {start} to {end}; the orchestrator named {names}"
+        is_long = end - stall_start > UNHEALTHY_SECONDS + NAMING_SECONDS
+        if is_long and all(entry["http_status"] == 200 for entry in answers):
+            yield f"/health stayed 200 while {party} was absent from {start} to {end}"
+    for event in history.events:
+        is_training = times and times[0] < event["time"] - event.get("seconds", 0)
+        if event["event"] == "waiting" and event["node"] == "orchestrator" and is_training:
+            start = event["time"] - event["seconds"] - limits.recovery_seconds
+            impaired = history.find_impaired_parties(start, event["time"])
+            if names := set(event["parties"]) & set(history.silos) - impaired:
+                yield (
+                    f"the orchestrator named {sorted(names)} at {event['time']:.1f} after "
+                    f"{event['seconds']} s; the impaired parties were {sorted(impaired)}"
+                )
+
+
+def measure_recoveries(history):
+    """Returns (seconds, outage) from the end of the last outage before a commit to the commit."""
+    times, latest_outages = sorted(history.commit_times.values()), {}
+    for outage in sorted(history.outages, key=lambda outage: outage.end):
+        index = bisect.bisect(times, outage.end)
+        if 0 < index < len(times):
+            latest_outages[index] = outage
+    return [(times[index] - outage.end, outage) for index, outage in latest_outages.items()]
+
+
+def check_recovery_time(history, limits):
+    for seconds, outage in measure_recoveries(history):
+        if outage.cause == "restart" and seconds > limits.recovery_seconds:
+            yield f"{outage.node} was ready at {outage.end:.1f}, {seconds:.2f} s before a commit"
+
+
+def measure_history(history):
+    """Returns the figures that show what the run exercised."""
+    times, recoveries = sorted(history.commit_times.values()), measure_recoveries(history)
+    restart_seconds = [seconds for seconds, outage in recoveries if outage.cause == "restart"]
+    other_seconds = [seconds for seconds, outage in recoveries if outage.cause != "restart"]
+    schedule = history.deployment.schedule["row_counts"]
+    return {
+        "committed_steps": len(history.log),
+        "steps_off_schedule": sum(a[3] != b for a, b in zip(history.log, schedule, strict=False)),
+        "faults": dict(Counter(entry["action"] for entry in history.entries["fault"])),
+        "restarts": len(history.entries["start"]) - len(history.deployment.nodes),
+        "aborts": sum(event["event"] == "abort" for event in history.events),
+        "recovery_actions": dict(Counter(e["action"] for e in history.events if "action" in e)),
+        "step_reports": len(history.reports),
+        "silo_heads": sum(bool(entry.get("head")) for entry in history.entries["health"]),
+        "fingerprints": sum(len(entry["items"]) for entry in history.entries["fingerprints"]),
+        "scanned_bytes": sum(entry["size_bytes"] for entry in history.entries["scan"]),
+        "timed_restarts": len(restart_seconds),
+        "worst_ready_to_commit_seconds": round(max(restart_seconds, default=0), 2),
+        "worst_resume_to_commit_seconds": round(max(other_seconds, default=0), 2),
+        "worst_commit_gap_seconds": round(float(max(np.diff(times), default=0)), 2),
+    }
+
+
+TIMING_CHECKS = (check_late_parties, check_recovery_time)
+CHECKS = (
+    check_completeness,
+    check_exit_statuses,
+    check_reported_steps,
+    check_durability,
+    check_order,
+    check_agreement,
+    check_batches,
+    check_deferral,
+    check_absences,
+    check_digests,
+    check_randomness,
+    check_audits,
+    check_plaintext,
+    check_resources,
+    check_states,
+    *TIMING_CHECKS,
+)
+
+
+def find_violations(history, limits):
+    """Returns each check's distinct messages."""
+    return {check: list(dict.fromkeys(check(history, limits))) for check in CHECKS}

@@ -1,0 +1,66 @@
+"""Appends the final evidence of one host's stopped nodes to its record."""
+
+import json
+import tempfile
+from pathlib import Path
+
+from checker import leaks, product
+from checker.deployment import SERVERS, summarize_batches
+from checker.processes import NodeFiles
+from checker.records import CheckerError, RecordWriter
+
+
+def collect_host(deployment, host, state_root, record_directory):
+    writer = RecordWriter(record_directory, host)
+    nodes = deployment.get_host_nodes(host)
+    files = {node.name: NodeFiles(node, state_root, record_directory) for node in nodes}
+    if running_names := [name for name in files if files[name].find_process()]:
+        raise CheckerError(f"nodes {running_names} are running; collect after `run` has ended")
+    audited = [files[node.name].state_directory for node in nodes if node.role != "worker"]
+    if audited:
+        result = product.run_command("audit", *audited, "--json")
+        writer.append_entry("audit", exit_status=result.returncode, output=result.stdout[:4000])
+    secret_arrays = []
+    for node in nodes:
+        state_directory = files[node.name].state_directory
+        if node.role in SERVERS:
+            secret_arrays = collect_server(deployment, node, state_directory, writer)
+        elif node.role == "silo" and (state_directory / "result.json").exists():
+            result = json.loads((state_directory / "result.json").read_text())
+            head = product.read_silo_head(state_directory)
+            writer.append_entry("result", node=node.name, head=head, **result)
+    if server_nodes := [node for node in nodes if node.party in SERVERS]:
+        # A host with only workers has no log to replay, so it knows only the statistics.
+        scanner = leaks.LeakScanner(secret_arrays or train_reference(deployment, "--steps", 0)[1])
+        for node in server_nodes:
+            paths = [path for path in files[node.name].state_directory.rglob("*") if path.is_file()]
+            paths += files[node.name].directory.glob("output.log")
+            findings = [finding for path in paths for finding in scanner.scan_file(path)]
+            size_bytes = sum(path.stat().st_size for path in paths)
+            writer.append_entry(
+                "scan", node=node.name, size_bytes=size_bytes, findings=findings[:20]
+            )
+
+
+def collect_server(deployment, node, state_directory, writer):
+    """Records the log and its central replay, and returns the replay's secret values."""
+    log, chain = product.read_log(state_directory), product.read_chain(state_directory)
+    writer.append_entry("final_log", node=node.name, rows=log or [], chain=chain)
+    if not log:
+        return []
+    result, secret_arrays = train_reference(deployment, "--replay", state_directory)
+    batches = product.iterate_batches(
+        deployment.job_path, "--data-dir", deployment.data_directory, "--replay", state_directory
+    )
+    summary = summarize_batches(batches, deployment.table_sizes)
+    writer.append_entry("replay", node=node.name, **result, **summary)
+    return secret_arrays
+
+
+def train_reference(deployment, *options):
+    inputs = [deployment.job_path, "--data-dir", deployment.data_directory]
+    with tempfile.TemporaryDirectory() as directory:
+        product.get_command_output("reference", *inputs, "--output-dir", directory, *options)
+        result = json.loads((Path(directory) / "result.json").read_text())
+        model_path = Path(directory) / "model.safetensors"
+        return result, leaks.read_secret_arrays(model_path, result["steps"] > 0)

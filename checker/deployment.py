@@ -1,0 +1,154 @@
+"""Writes and loads a deployment: the files of docs/deployment.md and each node's host."""
+
+import hashlib
+import json
+import tomllib
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import asdict, dataclass, field
+
+import numpy as np
+import tomli_w
+
+from checker import product
+from checker.records import CheckerError
+
+SERVERS = ("orchestrator", "helper")
+
+
+@dataclass(frozen=True)
+class Options:
+    orchestrator_hosts: list
+    helper_hosts: list
+    silo_hosts: list
+    profile: str = "benchmark"
+    silos: int = 14
+    rows: int = 400_000
+    steps: int = 600
+    workers: int = 2
+    replicas: int = 1
+    base_port: int = 7400
+    bind_host: str = ""
+    settings: list = field(default_factory=list)
+
+
+@dataclass(frozen=True)
+class Node:
+    name: str
+    party: str
+    role: str
+    host: str
+    metrics_port: int
+    arguments: list
+
+
+class Deployment:
+    def __init__(self, directory):
+        self.directory = directory.resolve()
+        self.job_path = self.directory / "job.toml"
+        self.data_directory = self.directory / "data"
+        self.job = tomllib.loads(self.job_path.read_text())
+        content = json.loads((self.directory / "deployment.json").read_text())
+        self.nodes = {node["name"]: Node(**node) for node in content["nodes"]}
+        self.table_sizes = content["table_sizes"]
+        self.schedule = content["schedule"]
+
+    def get_host_nodes(self, host):
+        nodes = [node for node in self.nodes.values() if node.host == host]
+        if not nodes:
+            hosts = sorted({node.host for node in self.nodes.values()})
+            raise CheckerError(f"host {host!r} has no node; the hosts are {hosts}")
+        return nodes
+
+
+def summarize_batches(batches, table_sizes):
+    """Returns each step's rows per silo, and a digest and the spread of the rows' use counts."""
+    boundaries = np.cumsum(list(table_sizes.values()))
+    use_counts = np.zeros(boundaries[-1], np.int64)
+    row_counts = []
+    for batch in batches:
+        np.add.at(use_counts, batch, 1)
+        silo_indexes = np.searchsorted(boundaries, batch, side="right")
+        row_counts.append(np.bincount(silo_indexes, minlength=len(boundaries)).tolist())
+    used = use_counts[use_counts > 0]
+    return {
+        "row_counts": row_counts,
+        "use_digest": hashlib.sha256(use_counts.tobytes()).hexdigest(),
+        "use_spread": int(np.ptp(used)) if used.size else 0,
+    }
+
+
+def apply_settings(job_path, settings):
+    """Applies `KEY=VALUE` settings, in which KEY is dotted and VALUE is TOML or a bare string."""
+    job = tomllib.loads(job_path.read_text())
+    for setting in settings:
+        key, _, text = setting.partition("=")
+        *table_names, name = key.split(".")
+        table = job
+        for table_name in table_names:
+            table = table.setdefault(table_name, {})
+        table[name] = text if text.isalpha() else tomllib.loads(f"value = {text}")["value"]
+    job_path.write_text(tomli_w.dumps(job))
+
+
+def assign_nodes(options, silo_names):
+    """Returns the nodes and each server's addresses. Node i uses ports base + 2i and the next."""
+    nodes, addresses = [], {server: [] for server in SERVERS}
+
+    def add_node(name, party, role, host, arguments):
+        port = options.base_port + 2 * len(nodes)
+        if party in SERVERS:
+            addresses[party].append(f"{host}:{port}")
+            arguments += ["--bind", f"{options.bind_host}:{port}"] if options.bind_host else []
+        arguments += ["--identity", f"identities/{party}", "--metrics", str(port + 1)]
+        nodes.append(Node(name, party, role, host, port + 1, [role, *arguments]))
+
+    server_hosts = (options.orchestrator_hosts, options.helper_hosts)
+    for server, hosts in zip(SERVERS, server_hosts, strict=True):
+        add_node(server, server, server, hosts[0], [])
+        for index in range(options.workers):
+            host = hosts[(index + 1) % len(hosts)]
+            add_node(f"{server}-worker-{index}", server, "worker", host, ["--index", str(index)])
+    for index, silo in enumerate(silo_names):
+        for replica in range(options.replicas):
+            host = options.silo_hosts[(index + replica) % len(options.silo_hosts)]
+            arguments = ["--data", f"data/{silo}.parquet", "--replica", str(replica)]
+            add_node(f"{silo}.{replica}" if replica else silo, silo, "silo", host, arguments)
+    return nodes, addresses
+
+
+def prepare_deployment(directory, options):
+    import pyarrow.parquet  # Only this command needs it, and it would triple a recorder's memory.
+
+    if directory.exists() and any(directory.iterdir()):
+        raise CheckerError(f"{directory} is not empty; pass a new directory")
+    directory.mkdir(parents=True, exist_ok=True)
+
+    def run_step(*arguments):
+        return product.get_command_output(*arguments, directory=directory)
+
+    sizes = ["--silos", options.silos, "--rows", options.rows, "--steps", options.steps]
+    run_step("synth", ".", "--profile", options.profile, *sizes)
+    apply_settings(directory / "job.toml", options.settings)
+    run_step("hash", "job.toml")
+    table_sizes = {
+        path.stem: pyarrow.parquet.read_metadata(path).num_rows
+        for path in sorted((directory / "data").glob("*.parquet"))
+    }
+    parties = [*SERVERS, *table_sizes]
+    (directory / "identities").mkdir()
+    with ThreadPoolExecutor(4) as pool:
+        list(pool.map(lambda p: run_step("keygen", p, "--identity", f"identities/{p}"), parties))
+    nodes, addresses = assign_nodes(options, list(table_sizes))
+    run_step(
+        "consortium",
+        *(f"identities/{party}/certificate.pem" for party in parties),
+        *(f"--{server}={server}={','.join(addresses[server])}" for server in SERVERS),
+    )
+    batches = product.iterate_batches(directory / "job.toml", "--data-dir", directory / "data")
+    content = {
+        "nodes": [asdict(node) for node in nodes],
+        "table_sizes": table_sizes,
+        "schedule": summarize_batches(batches, table_sizes),
+    }
+    (directory / "deployment.json").write_text(json.dumps(content))
+    return Deployment(directory)

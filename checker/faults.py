@@ -1,0 +1,61 @@
+"""Faults on one node of this host. Each is recorded, and returns when the fault has ended."""
+
+import os
+import shutil
+import signal
+import time
+from contextlib import suppress
+
+from checker import product
+from checker.processes import NodeFiles
+from checker.records import CheckerError
+
+ACTIONS = ("kill", "terminate", "pause", "empty", "backup", "restore")
+STATUS_QUERY_SECONDS = 3
+
+
+def inject_fault(node, action, seconds, state_root, writer):
+    """Applies `action` and keeps the node paused or down for `seconds`. False if it is not up."""
+    files = NodeFiles(node, state_root, writer.directory)
+    if action == "restore" and not files.backup_directory.exists():
+        raise CheckerError(f"node {node.name} has no backup; inject `backup` first")
+    with files.hold_lock("restart"):
+        process = files.find_process()
+        if process is None:
+            return False
+        writer.append_entry("fault", node=node.name, action=action)
+        with suppress(ProcessLookupError):
+            if action == "pause":
+                pause_node(node, files, process.pid, seconds, writer)
+                return True
+            os.kill(process.pid, signal.SIGTERM if action == "terminate" else signal.SIGKILL)
+        with files.hold_lock("running"):
+            if action == "backup":
+                shutil.rmtree(files.backup_directory, ignore_errors=True)
+                files.state_directory.mkdir(parents=True, exist_ok=True)
+                shutil.copytree(files.state_directory, files.backup_directory)
+            if action in ("empty", "restore"):
+                writer.append_entry("state_replaced", node=node.name)
+                shutil.rmtree(files.state_directory, ignore_errors=True)
+            if action == "restore":
+                shutil.copytree(files.backup_directory, files.state_directory)
+            wait_and_record_status(node, files, seconds, "stopped", writer)
+    return True
+
+
+def pause_node(node, files, process_group_id, seconds, writer):
+    os.killpg(process_group_id, signal.SIGSTOP)
+    start_time = time.time()
+    try:
+        wait_and_record_status(node, files, seconds, "unresponsive", writer)
+    finally:
+        writer.append_entry("pause", node=node.name, start=start_time, end=time.time())
+        os.killpg(process_group_id, signal.SIGCONT)
+
+
+def wait_and_record_status(node, files, seconds, expected_state, writer):
+    deadline = time.monotonic() + seconds
+    if seconds >= STATUS_QUERY_SECONDS and (status := product.read_status(files.state_directory)):
+        states = {"state": status["state"], "expected_state": expected_state}
+        writer.append_entry("fault_status", node=node.name, **states)
+    time.sleep(max(0, deadline - time.monotonic()))

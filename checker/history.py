@@ -1,0 +1,146 @@
+"""Indexes the merged records: what was reported, what committed, and which nodes were down."""
+
+import itertools
+import math
+from collections import defaultdict
+from dataclasses import dataclass
+
+from checker.deployment import SERVERS
+
+# A recorder that writes nothing for this long was itself paused or killed, with its host.
+HOST_SILENCE_SECONDS = 2.5
+
+
+@dataclass(frozen=True)
+class Outage:
+    """The node may be impaired from `start` to `end`, and certainly is during `certain`."""
+
+    node: str
+    cause: str
+    start: float
+    end: float
+    certain: tuple = (0, 0)
+
+
+class History:
+    def __init__(self, deployment, entries):
+        self.deployment = deployment
+        self.training = deployment.job["training"]
+        self.is_deferring = self.training.get("straggler_policy") == "defer"
+        self.silos = list(deployment.table_sizes)
+        self.entries = defaultdict(list)
+        for entry in entries:
+            self.entries[entry["kind"]].append(entry)
+        events = {
+            (entry["node"], event["time"], event["event"]): event | {"node": entry["node"]}
+            for entry in self.entries["events"]
+            for event in entry["items"]
+        }
+        self.events = sorted(events.values(), key=lambda event: event["time"])
+        self.final_logs = self.get_latest_entries("final_log")
+        longest = max(self.final_logs.values(), key=lambda log: len(log["rows"]), default={})
+        self.log, self.chain = longest.get("rows", []), longest.get("chain", [])
+        self.commit_times = {}
+        for entry in self.entries["log"] + self.entries["final_log"]:
+            for step, *_, commit_time in entry["rows"]:
+                self.commit_times[step] = min(commit_time, self.commit_times.get(step, math.inf))
+        self.reports = self.find_reports()
+        self.outages = [*self.find_restarts(), *self.find_interruptions()]
+
+    def get_latest_entries(self, kind):
+        return {entry.get("node", entry["host"]): entry for entry in self.entries[kind]}
+
+    def get_node_entries(self, kind, node):
+        return [entry for entry in self.entries[kind] if entry["node"] == node]
+
+    def find_state_events(self, node, states, after):
+        return [
+            event
+            for event in self.events
+            if event["node"] == node and event.get("state") in states and event["time"] >= after
+        ]
+
+    def find_reports(self):
+        """Returns (time, node, step) for each time that a node said that a step is committed."""
+        reports = [
+            (entry["time"], entry["node"], entry["committed_step"])
+            for kind in ("health", "status", "metrics")
+            for entry in self.entries[kind]
+        ]
+        reports += [(e["time"], e["node"], e["rows"][-1][0]) for e in self.entries["log"]]
+        reports += [(e["time"], e["node"], e["step"]) for e in self.events if e["event"] == "state"]
+        return reports
+
+    def get_reported_step(self, before):
+        return max((step for time, _, step in self.reports if time < before), default=0)
+
+    def find_restarts(self):
+        """Yields each interval from a process's end to the time that its successor is ready.
+
+        A process is ready once it has loaded its code and data and begins to connect.
+        """
+        ready_states = ("connecting", "recovering", "training", "waiting")
+        for name, node in self.deployment.nodes.items():
+            previous_start = -math.inf
+            for start in (entry["time"] for entry in self.get_node_entries("start", name)):
+                ready_events = self.find_state_events(name, ready_states, start)
+                ready_time = ready_events[0]["time"] if ready_events else math.inf
+                exits, faults = (
+                    [
+                        entry["time"]
+                        for entry in self.get_node_entries(kind, name)
+                        if previous_start < entry["time"] <= start
+                    ]
+                    for kind in ("exit", "fault")
+                )
+                if exits:
+                    # The recorder can notice an exit up to one endpoint timeout late.
+                    first_time = min([exits[-1] - 1.5, *faults[-1:]])
+                    yield Outage(name, "restart", first_time, ready_time, (exits[-1], start))
+                else:
+                    heartbeats = [t for t in self.get_heartbeats(node.host) if t < start - 0.9]
+                    is_restart = heartbeats and previous_start > -math.inf
+                    first_time = heartbeats[-1] if is_restart else -math.inf
+                    yield Outage(name, "restart", first_time, ready_time)
+                previous_start = start
+
+    def get_heartbeats(self, host):
+        return [entry["time"] for entry in self.entries["heartbeat"] if entry["host"] == host]
+
+    def find_interruptions(self):
+        for entry in self.entries["pause"]:
+            interval = (entry["start"], entry["end"])
+            yield Outage(entry["node"], "pause", *interval, interval)
+        for name, node in self.deployment.nodes.items():
+            for entry in self.entries["note"]:
+                if node.host in entry["hosts"]:
+                    interval = (entry["start"], entry["end"])
+                    certain = interval if entry["is_isolated"] else (0, 0)
+                    yield Outage(name, "note", *interval, certain)
+            heartbeats = self.get_heartbeats(node.host)
+            for first, second in itertools.pairwise(heartbeats):
+                if second - first > HOST_SILENCE_SECONDS:
+                    yield Outage(name, "silence", first, second)
+
+    def find_absences(self):
+        """Yields (party, start, end) for each interval in which a party certainly cannot work."""
+        for party in (*SERVERS, *self.silos):
+            node_intervals = [
+                [outage.certain for outage in self.outages if outage.node == name]
+                for name, node in self.deployment.nodes.items()
+                if node.party == party
+            ]
+            if party in SERVERS:  # A server needs all of its nodes, a silo any one replica.
+                intervals = [interval for group in node_intervals for interval in group]
+            else:
+                intervals = node_intervals[0]
+                for group in node_intervals[1:]:
+                    intervals = [(max(a, c), min(b, d)) for a, b in intervals for c, d in group]
+            yield from ((party, start, end) for start, end in intervals if start < end)
+
+    def find_impaired_parties(self, start, end):
+        return {
+            self.deployment.nodes[outage.node].party
+            for outage in self.outages
+            if outage.start < end and outage.end > start
+        }

@@ -1,0 +1,123 @@
+"""Access to duotrain through its commands, its HTTP endpoints and the formats in storage.md."""
+
+import http.client
+import json
+import shutil
+import sqlite3
+import subprocess
+import sys
+import tempfile
+from contextlib import closing
+from pathlib import Path
+
+import blake3
+import msgspec
+
+from checker.records import CheckerError, parse_json_lines
+
+COMMAND_PREFIX = [sys.executable, "-m", "duotrain"]
+HASH_DIGIT_COUNT = 16
+HEAD_SLOT_OFFSETS = (0, 4096)
+
+
+def run_command(*arguments, directory=None):
+    command = [*COMMAND_PREFIX, *map(str, arguments)]
+    return subprocess.run(command, cwd=directory, capture_output=True, text=True, check=False)
+
+
+def get_command_output(*arguments, directory=None):
+    result = run_command(*arguments, directory=directory)
+    if result.returncode:
+        raise CheckerError(f"`duotrain {arguments[0]}` failed: {result.stderr.strip()}")
+    return result.stdout
+
+
+def iterate_batches(*arguments):
+    """Yields the global row indexes of each step that `duotrain batches` prints."""
+    command = [*COMMAND_PREFIX, "batches", *map(str, arguments)]
+    with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
+        yield from map(json.loads, process.stdout)
+    if process.returncode:
+        raise CheckerError(f"`duotrain batches` exited with status {process.returncode}")
+
+
+def read_log(state_directory):
+    """Returns `duotrain log` as [step, attempt, hash, row counts, time] rows, or None."""
+    result = run_command("log", state_directory, "--json")
+    if result.returncode:
+        return None
+    return [
+        [
+            entry["step"],
+            entry["attempt"][:HASH_DIGIT_COUNT],
+            entry["record_hash"][:HASH_DIGIT_COUNT],
+            [count for _, count in sorted(entry["row_counts"].items())],
+            round(entry["committed_at"], 3),
+        ]
+        for entry in map(json.loads, result.stdout.splitlines())
+    ]
+
+
+def read_status(state_directory):
+    result = run_command("status", "--state-dir", state_directory, "--json")
+    return None if result.returncode else json.loads(result.stdout)
+
+
+def fetch_endpoint(port, path):
+    """Returns (HTTP status, body) of a local node's endpoint, or None if it does not answer."""
+    try:
+        with closing(http.client.HTTPConnection("127.0.0.1", port, timeout=1)) as connection:
+            connection.request("GET", path)
+            response = connection.getresponse()
+            return response.status, response.read().decode()
+    except (OSError, http.client.HTTPException):
+        return None
+
+
+def read_health(port):
+    response = fetch_endpoint(port, "/health")
+    bodies = parse_json_lines([response[1]]) if response else []
+    return bodies[0] | {"http_status": response[0]} if bodies else None
+
+
+def read_chain(state_directory):
+    """Returns [step, hash, attempt, is_linked] for each record of a stopped server.
+
+    It opens a copy, so that the node itself has to recover the original's write-ahead log.
+    """
+    with tempfile.TemporaryDirectory() as directory:
+        for path in state_directory.glob("chain.sqlite*"):
+            shutil.copy(path, directory)
+        try:
+            with closing(sqlite3.connect(Path(directory) / "chain.sqlite")) as database:
+                rows = database.execute("SELECT record FROM records ORDER BY record_index")
+                encodings = [encoding for (encoding,) in rows]
+        except sqlite3.DatabaseError:
+            return []
+    chain, expected_parent = [], bytes(32)
+    for expected_index, encoding in enumerate(encodings):
+        _, index, _, step, attempt, parent_hash, *_ = msgspec.msgpack.decode(encoding)
+        is_linked = index == expected_index and parent_hash == expected_parent
+        hasher = blake3.blake3(encoding, derive_key_context="duotrain record hash version 1")
+        expected_parent = hasher.digest()
+        hashes = [value.hex()[:HASH_DIGIT_COUNT] for value in (expected_parent, attempt)]
+        chain.append([step, *hashes, is_linked])
+    return chain
+
+
+def read_silo_head(state_directory):
+    """Returns [record index, hash] of the newest record that a silo was told about, or None."""
+    try:
+        content = (state_directory / "head.v1").read_bytes()
+    except OSError:
+        return None
+    slots = []
+    for offset in HEAD_SLOT_OFFSETS:
+        slot = content[offset : offset + 33 + 255]
+        body = slot[33 : 33 + slot[32]] if len(slot) > 32 else b""
+        if body and blake3.blake3(body).digest() == slot[:32]:
+            slots.append(msgspec.msgpack.decode(body))
+    if not slots:
+        return None
+    head = max(slots, key=lambda slot: slot[0])[-1]
+    return [head["index"], head["record_hash"].hex()[:HASH_DIGIT_COUNT]]
