@@ -99,14 +99,14 @@ def run_pauses(arguments):
 
 
 def summarize_interval(orchestrator_directory, start_time, end_time):
-    """Count the commits in the interval, and every gap that overlaps it."""
+    """Count the commits and the aborts in the interval, and the gaps that end in it."""
     history = read_history(orchestrator_directory)
     times = np.array([entry.committed_at for entry in history.get_steps()])
     first, last = np.searchsorted(times, [start_time, end_time])
     events = read_json_lines(orchestrator_directory / EVENTS_FILE)
     return {
         "steps_per_minute": round(60 * (last - first) / (end_time - start_time)),
-        "longest_gap": round(float(np.diff(times[max(0, first - 1) : last + 1]).max()), 3),
+        "longest_gap": round(float(np.diff(times[max(0, first - 1) : last]).max()), 3),
         "aborts": sum(e["event"] == "abort" and start_time <= e["time"] < end_time for e in events),
     }
 
@@ -170,17 +170,19 @@ def measure_remedy(arguments, remedy, generator):
         finally:
             launcher.request_stop()
     directory = run_directory / "orchestrator"
+    last_commit_time = read_history(directory).get_steps()[-1].committed_at
+    for fault, (start_time, end_time) in intervals.items():
+        if end_time > last_commit_time:
+            print(remedy, fault, "is not measured, because the run ended; raise --steps")
+            continue
+        summary = summarize_interval(directory, start_time, end_time)
+        print(remedy, fault, json.dumps(summary), flush=True)
     if remedy == "defer":
         check_digest(digest, compute_replay_digest(job_path, data_directory, directory))
     else:
         check_digest(digest, compute_expected_digest(job_path, data_directory, arguments.steps))
     if compute_final_debts(job_path, directory).any():
         sys.exit("UNPAID DEBT after the last step")
-    last_commit_time = read_history(directory).get_steps()[-1].committed_at
-    for fault, (start_time, end_time) in intervals.items():
-        if end_time > last_commit_time:
-            sys.exit(f"the run ended during the fault {fault!r}; raise --steps")
-        print(remedy, fault, json.dumps(summarize_interval(directory, start_time, end_time)))
     print(f"{remedy}: digest correct, full batches, no debt", flush=True)
 
 
