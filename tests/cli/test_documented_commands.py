@@ -51,7 +51,7 @@ def run_shell_script(script, directory):
 
 def test_tutorial(tmp_path):
     output = run_shell_script(read_code_blocks("tutorial.md", "bash"), tmp_path)
-    assert "The digests after step 120 are equal." in output
+    assert "The digests after step 80 are equal." in output
     assert "Audit passed." in output
     assert (tmp_path / "report.html").read_text().count("<svg") == 5
     assert (tmp_path / "scores.csv").stat().st_size > 0

@@ -22,6 +22,9 @@ from duotrain.run_status import RunStatus, get_party_status
 
 MAX_TABLE_ROWS = 40
 
+# With a replica or `defer`, a silo can be late without being awaited.
+_STALL_KINDS = {"stall": "awaited", "caught_up": "late"}
+
 _STYLE = """
 body { font: 15px/1.45 system-ui, sans-serif; color: #1c2430; max-width: 1000px;
        margin: 2em auto; padding: 0 1em; overflow-wrap: anywhere }
@@ -160,19 +163,18 @@ def _create_throughput(state_directory: Path) -> list[Element]:
 
 
 def _create_stalls(events: Events) -> list[Element]:
-    durations: dict[tuple[str, str], list[float]] = defaultdict(list)
+    durations: dict[tuple[str, str, str], list[float]] = defaultdict(list)
     for observer, entries in events.items():
         for entry in entries:
-            if entry["event"] == "stall":
-                durations[entry["party"], observer].append(entry["seconds"])
+            if kind := _STALL_KINDS.get(entry["event"]):
+                durations[entry["party"], kind, observer].append(entry["seconds"])
     if not durations:
         return [create_note(f"No stall was logged by {', '.join(events)}.")]
     ranking = sorted(durations.items(), key=lambda item: -sum(item[1]))
     longest_total = sum(ranking[0][1]) or 1.0
     rows = [
         (
-            party,
-            observer,
+            *labels,
             str(len(seconds)),
             f"{max(seconds):.1f} s",
             f"{sum(seconds):.1f} s",
@@ -180,9 +182,10 @@ def _create_stalls(events: Events) -> list[Element]:
                 "div", class_="bar", style=f"width: {240 * sum(seconds) / longest_total:.0f}px"
             ),
         )
-        for (party, observer), seconds in ranking
+        for labels, seconds in ranking
     ]
-    return _create_long_table(("Late party", "Logged by", "Stalls", "Longest", "Total", ""), rows)
+    headers = ("Party", "Kind", "Logged by", "Count", "Longest", "Total", "")
+    return _create_long_table(headers, rows)
 
 
 def _create_recoveries(events: Events) -> list[Element]:

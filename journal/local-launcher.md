@@ -1,0 +1,40 @@
+# Supervising a local run
+
+## No process may outlive the launcher, even after SIGKILL
+
+| Option | Outcome |
+|---|---|
+| `PR_SET_PDEATHSIG` in each child | Rejected without a trial. It needs `preexec_fn`, which is unsafe with threads, it fires when the starting thread ends, and it does not reach a silo's own children |
+| Each node watches a pipe from the launcher | Rejected without a trial. It adds launcher code to production nodes, and a paused node never reads the pipe |
+| One `sh` watchdog leads the nodes' process group, blocks on a pipe, and kills the group at end of file | Chosen |
+
+The test kills the launcher with SIGKILL, SIGTERM and SIGINT while one descendant is paused. The
+watchdog ignores SIGHUP, which the kernel sends to an orphaned group that has a stopped member. It
+inherits the run's `flock`, so the next launcher cannot start beside the old nodes. Stopping 125
+silos with SIGTERM took 1.1 to 2.4 s.
+
+## Ports
+
+Binding port 0 and closing the socket leaves a window in which a concurrent run can take the port,
+and the window reopens whenever a node restarts. The launcher instead keeps each port bound with
+`SO_REUSEADDR` without listening. Linux then lets the node listen there, and assigns the port to
+nobody else.
+
+## Finished, or stopped by a signal
+
+A node exits with 0 in both cases, as service managers expect. The launcher therefore also requires
+`finished` in a status file with that process's ID. A finished node is started again after 5 s if
+the run is still incomplete: otherwise an orchestrator that dies just after telling the others to
+finish would wait for them forever.
+
+## Crash loops
+
+One limit for all exits would either end a fault test that kills a node repeatedly, or let a broken
+installation restart for a long time. Exits by SIGKILL, SIGTERM or SIGINT get 100 tries without a
+commit, and others get 5. A missing module was reported after 3.1 s.
+
+## Status files
+
+A thread writes them, so a slow disk cannot delay the event loop. A silo's interval grows with the
+silo count, to at most 200 writes a second in all, because a local run shares one disk with both
+step logs. That limit is a precaution and was not tuned.
