@@ -235,7 +235,7 @@ def test_wait_names_exactly_the_late_bank(tmp_path, is_child_only):
     with start_run(tmp_path, "wait", 20) as run:
         with pause_processes(list_processes(run, LARGEST)[is_child_only:]):
             run.control.set_step_limit(15)
-            for observer_name in ("orchestrator", SMALLEST):
+            for observer_name in ("orchestrator", "helper", SMALLEST):
                 run.wait_until_awaited(LARGEST, observer_name)
                 status = read_node_status(run.get_state_directory(observer_name))
                 assert (status.state, list(status.waiting_since)) == ("waiting", [LARGEST])

@@ -31,6 +31,7 @@ class Helper:
         self._proposals: dict[bytes, Proposal] = {}
         self._error: asyncio.Future[None] = asyncio.get_running_loop().create_future()
         self._has_stopped_early = False
+        self._awaited_by_orchestrator: list[str] = []
         context.workers.on_failure = context.peer.send
         context.silos.on_message = self._handle_silo_message
 
@@ -49,12 +50,16 @@ class Helper:
     def _get_missing_names(self) -> list[str]:
         return self._context.workers.get_missing_names() + self._context.silos.get_unseen_names()
 
+    def _report_status(self) -> None:
+        names = self._get_missing_names() or self._awaited_by_orchestrator
+        self._context.monitor.set_state("waiting" if names else "training", names)
+
     async def _report_missing(self) -> None:
         context = self._context
         while True:
             names = self._get_missing_names()
             context.peer.send(messages.Waiting(names))
-            context.monitor.set_state("waiting" if names else "training", names)
+            self._report_status()
             await asyncio.sleep(0.1)
             await context.changes.wait_until(lambda: self._get_missing_names() != names)  # noqa: B023
 
@@ -66,6 +71,9 @@ class Helper:
                     proposal.task = asyncio.create_task(self._run_proposal(proposal))
                     proposal.task.add_done_callback(self._check_task)
                     self._proposals[attempt.id] = proposal
+                case messages.Waiting(names):
+                    self._awaited_by_orchestrator = names
+                    self._report_status()
                 case messages.Begin(attempt_id, head_hash):
                     self._proposals[attempt_id[:NONCE_BYTES]].head_hash.set_result(head_hash)
                 case messages.Close(attempt_id) if attempt_id[:NONCE_BYTES] in self._proposals:

@@ -157,7 +157,7 @@ class Opening(_Message, frozen=True):
 
 class Waiting(_Message, frozen=True):
     """Helper to orchestrator: the parties without which it cannot accept a proposal.
-    Orchestrator to silos: the parties that training waits for."""
+    Orchestrator to helper and silos: the parties that training waits for."""
 
     names: list[str]
 

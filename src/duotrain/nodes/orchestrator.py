@@ -14,6 +14,7 @@ import msgspec
 from duotrain.commit.record import Record
 from duotrain.concurrency import run_all, run_first
 from duotrain.errors import ConfigError, RangeError
+from duotrain.net.connection import Connection
 from duotrain.nodes import messages
 from duotrain.nodes.execution import Execution, ServerContext
 from duotrain.nodes.failures import UNEXPECTED_PREFIX, RunHalted
@@ -287,19 +288,20 @@ class Orchestrator:
         return list(self._stragglers.awaited_seconds)
 
     async def _report_status(self) -> None:
-        """Name who is awaited, in this server's status and in that of every silo."""
+        """Name who is awaited, in the status of both coordinators and of every silo."""
         context = self._context
-        sent_names: dict[SiloLink, list[str]] = {}
+        sent_names: dict[Connection, list[str]] = {}
         while True:
             names, seconds = self._get_awaited_names(), self._stragglers.awaited_seconds
             context.monitor.set_state("waiting" if names else "training", names, "", seconds)
             if names or sent_names:
                 names = names[:MAX_FORWARDED_NAME_COUNT]
-                links = [link for link in context.silos.iterate_links() if link.is_subscribed]
-                for link in links:
-                    if sent_names.get(link, []) != names:
-                        link.connection.send(messages.Waiting(names))
-                sent_names = dict.fromkeys(links, names) if names else {}
+                links = (link for link in context.silos.iterate_links() if link.is_subscribed)
+                connections = [context.peer, *(link.connection for link in links)]
+                for connection in connections:
+                    if sent_names.get(connection, []) != names:
+                        connection.send(messages.Waiting(names))
+                sent_names = dict.fromkeys(connections, names) if names else {}
             await asyncio.sleep(STATUS_INTERVAL_SECONDS)
 
     def _record_timing(self, execution: Execution) -> None:
