@@ -26,6 +26,7 @@ GRADIENT_SUM_BOUND = 2.0**61  # What the optimizer accepts.
 GUARD_MARGIN = 0.98  # Gradient sums stay this far below it, which saves SGD a truncation.
 PRODUCT_BOUND = 2.0**61.9  # What truncation and comparison accept.
 NORM_BOUND = 2.0**31.4  # A norm below this has a square below 2**63.
+COARSE_CHECK_RATIO = 2.0**20  # Leaves a check's limit 10 bits, well above its rounding error.
 
 LAZY_INPUT_BITS = 15
 LAZY_MIN_GRADIENT_BITS = 7
@@ -55,6 +56,16 @@ def plan_norm_check(limit: float, prior_bound: float, element_count: int) -> Nor
             "raise batch_size, or use narrower server layers"
         )
     return NormCheck(shift, math.floor(coarse_limit**2))
+
+
+def plan_exact_norm_checks(limit: float, prior_bound: float, element_count: int) -> list[NormCheck]:
+    """Plan checks that lower prior_bound until the last one proves the limit without rounding."""
+    checks = []
+    while prior_bound > NORM_BOUND:
+        next_bound = max(NORM_BOUND, prior_bound / COARSE_CHECK_RATIO)
+        checks.append(plan_norm_check(next_bound, prior_bound, element_count))
+        prior_bound = next_bound
+    return [*checks, plan_norm_check(limit, prior_bound, element_count)]
 
 
 @dataclass

@@ -4,15 +4,16 @@ Linear and ReLU layers commute with a positive factor on a row, if its bias inpu
 too. So the owner scales each row to the same norm, and a heavy tail costs no headroom.
 """
 
+import itertools
 import math
 from typing import NamedTuple
 
 import numpy as np
 
 from duotrain.config.job import Job
-from duotrain.errors import RangeError
+from duotrain.errors import ConfigError, RangeError
 from duotrain.mpc.engine import Engine, T
-from duotrain.nn.layers import Tape, drop_bits
+from duotrain.nn.layers import Linear, Tape, drop_bits
 from duotrain.nn.optimizers.server import ServerOptimizer
 from duotrain.nn.scales import (
     GRADIENT_SUM_BOUND,
@@ -21,6 +22,7 @@ from duotrain.nn.scales import (
     NormCheck,
     get_outgoing_limit,
     get_weight_fraction_bits,
+    plan_exact_norm_checks,
     plan_norm_check,
     plan_server_layers,
 )
@@ -57,16 +59,8 @@ class ServerModel:
             GRADIENT_SUM_BOUND * GUARD_MARGIN,
         )
         weight_bound = self.optimizer.weight_bound * 2**weight_bits + 1
-        self._weight_checks = [
-            [
-                plan_norm_check(limit, weight_bound * math.sqrt(count), count)
-                for limit, count in (
-                    (2**WEIGHT_NORM_BITS, layer.in_features + 1),
-                    (get_outgoing_limit(layer), layer.out_features),
-                )
-            ]
-            for layer in plan.linears
-        ]
+        self._weight_limit = weight_limit
+        self._weight_checks = [_plan_weight_checks(layer, weight_bound) for layer in plan.linears]
         self.weight_guards = [
             Guard(
                 0,
@@ -90,17 +84,29 @@ class ServerModel:
             ),
         ]
 
+    def create_state(self, weights: Floats) -> Words:
+        """Return the initial state. The weight guards are sound only for bounded weights."""
+        if np.abs(weights).max(initial=0) > self._weight_limit:
+            raise ConfigError(
+                f"a server weight of model.warm_start exceeds the limit {self._weight_limit}; "
+                "raise precision.weight_limit"
+            )
+        return self.optimizer.create_state(weights)
+
     async def measure_weights(self, engine: Engine[T], weights: T) -> T:
         """Return the value of each weight guard: the count of norms above their limits."""
         weights = await engine.mask(weights)
         branches = []
         for layer, (incoming, outgoing) in zip(self.plan.linears, self._weight_checks, strict=True):
             matrix = layer.get_matrix(weights)
-            branches.append(_compute_excess(engine, matrix.T, incoming))
+            branches += [_compute_excess(engine, matrix.T, check) for check in incoming]
             branches.append(_compute_excess(engine, matrix, outgoing))
-        excesses = await engine.gather(*branches)
-        pairs = zip(excesses[::2], excesses[1::2], strict=True)
-        return await _count_positive(engine, [engine.concatenate(pair) for pair in pairs])
+        excesses = iter(await engine.gather(*branches))
+        vectors = [
+            engine.concatenate(list(itertools.islice(excesses, len(incoming) + 1)))
+            for incoming, _ in self._weight_checks
+        ]
+        return await _count_positive(engine, vectors)
 
     async def measure_activations(self, tape: Tape[T]) -> list[T]:
         """Return these rows' terms of the forward guards."""
@@ -162,6 +168,18 @@ class ServerModel:
     def decode_cut_gradient(self, gradient: Words, unit: Words) -> Floats:
         fraction_bits = self.plan.loss_gradient_bits + self.plan.cut_gradient_bits
         return np.multiply(gradient, decode_fixed(unit, fraction_bits))
+
+
+def _plan_weight_checks(layer: Linear, weight_bound: float) -> tuple[list[NormCheck], NormCheck]:
+    """Return the checks on each unit's weights, and that on the weights that leave each input.
+
+    The first bound every weight, so the second needs no rounding.
+    """
+    limit, input_count, unit_count = 2**WEIGHT_NORM_BITS, layer.in_features + 1, layer.out_features
+    return (
+        plan_exact_norm_checks(limit, weight_bound * math.sqrt(input_count), input_count),
+        plan_norm_check(get_outgoing_limit(layer), limit * math.sqrt(unit_count), unit_count),
+    )
 
 
 async def _sum_row_squares(engine: Engine[T], matrix: T, check: NormCheck) -> T:

@@ -32,7 +32,7 @@ class SiloState:
         else:
             silo_weights = model.silo.create_initial_weights()
             server_weights = model.server.layout.create_initial_weights(job.seed)
-        self._initial_server_weights = server_weights
+        self._initial_server_state = model.server.create_state(server_weights)
         self._optimizer_state = model.silo_optimizer.create_state(silo_weights)
         self._stopping_state = create_early_stopping_state()
         self.has_stopped = False
@@ -41,7 +41,7 @@ class SiloState:
 
     def create_server_state(self) -> Words:
         """A silo shares the initial server state, so a warm start stays hidden from the servers."""
-        return self._model.server.optimizer.create_state(self._initial_server_weights)
+        return self._initial_server_state.copy()
 
     def encode_weights(self) -> Words:
         return self._model.silo.encode_weights(self._optimizer_state[0])
