@@ -27,6 +27,7 @@ from duotrain.net.identity import (
     load_identity,
     rotate_certificate,
 )
+from duotrain.training.model import SplitModel
 
 MAX_CERTIFICATE_BYTES = 16384
 
@@ -105,7 +106,9 @@ def assemble_consortium(
 
 def print_job_hash(job: JobArgument) -> None:
     """Validate a job file and print the hash that every party must share."""
-    print(get_job_hash(load_job(job)).hex())
+    content = load_job(job)
+    SplitModel(content)  # Refuses a job that does not fit the 64-bit budget.
+    print(get_job_hash(content).hex())
 
 
 def _read_certificates(paths: list[Path]) -> dict[str, tuple[str, ...]]:

@@ -35,6 +35,7 @@ from duotrain.net.identity import generate_identity, has_identity, load_identity
 from duotrain.nodes.options import CACHE_DIRECTORY_NAME
 from duotrain.resources import get_core_count
 from duotrain.run_status import RunStatus, get_run_status
+from duotrain.training.model import SplitModel
 from duotrain.training.schedule import get_stop_step
 from duotrain.training.silo_data import SiloData
 
@@ -73,6 +74,7 @@ class Launcher:
         """Validate the job and find the data files, without changing the run directory."""
         self.options = options
         self.job = load_job(options.job_path)
+        SplitModel(self.job)  # Refuses a job that does not fit the 64-bit budget.
         self.stop_step = get_stop_step(self.job, options.stop_step)
         self.silo_files = find_silo_files(options.data_directory)
         for name, path in self.silo_files.items():
