@@ -12,6 +12,7 @@ from duotrain.mpc.plain import run_immediately
 from duotrain.mpc.server import ServerEngine
 from duotrain.mpc.tensors import Shared
 from duotrain.ring.prg import Seed, Stream
+from duotrain.ring.wire import FULL_RING
 
 EXTREME_WORDS = np.array([0, 1, -1, -(2**63), 2**63 - 1, 2**62, -(2**62)], np.int64)
 
@@ -61,7 +62,14 @@ class MemoryLink:
 
 
 def run_on_shares(
-    program, *inputs, owner=None, seed=0, primary_index=0, stream_type=Stream, traffic=None
+    program,
+    *inputs,
+    owner=None,
+    seed=0,
+    primary_index=0,
+    stream_type=Stream,
+    traffic=None,
+    ring=FULL_RING,
 ):
     """Share inputs, run `program(engine, *inputs)` and return the opened result."""
     traffic = traffic or Traffic()
@@ -70,7 +78,7 @@ def run_on_shares(
     sharing = stream_type(root.derive("inputs"))
     pads = [sharing.draw_words(value.shape) for value in inputs]
     shares = [[value - pad for value, pad in zip(inputs, pads, strict=True)], pads]
-    dealer = DealerEngine([stream_type(seed) for seed in seeds], primary_index)
+    dealer = DealerEngine([stream_type(seed) for seed in seeds], primary_index, ring)
     placeholders = [Shared(Deferred.from_zeros(value.shape)) for value in inputs]
     dealer_result = run_immediately(program(dealer, *placeholders))
 
@@ -87,7 +95,9 @@ def run_on_shares(
     async def run_parties():
         queues = [asyncio.Queue() for _ in range(3)]
         links = [MemoryLink(traffic, queues[1 - j], queues[j], queues[2]) for j in range(2)]
-        servers = [ServerEngine(j, primary_index, stream_type(seeds[j]), links[j]) for j in (0, 1)]
+        servers = [
+            ServerEngine(j, primary_index, stream_type(seeds[j]), links[j], ring) for j in (0, 1)
+        ]
         runs = [program(servers[j], *map(Shared, shares[j])) for j in range(2)]
         results = await asyncio.gather(*runs, run_owner(links[primary_index]))
         traffic.round_count = servers[0].round_count

@@ -130,7 +130,8 @@ def create_row_run(model: SplitModel, kind: str) -> Callable[..., object]:
 
     def run(**options):
         owner = row_pass.own_rows(model, silo_weights, chunk, 1, lambda term: None)
-        mpc_harness.run_on_shares(run_program, weights, owner=owner, **options)
+        ring = model.get_ring(kind)
+        mpc_harness.run_on_shares(run_program, weights, owner=owner, ring=ring, **options)
 
     return run
 

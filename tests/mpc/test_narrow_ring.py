@@ -1,0 +1,98 @@
+"""Engines in a narrower ring, and the way back to 64 bits. Tensors exceed one packed block."""
+
+import numpy as np
+import pytest
+
+from duotrain.mpc.plain import PlainEngine, run_immediately
+from duotrain.ring.prg import Stream
+from duotrain.ring.wire import Ring
+from mpc_harness import ExtremeStream, run_on_shares
+
+SHARINGS = [
+    {"stream_type": stream_type, "primary_index": primary_index}
+    for stream_type in (Stream, ExtremeStream)
+    for primary_index in (0, 1)
+]
+
+
+def draw_values(generator, limit):
+    edges = np.repeat([0, 1, -1, limit, -limit], 60)
+    return generator.permutation(np.append(edges, generator.integers(-limit, limit + 1, 800)))
+
+
+def add_high_bits(generator, values, bit_count):
+    """Change only the bits that a ring of bit_count bits ignores."""
+    return values + (generator.integers(-(2**63), 2**63, values.shape) << (bit_count - 1) << 1)
+
+
+@pytest.mark.parametrize("bit_count", range(3, 64))
+def test_extend_recovers_a_value_from_its_low_bits(bit_count):
+    generator = np.random.default_rng(bit_count)
+    expected = draw_values(generator, 2 ** (bit_count - 2) - 1)
+    values = add_high_bits(generator, expected, bit_count)
+
+    async def program(engine, value):
+        return await engine.extend(value, bit_count)
+
+    np.testing.assert_array_equal(run_immediately(program(PlainEngine(), values)), expected)
+    for sharing in SHARINGS:
+        np.testing.assert_array_equal(run_on_shares(program, values, **sharing), expected)
+
+
+@pytest.mark.parametrize("sharing", SHARINGS)
+def test_extend_absorbs_the_offset_of_a_product(sharing):
+    values = draw_values(np.random.default_rng(0), 2**20)
+
+    async def program(engine, value):
+        masked = await engine.mask(value)
+        return await engine.extend(engine.multiply(masked, masked), 43)
+
+    np.testing.assert_array_equal(run_on_shares(program, values, **sharing), values**2)
+
+
+@pytest.mark.parametrize("sharing", SHARINGS)
+@pytest.mark.parametrize("bit_count", [2, 9, 32, 43, 63])
+def test_relu_uses_the_whole_ring(bit_count, sharing):
+    generator, ring = np.random.default_rng(bit_count), Ring(bit_count)
+    values = draw_values(generator, 2 ** (bit_count - 1) - 1)
+
+    async def program(engine, value):
+        return await engine.select(await engine.is_positive(value, bit_count - 1), value)
+
+    inputs = add_high_bits(generator, values, bit_count)
+    actual = ring.extend_sign(run_on_shares(program, inputs, ring=ring, **sharing))
+    np.testing.assert_array_equal(actual, np.maximum(values, 0))
+
+
+@pytest.mark.parametrize("sharing", SHARINGS)
+@pytest.mark.parametrize("bit_count", [9, 43, 63, 64])
+def test_owner_masked_products_and_reveal(bit_count, sharing):
+    generator, ring, revealed = np.random.default_rng(bit_count), Ring(bit_count), []
+    rows, weights = (generator.integers(-(2**63), 2**63, (30, 30)) for _ in range(2))
+
+    def run_owner():
+        revealed.append((yield [rows]))
+
+    async def program(engine, weights):
+        (inputs,) = await engine.receive_inputs(rows.shape)
+        outputs = await engine.mask_for_owner(engine.matmul(inputs, await engine.mask(weights)))
+        await engine.reveal(engine.matmul(outputs.T, inputs))
+        return engine.multiply(inputs[:1], outputs)
+
+    actual = run_on_shares(program, weights, owner=run_owner(), ring=ring, **sharing)
+    outputs = rows @ weights
+    np.testing.assert_array_equal(revealed[0], ring.extend_sign(outputs.T @ rows))
+    np.testing.assert_array_equal(ring.extend_sign(actual), ring.extend_sign(rows[:1] * outputs))
+
+
+@pytest.mark.parametrize(
+    "use_value",
+    [lambda engine, value: value + value, lambda engine, value: engine.multiply(value, value)],
+    ids=["sum", "product"],
+)
+def test_owner_masked_value_has_no_other_use(use_value):
+    async def program(engine, value):
+        return use_value(engine, await engine.mask_for_owner(value))
+
+    with pytest.raises(TypeError, match="OwnerMasked"):
+        run_on_shares(program, np.arange(3))

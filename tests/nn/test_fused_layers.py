@@ -1,0 +1,115 @@
+"""The fused path on shares, in its narrow ring, gives the layer-by-layer pass's integers."""
+
+import numpy as np
+import pytest
+
+from duotrain.mpc.plain import PlainEngine, run_immediately
+from duotrain.ring.prg import Stream
+from duotrain.training.fused_step import train_fused_rows
+from duotrain.training.model import SplitModel
+from duotrain.training.programs import join_outputs, list_parameter_tasks, run_parameter_program
+from duotrain.training.step import train_rows
+from mpc_harness import ExtremeStream, run_on_shares
+from scale_harness import (
+    ROW_PATTERNS,
+    WEIGHT_PATTERNS,
+    create_activations,
+    create_job,
+    create_weight_direction,
+    encode_gradient_words,
+    list_layers,
+)
+
+ROW_COUNT = 40
+MODEL_OPTIONS = [
+    (1, 1, {}),
+    (16, 16, {}),
+    (30, 200, {"precision": {"weight_limit": 1, "gradient_scale": 1}, "batch_size": 64}),
+    (300, 2, {"optimizer": {"type": "adam"}}),
+    (200, 70, {"precision": {"gradient_scale": 64}}),
+]
+
+
+def create_model(cut_width, hidden_width, options):
+    return SplitModel(create_job(cut_width, list_layers(hidden_width, 1), **options))
+
+
+def run_owner(first_inputs, second_inputs, revealed):
+    revealed.append((yield first_inputs))
+    revealed.append((yield second_inputs))
+
+
+@pytest.mark.parametrize("stream_type", [Stream, ExtremeStream])
+@pytest.mark.parametrize("weight_pattern", WEIGHT_PATTERNS)
+@pytest.mark.parametrize("model_index", range(len(MODEL_OPTIONS)))
+def test_fused_rows_equal_the_layers_at_the_limits(model_index, weight_pattern, stream_type):
+    seed = model_index + 10 * WEIGHT_PATTERNS.index(weight_pattern)
+    generator, model = np.random.default_rng(seed), create_model(*MODEL_OPTIONS[model_index])
+    server, fused, ring = model.server, model.fused, model.get_ring("step")
+    sharing = {"seed": seed, "primary_index": seed % 2, "stream_type": stream_type}
+    assert ring.bit_count < 64
+    weights = (create_weight_direction(server, weight_pattern, generator) * 2**20).astype(np.int64)
+    weights[fused.output.indexes] *= generator.choice([-1, 1])
+    # The first rows are equal and take nearly all of the gradient limit, which maximizes t.
+    patterns = [ROW_PATTERNS[seed % 3]] * 30 + list(generator.choice(ROW_PATTERNS, ROW_COUNT - 30))
+    inputs, unit = server.encode_activations(
+        np.vstack([create_activations(server.input_width, name, generator) for name in patterns])
+    )
+    words = generator.integers(-3, 4, (ROW_COUNT, 1))
+    words[:30] = min(server.plan.gradient_sum_limit // 30 - 1, server.plan.row_gradient_limit)
+    gradient = encode_gradient_words(server, words * generator.choice([-1, 1]), unit)
+
+    expected_reveals, actual_reveals = [], []
+    engine = PlainEngine(run_owner((inputs, unit), gradient, expected_reveals))
+    expected_sum = np.concatenate(run_immediately(train_rows(engine, model, weights, ROW_COUNT)))
+
+    async def run_rows(engine, row_weights):
+        masked = await engine.mask(row_weights)
+        parts = await train_fused_rows(fused, engine, model, masked, ROW_COUNT)
+        await engine.reveal(row_weights[:1])  # The harness expects an answer to the last input.
+        return engine.concatenate(parts)
+
+    folded_weights = run_on_shares(fused.fold_weights, weights, **sharing)
+    owner = run_owner((inputs, unit), gradient, actual_reveals)
+    terms = run_on_shares(
+        run_rows, np.append(weights, folded_weights), owner=owner, ring=ring, **sharing
+    )
+    derivatives, (expected_logits, expected_cut_gradient) = actual_reveals[0], expected_reveals
+    logits = (np.hstack([inputs, unit]) * derivatives).sum(1, keepdims=True)
+    np.testing.assert_array_equal(logits, expected_logits)
+    np.testing.assert_array_equal(derivatives[:, :-1] * gradient[0], expected_cut_gradient)
+    actual_gradient = run_on_shares(fused.expand_terms, weights, terms[:-1], **sharing)
+    np.testing.assert_array_equal(actual_gradient, expected_sum[:-1])
+    assert ring.extend_sign(terms)[-1] == expected_sum[-1]
+
+
+def test_divided_update_equals_the_whole_update():
+    model, generator = create_model(512, 128, {}), np.random.default_rng(0)
+    server = model.server
+    state = server.optimizer.create_state(server.layout.create_initial_weights(0))
+    operands = np.vstack([state, generator.integers(-(2**30), 2**30, server.layout.size)])
+    tasks = [task for task in list_parameter_tasks(model, "step") if task.program_name == "update"]
+    assert len(tasks) > 1
+
+    def run_update(columns):
+        program = run_parameter_program(PlainEngine(), model, "step", 2, "update", columns)
+        return run_immediately(program)
+
+    outputs = [run_update(operands.take(task.columns, 1)) for task in tasks]
+    actual = join_outputs(tasks, outputs, server.layout.size)
+    np.testing.assert_array_equal(actual, run_update(operands))
+
+
+@pytest.mark.parametrize(
+    ("layers", "options"),
+    [
+        (list_layers(1), {}),
+        (list_layers(8, 2), {}),
+        (list_layers(8, 8, 1), {}),
+        ([{"type": "linear", "out_features": 8, "bias": False}, *list_layers(8, 1)[1:]], {}),
+        # Without silo weights, the owner must not learn the logit's derivative.
+        (list_layers(8, 1), {"has_silo_layers": False}),
+    ],
+)
+def test_other_models_are_not_fused(layers, options):
+    assert SplitModel(create_job(8, layers, **options)).fused is None
