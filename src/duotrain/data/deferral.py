@@ -59,6 +59,9 @@ def check_plan(stream: BatchStream, step: int, debts: Words, counts: Words) -> N
 def _plan_repayment(stream: BatchStream, step: int, debts: Words) -> Words:
     """Return the plan for when no silo is late."""
     wait_counts = stream.get_wait_counts(step)
+    if stream.job.training.straggler_policy == "defer":
+        # Keeps the stream's totals current, which would otherwise delay the retry after a pause.
+        stream.sum_wait_counts(_get_oldest_step(stream, step), _get_horizon(stream, step))
     if not debts.any():
         return wait_counts
     stages, _ = _get_stages(stream, step, debts)
@@ -93,7 +96,7 @@ def _plan_deferral(
     if counts is None or np.count_nonzero(counts) < training.min_contributing_silos:
         return None
     debt_limits = np.minimum(
-        stream.sum_wait_counts(max(1, step - training.max_deferred_steps + 1), step),
+        stream.sum_wait_counts(_get_oldest_step(stream, step), step),
         repayment_limits * max(0, training.steps - step),
     )
     exceeds_limit = (counts == 0) & (debts + wait_counts > debt_limits)
@@ -102,14 +105,23 @@ def _plan_deferral(
 
 def _get_stages(stream: BatchStream, step: int, debts: Words) -> tuple[list[Words], Words]:
     """Return growing row counts in order of preference, and the most that the invariant allows."""
-    training = stream.job.training
-    wait_counts = stream.get_wait_counts(step)
-    horizon = min(step + 2 * training.max_deferred_steps, training.steps)
+    wait_counts, horizon = stream.get_wait_counts(step), _get_horizon(stream, step)
     available_counts = wait_counts + debts + stream.sum_half_counts(step + 1, horizon)
     falling_back = wait_counts - np.clip(-debts, 0, wait_counts // 2)
     repaying = falling_back + np.clip(debts, 0, _get_extra_rows(stream, REPAYMENT_RATE))
     staying_ahead = np.maximum(repaying, np.minimum(wait_counts, available_counts))
     return [falling_back, repaying, staying_ahead], available_counts
+
+
+def _get_oldest_step(stream: BatchStream, step: int) -> int:
+    """Return the first step whose rows a silo may still owe after `step`."""
+    return max(1, step - stream.job.training.max_deferred_steps + 1)
+
+
+def _get_horizon(stream: BatchStream, step: int) -> int:
+    """Return the step by which a silo that is ahead must be able to fall back."""
+    training = stream.job.training
+    return min(step + 2 * training.max_deferred_steps, training.steps)
 
 
 def _get_extra_rows(stream: BatchStream, rate: float) -> Words:
