@@ -1,0 +1,94 @@
+# Deciding that a bank is late
+
+## Problem
+
+A 2 s pause at one of 14 banks stops every step. A replica or a deferred plan can take over, but only
+after the orchestrator gives up on the attempt. The commit gap is the time to that decision plus one
+whole step. With 300 ms steps and a limit of 1 s, the decision must come within about 0.55 s of the
+step's start. A wrong decision wastes a step, and under `defer` it also changes the batches.
+[deferral-plans.md](deferral-plans.md) covers the plans themselves.
+
+## Options
+
+1. **A deadline on the step.** The first version: a silo that has not reported Done at 2.5 median
+   step times is late, until it applies a record. It cannot tell a paused silo from one that waits
+   for a paused worker, and a silo with one paused child process clears itself by applying records.
+2. **Probes** (chosen). The orchestrator pings the participants, and a silo answers once all of its
+   processes have. Only a missing answer makes it late.
+3. **Hedging**, where both replicas compute every step. Not built: it doubles the workers' row work
+   and the banks' uploads when nothing fails.
+
+The table is from the model in `tests/simulation/pauses.py`, which runs the real policy on a
+simulated clock with 6 banks. Its split of a step into phases is an assumption, so it ranks the
+options and does not predict a deployment. The deadline rows are a re-creation of option 1 in it.
+Gaps are the worst over 40 pause times within a step and both remedies. Server columns count aborts
+over ten pauses of 1 s. The slow bank runs a fifth of the time, in periods of 0.25, 1 and 3 steps,
+in a run of 500 steps under `defer`.
+
+| Policy | Gap, 80 ms steps | Gap, 300 ms steps | Worker pauses | Orchestrator pauses | Slow bank's aborts |
+|---|---|---|---|---|---|
+| Deadline of 2.5 steps | 2.07 s | 2.27 s | 7 | 4 | 53, 53, 41 |
+| Deadline of 1.5 steps | 2.07 s | 2.27 s | 7 | 4 | 54, 54, 47 |
+| Probes | 0.28 s | 0.82 s | 0 | 0 | 0, 0, 1 |
+| Probes from 1.25 steps, not 0.75 | 0.32 s | 0.96 s | 0 | 0 | 0, 0, 1 |
+| Probes, but no watch after Done | 2.08 s | 2.29 s | 0 | 0 | 0, 0, 1 |
+| Probes, but no adaptation to slow answers | 0.28 s | 0.82 s | 0 | 0 | 0, 0, 80 |
+| Probes, but no cap on a clock tick | 0.28 s | 0.82 s | 0 | 0 | 0, 0, 1 |
+
+- **Done does not mean delivered.** A paused process keeps whatever the kernel had not yet accepted
+  of its last upload. That one case causes the 2 s gaps in the table. So every participant is watched
+  until the record is computed.
+- **Early probes** gain 0.14 s at 300 ms steps. They cost a ping and an answer per replica in almost
+  every step, so they are used only where a remedy exists and there are at most 64 replicas.
+- **The timeout adapts** only to answers that came too soon for a retry to gain anything (the timeout
+  plus two steps). Learning from a 2 s pause would hide the next one.
+- **The cap on a clock tick** was meant to stop the orchestrator's own pause from making silos late.
+  The simulation shows no gain, because the queued answers are read before the next decision. It
+  stays for a pause of a whole host, where no answers are queued. That case is not measured.
+
+With a random bank paused for 2 s in every 10 s, the simulation keeps these shares of its throughput:
+
+| Steps | `wait` | Replica | `defer` |
+|---|---|---|---|
+| 80 ms | 80% | 98% | 98% |
+| 300 ms, 20 ms round trips | 80% | 96% | 96% |
+
+## What went wrong
+
+- **Validation looked like a pause.** The first probes gave a validation twice a step's timeout. Two
+  passes over 360,000 rows with 28 silo replicas, on 32 cores at a load average of 55, had answers
+  of up to 0.39 s and 2 needless aborts. Those answers also raised the timeouts of later steps. The
+  timeout now grows with the holdout size, and its answers teach nothing: the same run had no abort.
+- **Retries could go on forever.** Work that blocks any replica's event loop for longer than the
+  timeout moves between two replicas, each recovering in time for the next retry. A simulated test
+  confirmed it. Each retry of a record now doubles the time before the next.
+- **The first deferral was slow.** Gaps under `defer` were 0.40 and 0.46 s in a run's first pause,
+  and 0.31 s in its second. The first deferred plan computed the row counts of up to 600 steps, at the
+  orchestrator and then at every silo. Keeping those totals current cut that plan from 39 to 50 ms to
+  under 1 ms, for 0.05 ms more per step and 23 ms at the first.
+- **Wrong guess: a slow replica is always replaced without an abort.** At 300 ms steps and a fifth of
+  the speed, one answer exceeded the timeout before the timeout had adapted. The cost is one abort.
+- **Deferral ends sooner than `max_deferred_steps` suggests in a short job.** A test with 60 steps
+  and a bank with 60% of the rows blocked at step 26, because the debt could not have been repaid.
+
+## Real processes
+
+Single runs of `benchmarks/stragglers.py local --rows 400000 --periods 1`, before the change to the
+first deferral, on 32 cores that other jobs shared (load average 20 to 26). Each cell is one 10 s
+period: steps per minute, and the longest gap. Every pause caused exactly one abort, and the slow
+bank none. Every digest was correct.
+
+| Run | No fault | Random bank | Largest bank | One child of it | Largest, 5 times slower |
+|---|---|---|---|---|---|
+| Replica | 618, 0.19 s | 600, 0.31 s | 594, 0.22 s | | |
+| `defer` | 690, 0.16 s | 684, 0.40 s | | | |
+| `defer` | 696, 0.15 s | | 660, 0.46 s | 678, 0.31 s | 414, 0.21 s |
+
+`wait`, in three runs on another, idle 32-core host with 2,000,000 rows: 408, 444 and 426 steps per
+minute without a fault, and 342, 354 and 342 with the largest bank paused (80% to 84%, gaps of 2.13
+to 2.16 s). A first attempt to measure `defer` there assumed 80 ms steps, met 140 ms steps, and hit its
+time limit with no output. The benchmark now prints its figures before the replay.
+
+`defer` has no measurable effect on holdout average precision over 10 seeds: the mean changes are
+-0.003 to +0.002 with standard errors of 0.002 to 0.005. Single seeds move by up to 0.03 in either
+direction. [docs/slow-banks.md](../docs/slow-banks.md) has the table.
