@@ -79,7 +79,7 @@ def run_all_hosts(arguments):
 def run_check(arguments):
     """Check the records against every promise. Exit with status 1 on a violation."""
     history = History(Deployment(arguments.deployment), read_entries(arguments.records))
-    limits = checks.Limits(arguments.clock_skew, arguments.recovery_limit)
+    limits = checks.Limits(arguments.clock_skew, arguments.recovery_limit, arguments.naming_limit)
     exit_status = 0
     for check, messages in checks.find_violations(history, limits).items():
         is_ignored = arguments.ignore_timing and check in checks.TIMING_CHECKS
@@ -141,6 +141,7 @@ def create_parser():
     add_argument("records", type=Path, nargs="+")
     add_argument("--clock-skew", type=float, default=checks.Limits.clock_skew_seconds)
     add_argument("--recovery-limit", type=float, default=checks.Limits.recovery_seconds)
+    add_argument("--naming-limit", type=float, default=checks.Limits.naming_seconds)
     add_argument("--ignore-timing", action="store_true")
     return parser
 

@@ -11,7 +11,6 @@ import numpy as np
 from checker.deployment import SERVERS
 
 SERVER_LIMIT_BYTES = 2 * 10**9
-NAMING_SECONDS = 3
 UNHEALTHY_SECONDS = 60
 
 
@@ -19,6 +18,7 @@ UNHEALTHY_SECONDS = 60
 class Limits:
     clock_skew_seconds: float = 0.1
     recovery_seconds: float = 2.0
+    naming_seconds: float = 3.0
 
 
 def check_completeness(history, limits):
@@ -209,21 +209,27 @@ def check_states(history, limits):
 
 
 def check_late_parties(history, limits):
-    """The orchestrator names a party that alone blocks training, and never a working silo."""
+    """The orchestrator names a party that blocks training in time, and never a working silo."""
     health = history.get_node_entries("health", "orchestrator")
     times = sorted(history.commit_times.values())
     for party, start, end in history.find_absences():
         stall_start = max([start, *(time for time in times if time < end)])
-        is_blocking = end - stall_start > NAMING_SECONDS and any(time > end for time in times)
-        is_alone = history.find_impaired_parties(start, end) == {party}
-        if party == "orchestrator" or not is_blocking or not is_alone:
+        is_blocking = end - stall_start > limits.naming_seconds and any(
+            time > end for time in times
+        )
+        impaired = history.find_impaired_parties(start, end)
+        if "orchestrator" in impaired or not is_blocking:
             continue
         answers = [entry for entry in health if entry["time"] < start][-1:]
         answers += [entry for entry in health if start <= entry["time"] <= end]
-        names = {name for entry in answers for name in entry["waiting_for"]}
-        if not any(name.startswith(party) for name in names):
-            yield f"{party} was absent from {start} to {end}; the orchestrator named {names}"
-        is_long = end - stall_start > UNHEALTHY_SECONDS + NAMING_SECONDS
+        naming_times = [
+            entry["time"]
+            for entry in answers
+            if any(name.startswith(tuple(impaired)) for name in entry["waiting_for"])
+        ]
+        if (delay := min(naming_times, default=end) - stall_start) > limits.naming_seconds:
+            yield f"{party} was absent from {start:.1f}, and was not named for {delay:.1f} s"
+        is_long = end - stall_start > UNHEALTHY_SECONDS + limits.naming_seconds
         if is_long and all(entry["http_status"] == 200 for entry in answers):
             yield f"/health stayed 200 while {party} was absent from {start} to {end}"
     for event in history.events:

@@ -38,7 +38,11 @@ def inject_fault(node, action, seconds, state_root, writer):
                 writer.append_entry("state_replaced", node=node.name)
                 shutil.rmtree(files.state_directory, ignore_errors=True)
             if action == "restore":
-                shutil.copytree(files.backup_directory, files.state_directory)
+                # The rename keeps a concurrent `duotrain log` from opening a partial copy.
+                copy_directory = files.backup_directory.with_name(f"{node.name}-copy")
+                shutil.copytree(files.backup_directory, copy_directory)
+                shutil.rmtree(files.state_directory, ignore_errors=True)
+                copy_directory.rename(files.state_directory)
             wait_and_record_status(node, files, seconds, "stopped", writer)
     return True
 
