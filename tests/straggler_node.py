@@ -71,6 +71,8 @@ def install_plan_override(directory: Path) -> None:
             return plan
         counts = json.loads((directory / "plan").read_text())
         links = [link for link in plan.links if counts[link.silo_index]]
+        if len(links) < sum(map(bool, counts)):
+            return None  # A silo has refused the plan and disconnected.
         return plan._replace(row_counts=counts, links=links)
 
 
