@@ -25,6 +25,7 @@ from sklearn.metrics import average_precision_score, roc_auc_score
 
 from duotrain.config.job import Job, load_job
 from duotrain.data.synthetic import write_synthetic
+from duotrain.errors import RangeError
 from duotrain.model_file import MODEL_FILE_NAME, read_model
 from duotrain.reference import run_reference
 from duotrain.ring.types import Floats
@@ -166,10 +167,14 @@ def main() -> int:
                 setting, directory = SETTINGS[name], Path(directory_name)
                 job = prepare_job(setting, directory, arguments.rows, seed)
                 label, data = f"{name} seed {seed}", OracleData(job, directory / "data")
-                if setting.steps is None:
-                    is_within_tolerance &= compare_weights(label, job, directory, data)
-                else:
-                    compare_metrics(label, job, directory, data, setting.steps)
+                try:
+                    if setting.steps is None:
+                        is_within_tolerance &= compare_weights(label, job, directory, data)
+                    else:
+                        compare_metrics(label, job, directory, data, setting.steps)
+                except RangeError as error:
+                    print(f"{label} refused: {error}", flush=True)
+                    is_within_tolerance = False
     return 0 if is_within_tolerance else 1
 
 
