@@ -89,6 +89,21 @@ minute without a fault, and 342, 354 and 342 with the largest bank paused (80% t
 to 2.16 s). A first attempt to measure `defer` there assumed 80 ms steps, met 140 ms steps, and hit its
 time limit with no output. The benchmark now prints its figures before the replay.
 
+Final runs on the idle host, replica and `defer` alternately, as steps per minute and the longest gap:
+
+| Run | No fault | Random bank | Largest bank | Largest, 5 times slower |
+|---|---|---|---|---|
+| Replica 1 | 366, 0.25 s | 348, 0.34 s | 354, 0.54 s | 359, 0.32 s |
+| Replica 2 | 378, 0.29 s | 354, 0.26 s | 342, 0.49 s | 330, 0.34 s |
+| Replica 3 | 414, 0.25 s | 402, 0.42 s | 420, 0.45 s | 426, 0.26 s |
+| `defer` 1 | 402, 0.23 s | 378, 0.47 s | 378, 0.51 s | 234, 0.33 s |
+| `defer` 2 | 390, 0.26 s | 408, 0.32 s | 402, 0.52 s | 246, 0.33 s |
+| `defer` 3 | 444, 0.20 s | 450, 0.27 s | 432, 0.41 s | 246, 0.31 s |
+
+**The 0.5 s limit is missed on that host**, in 3 of 12 pauses and by up to 0.04 s. Its steps take 135 to
+165 ms, and the worst gaps are about 3.4 steps, where the simulation gives 2.7 at 300 ms and 3.5 at
+80 ms. Untried: a lower minimum timeout, and keeping the other banks' work across a retry.
+
 `defer` has no measurable effect on holdout average precision over 10 seeds: the mean changes are
 -0.003 to +0.002 with standard errors of 0.002 to 0.005. Single seeds move by up to 0.03 in either
 direction. [docs/slow-banks.md](../docs/slow-banks.md) has the table.
