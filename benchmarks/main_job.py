@@ -131,7 +131,7 @@ def prepare_deployment(arguments):
         nodes.append((hosts[0], name, name, name, []))
         workers = []
         for index in range(arguments.workers):
-            workers.append(Address(hosts[(index + 1) % len(hosts)], port + 1 + index))
+            workers.append(Address(hosts[index % len(hosts)], port + 1 + index))
             flags = ["--index", str(index)]
             nodes.append((workers[-1].host, "worker", name, f"{name}/worker-{index}", flags))
         return Server(name, Address(hosts[0], port), tuple(workers), create_certificates(name))

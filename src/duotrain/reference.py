@@ -28,6 +28,7 @@ from duotrain.training.silo_state import SiloState
 from duotrain.training.topology import split_chunks
 
 MAX_THREAD_COUNT = 8
+CHUNK_ROW_COUNT = 256
 
 
 class PlainAggregator:
@@ -44,6 +45,7 @@ class PlainAggregator:
         sizes = model.get_sum_sizes(kind)
         self.payloads: dict[PayloadName, Words] = {}
         self._sums = {name: np.zeros(sizes.get(name, 0), np.int64) for name in Sum}
+        self._model = model
         self._stored = stored
         self._sum_rows = sum_rows
         self._run = functools.partial(run_parameter_program, PlainEngine(), model, kind, step)
@@ -51,10 +53,14 @@ class PlainAggregator:
     async def load(self, payload_name: PayloadName) -> Words | None:
         return self._stored.get(payload_name)
 
-    async def start_rows(self, weights: Words) -> None:
-        for terms in self._sum_rows(weights):
+    async def run_update(self, operands: Words) -> Words:
+        state = operands[: self._model.server.optimizer.slot_count]
+        if operands.size:
+            state = await self._run("update", operands)
+        for terms in self._sum_rows(state[0]):
             for name, term in terms.items():
                 self._sums[name] += term
+        return state
 
     async def get_sum(self, name: Sum) -> Words:
         return self._sums[name]
@@ -67,6 +73,9 @@ class PlainAggregator:
 
     async def store(self, payload_name: PayloadName, value: Words) -> None:
         self.payloads[payload_name] = value
+
+    async def store_sum(self, payload_name: PayloadName, name: Sum, size: int) -> None:
+        self.payloads[payload_name] = self._sums[name][:size]
 
 
 class CentralRun:
@@ -89,7 +98,7 @@ class CentralRun:
     async def compute_server_state(self) -> Words:
         """Return the server weights and the optimizer's state after the newest step."""
         aggregator = PlainAggregator(self.model, "export", self._step, self._stored)
-        return (await update_server_state(aggregator, self.model))[0]
+        return await update_server_state(aggregator, self.model)
 
     async def train_step(self, step: int, debts: Sequence[int], counts: Sequence[int]) -> None:
         self.layout.check_counts(step, debts, counts)
@@ -135,7 +144,7 @@ class CentralRun:
             return terms
 
         def sum_rows(server_weights: Words) -> Iterable[dict[Sum, Words]]:
-            spans = split_chunks(len(row_indexes))
+            spans = split_chunks(len(row_indexes), CHUNK_ROW_COUNT)
             return self._executor.map(functools.partial(run_chunk, server_weights), spans)
 
         row_pass = get_row_pass(model, kind)

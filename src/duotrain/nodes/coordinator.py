@@ -171,7 +171,7 @@ class Coordinator:
             if isinstance(message, LEDGER_MESSAGE_TYPES):
                 session.handle_message(cast("LedgerMessage", message), payload)
             elif isinstance(message, messages.Opening):
-                key = "opening", message.name
+                key = "opening", message.name, message.part_index
                 self._mailboxes.put(message.attempt_id, key, (message.seed_hash, payload))
             elif not isinstance(message, messages.Finish):
                 inbox.put_nowait(message)

@@ -4,8 +4,9 @@ Both coordinators run this on their own shares. It is the `Aggregator` of traini
 """
 
 import asyncio
+import itertools
 import time
-from typing import NamedTuple
+from typing import NamedTuple, cast
 
 import numpy as np
 
@@ -20,16 +21,21 @@ from duotrain.nodes.assignment import assign_work
 from duotrain.nodes.mailbox import Mailboxes
 from duotrain.nodes.messages import OpeningName
 from duotrain.nodes.monitor import Monitor
-from duotrain.nodes.sharing import derive_payload_seed, derive_weight_seed, get_computing_servers
+from duotrain.nodes.sharing import (
+    derive_payload_seed,
+    derive_weight_seed,
+    get_computing_servers,
+    get_half,
+)
 from duotrain.nodes.silo_registry import SiloRegistry
 from duotrain.nodes.worker_pool import WorkerPool
 from duotrain.ring.prg import Seed, Stream
 from duotrain.ring.types import Words
-from duotrain.ring.wire import FULL_RING, Ring
 from duotrain.training.model import SplitModel, Sum
 from duotrain.training.passes import COORDINATOR_PASSES
-from duotrain.training.programs import join_outputs, list_parameter_tasks
+from duotrain.training.programs import find_tasks, join_outputs
 
+EARLY_BURST_BYTES = 2**19
 PAYLOAD_NAMES: dict[str, tuple[PayloadName, ...]] = {
     "setup": ("released", "state"),
     "step": ("released", "state", "gradient"),
@@ -68,10 +74,13 @@ class Execution:
         self._context = context
         self._mailbox = context.mailboxes.open(attempt.id)
         self._is_plaintext = context.model.job.mode == "plaintext"
+        self._sum_sizes = context.model.get_sum_sizes(attempt.kind)
         self._digests: dict[PayloadName, bytes] = {}
         self._seed_hash = self._mask_seed.get_fingerprint()
         self._seed_hashes = [self._seed_hash] * 2
         self._start_time = 0.0
+        self._has_committed = asyncio.Event()
+        self._early_sending: list[asyncio.Task[None]] = []
         self._end_times: dict[str, float] = {}
         self._masked_payloads: dict[PayloadName, asyncio.Future[Words]] = {
             name: asyncio.get_running_loop().create_future()
@@ -79,11 +88,12 @@ class Execution:
         }
         self._parent = context.executions.get(attempt.parent_attempt)
         self._state_seed: Seed
-        self._sums: dict[Sum, asyncio.Task[Words]] = {}
+        self._halves: dict[tuple[Sum, int], asyncio.Task[Words]] = {}
         context.executions[attempt.id] = self
         if context.server_index in get_computing_servers(context.model.job):
             self._work = assign_work(context.model, layout, attempt, context.workers)
-            self._sums = {name: asyncio.create_task(self._collect_sum(name)) for name in Sum}
+            for key in itertools.product(Sum, range(2)):
+                self._halves[key] = asyncio.create_task(self._collect_half(*key))
             work = COORDINATOR_PASSES[attempt.kind](self, context.model)
         else:
             work = self._store_copies()
@@ -99,7 +109,7 @@ class Execution:
         self._context.executions.pop(self.attempt.id, None)
         self._context.mailboxes.close(self.attempt.id)
         self._context.workers.broadcast(messages.Close(self.attempt.id))
-        discard_futures([self._task, *self._sums.values()])
+        discard_futures([self._task, *self._halves.values(), *self._early_sending])
 
     async def compute_record(self) -> Record:
         """Return the record, once its payloads are durable. Nothing is decided yet."""
@@ -121,6 +131,7 @@ class Execution:
         await self._context.ledger.commit(record)
         for link in self._context.silos.iterate_links():
             link.wake()
+        self._has_committed.set()
         self._context.monitor.record_commit(record.step)
         self._mark_time("commit")
 
@@ -148,90 +159,130 @@ class Execution:
         mask = Stream(derive_payload_seed(root_seed, payload_name)).draw_words(public.shape)
         return Masked(public, mask, context.server_index).get_share()
 
-    async def start_rows(self, weights: Words) -> None:
-        """Open the weights under a mask that the silos know, and send them to the workers."""
-        if not self._work.row_workers:
-            return
-        seed = derive_weight_seed(self._state_seed, self.attempt.id)
-        ring = self._context.model.get_ring(self.attempt.kind)
-        masked = weights + Stream(seed).draw_words(weights.shape)
-        public = ring.pack(await self._open("weights", masked, ring))
-        for index in self._work.row_workers:
-            self._context.workers.links[index].send(
-                messages.Weights(self.attempt.id, seed.key), public
-            )
-        self._mark_time("weights")
+    async def run_update(self, operands: Words) -> Words:
+        model, row_workers = self._context.model, self._work.row_workers
+        if not operands.size:
+            return operands[: model.server.optimizer.slot_count]
+
+        async def relay_weights() -> None:
+            if self._parent is not None:  # Its commit is more urgent, and no row comes before it.
+                await self._parent._has_committed.wait()
+            for _ in find_tasks(model, self.attempt.kind, "update") if row_workers else ():
+                message, public = await self._mailbox.get("weights")
+                for index in row_workers:
+                    self._context.workers.links[index].send(message, public)
+            self._mark_time("weights")
+
+        seed = derive_weight_seed(self._state_seed, self.attempt.id).key if row_workers else b""
+        results = await run_all([self.run_program("update", operands, seed), relay_weights()])
+        return cast("Words", results[0])
 
     async def get_sum(self, name: Sum) -> Words:
-        return await asyncio.shield(self._sums[name])
+        return np.concatenate([await asyncio.shield(self._halves[name, i]) for i in range(2)])
 
-    async def run_program(self, name: str, operands: Words) -> Words:
-        attempt, context, tasks = self.attempt, self._context, {}
-        for index, task in enumerate(list_parameter_tasks(context.model, attempt.kind)):
-            if task.program_name == name:
-                silo_index, route_index = attempt.dealers[index]
-                message = messages.TaskInput(attempt.id, messages.TaskId(silo_index, None, index))
-                worker = context.workers.links[context.silos.layout.routes[silo_index][route_index]]
-                worker.send(message, operands.take(task.columns, 1))
-                tasks[index] = task
+    async def run_program(self, name: str, operands: Words, weight_seed: bytes = b"") -> Words:
+        attempt, context = self.attempt, self._context
+        tasks = find_tasks(context.model, attempt.kind, name)
+        for index, task in tasks.items():
+            silo_index, route_index = attempt.dealers[index]
+            task_id = messages.TaskId(silo_index, None, index)
+            worker = context.workers.links[context.silos.layout.routes[silo_index][route_index]]
+            header = messages.TaskInput(attempt.id, task_id, weight_seed)
+            worker.send(header, operands.take(task.columns, 1))
         outputs = [await self._mailbox.get(("task", index)) for index in tasks]
         self._mark_time(name)
         return join_outputs(list(tasks.values()), outputs, operands.shape[1])
 
     async def open_verdict(self, bits: Words) -> Words:
-        return await self._open("verdict", bits.copy())
+        return await self._open("verdict", 0, bits.copy())
 
     async def store(self, payload_name: PayloadName, value: Words) -> None:
         """Mask this server's share with its storage mask, and add the other server's."""
-        masked = Stream(derive_payload_seed(self._mask_seed, payload_name)).draw_words(value.size)
+        masked = self._draw_storage_mask(payload_name, value.size)
         masked += value.reshape(-1)
         if self._is_plaintext:
-            self._send_opening(payload_name, masked)
-            await self._receive_opening(payload_name)
-        await self._stage(payload_name, await self._open(payload_name, masked))
+            self._send_opening(payload_name, 0, masked)
+            await self._receive_opening(payload_name, 0)
+        await self._open(payload_name, 0, masked)
+        self._send_early(payload_name, masked)
+        await self._stage(payload_name, masked)
+
+    async def store_sum(self, payload_name: PayloadName, name: Sum, size: int) -> None:
+        if self._is_plaintext:
+            await self.store(payload_name, (await self.get_sum(name))[:size])
+            return
+        masked = self._draw_storage_mask(payload_name, size)
+
+        async def open_half(index: int) -> None:
+            half = masked[get_half(self._sum_sizes.get(name, 0), index)]
+            half += (await asyncio.shield(self._halves[name, index]))[: len(half)]
+            await self._open(payload_name, index, half)
+            if index == self._context.server_index:
+                self._send_early(payload_name, masked)
+
+        await run_all(map(open_half, range(2)))
+        await self._stage(payload_name, masked)
 
     def _mark_time(self, phase: str) -> None:
         self._end_times[phase] = time.monotonic()
 
-    async def _collect_sum(self, name: Sum) -> Words:
-        model, kind = self._context.model, self.attempt.kind
-        total = np.zeros(model.get_sum_sizes(kind).get(name, 0), np.int64)
-        missing_workers = self._work.summing_workers[name]
+    def _draw_storage_mask(self, name: PayloadName, size: int) -> Words:
+        return Stream(derive_payload_seed(self._mask_seed, name)).draw_words(size)
+
+    async def _collect_half(self, name: Sum, index: int) -> Words:
+        ring = self._context.model.get_ring(self.attempt.kind, name)
+        span = get_half(self._sum_sizes.get(name, 0), index)
+        total = np.zeros(span.stop - span.start, np.int64)
+        missing_workers = set(self._work.summing_workers[name])
         while missing_workers:
-            worker_index, partial_sum = await self._mailbox.get(name)
+            worker_index, partial_sum = await self._mailbox.get((name, index))
             missing_workers.remove(worker_index)
-            total += model.get_ring(kind, name).unpack(partial_sum, total.shape)
+            total += ring.unpack(partial_sum, total.shape)
         self._mark_time(f"{name.name.lower()}_sum")
         return total
 
-    async def _open(self, name: OpeningName, words: Words, ring: Ring = FULL_RING) -> Words:
+    async def _open(self, name: OpeningName, part_index: int, words: Words) -> Words:
+        """Add the other server's words in place."""
         if not self._is_plaintext:
-            self._send_opening(name, ring.pack(words))
-            words += ring.unpack(await self._receive_opening(name), words.shape)
+            self._send_opening(name, part_index, words)
+            words += await self._receive_opening(name, part_index)
         return words
 
     async def _store_copies(self) -> None:
         """In plaintext mode, the helper stores the payloads that the orchestrator computed."""
 
         async def store_copy(name: PayloadName) -> None:
-            self._send_opening(name)
-            await self._stage(name, await self._receive_opening(name))
+            self._send_opening(name, 0)
+            await self._stage(name, await self._receive_opening(name, 0))
 
         await run_all(map(store_copy, self._masked_payloads))
 
-    def _send_opening(self, name: OpeningName, *words: Words) -> None:
-        self._context.peer.send(messages.Opening(self.attempt.id, name, self._seed_hash), *words)
+    def _send_opening(self, name: OpeningName, part_index: int, *words: Words) -> None:
+        header = messages.Opening(self.attempt.id, name, part_index, self._seed_hash)
+        self._context.peer.send(header, *words)
 
-    async def _receive_opening(self, name: OpeningName) -> Words:
-        opening: tuple[bytes, Words] = await self._mailbox.get(("opening", name))
+    async def _receive_opening(self, name: OpeningName, part_index: int) -> Words:
+        opening: tuple[bytes, Words] = await self._mailbox.get(("opening", name, part_index))
         self._seed_hashes[1 - self._context.server_index] = opening[0]
         return opening[1]
+
+    def _send_early(self, name: PayloadName, payload: Words) -> None:
+        """Only this server's half of payload has to be open."""
+
+        async def send_to_silos() -> None:
+            sent_bytes = 0
+            for link in list(self._context.silos.iterate_links()):
+                link.send_early(self.attempt, payload)
+                sent_bytes += payload.nbytes // 2
+                if sent_bytes >= EARLY_BURST_BYTES:  # The commit's messages go in between.
+                    sent_bytes = 0
+                    await asyncio.sleep(0)
+
+        if name == "released":
+            self._early_sending.append(asyncio.create_task(send_to_silos()))
 
     async def _stage(self, name: PayloadName, payload: Words) -> None:
         staging = self._context.ledger.stage(payload)
         self._masked_payloads[name].set_result(payload)
-        if name == "released":
-            for link in self._context.silos.iterate_links():
-                link.send_early(self.attempt, payload)
         self._digests[name] = await staging
         self._mark_time(f"store_{name}")

@@ -17,7 +17,7 @@ from duotrain.training.schedule import Kind
 NONCE_BYTES = 16
 """An attempt ID is the orchestrator's nonce followed by the helper's."""
 
-OpeningName = Literal["released", "state", "gradient", "weights", "verdict"]
+OpeningName = Literal["released", "state", "gradient", "verdict"]
 
 
 class _Message(msgspec.Struct, frozen=True, tag=True):
@@ -152,6 +152,7 @@ class Opening(_Message, frozen=True):
 
     attempt_id: bytes
     name: OpeningName
+    part_index: int
     seed_hash: bytes
 
 
@@ -182,18 +183,24 @@ class Assignment(_Message, frozen=True):
     contributors: dict[Sum, list[int]]
 
 
-class Weights(_Message, frozen=True):
-    """Coordinator to worker: this server's mask seed. Payload: the masked server weights."""
-
-    attempt_id: bytes
-    mask_seed: bytes
-
-
 class TaskInput(_Message, frozen=True):
-    """Coordinator to worker. Payload: a share of a parameter task's operands."""
+    """Coordinator to worker. Payload: a share of a parameter task's operands.
+
+    With a weight_seed, the task also opens its part of the row weights under that seed's mask.
+    """
 
     attempt_id: bytes
     task: TaskId
+    weight_seed: bytes
+
+
+class Weights(_Message, frozen=True):
+    """Worker to coordinator, and on to the workers that have rows. Payload: one task's part of the
+    masked row weights."""
+
+    attempt_id: bytes
+    task_index: int
+    weight_seed: bytes
 
 
 class TaskOutput(_Message, frozen=True):
@@ -205,10 +212,11 @@ class TaskOutput(_Message, frozen=True):
 
 
 class PartialSum(_Message, frozen=True):
-    """Worker to coordinator. Payload: a share of the sum of all of this worker's terms."""
+    """Worker to coordinator. Payload: half of a share of the sum of this worker's terms."""
 
     attempt_id: bytes
     name: Sum
+    half_index: int
 
 
 class Traffic(_Message, frozen=True):
@@ -246,11 +254,12 @@ class TaskWords(_Message, frozen=True):
 
 
 class Contribution(_Message, frozen=True):
-    """Silo to each worker of its first route. Payload: half of a share; see sharing.py."""
+    """Silo to each worker of its first route. Half of a share, as a seed or as the payload."""
 
     attempt_id: bytes
     silo_index: int
     name: Sum
+    half_index: int
     seed: bytes
 
 

@@ -3,10 +3,13 @@
 from collections.abc import Sequence
 
 import numpy as np
+from msgspec.structs import replace
 
 from duotrain.commit.record import PayloadName
 from duotrain.config.job import Job
-from duotrain.nodes.messages import Attempt
+from duotrain.mpc.engine import Shape
+from duotrain.net.connection import Connection
+from duotrain.nodes.messages import Attempt, Contribution
 from duotrain.ring.prg import Seed, Stream
 from duotrain.ring.types import Words
 from duotrain.ring.wire import Ring
@@ -33,30 +36,41 @@ def list_contributions(
     return [name for name in sum_sizes if name is Sum.SILO or has_server_term]
 
 
-def share_term(job: Job, term: Words, seed: Seed, ring: Ring) -> list[tuple[bytes, Words]]:
-    """Return each server's seed and words. It expands the other half of its share from its seed."""
-    if job.mode == "plaintext":
-        return [(b"", term)]
-    seeds = [seed.derive(server_index) for server_index in range(2)]
-    messages = []
-    for server_index in range(2):
-        half = term[get_half(len(term), server_index)]
-        pad = Stream(seeds[1 - server_index]).draw_words(half.shape)
-        messages.append((seeds[server_index].key, ring.pack(np.subtract(half, pad, out=pad))))
-    return messages
+class TermSharing:
+    """Shares one term of a sum. Server j gets half j as words, and the other half as a seed.
+
+    The seeds do not depend on the term, so they go out early, and each server's other half of the
+    whole sum is ready before the last silo has finished.
+    """
+
+    def __init__(
+        self, job: Job, header: Contribution, seed: Seed, connections: Sequence[Connection]
+    ) -> None:
+        self._is_plaintext = job.mode == "plaintext"
+        self._header = header
+        self._seeds = [seed.derive(server_index) for server_index in range(2)]
+        self._connections = connections
+
+    def send_seeds(self) -> None:
+        for index, seed in enumerate([] if self._is_plaintext else self._seeds):
+            self._connections[index].send(
+                replace(self._header, half_index=1 - index, seed=seed.key)
+            )
+
+    def send_words(self, term: Words, ring: Ring) -> None:
+        for index in range(2):
+            header, half = replace(self._header, half_index=index), term[get_half(len(term), index)]
+            if self._is_plaintext:
+                self._connections[0].send(header, half)
+            else:
+                pad = Stream(self._seeds[1 - index]).draw_words(half.shape)
+                self._connections[index].send(header, ring.pack(np.subtract(half, pad, out=pad)))
 
 
-def add_share(
-    job: Job, total: Words, server_index: int, seed: bytes, words: Words, ring: Ring
-) -> None:
-    """Add one result of `share_term` to total."""
-    if job.mode == "plaintext":
-        total += words
-        return
-    half = total[get_half(len(total), server_index)]
-    half += ring.unpack(words, half.shape)
-    other_half = total[get_half(len(total), 1 - server_index)]
-    other_half += Stream(Seed(seed)).draw_words(other_half.shape)
+def read_share(message: Contribution, payload: Words, shape: Shape, ring: Ring) -> Words:
+    if message.seed:
+        return Stream(Seed(message.seed)).draw_words(shape)
+    return ring.unpack(payload, shape)
 
 
 def derive_payload_seed(mask_seed: Seed, name: PayloadName) -> Seed:

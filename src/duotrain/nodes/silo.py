@@ -246,19 +246,17 @@ class Silo:
         spec = attempt.attempt
 
         def can_prepare() -> bool:
-            """Material goes out once the uplink is idle and the silo has caught up."""
+            """Material follows the parent's activations, while the servers work on those."""
             others = (other for other, _ in self._attempts.values())
             return (
                 (self._has_open_tables or spec.kind == "setup")
                 and self._follower.index >= spec.index - 2
-                and all(other.has_finished for other in others if other.attempt.index < spec.index)
+                and all(other.has_started for other in others if other.attempt.index < spec.index)
             )
 
         try:
             await self._changes.wait_until(can_prepare)
             await attempt.run(orchestrator)
-            attempt.has_finished = True
-            self._changes.notify()
         except HaltError as error:
             self._finish(error)
         except Exception as error:

@@ -13,7 +13,7 @@ from duotrain.nodes import messages
 from duotrain.nodes.lane_group import LaneGroup
 from duotrain.nodes.lane_messages import Prepare, Start
 from duotrain.nodes.mailbox import Mailbox
-from duotrain.nodes.sharing import list_contributions, share_term
+from duotrain.nodes.sharing import TermSharing, list_contributions
 from duotrain.nodes.silo_follower import SiloFollower
 from duotrain.ring.prg import Seed
 from duotrain.ring.types import Words
@@ -39,7 +39,7 @@ class SiloAttempt:
     def __init__(self, context: SiloContext, attempt: messages.Attempt) -> None:
         self.attempt = attempt
         self.lane_events = Mailbox()
-        self.has_finished = False
+        self.has_started = False
         self._context = context
         self._sum_sizes = context.model.get_sum_sizes(attempt.kind)
         self._row_lanes: list[int] = []
@@ -50,20 +50,24 @@ class SiloAttempt:
         connections = await context.lanes.first.get_connections(0)
         seed = context.fingerprints.generate_seed().derive(attempt.id)
         job, silo_index = context.model.job, context.silo_index
-        names = list_contributions(job, attempt, silo_index, self._sum_sizes)
+        sharings = {}
+        for name in list_contributions(job, attempt, silo_index, self._sum_sizes):
+            header = messages.Contribution(attempt.id, silo_index, name, 0, b"")
+            sharings[name] = TermSharing(job, header, seed.derive(name), connections)
+            sharings[name].send_seeds()
         await context.changes.wait_until(lambda: context.follower.index >= attempt.index - 1)
         self._check_parent()
         if self._row_lanes:
             context.lanes.memory.weights[:] = context.follower.state.encode_weights()
             context.lanes.broadcast(Start(attempt.id, context.follower.state_seeds))
+        self.has_started = True
+        context.changes.notify()
         for name in Sum:
             for _ in self._row_lanes:
                 await self.lane_events.get(name)
-            if name in names:
+            if name in sharings:
                 ring = context.model.get_ring(attempt.kind, name)
-                shares = share_term(job, self._get_term(name), seed.derive(name), ring)
-                for connection, (key, words) in zip(connections, shares, strict=True):
-                    connection.send(messages.Contribution(attempt.id, silo_index, name, key), words)
+                sharings[name].send_words(self._get_term(name), ring)
             if name is Sum.SERVER:
                 state_digest = self._compute_state_digest()  # While the servers backpropagate.
         orchestrator.send(messages.Done(attempt.id, state_digest))

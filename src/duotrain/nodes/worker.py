@@ -126,7 +126,7 @@ class Worker:
                     put(attempt_id, (task, "seed"), (seed, connection))
                     put(attempt_id, (task, 0), payload)
                 case messages.Contribution() if message.silo_index == silo_index:
-                    put(message.attempt_id, message.name, (message, payload))
+                    put(message.attempt_id, (message.name, message.half_index), (message, payload))
                 case _:
                     refuse_message(connection, message)
 
@@ -144,10 +144,10 @@ class Worker:
                 self._attempts[attempt_id] = WorkerAttempt(self._context, message, mailbox)
                 if not self._is_paired:
                     self._fail_attempts("a worker lost its twin")
-            case messages.Weights(attempt_id, mask_seed):
-                self._mailboxes.put(attempt_id, "weights", (mask_seed, payload))
-            case messages.TaskInput(attempt_id, task) if attempt_id in self._attempts:
-                self._attempts[attempt_id].start_parameter_task(task, payload)
+            case messages.Weights(attempt_id):
+                self._mailboxes.put(attempt_id, "weights", (message, payload))
+            case messages.TaskInput(attempt_id) if attempt_id in self._attempts:
+                self._attempts[attempt_id].start_parameter_task(message, payload)
             case messages.Close(attempt_id):
                 self._close_attempt(attempt_id)
             case messages.Finish(None) if not self._result.done():

@@ -17,13 +17,18 @@ from duotrain.nodes.links import ExclusiveLink
 from duotrain.nodes.mailbox import Mailbox
 from duotrain.nodes.messages import TaskId
 from duotrain.nodes.plaintext import PlaintextServerEngine
-from duotrain.nodes.sharing import add_share
+from duotrain.nodes.sharing import get_half, read_share
 from duotrain.ring.prg import Seed, Stream
 from duotrain.ring.types import Words
 from duotrain.ring.wire import FULL_RING, Ring
 from duotrain.training.model import SplitModel, Sum
 from duotrain.training.passes import get_row_pass
-from duotrain.training.programs import list_parameter_tasks, run_parameter_program
+from duotrain.training.programs import (
+    find_tasks,
+    list_parameter_tasks,
+    run_parameter_program,
+    split_update,
+)
 from duotrain.training.topology import CHUNK_WINDOW, split_chunks
 
 
@@ -72,8 +77,8 @@ class WorkerAttempt:
         self._tasks: list[asyncio.Task[None]] = []
         self._start_task(self._form_sums())
 
-    def start_parameter_task(self, task: TaskId, share: Words) -> None:
-        self._start_task(self._run_parameter_task(task, share))
+    def start_parameter_task(self, message: messages.TaskInput, share: Words) -> None:
+        self._start_task(self._run_parameter_task(message, share))
 
     def cancel(self) -> None:
         for task in self._tasks:
@@ -97,30 +102,50 @@ class WorkerAttempt:
             has_routes = name is Sum.SERVER and bool(assignment.routes)
             total = np.zeros(sizes.get(name, 0) if contributors or has_routes else 0, np.int64)
             ring = context.model.get_ring(assignment.kind, name)
-            parts = [self._add_contributions(name, total, set(contributors), ring)]
-            await run_all(parts + ([self._run_routes(total, ring)] if has_routes else []))
-            if total.size:
-                message = messages.PartialSum(assignment.attempt_id, name)
-                context.coordinator.send(message, ring.pack(total))
+            routes: asyncio.Future[Any] = asyncio.ensure_future(
+                self._run_routes(total, ring) if has_routes else run_all([])
+            )
+
+            async def form_half(index: int) -> None:
+                half, missing_silos = total[get_half(len(total), index)], set(contributors)
+                while missing_silos:
+                    message, payload = await self._mailbox.get((name, index))
+                    missing_silos.remove(message.silo_index)
+                    half += read_share(message, payload, half.shape, ring)
+                await routes
+                if total.size:
+                    header = messages.PartialSum(assignment.attempt_id, name, index)
+                    context.coordinator.send(header, ring.pack(half))
+
+            await run_all([routes, form_half(0), form_half(1)])
 
         await run_all(map(form_sum, Sum))
 
-    async def _add_contributions(
-        self, name: Sum, total: Words, missing_silos: set[int], ring: Ring
-    ) -> None:
-        while missing_silos:
-            message, words = await self._mailbox.get(name)
-            missing_silos.remove(message.silo_index)
-            job, server_index = self._context.model.job, self._context.server_index
-            add_share(job, total, server_index, message.seed, words, ring)
+    def _draw_weight_mask(self, seed: bytes) -> Words:
+        model = self._context.model
+        return (
+            Stream(Seed(seed))
+            .draw_words(model.row_weight_count)
+            .reshape(-1, model.server.layout.size)
+        )
+
+    async def _receive_weights(self, ring: Ring) -> Masked:
+        model = self._context.model
+        public = mask = np.empty(0, np.int64)
+        tasks = find_tasks(model, self._assignment.kind, "update")
+        for _ in tasks:
+            message, packed = await self._mailbox.get("weights")
+            if not mask.size:
+                mask = self._draw_weight_mask(message.weight_seed)
+                public = np.empty_like(mask)
+            columns = tasks[message.task_index].result_columns
+            public[:, columns] = ring.unpack(packed, (len(public), len(columns)))
+        return Masked(public.reshape(-1), mask.reshape(-1), self._context.server_index)
 
     async def _run_routes(self, total: Words, ring: Ring) -> None:
         model = self._context.model
         program = get_row_pass(model, self._assignment.kind).run_rows
-        mask_seed, packed = await self._mailbox.get("weights")
-        public = ring.unpack(packed, (model.row_weight_count,))
-        mask = Stream(Seed(mask_seed)).draw_words(public.shape)
-        masked = Masked(public, mask, self._context.server_index)
+        masked = await self._receive_weights(ring)
         weights: Any = masked.get_share() if self._is_plaintext else masked
 
         async def run_route(silo_index: int, route_index: int, row_count: int) -> None:
@@ -139,8 +164,8 @@ class WorkerAttempt:
 
         await run_all(run_route(*route) for route in self._assignment.routes)
 
-    async def _run_parameter_task(self, task: TaskId, share: Words) -> None:
-        assignment, model = self._assignment, self._context.model
+    async def _run_parameter_task(self, message: messages.TaskInput, share: Words) -> None:
+        assignment, model, task = self._assignment, self._context.model, message.task
         kind, step = assignment.kind, assignment.step
         definition = list_parameter_tasks(model, kind)[task.index]
         share = share.reshape(definition.shape)
@@ -149,8 +174,24 @@ class WorkerAttempt:
         name = definition.program_name
         result = _get_share(await run_parameter_program(engine, model, kind, step, name, operands))
         self.round_counts[1] = max(self.round_counts[1], engine.round_count)
+        if name == "update":
+            result, weights = split_update(model, result)
+            if message.weight_seed:
+                await self._open_weights(message, definition.result_columns, weights)
         output = messages.TaskOutput(assignment.attempt_id, task.index, len(result))
         self._context.coordinator.send(output, result)
+
+    async def _open_weights(self, task: messages.TaskInput, columns: Words, share: Words) -> None:
+        """Mask this task's row weights with a mask that the silos know, and publish the sum."""
+        context = self._context
+        ring = context.model.get_ring(self._assignment.kind)
+        public = self._draw_weight_mask(task.weight_seed).take(columns, 1)
+        public += share[:, : len(columns)]
+        if not self._is_plaintext:
+            context.twin.send(messages.TaskWords(task.attempt_id, task.task), ring.pack(public))
+            public += ring.unpack(await self._mailbox.get((task.task, "twin")), public.shape)
+        header = messages.Weights(task.attempt_id, task.task.index, task.weight_seed)
+        context.coordinator.send(header, ring.pack(public))
 
     async def _create_engine(self, task: TaskId, ring: Ring) -> Any:
         """Return a ServerEngine, or its stand-in in plaintext mode."""

@@ -54,8 +54,10 @@ class WorkerPool:
 
     def _handle(self, connection: Connection, index: int, message: Any, payload: Words) -> None:
         match message:
-            case messages.PartialSum(attempt_id, name):
-                self._mailboxes.put(attempt_id, name, (index, payload))
+            case messages.PartialSum(attempt_id, name, half_index):
+                self._mailboxes.put(attempt_id, (name, half_index), (index, payload))
+            case messages.Weights(attempt_id):
+                self._mailboxes.put(attempt_id, "weights", (message, payload))
             case messages.TaskOutput(attempt_id, task_index, row_count):
                 output = payload.reshape(row_count, -1)
                 self._mailboxes.put(attempt_id, ("task", task_index), output)

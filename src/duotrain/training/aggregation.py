@@ -19,8 +19,8 @@ class Aggregator(Protocol):
     async def load(self, payload_name: PayloadName) -> Words | None:
         """Return a payload of the newest step or setup record, if that record has it."""
 
-    async def start_rows(self, weights: Words) -> None:
-        """Let the row tasks run with these weights."""
+    async def run_update(self, operands: Words) -> Words:
+        """Run the program "update" and return the state. Any row tasks get the new weights."""
 
     async def get_sum(self, name: Sum) -> Words:
         """Wait for a sum over the whole batch."""
@@ -34,9 +34,12 @@ class Aggregator(Protocol):
     async def store(self, payload_name: PayloadName, value: Words) -> None:
         """Make value a payload of the attempt's record."""
 
+    async def store_sum(self, payload_name: PayloadName, name: Sum, size: int) -> None:
+        """Store the first size words of a sum, without waiting for all of them at once."""
 
-async def update_server_state(aggregator: Aggregator, model: SplitModel) -> tuple[Words, Words]:
-    """Return the state after the newest step, and the flat weights for the row tasks.
+
+async def update_server_state(aggregator: Aggregator, model: SplitModel) -> Words:
+    """Return the state after the newest step, and let the row tasks start.
 
     A step's record holds the state before the step and its gradient, so the commit never waits
     for the optimizer.
@@ -44,22 +47,26 @@ async def update_server_state(aggregator: Aggregator, model: SplitModel) -> tupl
     slot_count, size = model.server_state_shape
     operands = np.zeros((slot_count + 1 + (model.clipper is not None), size), np.int64)
     stored_state, gradient = await aggregator.load("state"), await aggregator.load("gradient")
-    if stored_state is None or not size:
-        return operands[:slot_count], operands[0]
-    operands[:slot_count] = stored_state.reshape(slot_count, size)
+    if stored_state is not None:
+        operands[:slot_count] = stored_state.reshape(slot_count, size)
     if gradient is not None:
         operands[slot_count] = gradient[:size]
-        operands[slot_count + 1 :] = gradient[-1]
-    updated = await aggregator.run_program("update", operands)
-    return updated[:slot_count], np.concatenate([updated[0], *updated[slot_count:]])
+        operands[slot_count + 1 :] = gradient[size:, None]
+    return await aggregator.run_update(operands)
 
 
-async def check_ranges(aggregator: Aggregator, model: SplitModel, state: Words, kind: str) -> None:
-    """Raise RangeError unless the weights and the batch's guard values are within their limits."""
+async def measure_weights(aggregator: Aggregator, state: Words) -> Words:
+    """Return the values of the weight guards, as one row."""
+    return await aggregator.run_program("measure_weights", state[:1]) if state.size else state[:1]
+
+
+async def check_ranges(
+    aggregator: Aggregator, model: SplitModel, weight_values: Words, kind: str
+) -> None:
+    """Raise RangeError unless the weights' and the batch's guard values are within their limits."""
     if not model.server.layout.size:
         return
     row_guards = model.get_row_guards(kind)
-    weight_values = await aggregator.run_program("measure_weights", state[:1])
     server_sum = await aggregator.get_sum(Sum.SERVER)
     row_values = server_sum[None, len(server_sum) - len(row_guards) :]
     bits = await aggregator.run_program("compare_guards", np.hstack([weight_values, row_values]))

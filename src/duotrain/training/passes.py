@@ -43,7 +43,7 @@ async def run_checkpoint(aggregator: Aggregator, model: SplitModel) -> None:
 
 
 async def run_export(aggregator: Aggregator, model: SplitModel) -> None:
-    state, _ = await update_server_state(aggregator, model)
+    state = await update_server_state(aggregator, model)
     await aggregator.store("released", model.server.get_exported_rows(state))
 
 

@@ -10,21 +10,31 @@ from typing import NamedTuple
 
 import numpy as np
 
+from duotrain.config.job import SgdSpec
 from duotrain.mpc.engine import Engine, T
 from duotrain.ring.types import Words
 from duotrain.training.model import SplitModel
 from duotrain.training.topology import split_evenly
 
 TASK_COLUMN_COUNT = 12_000
+ADAM_TASK_COLUMN_COUNT = 4_200  # Adam costs 7 times as much per parameter as SGD.
 MAX_TASKS_PER_PROGRAM = 16
 
 
 class ParameterTask(NamedTuple):
-    """The task takes these columns of the program's operands."""
+    """The task takes these columns of the program's operands.
+
+    It is the source of the results for the first result_count of them. Another task has the rest.
+    """
 
     program_name: str
     row_count: int
     columns: Words
+    result_count: int
+
+    @property
+    def result_columns(self) -> Words:
+        return self.columns[: self.result_count]
 
     @property
     def shape(self) -> tuple[int, int]:
@@ -38,17 +48,23 @@ def list_parameter_tasks(model: SplitModel, kind: str) -> list[ParameterTask]:
 
     def add_whole_program(name: str, row_count: int, column_count: int) -> None:
         if column_count:
-            tasks.append(ParameterTask(name, row_count, np.arange(column_count)))
+            tasks.append(ParameterTask(name, row_count, np.arange(column_count), column_count))
 
     def add_divided_program(name: str, row_count: int, size: int, is_server_part: bool) -> None:
-        count = min(MAX_TASKS_PER_PROGRAM, -(-size // TASK_COLUMN_COUNT))
+        is_adam = name == "update" and not isinstance(model.job.training.optimizer, SgdSpec)
+        column_count = ADAM_TASK_COLUMN_COUNT if is_adam else TASK_COLUMN_COUNT
+        count = min(MAX_TASKS_PER_PROGRAM, -(-size // column_count))
+        repeated_count = 0
         if is_server_part and model.fused is not None:
+            repeated_count = 1  # Every selection ends with the output bias.
             unit_count = model.fused.hidden.out_features
             spans = split_evenly(unit_count, min(count, unit_count))
             selections = [model.fused.get_parameter_indexes(units) for units in spans]
         else:
             selections = [np.arange(span.start, span.stop) for span in split_evenly(size, count)]
-        tasks.extend(ParameterTask(name, row_count, columns) for columns in selections)
+        for index, columns in enumerate(selections):
+            result_count = len(columns) - (repeated_count if index else 0)
+            tasks.append(ParameterTask(name, row_count, columns, result_count))
 
     if kind in ("step", "validation", "export"):
         row_count = slot_count + 1 + (model.clipper is not None)
@@ -109,11 +125,23 @@ async def _update_state(engine: Engine[T], model: SplitModel, step: int, operand
     return engine.concatenate([state, folded_weights.reshape((1, -1))])
 
 
+def find_tasks(model: SplitModel, kind: str, program_name: str) -> dict[int, ParameterTask]:
+    """Return one program's tasks by their indexes."""
+    tasks = enumerate(list_parameter_tasks(model, kind))
+    return {index: task for index, task in tasks if task.program_name == program_name}
+
+
+def split_update(model: SplitModel, updated: Words) -> tuple[Words, Words]:
+    """Split the result of "update" into the state and the rows of weights for the row tasks."""
+    slot_count = model.server.optimizer.slot_count
+    return updated[:slot_count], np.vstack([updated[:1], updated[slot_count:]])
+
+
 def join_outputs(tasks: Sequence[ParameterTask], outputs: Sequence[Words], size: int) -> Words:
     """Put elementwise results back into their operands' columns, and join others side by side."""
     if tasks[0].program_name not in ("update", "expand_gradient"):
         return np.hstack(outputs)
     joined = np.empty((len(outputs[0]), size), np.int64)
     for task, output in zip(tasks, outputs, strict=True):
-        joined[:, task.columns] = output
+        joined[:, task.result_columns] = output[:, : task.result_count]
     return joined

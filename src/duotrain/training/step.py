@@ -29,6 +29,7 @@ from duotrain.training.aggregation import (
     Aggregator,
     check_ranges,
     compute_clip_factor,
+    measure_weights,
     update_server_state,
 )
 from duotrain.training.model import SplitModel, Sum
@@ -37,27 +38,33 @@ from duotrain.training.silo_data import Chunk
 
 async def run_step(aggregator: Aggregator, model: SplitModel) -> None:
     """Store the server state, the server gradient and the silo sum, or raise RangeError."""
-    state, row_weights = await update_server_state(aggregator, model)
-    await aggregator.start_rows(row_weights)
+    state = await update_server_state(aggregator, model)
+    sums: list[tuple[PayloadName, Sum, int]] = [
+        ("gradient", Sum.SERVER, model.server.layout.size),
+        ("released", Sum.SILO, model.silo.layout.size),
+    ]
 
-    async def store_sums() -> None:
-        factor = (
-            [] if model.clipper is None else [await compute_clip_factor(aggregator, model, state)]
-        )
+    async def check_and_store_state() -> None:
+        # The state is not urgent, so it stays off the links until the weights have gone out.
+        weight_values = await measure_weights(aggregator, state)
+        checks = check_ranges(aggregator, model, weight_values, "step")
+        await run_all([checks, aggregator.store("state", state)])
 
-        async def store_sum(payload_name: PayloadName, name: Sum, size: int) -> None:
-            gradient = (await aggregator.get_sum(name))[:size]
-            await aggregator.store(payload_name, np.concatenate([gradient, *factor]))
-
+    async def store_with_clip_factor() -> None:
+        factor = await compute_clip_factor(aggregator, model, state)
         await run_all(
             [
-                store_sum("gradient", Sum.SERVER, model.server.layout.size),
-                store_sum("released", Sum.SILO, model.silo.layout.size),
+                aggregator.store(
+                    payload, np.append((await aggregator.get_sum(name))[:size], factor)
+                )
+                for payload, name, size in sums
             ]
         )
 
-    checks = check_ranges(aggregator, model, state, "step")
-    await run_all([checks, aggregator.store("state", state), store_sums()])
+    if model.clipper is None:
+        await run_all([check_and_store_state(), *(aggregator.store_sum(*item) for item in sums)])
+    else:
+        await run_all([check_and_store_state(), store_with_clip_factor()])
 
 
 def own_training_rows(

@@ -11,7 +11,8 @@ from collections.abc import Mapping, Sequence
 
 ROUTE_ROW_COUNT = 256
 MAX_ROUTE_COUNT = 16
-CHUNK_ROW_COUNT = 320
+CHUNK_ROW_COUNT = 144
+"""Two chunks per route overlap the upload of one with the download of the other."""
 CHUNK_WINDOW = 8
 """The number of a route's chunks that are in progress at a time, which bounds memory."""
 
@@ -19,7 +20,11 @@ CHUNK_WINDOW = 8
 def assign_routes(
     table_sizes: Sequence[int], batch_size: int, worker_count: int
 ) -> list[list[int]]:
-    """Return each silo's routes as worker indexes. The heaviest route takes the lightest worker."""
+    """Return each silo's routes as worker indexes. The heaviest route takes the lightest worker.
+
+    The largest silo finishes last, so its sums go to worker 0, which should share its machine
+    with the coordinator.
+    """
     total_size = sum(table_sizes)
     weighted_routes = []
     for silo_index, size in enumerate(table_sizes):
@@ -34,7 +39,8 @@ def assign_routes(
         load, worker_index = workers[0]
         heapq.heapreplace(workers, (load - negative_load, worker_index))
         routes[silo_index].append(worker_index)
-    return routes
+    first_worker = routes[table_sizes.index(max(table_sizes))][0]
+    return [[(index - first_worker) % worker_count for index in indexes] for indexes in routes]
 
 
 def split_evenly(size: int, count: int) -> list[slice]:
@@ -42,8 +48,8 @@ def split_evenly(size: int, count: int) -> list[slice]:
     return [slice(*pair) for pair in itertools.pairwise(edges)]
 
 
-def split_chunks(row_count: int) -> list[slice]:
-    return split_evenly(row_count, -(-row_count // CHUNK_ROW_COUNT))
+def split_chunks(row_count: int, chunk_row_count: int = CHUNK_ROW_COUNT) -> list[slice]:
+    return split_evenly(row_count, -(-row_count // chunk_row_count))
 
 
 def choose_dealers(

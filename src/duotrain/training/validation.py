@@ -2,13 +2,17 @@
 
 from collections.abc import Callable
 
-from duotrain.concurrency import run_all
 from duotrain.mpc.engine import Engine, Owner, T
 from duotrain.nn.metrics import summarize_scores
 from duotrain.nn.server_model import ACTIVATION_FRACTION_BITS
 from duotrain.ring.fixed import decode_fixed
 from duotrain.ring.types import Words
-from duotrain.training.aggregation import Aggregator, check_ranges, update_server_state
+from duotrain.training.aggregation import (
+    Aggregator,
+    check_ranges,
+    measure_weights,
+    update_server_state,
+)
 from duotrain.training.model import SplitModel, Sum
 from duotrain.training.silo_data import Chunk
 from duotrain.training.step import forward_rows
@@ -34,9 +38,6 @@ async def validate_rows(
 
 
 async def run_validation(aggregator: Aggregator, model: SplitModel) -> None:
-    async def release_summary() -> None:
-        await aggregator.store("released", await aggregator.get_sum(Sum.SILO))
-
-    state, row_weights = await update_server_state(aggregator, model)
-    await aggregator.start_rows(row_weights)
-    await run_all([check_ranges(aggregator, model, state, "validation"), release_summary()])
+    state = await update_server_state(aggregator, model)
+    await check_ranges(aggregator, model, await measure_weights(aggregator, state), "validation")
+    await aggregator.store("released", await aggregator.get_sum(Sum.SILO))
