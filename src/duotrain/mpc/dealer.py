@@ -92,6 +92,7 @@ class DealerEngine:
         return DealerMasked(Deferred(value.shape, lambda: first + second - evaluate_part(offset)))
 
     async def extend(self, value: Secret, bit_count: int) -> Secret:
+        self._require_full_ring()
         await self.absorb_offset(value)
         (sign_mask,) = await self._draw_opening_masks(1, value.shape)
         return self._deal_sign_mask(sign_mask, 64 - bit_count)
@@ -108,6 +109,7 @@ class DealerEngine:
         return _compute_offset(lambda a, b: sum_products(a, b, axis), shape, value, value)
 
     async def truncate(self, value: Secret, shift: int) -> Secret:
+        self._require_full_ring()
         mask = evaluate_part((await self._mask(value)).part)
         await deal_comparison(self, mask, shift)
         carry_mask, sign_mask = await self._draw_opening_masks(2, value.shape)
@@ -131,6 +133,7 @@ class DealerEngine:
     async def look_up(
         self, views: Secret, exponent_table: Words, mantissa_tables: Sequence[MantissaTable]
     ) -> list[Secret]:
+        self._require_full_ring()
         mask = evaluate_part((await self._mask(views)).part)
         gates = DealerGates(self, -(-views.shape[1] // 64))
         return await look_up_on_shares(
@@ -185,6 +188,10 @@ class DealerEngine:
     def _deal_sign_mask(self, sign_mask: Words, shift: int) -> Shared:
         self._deal_words(sign_mask, Ring(shift + 1))
         return Shared(Deferred.from_zeros(sign_mask.shape))
+
+    def _require_full_ring(self) -> None:
+        if self._ring != FULL_RING:
+            raise TypeError(f"this operation needs 64 bits, not {self._ring.bit_count}")
 
     def _deal_words(self, value: Words, ring: Ring | None = None) -> None:
         pad = self._pads.draw_words(value.shape)
