@@ -15,13 +15,18 @@ A deployment holds every party's private key, so it is for measurements only.
 """
 
 import argparse
+import contextlib
 import hashlib
 import json
+import re
 import shutil
 import statistics
 import sys
 import time
+from collections import Counter
 from pathlib import Path
+
+from pyarrow import parquet
 
 from duotrain.commit.history import read_history
 from duotrain.config.consortium import Address, Consortium, Server, Silo, write_consortium
@@ -35,15 +40,30 @@ from duotrain.launcher.supervisor import Node, Supervisor
 from duotrain.net.identity import generate_identity
 from duotrain.reference import run_reference
 
+SAMPLE_INTERVAL_SECONDS = 20
+
+
+def enlarge_first_silo(data_directory, share):
+    """Shorten the other silos' files until the first holds this share of the rows."""
+    first, *others = find_silo_files(data_directory).values()
+    first_count, *counts = (parquet.read_metadata(path).num_rows for path in (first, *others))
+    fraction = first_count * (1 / share - 1) / sum(counts)
+    for path, count in zip(others, counts, strict=True):
+        parquet.write_table(parquet.read_table(path).slice(0, round(count * fraction)), path)
+
 
 def create_data(work_directory, settings):
     """Return the directory of the synthetic job and data, and reuse it if it exists."""
-    directory = work_directory / "{profile}-{silos}-{rows}-{seed}".format(**settings)
+    directory = work_directory / "{profile}-{silos}-{rows}-{seed}-{largest_share}".format(
+        **settings
+    )
     if not (directory / "complete").exists():
         silo_count, row_count = settings["silos"], settings["rows"]
         write_synthetic(
             directory, silo_count, row_count, profile=settings["profile"], seed=settings["seed"]
         )
+        if settings["largest_share"]:
+            enlarge_first_silo(directory / "data", settings["largest_share"])
         (directory / "complete").touch()
     return directory
 
@@ -89,6 +109,36 @@ def summarize_run(orchestrator_directory):
     }
 
 
+class UsageSampler:
+    """Samples the largest process of each role, and the orchestrator's disk use, in megabytes."""
+
+    def __init__(self, run_directory):
+        self.samples = []
+        self._run_directory = run_directory
+        self._next_time = 0
+
+    def take_sample(self, status):
+        if time.monotonic() < self._next_time or not status.committed_step:
+            return
+        sample = Counter(step=status.committed_step)
+        process_ids = json.loads((self._run_directory / "processes.json").read_text())
+        with contextlib.suppress(OSError):
+            for name, ids in process_ids.items():
+                role = "server" if name in ("orchestrator", "helper") else "silo"
+                totals = Counter()
+                for process_id in ids:
+                    text = Path(f"/proc/{process_id}/smaps_rollup").read_text()
+                    sizes = re.findall(r"^(Pss|Anonymous): +(\d+)", text, re.MULTILINE)
+                    usage = Counter({f"{role}_{key}".lower(): int(kb) // 1000 for key, kb in sizes})
+                    # A silo's limit covers all of its processes, and a server's each one.
+                    totals = totals + usage if role == "silo" else totals | usage
+                sample |= totals
+            files = (self._run_directory / "orchestrator").rglob("*")
+            sample["server_disk"] = sum(path.stat().st_size for path in files) // 10**6
+            self.samples.append(sample)
+        self._next_time = time.monotonic() + SAMPLE_INTERVAL_SECONDS
+
+
 def check_digest(actual, expected):
     if actual != expected:
         sys.exit(f"WRONG DIGEST: {actual}, expected {expected}")
@@ -96,7 +146,6 @@ def check_digest(actual, expected):
 
 def run_locally(arguments):
     job_path, data_directory = create_job(arguments)
-    expected = compute_expected_digest(job_path, data_directory, arguments.steps)
     rates, run_directory = [], arguments.work_directory / "run"
     for _ in range(arguments.runs):
         shutil.rmtree(run_directory, ignore_errors=True)
@@ -109,10 +158,17 @@ def run_locally(arguments):
             arguments.replicas,
         )
         start_time = time.time()
-        check_digest(Launcher(options).run()["model_digest"], expected)
+        sampler = UsageSampler(run_directory)
+        result = Launcher(options).run(sampler.take_sample if arguments.sample_usage else None)
         summary = summarize_run(run_directory / "orchestrator")
         summary["startup_seconds"] = round(summary.pop("first_commit_at") - start_time, 1)
         print(json.dumps(summary | {"total_seconds": round(time.time() - start_time, 1)}))
+        for sample in sampler.samples:
+            print(json.dumps(sample))
+        check_digest(
+            result["model_digest"],
+            compute_expected_digest(job_path, data_directory, arguments.steps),
+        )
         rates.append(summary["steps_per_minute"])
     print(f"digest correct; worst of {len(rates)}: {min(rates)} steps per minute")
 
@@ -147,7 +203,8 @@ def prepare_deployment(arguments):
             host = arguments.silo_hosts[index % len(arguments.silo_hosts)]
             flags = ["--replica", str(replica)]
             nodes.append((host, "silo", name, get_replica_name(name, replica), flags))
-    plan = {key: getattr(arguments, key) for key in ("profile", "silos", "rows", "seed", "steps")}
+    keys = "profile", "silos", "rows", "seed", "largest_share", "steps"
+    plan = {key: getattr(arguments, key) for key in keys}
     plan["digest"] = compute_expected_digest(job_path, data_directory, arguments.steps)
     (directory / "plan.json").write_text(json.dumps(plan | {"nodes": nodes}))
 
@@ -202,12 +259,14 @@ def main():
         command.add_argument("--profile", default="benchmark")
         for name, default in (("silos", 14), ("rows", 2_000_000), ("steps", 300), ("seed", 7)):
             command.add_argument(f"--{name}", type=int, default=default)
+        command.add_argument("--largest-share", type=float, default=0, help="default: 1/rank sizes")
         command.add_argument("--replicas", type=int, default=1)
         command.add_argument("--workers", type=int, required=command is prepare)
         command.add_argument(
             "--replace", nargs=2, action="append", default=[], help="edit the job file's text"
         )
     local.add_argument("--runs", type=int, default=3)
+    local.add_argument("--sample-usage", action="store_true", help="print memory and disk use")
     for role in ("orchestrator", "helper", "silo"):
         prepare.add_argument(f"--{role}-hosts", nargs="+", required=True)
     prepare.add_argument("--port", type=int, default=7000)
