@@ -42,6 +42,8 @@ def install_pause_points(directory: Path, party_name: str) -> None:
     def reach_point(operation, message):
         is_dealt = isinstance(message, messages.TaskSeed) and message.task.route_index is None
         point = f"{operation} {type(message).__name__}{' of the optimizer' * is_dealt}"
+        if isinstance(message, messages.Contribution) and message.seed:
+            point += " seed"  # It goes out during the parent attempt.
         if (key := (get_attempt_id(message), point)) in armed_points:
             armed_points.remove(key)
             for child in psutil.Process().children():

@@ -202,3 +202,6 @@ def compute_distance(tensors, expected_tensors):
     squared_error = sum(np.sum((tensors[name] - expected_tensors[name]) ** 2) for name in tensors)
     squared_norm = sum(np.sum(tensor**2) for tensor in expected_tensors.values())
     return float(np.sqrt(squared_error / squared_norm))
+
+
+torch.set_num_threads(1)  # Its threads spin, which is very slow beside parallel tests.

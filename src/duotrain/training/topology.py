@@ -40,7 +40,8 @@ def assign_routes(
         heapq.heapreplace(workers, (load - negative_load, worker_index))
         routes[silo_index].append(worker_index)
     first_worker = routes[table_sizes.index(max(table_sizes))][0]
-    return [[(index - first_worker) % worker_count for index in indexes] for indexes in routes]
+    swap = {first_worker: 0, 0: first_worker}
+    return [[swap.get(index, index) for index in indexes] for indexes in routes]
 
 
 def split_evenly(size: int, count: int) -> list[slice]:
