@@ -6,7 +6,7 @@ import pytest
 from duotrain.mpc.plain import PlainEngine, run_immediately
 from duotrain.ring.prg import Stream
 from duotrain.ring.wire import Ring
-from mpc_harness import ExtremeStream, run_on_shares
+from mpc_harness import ExtremeStream, MemoryLink, run_on_shares
 
 SHARINGS = [
     {"stream_type": stream_type, "primary_index": primary_index}
@@ -83,6 +83,33 @@ def test_owner_masked_products_and_reveal(bit_count, sharing):
     outputs = rows @ weights
     np.testing.assert_array_equal(revealed[0], ring.extend_sign(outputs.T @ rows))
     np.testing.assert_array_equal(ring.extend_sign(actual), ring.extend_sign(rows[:1] * outputs))
+
+
+@pytest.mark.parametrize("primary_index", [0, 1])
+@pytest.mark.parametrize("row_count", [3, 30])
+def test_owner_learns_only_the_revealed_value(monkeypatch, row_count, primary_index):
+    """The owner knows every mask, so its message must not depend on anything but that value."""
+    generator, messages = np.random.default_rng(0), []
+    signs = np.tile(np.arange(400) % 2, (row_count, 1))
+    weights = generator.integers(-(2**30), 2**30, (400, 30))
+    send_to_owner = MemoryLink.send_to_owner
+
+    def record_message(link, words):
+        messages.append(words.copy())
+        send_to_owner(link, words)
+
+    def run_owner():
+        yield [np.zeros(1, np.int64)]
+
+    async def program(engine, signs, weights):
+        await engine.receive_inputs((1,))
+        await engine.reveal(engine.matmul(await engine.mask(signs), await engine.mask(weights)))
+
+    monkeypatch.setattr(MemoryLink, "send_to_owner", record_message)
+    options = {"ring": Ring(43), "primary_index": primary_index}
+    for other_weights in weights, weights * signs[:1].T:  # Only the inactive units differ.
+        run_on_shares(program, signs, other_weights, owner=run_owner(), **options)
+    np.testing.assert_array_equal(*messages)
 
 
 @pytest.mark.parametrize(

@@ -37,6 +37,15 @@ def test_packing_equals_the_twin_and_keeps_the_low_bits(bit_count):
         assert not ((ring.unpack(packed, shape) ^ words) << (64 - bit_count)).any()
 
 
+@pytest.mark.parametrize("bit_count", range(1, 64))
+def test_exact_packing_depends_only_on_the_low_bits(bit_count):
+    for shape in [(0,), (1,), (512,), (3, 700)]:
+        words = draw_words(bit_count, shape)
+        expected = pack_with_numpy(words & (2**bit_count - 1), bit_count)
+        np.testing.assert_array_equal(Ring(bit_count).pack_exactly(words), expected)
+        np.testing.assert_array_equal(words, draw_words(bit_count, shape))
+
+
 def test_views_are_packed_in_row_major_order():
     words = draw_words(0, (70, 60))
     for view in words.T, words[::2], words[:, 1:], words[::-1]:

@@ -176,12 +176,13 @@ class ServerEngine:
 
     async def reveal(self, value: Secret) -> None:
         # The primary combines the shares, so that the owner downloads one tensor. The secondary's
-        # pad, which the owner knows, hides the sum from the primary.
+        # pad, which the owner knows, hides the sum from the primary. The owner knows every mask, so
+        # bits above the ring would give it further functions of the operands.
         share = evaluate_part(value.to_shared().part)
         self.round_count += 1
         if self._is_primary:
             padded = self._ring.unpack(await self._link.receive_from_peer(), value.shape)
-            self._link.send_to_owner(self._ring.pack(np.add(padded, share, out=padded)))
+            self._link.send_to_owner(self._ring.pack_exactly(np.add(padded, share, out=padded)))
         else:
             pad = self._stream.draw_words(value.shape)
             self._link.send_to_peer(self._ring.pack(np.subtract(share, pad, out=pad)))

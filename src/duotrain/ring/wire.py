@@ -21,6 +21,13 @@ class Ring(NamedTuple):
     def pack(self, words: Words) -> Words:
         return words if self.bit_count == 64 else pack_low_bits(words, self.bit_count)
 
+    def pack_exactly(self, words: Words) -> Words:
+        """Like `pack`, but also clear the higher bits of the words after the last whole block."""
+        packed = self.pack(words)
+        if self.bit_count < 64:
+            packed[len(packed) - words.size % _BLOCK_SIZE :] &= 2**self.bit_count - 1
+        return packed
+
     def unpack(self, packed: Words, shape: tuple[int, ...]) -> Words:
         if self.bit_count < 64:
             packed = unpack_low_bits(packed, math.prod(shape), self.bit_count)
