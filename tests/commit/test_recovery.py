@@ -213,6 +213,41 @@ async def test_another_runs_directory_halts_without_loss(pair, step_count):
     assert "agreement" in {item.check for item in audit_directories(pair.directories).findings}
 
 
+@pytest.mark.parametrize("server_index", [0, 1])
+@pytest.mark.parametrize("step_count", [1, 3])
+@run_with_pair
+async def test_a_fork_after_a_common_prefix_halts_without_loss(pair, server_index, step_count):
+    await pair.commit_kinds("step")
+    pair.close()
+    other = LedgerPair(pair.directories[0].parent / "other")
+    for directory, copy_directory in zip(pair.directories, other.directories, strict=True):
+        shutil.copytree(directory, copy_directory)
+    for branch, count in (pair, 1), (other, step_count):
+        await branch.restart()
+        await branch.commit_kinds(*["step"] * count)
+        branch.close()
+    pair.directories[server_index] = other.directories[server_index]
+    expected = list(map(read_files, pair.directories))
+    with pytest.raises(HaltError, match="different confirmed records at index 2"):
+        await pair.restart()
+    pair.close()
+    assert list(map(read_files, pair.directories)) == expected
+
+
+@run_with_pair
+async def test_a_file_system_without_a_write_ahead_log_is_refused(pair, monkeypatch):
+    """SQLite's unix-dotfile backend has no shared memory, so it keeps the rollback journal."""
+    connect = sqlite3.connect
+
+    def connect_without_shared_memory(path, **options):
+        return connect(f"{path.as_uri()}?vfs=unix-dotfile", uri=True, **options)
+
+    pair.close()
+    monkeypatch.setattr(sqlite3, "connect", connect_without_shared_memory)
+    with pytest.raises(StorageError, match="cannot keep a write-ahead log"):
+        pair.open()
+
+
 @run_with_pair
 async def test_a_newer_format_is_refused(pair):
     pair.close()

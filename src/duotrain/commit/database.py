@@ -163,7 +163,12 @@ class ChainDatabase:
         if connection.execute("PRAGMA quick_check(1)").fetchone() != ("ok",):
             raise InvalidChainError(f"{self._path} fails SQLite's integrity check")
         connection.execute("PRAGMA synchronous = FULL")
-        connection.execute("PRAGMA journal_mode = WAL")
+        # SQLite reports a refused change only by its result. In another mode, FULL is not durable.
+        if connection.execute("PRAGMA journal_mode = WAL").fetchone() != ("wal",):
+            raise StorageError(
+                f"SQLite cannot keep a write-ahead log for {self._path}; "
+                "use a state directory on a local file system."
+            )
         connection.execute(f"PRAGMA wal_autocheckpoint = {WAL_CHECKPOINT_PAGE_COUNT}")
         if not has_schema:
             connection.executescript(_SCHEMA)

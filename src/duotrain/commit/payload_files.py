@@ -61,6 +61,7 @@ class PayloadFiles:
                 self._recycle_spare(path, payload.nbytes)
                 with os.fdopen(os.open(path, os.O_WRONLY | os.O_CREAT, 0o600), "wb") as file:
                     file.write(payload.data)
+                    file.flush()
                     file.truncate()
                     os.fsync(file.fileno())
                 sync_path(self.directory)
