@@ -206,6 +206,26 @@ async def test_backlog_past_the_limit_closes_the_connection(network, monkeypatch
     await client.drain()
 
 
+@pytest.mark.parametrize("is_listener_sending", [False, True])
+@run_on_network
+async def test_connection_closes_at_the_key_usage_limit(network, monkeypatch, is_listener_sending):
+    assert stream.MAX_BYTES_PER_KEY + frames.MAX_PAYLOAD_BYTES < 2**24.5 * 2**14
+    monkeypatch.setattr(stream, "MAX_BYTES_PER_KEY", 20 * 2**20)
+    client, server = await network.create_pair()
+    sender, receiver = (server, client) if is_listener_sending else (client, server)
+    for index in range(25):
+        sender.send(Tensor(index), draw_words(MEBIBYTE_WORDS, index))
+    assert "usage limit" in sender.close_error.reason
+    assert sender.bytes_sent < 21 * 2**20
+    for index in range(20):
+        message, payload = await receiver.receive()
+        assert message == Tensor(index)
+        assert np.array_equal(payload, draw_words(MEBIBYTE_WORDS, index))
+    with pytest.raises(ConnectionClosed):
+        await receiver.receive()
+    assert not any(network.refusals.values())
+
+
 def create_message_frame(header):
     return PREFIX.pack(1, FrameKind.MESSAGE, len(header), 0) + header
 

@@ -12,6 +12,9 @@ from duotrain.net.sockets import describe_os_error
 from duotrain.net.tls import CHUNK_BYTES, RECORD_OVERHEAD_BYTES, TlsContext, TlsSession
 
 MAX_BACKLOG_BYTES = 2**30
+# RFC 8446, section 5.5, allows one AES-GCM key 2**24.5 full records, or 2**38.5 bytes. OpenSSL does
+# not count them and the binding lacks SSL_key_update, so the stream ends and its client reconnects.
+MAX_BYTES_PER_KEY = 2**38
 # Reads of one socket before other callbacks get a turn.
 _MAX_READS_PER_CALLBACK = 16
 
@@ -75,7 +78,10 @@ class TlsStream:
         await self._released.wait()
 
     def write(self, parts: Iterable[bytes | memoryview]) -> None:
-        """Encrypt and send `parts` in chunks. Do nothing on a closed stream."""
+        """Encrypt and send `parts` in chunks. Do nothing on a closed stream.
+
+        The write that reaches MAX_BYTES_PER_KEY is delivered, and closes the stream.
+        """
         if self.error is not None or not self._is_writable:
             return
         if self.backlog_bytes > MAX_BACKLOG_BYTES:
@@ -92,6 +98,9 @@ class TlsStream:
                     pending_bytes = 0
         if pending_bytes:
             self._send_output()
+        if self.bytes_sent + self.backlog_bytes >= MAX_BYTES_PER_KEY:
+            reason = f"the TLS key for {self.peer_label} has reached its usage limit"
+            self.close(ConnectionClosed(reason))
 
     def pause_reading(self) -> None:
         """Leave input in the kernel, so that TCP flow control stops the peer."""
