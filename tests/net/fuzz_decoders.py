@@ -1,0 +1,100 @@
+"""Coverage-guided fuzzing of the frame decoder and the message decoders. Needs atheris.
+
+    python tests/net/fuzz_decoders.py CORPUS_DIRECTORY -max_total_time=120 -keep_seed=1
+
+Any input must give frames and messages or a ProtocolError, however it is cut into reads, and each
+decoded message must survive a round trip. The corpus starts with one frame of each message type.
+msgspec's native code gives no coverage feedback, so -keep_seed=1 keeps those frames in the corpus.
+"""
+
+import sys
+from pathlib import Path
+from typing import get_args
+
+import atheris
+import msgspec
+from msgspec import inspect
+
+with atheris.instrument_imports(include=["duotrain.net.frames"]):
+    from duotrain.net import frames
+
+from duotrain.net.control import CONTROL_DECODER, Greeting, Probe
+from duotrain.net.errors import ProtocolError
+from duotrain.nodes.messages import Message
+
+DECODERS = CONTROL_DECODER, msgspec.msgpack.Decoder(Message)
+SCALARS = {
+    inspect.IntType: 1,
+    inspect.FloatType: 1.0,
+    inspect.BoolType: True,
+    inspect.StrType: "text",
+    inspect.BytesType: b"bytes",
+}
+
+
+def create_example(info):
+    match info:
+        case inspect.StructType():
+            return info.cls(*(create_example(field.type) for field in info.fields))
+        case inspect.ListType() | inspect.VarTupleType():
+            return [create_example(info.item_type)]
+        case inspect.TupleType():
+            return list(map(create_example, info.item_types))
+        case inspect.DictType():
+            return {create_example(info.key_type): create_example(info.value_type)}
+        case inspect.UnionType():
+            return create_example(info.types[0])
+        case inspect.LiteralType():
+            return info.values[0]
+        case inspect.EnumType():
+            return next(iter(info.cls))
+    return SCALARS[type(info)]
+
+
+@atheris.instrument_func
+def check_header(header):
+    frames.decode_refusal(header)
+    for decoder in DECODERS:
+        try:
+            message = frames.decode_message(decoder, header)
+        except ProtocolError:
+            continue
+        encoded = msgspec.msgpack.encode(message)
+        assert msgspec.msgpack.encode(decoder.decode(encoded)) == encoded
+
+
+@atheris.instrument_func
+def decode_frames(data, read_size):
+    decoder, results, offset = frames.FrameDecoder(), [], 0
+    try:
+        while offset < len(data):
+            count = min(read_size, len(decoder.buffer), len(data) - offset)
+            decoder.buffer[:count] = data[offset : offset + count]
+            offset += count
+            if (frame := decoder.advance(count)) is not None:
+                results.append((frame.kind, bytes(frame.header), frame.payload.tobytes()))
+    except ProtocolError as error:
+        results.append((0, str(error).encode(), b""))
+    return results
+
+
+@atheris.instrument_func
+def check_input(data):
+    results = decode_frames(data, len(data))
+    assert decode_frames(data, 7) == results
+    # A mutation that changes a header's length breaks its frame, so the rest is also a header.
+    for header in [data[frames.PREFIX.size :], *(header for _, header, _ in results)]:
+        check_header(bytearray(header))
+
+
+if __name__ == "__main__":
+    corpus_directory = Path(sys.argv[1])
+    corpus_directory.mkdir(exist_ok=True)
+    for message_type in (Greeting, Probe, *get_args(Message)):
+        example = create_example(inspect.type_info(message_type))
+        frame_parts = frames.encode_message(example, [])
+        (corpus_directory / message_type.__name__).write_bytes(b"".join(frame_parts))
+    # Zeroing the largest header would take most of the time.
+    frames.MAX_HEADER_BYTES = frames.MAX_PAYLOAD_BYTES = 2**16
+    atheris.Setup(sys.argv, check_input)
+    atheris.Fuzz()
