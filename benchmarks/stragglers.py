@@ -35,10 +35,10 @@ from duotrain.commit.history import read_history
 from duotrain.config.job import load_job
 from duotrain.data.batches import BatchStream
 from duotrain.data.synthetic_profiles import PROFILES
+from duotrain.inspection.status import get_party_status
 from duotrain.launcher.local import Launcher, LocalOptions
 from duotrain.launcher.results import summarize_commit_times
 from duotrain.nodes.status_files import EVENTS_FILE, read_json_lines, read_node_status
-from duotrain.run_status import get_party_status
 
 REMEDIES = ("wait", "replica", "defer")
 FAULTS = ("none", "random", "largest", "child", "slow")

@@ -27,9 +27,10 @@ import tomli_w
 
 from duotrain import api
 from duotrain.errors import ConfigError
+from duotrain.inspection.status import RunStatus
+from duotrain.inspection.step_log import iterate_steps
 from duotrain.launcher.local import Launcher, LocalOptions
-from duotrain.run_status import RunStatus, get_run_status
-from duotrain.step_log import iterate_steps
+from duotrain.launcher.status import get_run_status
 
 TIMEOUT_SECONDS = 120.0
 UNEVEN_ROW_COUNTS = (400, 150, 50)

@@ -18,7 +18,8 @@ from duotrain.config.job import parse_job
 from duotrain.data.categories import CategoryEncoder
 from duotrain.data.statistics import Statistics
 from duotrain.errors import ConfigError, DataError, StorageError
-from duotrain.export import export_model
+from duotrain.inference.export import export_model
+from duotrain.inference.predict import predict_file
 from duotrain.model_file import (
     compute_model_digest,
     read_model,
@@ -26,7 +27,6 @@ from duotrain.model_file import (
     write_model,
     write_result,
 )
-from duotrain.predict import predict_file
 from torch_oracle import TorchModel
 
 ROW_COUNT = 1300

@@ -17,12 +17,13 @@ from duotrain.config.job import load_job
 from duotrain.data.batches import BatchStream
 from duotrain.data.table import find_silo_files, scan_table
 from duotrain.errors import ConfigError
+from duotrain.inspection.status import RunStatus
+from duotrain.inspection.step_log import read_plans
 from duotrain.launcher.local import Launcher, LocalOptions
 from duotrain.launcher.run_directory import ORCHESTRATOR
+from duotrain.launcher.status import get_run_status
 from duotrain.model_file import MODEL_FILE_NAME, compute_model_digest, read_model
 from duotrain.ring.types import Words
-from duotrain.run_status import RunStatus, get_run_status
-from duotrain.step_log import read_plans
 
 PathLike = str | os.PathLike[str]
 Arithmetic = Literal["fixed", "float64"]
@@ -161,14 +162,14 @@ def get_status(run_directory: PathLike) -> RunStatus:
 
 def export_model(model_path: PathLike, output_path: PathLike) -> None:
     """Write the model as safetensors or ONNX, by the suffix of `output_path`."""
-    from duotrain import export
+    from duotrain.inference import export
 
     export.export_model(find_model_file(model_path), Path(output_path))
 
 
 def predict_file(model_path: PathLike, data_path: PathLike, output_path: PathLike) -> int:
     """Write the scores of every row of a Parquet or CSV file, and return the row count."""
-    from duotrain import predict
+    from duotrain.inference import predict
 
     return predict.predict_file(find_model_file(model_path), Path(data_path), Path(output_path))
 

@@ -13,12 +13,13 @@ from prometheus_client.parser import text_string_to_metric_families
 
 from cluster_harness import wait_until
 from duotrain.errors import ConfigError, RangeError
+from duotrain.inspection.status import get_party_status
+from duotrain.inspection.timing import get_step_timing
 from duotrain.launcher.ports import reserve_addresses
 from duotrain.nodes import metrics_server, status_files
 from duotrain.nodes import monitor as monitor_module
 from duotrain.nodes.monitor import Monitor
 from duotrain.nodes.status_files import EVENTS_FILE, STATUS_FILE, read_json_lines, read_node_status
-from duotrain.run_status import get_party_status, get_step_timing
 
 
 def run_with_monitor(directory, function, metrics_address=None):

@@ -11,8 +11,8 @@ from rich.console import Console
 from rich.progress import BarColumn, MofNCompleteColumn, Progress, TextColumn, TimeElapsedColumn
 from rich.table import Column, Table
 
-from duotrain.formatting import format_duration, format_names
-from duotrain.run_status import RunStatus
+from duotrain.inspection.formatting import format_duration, format_names
+from duotrain.inspection.status import RunStatus
 
 BAR_WIDTH = 20
 PLAIN_PROGRESS_INTERVAL_SECONDS = 10.0

@@ -11,9 +11,9 @@ from duotrain.cli.parameters import JsonOption
 from duotrain.commit import rewind
 from duotrain.commit.audit import audit_directories
 from duotrain.errors import ConfigError, HaltError
-from duotrain.formatting import describe_audit_evidence
+from duotrain.inspection.formatting import describe_audit_evidence
+from duotrain.inspection.step_log import iterate_steps
 from duotrain.launcher.run_directory import RunDirectory
-from duotrain.step_log import iterate_steps
 
 StateDirectoriesArgument = Annotated[
     list[Path] | None, Argument(metavar="STATE_DIR...", help="State directories of one run.")

@@ -17,15 +17,11 @@ from duotrain.cli.display import (
 )
 from duotrain.cli.parameters import JsonOption
 from duotrain.errors import ConfigError
-from duotrain.formatting import format_duration
+from duotrain.inspection.formatting import format_duration
+from duotrain.inspection.status import RunStatus, get_party_status
+from duotrain.inspection.timing import StepTiming, get_step_timing
+from duotrain.launcher.status import get_run_status
 from duotrain.nodes.status_files import TIMING_FILE
-from duotrain.run_status import (
-    RunStatus,
-    StepTiming,
-    get_party_status,
-    get_run_status,
-    get_step_timing,
-)
 
 WATCH_INTERVAL_SECONDS = 0.5
 MAX_TIMING_NODES = 40

@@ -17,7 +17,7 @@ from duotrain.cli.parameters import (
 )
 from duotrain.config.job import load_job
 from duotrain.errors import HaltError
-from duotrain.formatting import format_metric
+from duotrain.inspection.formatting import format_metric
 from duotrain.launcher.local import Launcher, LocalOptions
 from duotrain.model_file import MODEL_FILE_NAME
 

@@ -20,6 +20,7 @@ from duotrain.config.consortium import (
 from duotrain.config.job import Job, LinearSpec, load_job
 from duotrain.data.table import find_silo_files, find_validation_file
 from duotrain.errors import ConfigError, DuotrainError, StorageError
+from duotrain.inspection.status import RunStatus
 from duotrain.launcher.ports import reserve_addresses
 from duotrain.launcher.results import check_resumption, collect_result
 from duotrain.launcher.run_directory import (
@@ -30,11 +31,11 @@ from duotrain.launcher.run_directory import (
     RunDirectory,
     get_replica_name,
 )
+from duotrain.launcher.status import get_run_status
 from duotrain.launcher.supervisor import Node, Supervisor
 from duotrain.net.identity import generate_identity, has_identity, load_identity
 from duotrain.nodes.options import CACHE_DIRECTORY_NAME
 from duotrain.resources import get_core_count
-from duotrain.run_status import RunStatus, get_run_status
 from duotrain.training.model import SplitModel
 from duotrain.training.schedule import get_stop_step
 from duotrain.training.silo_data import SiloData

@@ -11,9 +11,9 @@ import numpy as np
 from duotrain.commit.history import read_history
 from duotrain.config.job import Job
 from duotrain.errors import ConfigError, HaltError, StorageError
+from duotrain.inspection.step_log import check_same_run
 from duotrain.launcher.run_directory import ORCHESTRATOR, SERVER_NAMES, RunDirectory
 from duotrain.model_file import MODEL_FILE_NAME, RESULT_FILE_NAME, replace_file, write_result
-from duotrain.step_log import check_same_run
 
 
 def check_resumption(run: RunDirectory, job: Job, silo_names: list[str], stop_step: int) -> int:

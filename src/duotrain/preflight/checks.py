@@ -18,7 +18,7 @@ import uvloop
 from duotrain.config.consortium import Address, Server, load_consortium
 from duotrain.config.job import get_job_hash, load_job
 from duotrain.errors import ConfigError, DuotrainError, StorageError
-from duotrain.formatting import format_duration
+from duotrain.inspection.formatting import format_duration
 from duotrain.net.certificates import inspect_certificate
 from duotrain.net.endpoint import Endpoint, select_credential
 from duotrain.net.errors import NetworkError, PeerRefused

@@ -11,14 +11,14 @@ from xml.etree.ElementTree import Element, tostring
 
 from duotrain.commit.audit import audit_directories
 from duotrain.errors import ConfigError
-from duotrain.formatting import describe_audit_evidence, format_metric
+from duotrain.inspection.formatting import describe_audit_evidence, format_metric
+from duotrain.inspection.status import RunStatus, get_party_status
 from duotrain.launcher.run_directory import SERVER_NAMES, RunDirectory
 from duotrain.model_file import MODEL_FILE_NAME, compute_model_digest, read_model, replace_file
 from duotrain.nodes.silo_follower import VALIDATION_FILE_NAME
 from duotrain.nodes.status_files import EVENTS_FILE, PROGRESS_FILE, read_json_lines
 from duotrain.report.charts import Points, create_line_chart
 from duotrain.report.markup import create_element, create_note, create_table
-from duotrain.run_status import RunStatus, get_party_status
 
 MAX_TABLE_ROWS = 40
 

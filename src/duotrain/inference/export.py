@@ -15,6 +15,6 @@ def export_model(model_path: Path, output_path: Path) -> None:
     if suffix == ".safetensors":
         write_model(output_path, model.job, model.tensors, model.statistics, model.step)
     else:
-        from duotrain.onnx_export import build_onnx_model
+        from duotrain.inference.onnx_graph import build_onnx_model
 
         replace_file(output_path, build_onnx_model(model).SerializeToString())

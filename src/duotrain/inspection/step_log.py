@@ -7,7 +7,7 @@ from typing import Any
 from duotrain.commit.history import History, read_history
 from duotrain.config.job import Job, get_job_hash
 from duotrain.errors import ConfigError
-from duotrain.formatting import format_names
+from duotrain.inspection.formatting import format_names
 
 
 def iterate_steps(state_directory: Path) -> Iterator[dict[str, Any]]:

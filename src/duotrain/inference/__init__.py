@@ -1,0 +1,1 @@
+"""Export of a released model, and prediction with it."""

@@ -1,0 +1,32 @@
+"""The status of a local run, from its servers' status files and its launcher's lock."""
+
+from pathlib import Path
+
+from duotrain.errors import ConfigError
+from duotrain.inspection.status import RunStatus, get_effective_state, interpret_status
+from duotrain.launcher.run_directory import HELPER, ORCHESTRATOR, RunDirectory
+from duotrain.nodes.status_files import read_node_status
+
+
+def get_run_status(run_directory: Path) -> RunStatus:
+    """Return the status of a local run: the orchestrator's, or a wait for the orchestrator."""
+    run = RunDirectory(run_directory)
+    launcher_start_time = run.get_launcher_start_time()
+    orchestrator = read_node_status(run.path / ORCHESTRATOR)
+    status = orchestrator or read_node_status(run.path / HELPER)
+    if status is None:
+        if not run.lock_path.exists():
+            raise ConfigError(f"{run.path} holds no run; pass the --run-dir of `duotrain local`")
+        state = "stopped" if launcher_start_time is None else "starting"
+        return RunStatus(party=ORCHESTRATOR, state=state)
+    state = get_effective_state(orchestrator) if orchestrator else "stopped"
+    if launcher_start_time is not None:
+        if status.started_at < launcher_start_time:
+            state = "starting"
+            status.waiting_since, status.detail = {}, ""
+        elif state == "finished":
+            state = "finishing"
+        elif state in ("stopped", "unresponsive", "failed"):
+            state = "waiting"
+            status.waiting_since = {ORCHESTRATOR: status.updated_at}
+    return interpret_status(status, state)
