@@ -104,8 +104,12 @@ class Experiment:
         if method == CENTRAL:
             return self.run_job(settings, "float64")[0]
         if method == ALONE:
-            return self._score([self._train([bank], 1, settings) for bank in self.banks])
-        return self._score([self._train(self.banks, FEDERATED[method], settings)] * BANK_COUNT)
+            return self._score_holdout(
+                [self._train_model([bank], 1, settings) for bank in self.banks]
+            )
+        return self._score_holdout(
+            [self._train_model(self.banks, FEDERATED[method], settings)] * BANK_COUNT
+        )
 
     def run_job(self, settings, mode):
         """Return the scores and the digest. mode is "float64", "fixed" or "local"."""
@@ -127,9 +131,9 @@ class Experiment:
                 return (0.0, 0.0, 0.0), None
         tensors = read_model(output_directory / MODEL_FILE_NAME).tensors
         weights = self._model.layout.from_tensors(tensors)
-        return self._score([weights] * BANK_COUNT), result["model_digest"]
+        return self._score_holdout([weights] * BANK_COUNT), result["model_digest"]
 
-    def _train(self, banks, round_count, settings):
+    def _train_model(self, banks, round_count, settings):
         """Federated averaging with server momentum. One bank and one round is plain SGD."""
         generator = np.random.default_rng(self.seed)
         sizes = np.array([len(bank.training_rows) for bank in banks])
@@ -165,7 +169,7 @@ class Experiment:
             weights = weights - settings.lr * factor * velocity
         return weights
 
-    def _score(self, weights_by_bank):
+    def _score_holdout(self, weights_by_bank):
         """Return the average precision of all holdout rows, the largest bank and the smaller half.
 
         Each bank scores its own rows. The last figure is a mean over the banks that have fraud.

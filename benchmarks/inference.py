@@ -71,11 +71,11 @@ def measure_metrics(job: Job, row_count: int) -> None:
     logits = generator.normal(4 * labels - 7, 2)[:, None]
     chunks = [slice(start, start + 256) for start in range(0, row_count, 256)]
 
-    def evaluate() -> dict[str, float]:
+    def evaluate_logits() -> dict[str, float]:
         summaries = (summarize_scores(job, logits[chunk], labels[chunk]) for chunk in chunks)
         return compute_metrics(job, np.asarray(sum(summaries)))
 
-    print_timing(f"metrics of {row_count:,} logits", evaluate)
+    print_timing(f"metrics of {row_count:,} logits", evaluate_logits)
 
 
 def main() -> None:

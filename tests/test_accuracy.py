@@ -9,9 +9,9 @@ from cluster_harness import create_table, write_job, write_silos
 from duotrain.config.job import load_job
 from duotrain.data.synthetic import write_synthetic
 from duotrain.errors import RangeError
-from duotrain.float_reference import run_float_reference
+from duotrain.float_reference import FloatRun
 from duotrain.model_file import read_model
-from duotrain.reference import run_reference
+from duotrain.reference import CentralRun, run_reference
 from torch_oracle import OracleData, OracleRun, TorchModel, compute_distance
 
 RELU, LAYER_NORM = {"type": "relu"}, {"type": "layer_norm"}
@@ -87,28 +87,30 @@ def create_job(directory, overrides):
     return load_job(directory / "job.toml")
 
 
-def train_model(run, job, data_directory, output_directory, steps=None):
-    result = run(job, data_directory, output_directory, steps)
+def train_model(run_type, job, data_directory, output_directory, steps=None):
+    result = run_reference(job, data_directory, output_directory, steps, run_type=run_type)
     return read_model(output_directory / "model.safetensors").tensors, result
 
 
-@pytest.mark.parametrize("run", [run_reference, run_float_reference])
+@pytest.mark.parametrize("run_type", [CentralRun, FloatRun])
 @pytest.mark.parametrize("name", CASES)
-def test_training_follows_pytorch(name, run, data_directory, tmp_path):
+def test_training_follows_pytorch(name, run_type, data_directory, tmp_path):
     job = create_job(tmp_path, CASES[name])
     expected = OracleRun(job, OracleData(job, data_directory)).train_until(job.training.steps)
-    tensors, _ = train_model(run, job, data_directory, tmp_path)
+    tensors, _ = train_model(run_type, job, data_directory, tmp_path)
     trained_distance = compute_distance(TorchModel(job).get_tensors(), expected)
-    tolerance = 2e-3 if run is run_reference else 1e-5
+    tolerance = 2e-3 if run_type is CentralRun else 1e-5
     assert compute_distance(tensors, expected) < tolerance * trained_distance
 
 
-@pytest.mark.parametrize("run", [run_reference, run_float_reference])
-def test_warm_start_and_validation_follow_pytorch(run, data_directory, tmp_path):
+@pytest.mark.parametrize("run_type", [CentralRun, FloatRun])
+def test_warm_start_and_validation_follow_pytorch(run_type, data_directory, tmp_path):
     overrides = {"data": {"validation_fraction": 0.4, "categorical": CATEGORICAL}}
-    first_tensors, _ = train_model(run, create_job(tmp_path, overrides), data_directory, tmp_path)
+    first_tensors, _ = train_model(
+        run_type, create_job(tmp_path, overrides), data_directory, tmp_path
+    )
     job = create_job(tmp_path, overrides | {"model": {"warm_start": "model.safetensors"}})
-    tensors, result = train_model(run, job, data_directory, tmp_path / "second")
+    tensors, result = train_model(run_type, job, data_directory, tmp_path / "second")
     oracle = OracleRun(job, OracleData(job, data_directory), tensors=first_tensors)
     assert compute_distance(tensors, oracle.train_until(job.training.steps)) < 2e-4
     logits, labels = oracle.data.score_holdout(oracle.model)
@@ -117,19 +119,19 @@ def test_warm_start_and_validation_follow_pytorch(run, data_directory, tmp_path)
     assert result["validation"]["roc_auc"] == pytest.approx(roc_auc_score(labels, logits), abs=2e-3)
 
 
-@pytest.mark.parametrize("run", [run_reference, run_float_reference])
-def test_divergence_is_refused_and_writes_no_model(run, data_directory, tmp_path):
+@pytest.mark.parametrize("run_type", [CentralRun, FloatRun])
+def test_divergence_is_refused_and_writes_no_model(run_type, data_directory, tmp_path):
     training = {"optimizer": {"type": "sgd", "lr": 10.0}}
     model = {"silo": create_layers(8), "server": create_layers(1), "loss": {"type": "mse"}}
     job = create_job(tmp_path, {"model": model, "training": training})
     with pytest.raises(RangeError, match="lower lr"):
-        run(job, data_directory, tmp_path)
+        run_reference(job, data_directory, tmp_path, run_type=run_type)
     assert not (tmp_path / "model.safetensors").exists()
 
 
 def test_benchmark_job_is_within_tolerance_after_100_steps(tmp_path):
     write_synthetic(tmp_path, silo_count=14, row_count=100_000)
     job, data_directory = load_job(tmp_path / "job.toml"), tmp_path / "data"
-    tensors, _ = train_model(run_reference, job, data_directory, tmp_path, steps=100)
+    tensors, _ = train_model(CentralRun, job, data_directory, tmp_path, steps=100)
     expected = OracleRun(job, OracleData(job, data_directory)).train_until(100)
     assert compute_distance(tensors, expected) <= 2e-4

@@ -86,20 +86,17 @@ def train_reference(
     With `replay_directory`, a server's state directory, the plans come from its log, and `steps`
     defaults to the number of committed steps.
     """
+    from duotrain.float_reference import FloatRun
+    from duotrain.reference import CentralRun, run_reference
+
     job, data_path, plans = load_job(Path(job_path)), Path(data_directory), None
     if replay_directory is not None:
         plans = read_plans(Path(replay_directory), job, list(find_silo_files(data_path)), steps)
         steps = len(plans)
-    arguments = job, data_path, Path(output_directory), steps, plans, on_step
-    if arithmetic == "float64":
-        from duotrain.float_reference import run_float_reference
-
-        return run_float_reference(*arguments)
-    if arithmetic != "fixed":
+    run_type = {"fixed": CentralRun, "float64": FloatRun}.get(arithmetic)
+    if run_type is None:
         raise ConfigError(f"arithmetic is {arithmetic!r}; use 'fixed' or 'float64'")
-    from duotrain.reference import run_reference
-
-    return run_reference(*arguments)
+    return run_reference(job, data_path, Path(output_directory), steps, plans, on_step, run_type)
 
 
 def iterate_batches(

@@ -4,7 +4,7 @@ It has the fixed-point reference's prepared features, batches, initial weights a
 """
 
 import functools
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -18,14 +18,17 @@ from duotrain.nn.losses import compute_loss_gradient
 from duotrain.nn.metrics import get_summary_size, summarize_scores
 from duotrain.nn.optimizers.clipping import NORM_EPSILON
 from duotrain.nn.optimizers.silo import SiloOptimizer
-from duotrain.reference import CentralRun, run_reference
+from duotrain.reference import CentralRun
 from duotrain.training.silo_data import SiloData
 
 _VALIDATION_CHUNK_SIZE = 4096
 
 
 class FloatRun(CentralRun):
-    """One optimizer updates all weights. `silo_state` keeps the statistics and the metrics."""
+    """The `run_type` of `run_reference` that has no rounding and no range limits.
+
+    One optimizer updates all weights. `silo_state` keeps the statistics and the metrics.
+    """
 
     def __init__(self, job: Job, silos: Sequence[SiloData], executor: ThreadPoolExecutor) -> None:
         super().__init__(job, silos, executor)
@@ -72,15 +75,3 @@ class FloatRun(CentralRun):
     def write_outputs(self, directory: Path, step: int) -> dict[str, object]:
         tensors, state = self._float_model.layout.to_tensors(self._state[0]), self.silo_state
         return write_outputs(directory, self._job, tensors, state.statistics, step, state.metrics)
-
-
-def run_float_reference(
-    job: Job,
-    data_directory: Path,
-    output_directory: Path,
-    steps: int | None = None,
-    plans: Sequence[Sequence[int]] | None = None,
-    on_step: Callable[[int], None] | None = None,
-) -> dict[str, object]:
-    """Train as `run_reference` does, but without rounding and without range limits."""
-    return run_reference(job, data_directory, output_directory, steps, plans, on_step, FloatRun)

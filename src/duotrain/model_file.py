@@ -6,20 +6,18 @@ writes the same bytes.
 """
 
 import hashlib
-from collections.abc import Iterator, Mapping
-from contextlib import contextmanager
+from collections.abc import Mapping
 from dataclasses import dataclass
 from pathlib import Path
-from typing import BinaryIO
 
 import msgspec
 import numpy as np
 import safetensors.numpy
 
-from duotrain.commit.files import create_directory, sync_path, translate_os_errors
 from duotrain.config.job import Job
 from duotrain.data.statistics import Statistics
 from duotrain.errors import ConfigError
+from duotrain.output_file import replace_file
 from duotrain.ring.types import Floats
 
 FORMAT_VERSION = 1
@@ -154,25 +152,3 @@ def write_result(directory: Path, result: Mapping[str, object]) -> None:
     """Replace `directory`/result.json atomically and durably."""
     content = msgspec.json.format(msgspec.json.encode(result), indent=2)
     replace_file(directory / RESULT_FILE_NAME, content + b"\n")
-
-
-def replace_file(path: Path, content: bytes) -> None:
-    """Replace `path` atomically and durably."""
-    with open_replacement(path) as file:
-        file.write(content)
-
-
-@contextmanager
-def open_replacement(path: Path) -> Iterator[BinaryIO]:
-    """Yield a file that replaces `path` at the end. After an error or a crash, it does not."""
-    temporary_path = path.with_name(f".{path.name}.tmp")
-    with translate_os_errors(path):
-        create_directory(path.parent)
-        try:
-            with temporary_path.open("wb") as file:
-                yield file
-            sync_path(temporary_path)
-            temporary_path.replace(path)
-        finally:
-            temporary_path.unlink(missing_ok=True)
-        sync_path(path.parent)

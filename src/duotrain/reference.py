@@ -2,7 +2,6 @@
 
 import asyncio
 import functools
-import os
 import tempfile
 from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -15,6 +14,7 @@ from duotrain.config.job import Job
 from duotrain.data.table import find_silo_files, find_validation_file
 from duotrain.errors import ConfigError
 from duotrain.mpc.plain import PlainEngine, run_immediately
+from duotrain.resources import get_core_count
 from duotrain.ring.allocator import tune_allocator
 from duotrain.ring.types import Words
 from duotrain.training.aggregation import update_server_state
@@ -184,7 +184,7 @@ def run_reference(
     output_directory.mkdir(parents=True, exist_ok=True)
     with (
         tempfile.TemporaryDirectory(prefix=".cache-", dir=output_directory) as cache,
-        ThreadPoolExecutor(min(MAX_THREAD_COUNT, os.cpu_count() or 1)) as executor,
+        ThreadPoolExecutor(min(MAX_THREAD_COUNT, get_core_count())) as executor,
     ):
         silos = [
             SiloData(

@@ -9,17 +9,12 @@ import pytest
 
 from cluster_harness import create_table, create_workspace, wait_until, write_silos
 from fault_injection.control import Control
+from scale_harness import list_layers
 
 pytestmark = pytest.mark.cluster
 
 CREDIT_CARD_PATH = Path(__file__).parents[3] / "shared" / "data" / "creditcard_small.csv"
 ROW_COUNT = 1000
-RELU = {"type": "relu"}
-
-
-def create_server_layers(*hidden_widths):
-    hidden = [({"type": "linear", "out_features": width}, RELU) for width in hidden_widths]
-    return [*(layer for pair in hidden for layer in pair), {"type": "linear", "out_features": 1}]
 
 
 def cut_unevenly(row_count, silo_count):
@@ -49,7 +44,7 @@ def test_every_cut_gives_the_digest_of_the_whole_table(
     tmp_path, silo_count, hidden_widths, worker_count
 ):
     job = {
-        "model": {"server": create_server_layers(*hidden_widths)},
+        "model": {"server": list_layers(*hidden_widths, 1)},
         "training": {"batch_size": 96, "steps": 36, "checkpoint_interval": 10},  # 3.5 epochs.
     }
     table, row_counts = create_table(ROW_COUNT), cut_unevenly(ROW_COUNT, silo_count)
@@ -119,8 +114,8 @@ def test_real_card_transactions_train_to_a_useful_model(tmp_path):
             "validation_fraction": 0.25,
         },
         "model": {
-            "silo": [{"type": "linear", "out_features": 32}, RELU],
-            "server": create_server_layers(16),
+            "silo": [{"type": "linear", "out_features": 32}, {"type": "relu"}],
+            "server": list_layers(16, 1),
         },
         "training": {"batch_size": 256, "steps": 150},
     }

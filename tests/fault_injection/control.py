@@ -1,7 +1,7 @@
 """The directory through which a test controls the hooks in its node processes.
 
 A node's name is the path of its state directory within the run directory, such as "helper",
-"helper/worker-0" or "bank-000". A point is a place in a node's execution:
+"helper/worker-0" or "bank-000". A point is a position in a node's execution:
 
     before send Done        after receive Announce        before store record step
 """
@@ -25,7 +25,7 @@ class Control:
 
     def __init__(self, directory: Path) -> None:
         self.directory = directory
-        self.library_path = directory / "preload.so"
+        self.preload_path = directory / "preload.so"
         self._history_path = directory / "history.jsonl"
         self._kills_path = directory / "kills.jsonl"
         self._limit_path = directory / "step_limit"
@@ -41,10 +41,10 @@ class Control:
         self._kills_path.touch()
         self._history_path.touch()
         source = PACKAGE_DIRECTORY / "preload.c"
-        subprocess.run(["cc", "-shared", "-fPIC", "-o", self.library_path, source], check=True)
+        subprocess.run(["cc", "-shared", "-fPIC", "-o", self.preload_path, source], check=True)
         paths = filter(None, [str(PACKAGE_DIRECTORY.parent), os.environ.get("PYTHONPATH")])
         return [
-            *("env", f"LD_PRELOAD={self.library_path}", f"PYTHONPATH={os.pathsep.join(paths)}"),
+            *("env", f"LD_PRELOAD={self.preload_path}", f"PYTHONPATH={os.pathsep.join(paths)}"),
             *(sys.executable, "-m", "fault_injection.node"),
             *(str(self.directory), str(run_directory), planted_bug),
         ]

@@ -52,7 +52,7 @@ class Hooks:
     def __init__(self, control: Control, node_name: str) -> None:
         self._control = control
         self._node_name = node_name
-        self._get_sync_count = ctypes.CDLL(str(control.library_path)).get_thread_sync_count
+        self._get_sync_count = ctypes.CDLL(str(control.preload_path)).get_thread_sync_count
         self._record_kind = "none"
 
     def install(self, role: str) -> None:

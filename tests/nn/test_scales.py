@@ -178,21 +178,21 @@ def find_boundary(is_accepted, rejected):
 def draw_model(shape, generator):
     """Return the first drawn model that is not refused."""
 
-    def choose(*options):
+    def choose_option(*options):
         return options[generator.integers(len(options))]
 
     for _ in range(100):
         job = create_job(
             *shape,
-            has_silo_layers=shape[1] == [RELU] or choose(True, True, False),
-            loss={"type": choose("bce", "bce", "mse")},
+            has_silo_layers=shape[1] == [RELU] or choose_option(True, True, False),
+            loss={"type": choose_option("bce", "bce", "mse")},
             precision={
-                "weight_limit": choose(None, None, 1, 4, 256, 4096),
-                "gradient_scale": choose(None, None, 1, 64, 65536),
+                "weight_limit": choose_option(None, None, 1, 4, 256, 4096),
+                "gradient_scale": choose_option(None, None, 1, 64, 65536),
             },
-            batch_size=choose(1, 7, 256, 4096, 65536),
-            optimizer=choose(*OPTIMIZERS),
-            max_grad_norm=choose(None, None, 1.0),
+            batch_size=choose_option(1, 7, 256, 4096, 65536),
+            optimizer=choose_option(*OPTIMIZERS),
+            max_grad_norm=choose_option(None, None, 1.0),
         )
         try:
             return SplitModel(job)

@@ -7,6 +7,7 @@ import numpy as np
 import pyarrow as pa
 
 from cluster_harness import Workspace, create_table, create_workspace
+from scale_harness import list_layers
 
 ROW_COUNTS = (1700, 240, 60)
 CHILD_BATCH_SIZE = 1024
@@ -15,24 +16,17 @@ SGD = {"type": "sgd", "lr": 0.05, "momentum": 0.9}
 ADAM = {"type": "adam", "lr": 0.01}
 
 
-def create_server_layers(*hidden_widths: int) -> list[dict[str, Any]]:
-    layers = []
-    for width in hidden_widths:
-        layers += [{"type": "linear", "out_features": width}, {"type": "relu"}]
-    return [*layers, {"type": "linear", "out_features": 1}]
-
-
 JOBS: dict[str, dict[str, Any]] = {
     # Real-valued labels are distinctive enough for a search.
     "linear_server": {
         "data": {"label": "f2", "numeric": ["amount", "f0", "f1"]},
-        "model": {"server": create_server_layers(), "loss": {"type": "mse"}},
+        "model": {"server": list_layers(1), "loss": {"type": "mse"}},
     },
     "one_hidden_layer": {"training": {"batch_size": CHILD_BATCH_SIZE}},
     "clipped_sgd": {"training": {"max_grad_norm": 0.1}},
     "two_hidden_layers_adam": {
         "data": {"categorical": {"merchant": {"buckets": 16, "embedding_dim": 2}}},
-        "model": {"server": create_server_layers(5, 3)},
+        "model": {"server": list_layers(5, 3, 1)},
         "training": {"optimizer": ADAM, "max_grad_norm": 0.1},
     },
     "no_silo_layers_adam": {
@@ -40,7 +34,7 @@ JOBS: dict[str, dict[str, Any]] = {
         "training": {"optimizer": ADAM, "max_grad_norm": 0.1},
     },
     "no_server_layers": {
-        "model": {"silo": create_server_layers(8), "server": []},
+        "model": {"silo": list_layers(8, 1), "server": []},
         "training": {"max_grad_norm": 0.1},
     },
     # Without a bias, the zero features give zero activations.

@@ -12,7 +12,7 @@ each_network = pytest.mark.parametrize("network", [ONE_HOST, REGIONAL], ids=["ho
 each_remedy = pytest.mark.parametrize("remedy", ["replica", "defer"])
 
 
-def simulate(remedy, network, pauses, seconds=20):
+def simulate_pauses(remedy, network, pauses, seconds=20):
     return World(remedy, *network[:2], round(seconds / network[0]), pauses).run()
 
 
@@ -28,7 +28,7 @@ def create_slowdown(period_seconds, seconds=25):
 def test_pause_at_any_time_in_a_step_keeps_the_gap_short(remedy, network, is_child_only):
     for index in range(20):
         pause = Pause(NAMES[index % 2], (8 + index / 20) * network[0], 2.0, is_child_only)
-        outcome = simulate(remedy, network, [pause], seconds=12)
+        outcome = simulate_pauses(remedy, network, [pause], seconds=12)
         assert outcome.longest_gap_seconds < network[2], pause
         assert outcome.abort_reasons == [f"late: {pause.party}"]
         assert outcome.final_debts == []
@@ -39,7 +39,7 @@ def test_pause_at_any_time_in_a_step_keeps_the_gap_short(remedy, network, is_chi
 def test_periodic_pauses_keep_85_percent_of_the_throughput(remedy, network):
     random = Random(1)
     pauses = [Pause(random.choice(NAMES), 3 + 10 * index) for index in range(6)]
-    baseline, outcome = (simulate(remedy, network, faults, 70) for faults in ([], pauses))
+    baseline, outcome = (simulate_pauses(remedy, network, faults, 70) for faults in ([], pauses))
     assert baseline.commit_times[-1] / outcome.commit_times[-1] >= 0.85
     assert outcome.longest_gap_seconds < network[2]
     assert (outcome.plans == baseline.plans) == (remedy == "replica")
@@ -53,14 +53,14 @@ def test_periodic_pauses_keep_85_percent_of_the_throughput(remedy, network):
 @pytest.mark.parametrize("party", ["nobody", "worker", "orchestrator"])
 def test_no_abort_and_no_blame_unless_a_silo_is_late(remedy, network, party):
     pauses = [Pause(party, 3 + 2.937 * index) for index in range(10)]
-    outcome = simulate(remedy, network, pauses)
+    outcome = simulate_pauses(remedy, network, pauses)
     assert outcome.abort_reasons == []
     assert outcome.awaited_seconds == {}
 
 
 @each_network
 def test_wait_names_only_the_late_bank_and_resumes_with_it(network):
-    outcome = simulate("wait", network, [Pause(NAMES[1], 3), Pause("worker", 9)])
+    outcome = simulate_pauses("wait", network, [Pause(NAMES[1], 3), Pause("worker", 9)])
     assert outcome.abort_reasons == []
     assert list(outcome.awaited_seconds) == [NAMES[1]]
     assert outcome.awaited_seconds[NAMES[1]] == pytest.approx(2, abs=0.1 + 1.5 * network[0])
@@ -71,7 +71,7 @@ def test_wait_names_only_the_late_bank_and_resumes_with_it(network):
 @each_remedy
 @pytest.mark.parametrize("period_steps", [0.25, 1, 3])
 def test_slow_bank_causes_few_aborts(remedy, network, period_steps):
-    outcome = simulate(remedy, network, create_slowdown(period_steps * network[0]))
+    outcome = simulate_pauses(remedy, network, create_slowdown(period_steps * network[0]))
     assert len(outcome.abort_reasons) <= 3
     assert outcome.final_debts == []
 
@@ -79,7 +79,7 @@ def test_slow_bank_causes_few_aborts(remedy, network, period_steps):
 @each_network
 def test_slow_replica_is_replaced_after_a_few_steps(network):
     """A slow answer to a probe can exceed the timeout once, before the timeout adapts."""
-    outcome = simulate("replica", network, create_slowdown(0.1 * network[0]))
+    outcome = simulate_pauses("replica", network, create_slowdown(0.1 * network[0]))
     assert len(outcome.abort_reasons) <= 1
     assert outcome.commit_times[-1] < 20 + 30 * network[0]
 
@@ -97,13 +97,13 @@ def test_work_that_blocks_every_replica_still_completes():
 
 
 def test_defer_waits_when_too_few_silos_respond():
-    outcome = simulate("defer", ONE_HOST, [Pause(name, 3) for name in NAMES[:4]])
+    outcome = simulate_pauses("defer", ONE_HOST, [Pause(name, 3) for name in NAMES[:4]])
     assert outcome.longest_gap_seconds > 2
     assert sorted(outcome.awaited_seconds) == NAMES[:4]
 
 
 def test_defer_waits_once_the_debt_is_at_its_limit():
-    outcome = simulate("defer", ONE_HOST, [Pause(NAMES[2], 3, 30)], seconds=60)
+    outcome = simulate_pauses("defer", ONE_HOST, [Pause(NAMES[2], 3, 30)], seconds=60)
     assert 190 <= sum(counts[2] == 0 for counts in outcome.plans) <= 200
     assert list(outcome.awaited_seconds) == [NAMES[2]]
     assert outcome.final_debts == []

@@ -54,7 +54,7 @@ def print_status(
                 return
             time.sleep(WATCH_INTERVAL_SECONDS)
 
-    def render(status: RunStatus) -> RenderableType:
+    def render_status(status: RunStatus) -> RenderableType:
         if not timing:
             return _render_status(status)
         return Group(_render_status(status), "", _render_timing(_collect_timing(directory)))
@@ -64,9 +64,9 @@ def print_status(
         show_until_end(lambda status: print_json(_collect_timing(directory) if timing else status))
     elif watch and console.is_terminal:
         with Live(console=console, auto_refresh=False) as live:
-            show_until_end(lambda status: live.update(render(status), refresh=True))
+            show_until_end(lambda status: live.update(render_status(status), refresh=True))
     else:
-        show_until_end(lambda status: console.print(render(status)))
+        show_until_end(lambda status: console.print(render_status(status)))
 
 
 def _render_status(status: RunStatus) -> RenderableType:

@@ -2,7 +2,6 @@
 
 import base64
 import json
-import os
 import re
 import tomllib
 import unicodedata
@@ -12,6 +11,7 @@ from typing import Literal, NamedTuple, TypeAlias
 
 import msgspec
 
+from duotrain.atomic_file import open_replacement
 from duotrain.errors import ConfigError
 
 FORMAT_VERSION = 1
@@ -167,13 +167,9 @@ def write_consortium(path: Path, consortium: Consortium) -> None:
             lines.append("workers = [" + ", ".join(f'"{worker}"' for worker in party.workers) + "]")
         literals = (f"'''\n{pem.strip()}\n'''" for pem in party.certificates)
         lines.append(f"certificates = [{', '.join(literals)}]")
-    temporary_path = path.with_name(path.name + ".tmp")
     try:
-        with temporary_path.open("w", encoding="utf-8") as file:
-            file.write("\n".join(lines) + "\n")
-            file.flush()
-            os.fsync(file.fileno())
-        temporary_path.replace(path)
+        with open_replacement(path) as file:
+            file.write(("\n".join(lines) + "\n").encode())
     except OSError as error:
         raise ConfigError(f"cannot write the consortium file {path}: {error.strerror}") from error
 

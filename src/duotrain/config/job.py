@@ -50,14 +50,14 @@ def normalize_category(value: str | int) -> str:
     return text.lower() if text.lower() in ("true", "false") else text
 
 
-def _require(condition: bool, message: str) -> None:
+def _require_true(condition: bool, message: str) -> None:
     if not condition:
         raise ValueError(message)
 
 
 def _require_distinct(values: Iterable[str], description: str) -> None:
     for value, count in Counter(values).items():
-        _require(count == 1, f"{description} {value!r} is listed {count} times; list it once")
+        _require_true(count == 1, f"{description} {value!r} is listed {count} times; list it once")
 
 
 class _Spec(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -72,11 +72,11 @@ class CategoricalSpec(_Spec, frozen=True):
     embedding_dim: Width | None = None
 
     def __post_init__(self) -> None:
-        _require(
+        _require_true(
             (self.buckets is None) != (self.values is None), "set exactly one of buckets and values"
         )
         values = [normalize_category(value) for value in self.values or ()]
-        _require("" not in values, "values contains empty text, which is null; remove it")
+        _require_true("" not in values, "values contains empty text, which is null; remove it")
         _require_distinct(values, "without leading zeros and spaces, the value")
 
     @property
@@ -102,9 +102,11 @@ class DataSpec(_Spec, frozen=True):
         _require_distinct(self.column_names, "among label, numeric and categorical, the column")
         _require_distinct(self.log1p, "in log1p, the column")
         for name in self.log1p:
-            _require(name in self.numeric, f"log1p names {name!r}; add it to numeric")
-        _require(self.input_width > 0, "no input column is declared; set numeric or categorical")
-        _require(
+            _require_true(name in self.numeric, f"log1p names {name!r}; add it to numeric")
+        _require_true(
+            self.input_width > 0, "no input column is declared; set numeric or categorical"
+        )
+        _require_true(
             self.input_width <= MAX_WIDTH,
             f"the columns make {self.input_width} model inputs and the limit is {MAX_WIDTH}; "
             "set embedding_dim on large categoricals or declare fewer columns",
@@ -142,7 +144,7 @@ class TorchSpec(_Spec, frozen=True, tag="torch"):
     out_features: Width
 
     def __post_init__(self) -> None:
-        _require(
+        _require_true(
             re.fullmatch(r"\w+(\.\w+)*:\w+", self.factory) is not None,
             f"factory is {self.factory!r}; write it as 'package.module:function'",
         )
@@ -180,21 +182,23 @@ class ModelSpec(_Spec, frozen=True):
 
     def __post_init__(self) -> None:
         for index, layer in enumerate(self.server):
-            _require(
+            _require_true(
                 isinstance(layer, LinearSpec | ReluSpec),
                 f"server[{index}] is {layer.__struct_config__.tag}, but only linear and relu "
                 "run on shares; move it to silo",
             )
         width = get_output_width(self.silo + self.server, 0)
-        _require(width > 0, "silo and server have no linear layer; add one")
+        _require_true(width > 0, "silo and server have no linear layer; add one")
         if isinstance(self.loss, CrossEntropySpec):
-            _require(width >= 2, "cross_entropy needs one output per class; use bce for 1 output")
-            _require(
+            _require_true(
+                width >= 2, "cross_entropy needs one output per class; use bce for 1 output"
+            )
+            _require_true(
                 self.loss.weight is None or len(self.loss.weight) == width,
                 f"the last layer has {width} outputs; give loss.weight {width} entries",
             )
         else:
-            _require(
+            _require_true(
                 width == 1,
                 f"the last layer has {width} outputs, but {self.loss.__struct_config__.tag} "
                 "takes 1; set its out_features to 1",
@@ -213,7 +217,7 @@ class SgdSpec(_Spec, frozen=True, tag="sgd"):
     weight_decay: UnitInterval = 0.0
 
     def __post_init__(self) -> None:
-        _require(self.momentum > 0 or not self.nesterov, "nesterov needs a momentum above 0")
+        _require_true(self.momentum > 0 or not self.nesterov, "nesterov needs a momentum above 0")
 
 
 class AdamSpec(_Spec, frozen=True, tag="adam"):
@@ -241,7 +245,7 @@ class ScheduleSpec(_Spec, frozen=True):
     end_factor: UnitInterval = 0.0
 
     def __post_init__(self) -> None:
-        _require(
+        _require_true(
             self.type != "constant" or self.end_factor == 0,
             "end_factor has no effect on a constant schedule; set type to linear or cosine",
         )
@@ -260,7 +264,7 @@ class TrainingSpec(_Spec, frozen=True):
     export_interval: StepCount | None = None
 
     def __post_init__(self) -> None:
-        _require(
+        _require_true(
             self.schedule.warmup_steps <= self.steps,
             f"schedule.warmup_steps is {self.schedule.warmup_steps}; "
             f"it must be at most steps ({self.steps})",
@@ -281,7 +285,7 @@ class ValidationSpec(_Spec, frozen=True):
     early_stopping: EarlyStoppingSpec | None = None
 
     def __post_init__(self) -> None:
-        _require(
+        _require_true(
             self.early_stopping is None or self.interval is not None,
             "early_stopping needs validation during training; set interval",
         )
@@ -293,7 +297,7 @@ class PrecisionSpec(_Spec, frozen=True):
 
     def __post_init__(self) -> None:
         for key, value in msgspec.structs.asdict(self).items():
-            _require((value or 1).bit_count() == 1, f"{key} is {value}; use a power of two")
+            _require_true((value or 1).bit_count() == 1, f"{key} is {value}; use a power of two")
 
 
 class Job(_Spec, frozen=True, kw_only=True):
@@ -308,21 +312,21 @@ class Job(_Spec, frozen=True, kw_only=True):
 
     def __post_init__(self) -> None:
         for name, spec in self.data.categorical.items():
-            _require(
+            _require_true(
                 bool(self.model.silo) or spec.embedding_dim is None,
                 f"data.categorical.{name} sets embedding_dim, but an embedding is a silo weight "
                 "and model.silo = [] keeps every weight on shares; remove embedding_dim "
                 "to make the column one-hot",
             )
         parameter_count = self._count_parameters()
-        _require(
+        _require_true(
             parameter_count <= MAX_PARAMETER_COUNT,
             f"the model has {parameter_count} parameters and the limit is {MAX_PARAMETER_COUNT}; "
             "reduce out_features, buckets or embedding_dim",
         )
         if stopping := self.validation.early_stopping:
             metrics = _STOPPING_METRICS.get(type(self.model.loss), _BINARY_METRICS)
-            _require(
+            _require_true(
                 stopping.metric in metrics,
                 f"validation.early_stopping.metric is {stopping.metric}, which this loss does "
                 f"not report; use {' or '.join(metrics)}",

@@ -66,10 +66,14 @@ def _check_tables(value: Any, schema: inspect.Type, path: str) -> None:
             _check_tables(item, schema.item_type, f"{path}[{index}]")
     elif structs:
         example = f'{{ type = "{structs[0].tag}" }}' if structs[0].tag else "{ key = value }"
-        raise _TableError(path, f"{_abbreviate(value)} is not a table; write it like {example}")
+        raise _TableError(
+            path, f"{_abbreviate_value(value)} is not a table; write it like {example}"
+        )
     elif isinstance(schema, inspect.LiteralType) and value not in schema.values:
         choices = ", ".join(map(str, schema.values))
-        raise _TableError(path, f"{_abbreviate(value)} is not supported; use one of {choices}")
+        raise _TableError(
+            path, f"{_abbreviate_value(value)} is not supported; use one of {choices}"
+        )
 
 
 def _select_struct(
@@ -82,10 +86,10 @@ def _select_struct(
     if _ROW_COUPLING_LAYER.search(str(tag)):
         raise _TableError(
             path,
-            f"{_abbreviate(tag)} is refused because it couples the rows of a batch, which are "
-            "in different silos, so the result would depend on the cut; use layer_norm",
+            f"{_abbreviate_value(tag)} is refused because it couples the rows of a batch, which "
+            "are in different silos, so the result would depend on the cut; use layer_norm",
         )
-    cause = "type is missing" if tag is None else f"type {_abbreviate(tag)} is not supported"
+    cause = "type is missing" if tag is None else f"type {_abbreviate_value(tag)} is not supported"
     raise _TableError(path, f"{cause}; use one of {', '.join(str(each.tag) for each in structs)}")
 
 
@@ -98,7 +102,7 @@ def _check_struct(table: dict[str, Any], struct: inspect.StructType, path: str) 
             similar = difflib.get_close_matches(key, fields, n=1)
             remedy = f"the keys here are {', '.join(fields)}" if fields else "remove it"
             remedy = f"did you mean {similar[0]}?" if similar else remedy
-            raise _TableError(path, f"unknown key {_abbreviate(key)}; {remedy}")
+            raise _TableError(path, f"unknown key {_abbreviate_value(key)}; {remedy}")
     for name, field in fields.items():
         if field.required and name not in table:
             raise _TableError(path, f"the key {name} is missing; add it")
@@ -114,10 +118,10 @@ def _check_struct(table: dict[str, Any], struct: inspect.StructType, path: str) 
             message.replace("`", "").replace(" | null", "").replace("Expected", "expected")
         )
         raise _TableError(
-            f"{path}.{key}", f"{_abbreviate(table[key])} is invalid; {expectation}"
+            f"{path}.{key}", f"{_abbreviate_value(table[key])} is invalid; {expectation}"
         ) from None
 
 
-def _abbreviate(value: object) -> str:
+def _abbreviate_value(value: object) -> str:
     text = repr(value)
     return text if len(text) <= 60 else f"{text[:57]}..."

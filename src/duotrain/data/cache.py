@@ -16,6 +16,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from duotrain.atomic_file import open_replacement
 from duotrain.config.job import Job
 from duotrain.data.rows import Rows
 from duotrain.errors import StorageError
@@ -136,14 +137,8 @@ def replace_cache_file(path: Path) -> Iterator[BinaryIO]:
         for abandoned_path in path.parent.glob(f"{path.name}.*.tmp"):
             abandoned_path.unlink(missing_ok=True)
         path.unlink(missing_ok=True)
-        try:
-            with temporary_path.open("wb") as file:
-                yield file
-                file.flush()
-                os.fsync(file.fileno())
-            temporary_path.replace(path)
-        finally:
-            temporary_path.unlink(missing_ok=True)
+        with open_replacement(path, temporary_path) as file:
+            yield file
 
 
 @contextmanager

@@ -5,7 +5,6 @@ patterns in them, the same in every bank. The columns show the latent values in 
 every fourth one through a heavy-tailed function.
 """
 
-import os
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -17,6 +16,7 @@ from numpy.typing import NDArray
 from duotrain.config.job import parse_job
 from duotrain.data.synthetic_profiles import CHANNELS, PROFILES, Profile, format_job
 from duotrain.errors import ConfigError, StorageError
+from duotrain.resources import get_core_count
 from duotrain.ring.keyed import derive_key
 from duotrain.ring.types import Words
 
@@ -67,7 +67,7 @@ def write_synthetic(
     paths = [directory / "data" / f"bank-{i:0{digit_count}}.parquet" for i in range(silo_count)]
     try:
         _write_job(directory, job_text)
-        with ThreadPoolExecutor(min(_MAX_THREAD_COUNT, os.cpu_count() or 1)) as pool:
+        with ThreadPoolExecutor(min(_MAX_THREAD_COUNT, get_core_count())) as pool:
             list(pool.map(population.write_bank, range(silo_count), paths))
     except OSError as error:
         raise StorageError(

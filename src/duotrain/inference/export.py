@@ -3,7 +3,8 @@
 from pathlib import Path
 
 from duotrain.errors import ConfigError
-from duotrain.model_file import read_model, replace_file, write_model
+from duotrain.model_file import read_model, write_model
+from duotrain.output_file import replace_file
 
 
 def export_model(model_path: Path, output_path: Path) -> None:

@@ -14,9 +14,10 @@ from duotrain.data.features import ValueBatch, prepare_rows
 from duotrain.data.files import PARQUET_SUFFIXES
 from duotrain.data.reader import read_values
 from duotrain.errors import ConfigError
-from duotrain.model_file import Model, open_replacement, read_model
+from duotrain.model_file import Model, read_model
 from duotrain.nn.float_model import FloatModel
 from duotrain.nn.losses import compute_scores
+from duotrain.output_file import open_output
 from duotrain.resources import get_core_count
 from duotrain.ring.types import Floats, Words
 
@@ -65,7 +66,7 @@ def predict_file(model_path: Path, data_path: Path, output_path: Path) -> int:
     schema = pa.schema({"row": pa.int64()} | dict.fromkeys(score_names, pa.float64()))
     create_writer = pyarrow.parquet.ParquetWriter if is_parquet else pyarrow.csv.CSVWriter
     row_count = 0
-    with open_replacement(output_path) as file, create_writer(file, schema) as writer:
+    with open_output(output_path) as file, create_writer(file, schema) as writer:
         for row_numbers, scores in iterate_scores(model, data_path):
             writer.write_table(pa.table([row_numbers, *scores.T], schema=schema))
             row_count += len(row_numbers)

@@ -9,6 +9,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
+from duotrain.commit.record import SERVER_NAMES
 from duotrain.config.consortium import (
     Address,
     Consortium,
@@ -26,7 +27,6 @@ from duotrain.launcher.results import check_resumption, collect_result
 from duotrain.launcher.run_directory import (
     HELPER,
     ORCHESTRATOR,
-    SERVER_NAMES,
     WORKER_PREFIX,
     RunDirectory,
     get_replica_name,

@@ -13,7 +13,8 @@ from duotrain.config.job import Job
 from duotrain.errors import ConfigError, HaltError, StorageError
 from duotrain.inspection.step_log import check_same_run
 from duotrain.launcher.run_directory import ORCHESTRATOR, SERVER_NAMES, RunDirectory
-from duotrain.model_file import MODEL_FILE_NAME, RESULT_FILE_NAME, replace_file, write_result
+from duotrain.model_file import MODEL_FILE_NAME, RESULT_FILE_NAME, write_result
+from duotrain.output_file import replace_file
 
 
 def check_resumption(run: RunDirectory, job: Job, silo_names: list[str], stop_step: int) -> int:

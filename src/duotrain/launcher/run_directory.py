@@ -10,11 +10,10 @@ from pathlib import Path
 
 from duotrain.commit.files import LOCK_FILE_NAME
 from duotrain.commit.fingerprints import FINGERPRINT_FILE_NAME
+from duotrain.commit.record import SERVER_NAMES
 from duotrain.errors import StorageError
 
-ORCHESTRATOR = "orchestrator"
-HELPER = "helper"
-SERVER_NAMES = (ORCHESTRATOR, HELPER)
+ORCHESTRATOR, HELPER = SERVER_NAMES
 WORKER_PREFIX = "worker-"
 LOCK_TIMEOUT_SECONDS = 1.0
 """Covers a concurrent `status` call, and the cleanup after a launcher that was just killed."""

@@ -44,7 +44,7 @@ class FusedLayers:
         return products + tape.weights[-1:] * bias_factors, signs
 
     async def sum_terms(self, tape: Tape[T], inputs: T, signs: T, loss_gradient: T) -> list[T]:
-        """Return t in the place of W, zeros in that of v, and the output bias's gradient."""
+        """Return t at the indexes of W, zeros at those of v, and the output bias's gradient."""
         engine = tape.engine
         gated = await engine.mask_for_owner(engine.multiply(loss_gradient, signs))
         weight_terms, bias_terms = self.hidden.compute_gradients(tape, inputs, gated)
@@ -65,7 +65,10 @@ class FusedLayers:
             engine.mask(weights), engine.extend(terms, self.ring_bits)
         )
         masked_terms = await engine.mask(terms)
-        (matrix, column), (products, _) = self._split(weights), self._split(masked_terms)
+        (matrix, column), (products, _) = (
+            self._split_parameters(weights),
+            self._split_parameters(masked_terms),
+        )
         return engine.concatenate(
             [
                 engine.multiply(products, column).reshape((-1,)),
@@ -75,12 +78,12 @@ class FusedLayers:
         )
 
     async def fold_weights(self, engine: Engine[T], weights: T) -> T:
-        """Return W * v in the place of W, and zeros after it."""
-        matrix, column = self._split(await engine.mask(weights))
+        """Return W * v at the indexes of W, and zeros after it."""
+        matrix, column = self._split_parameters(await engine.mask(weights))
         zeros = weights[-1 - column.shape[1] :] * 0
         return engine.concatenate([engine.multiply(matrix, column).reshape((-1,)), zeros])
 
-    def _split(self, parameters: T) -> tuple[T, T]:
+    def _split_parameters(self, parameters: T) -> tuple[T, T]:
         rows = parameters[:-1].reshape((self.hidden.in_features + 2, -1))
         return rows[:-1], rows[-1:]
 

@@ -13,6 +13,7 @@ import numpy as np
 from duotrain.config.job import Job
 from duotrain.errors import ConfigError, RangeError
 from duotrain.mpc.engine import Engine, T
+from duotrain.nn import silo_limits
 from duotrain.nn.layers import Linear, Tape, drop_bits
 from duotrain.nn.optimizers.server import ServerOptimizer
 from duotrain.nn.scales import (
@@ -26,12 +27,12 @@ from duotrain.nn.scales import (
     plan_norm_check,
     plan_server_layers,
 )
+from duotrain.nn.silo_limits import GRADIENT_REMEDY
 from duotrain.ring.fixed import decode_fixed
 from duotrain.ring.kernels import get_row_norms, round_shift
 from duotrain.ring.types import Floats, Words
 
-ACTIVATION_FRACTION_BITS = 16
-GRADIENT_REMEDY = "raise precision.gradient_scale, lower lr or apply log1p to heavy-tailed columns"
+ACTIVATION_FRACTION_BITS = silo_limits.ACTIVATION_FRACTION_BITS
 
 
 class Guard(NamedTuple):

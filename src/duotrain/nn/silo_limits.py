@@ -25,11 +25,11 @@ ACTIVATION_FRACTION_BITS = FEATURE_FRACTION_BITS
 WEIGHT_FRACTION_BITS = 20
 ACTIVATION_ONE = 1 << ACTIVATION_FRACTION_BITS
 WEIGHT_NORM_LIMIT = 2**30
+GRADIENT_REMEDY = "raise precision.gradient_scale, lower lr or apply log1p to heavy-tailed columns"
 
 _ACTIVATION_NORM_LIMIT = 2**31 - 1
 _GRADIENT_NORM_LIMIT = 2**32
 _GRADIENT_SUM_LIMIT = 2**61
-_GRADIENT_REMEDY = "raise precision.gradient_scale, lower lr or apply log1p to heavy-tailed columns"
 
 
 def get_row_gradient_bits(job: Job) -> int:
@@ -63,7 +63,7 @@ def check_gradient(name: str, gradient: Words) -> Words:
     """Limit the norm of each row's gradient at the layer `name`, and return the row maxima."""
     maxima = get_row_maxima(gradient)
     if _exceeds_norm(gradient, maxima, _GRADIENT_NORM_LIMIT):
-        raise RangeError(f"a row's gradient at {name} exceeds its limit; {_GRADIENT_REMEDY}")
+        raise RangeError(f"a row's gradient at {name} exceeds its limit; {GRADIENT_REMEDY}")
     return maxima
 
 
@@ -78,7 +78,7 @@ def check_gradient_products(
 def check_gradient_sum(name: str, magnitude: float, row_count: int, batch_size: int) -> None:
     """Limit a sum over `row_count` rows to their part of the batch's limit. NaN fails too."""
     if not magnitude <= _GRADIENT_SUM_LIMIT // batch_size * row_count:
-        raise RangeError(f"the weight gradient of {name} exceeds its limit; {_GRADIENT_REMEDY}")
+        raise RangeError(f"the weight gradient of {name} exceeds its limit; {GRADIENT_REMEDY}")
 
 
 def _exceeds_norm(matrix: Words, row_maxima: Words, limit: int) -> bool:

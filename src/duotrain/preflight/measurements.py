@@ -9,8 +9,8 @@ import numpy as np
 
 from duotrain.config.consortium import Consortium
 from duotrain.errors import ConfigError
-from duotrain.model_file import replace_file
 from duotrain.net.probe import LinkMeasurement
+from duotrain.output_file import replace_file
 from duotrain.ring.kernels import matmul
 
 _SAMPLE_SIZE = 256

@@ -10,13 +10,15 @@ from typing import Any
 from xml.etree.ElementTree import Element, tostring
 
 from duotrain.commit.audit import audit_directories
+from duotrain.commit.record import SERVER_NAMES
 from duotrain.errors import ConfigError
 from duotrain.inspection.formatting import describe_audit_evidence, format_metric
 from duotrain.inspection.status import RunStatus, get_party_status
-from duotrain.launcher.run_directory import SERVER_NAMES, RunDirectory
-from duotrain.model_file import MODEL_FILE_NAME, compute_model_digest, read_model, replace_file
+from duotrain.launcher.run_directory import RunDirectory
+from duotrain.model_file import MODEL_FILE_NAME, compute_model_digest, read_model
 from duotrain.nodes.silo_follower import VALIDATION_FILE_NAME
 from duotrain.nodes.status_files import EVENTS_FILE, PROGRESS_FILE, read_json_lines
+from duotrain.output_file import replace_file
 from duotrain.report.charts import Points, create_line_chart
 from duotrain.report.markup import create_element, create_note, create_table
 

@@ -1,0 +1,25 @@
+"""Writes the files that users receive, such as models, scores and reports."""
+
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import BinaryIO
+
+from duotrain.atomic_file import open_replacement
+from duotrain.commit.files import create_directory, sync_path, translate_os_errors
+
+
+@contextmanager
+def open_output(path: Path) -> Iterator[BinaryIO]:
+    """Yield a file that replaces `path` atomically and durably. Missing directories are created."""
+    with translate_os_errors(path):
+        create_directory(path.parent)
+        with open_replacement(path) as file:
+            yield file
+        sync_path(path.parent)
+
+
+def replace_file(path: Path, content: bytes) -> None:
+    """Write `content` through `open_output`."""
+    with open_output(path) as file:
+        file.write(content)
