@@ -26,10 +26,13 @@ $(BIN)/python:
 	$(PYTHON) -m venv $(VENV)
 
 # The install is editable, so only a change to BUILD_INPUTS requires another one.
+# compileall spares each node process the compilation where PYTHONDONTWRITEBYTECODE is set.
 $(VENV)/.installed: $(BUILD_INPUTS) | $(BIN)/python
 	$(BIN)/python -m pip install --quiet --disable-pip-version-check --editable .
+	$(BIN)/python -m compileall -q src
 	@touch $@
 
 $(VENV)/.installed-dev: $(BUILD_INPUTS) | $(BIN)/python
 	$(BIN)/python -m pip install --quiet --disable-pip-version-check --editable '.[dev]'
+	$(BIN)/python -m compileall -q src
 	@touch $@ $(VENV)/.installed
