@@ -1,0 +1,63 @@
+"""Imports point one way between the packages, and every imported library is declared."""
+
+import ast
+import importlib.metadata
+import re
+import sys
+import tomllib
+from pathlib import Path
+
+REPOSITORY = Path(__file__).parents[1]
+PACKAGE = REPOSITORY / "src" / "duotrain"
+# A package or top-level module may import only those in later layers.
+LAYERS = [
+    {"__init__", "__main__"},
+    {"cli"},
+    {"api", "report"},
+    {"launcher", "preflight", "inference", "float_reference"},
+    {"inspection", "reference"},
+    {"nodes"},
+    {"training"},
+    {"model_file"},
+    {"output_file"},
+    {"nn", "commit", "net"},
+    {"data", "mpc"},
+    {"ring", "config"},
+    {"atomic_file", "concurrency", "errors", "exact_math", "exit_status", "resources"},
+]
+LAYER_INDEXES = {name: index for index, layer in enumerate(LAYERS) for name in layer}
+
+
+def iterate_imports(directory):
+    """Yield each source file with the parts of each name that it imports, in functions too."""
+    for path in directory.rglob("*.py"):
+        for node in ast.walk(ast.parse(path.read_text(encoding="utf-8"))):
+            if isinstance(node, ast.Import | ast.ImportFrom):
+                prefix = f"{node.module}." if isinstance(node, ast.ImportFrom) else ""
+                for alias in node.names:
+                    yield path.relative_to(directory), (prefix + alias.name).split(".")
+
+
+def normalize_requirement(requirement):
+    return re.match(r"[\w-]+", requirement)[0].lower().replace("_", "-")
+
+
+def test_imports_point_to_later_layers():
+    violations = []
+    for path, parts in iterate_imports(PACKAGE):
+        importer = path.parts[0].removesuffix(".py")
+        is_between_packages = parts[0] == "duotrain" and parts[1] != importer
+        if is_between_packages and LAYER_INDEXES[parts[1]] <= LAYER_INDEXES[importer]:
+            violations.append(f"{path} imports {'.'.join(parts)}")
+    assert violations == []
+
+
+def test_dependencies_are_the_imported_libraries():
+    project = tomllib.loads((REPOSITORY / "pyproject.toml").read_text(encoding="utf-8"))["project"]
+    declared = project["dependencies"] + project["optional-dependencies"]["torch"]
+    directories = [PACKAGE, REPOSITORY / "checker"]
+    modules = {parts[0] for directory in directories for _, parts in iterate_imports(directory)}
+    modules -= {*sys.stdlib_module_names, *(directory.name for directory in directories)}
+    distributions = importlib.metadata.packages_distributions()
+    imported = {normalize_requirement(distributions[module][0]) for module in modules}
+    assert imported == set(map(normalize_requirement, declared))
