@@ -9,10 +9,11 @@ from typing import Any
 import numpy as np
 
 from duotrain.commit.history import read_history
+from duotrain.commit.record import SERVER_NAMES
 from duotrain.config.job import Job
 from duotrain.errors import ConfigError, HaltError, StorageError
 from duotrain.inspection.step_log import check_same_run
-from duotrain.launcher.run_directory import ORCHESTRATOR, SERVER_NAMES, RunDirectory
+from duotrain.launcher.run_directory import ORCHESTRATOR, RunDirectory
 from duotrain.model_file import MODEL_FILE_NAME, RESULT_FILE_NAME, write_result
 from duotrain.output_file import replace_file
 
