@@ -18,8 +18,10 @@ import argparse
 import contextlib
 import hashlib
 import json
+import os
 import re
 import shutil
+import signal
 import statistics
 import sys
 import time
@@ -103,6 +105,9 @@ def summarize_run(orchestrator_directory):
         }
 
     return summarize_commit_times(times) | {
+        "last_third_steps_per_minute": summarize_commit_times(times[2 * len(times) // 3 :])[
+            "steps_per_minute"
+        ],
         "phase_end_ms": get_medians("seconds_by_phase", 1e3),
         "megabytes": get_medians("bytes_by_link", 1e-6),
         "first_commit_at": times[0],
@@ -144,6 +149,19 @@ def check_digest(actual, expected):
         sys.exit(f"WRONG DIGEST: {actual}, expected {expected}")
 
 
+def create_observer(arguments, launcher, sampler):
+    restart_steps = [arguments.restart_step] if arguments.restart_step else []
+
+    def observe_status(status):
+        if arguments.sample_usage:
+            sampler.take_sample(status)
+        if restart_steps and status.committed_step >= restart_steps[0]:
+            restart_steps.clear()
+            os.kill(launcher.get_process_ids()["orchestrator"][0], signal.SIGKILL)
+
+    return observe_status
+
+
 def run_locally(arguments):
     job_path, data_directory = create_job(arguments)
     rates, run_directory = [], arguments.work_directory / "run"
@@ -159,7 +177,8 @@ def run_locally(arguments):
         )
         start_time = time.time()
         sampler = UsageSampler(run_directory)
-        result = Launcher(options).run(sampler.take_sample if arguments.sample_usage else None)
+        launcher = Launcher(options)
+        result = launcher.run(create_observer(arguments, launcher, sampler))
         summary = summarize_run(run_directory / "orchestrator")
         summary["startup_seconds"] = round(summary.pop("first_commit_at") - start_time, 1)
         print(json.dumps(summary | {"total_seconds": round(time.time() - start_time, 1)}))
@@ -267,6 +286,7 @@ def main():
         )
     local.add_argument("--runs", type=int, default=3)
     local.add_argument("--sample-usage", action="store_true", help="print memory and disk use")
+    local.add_argument("--restart-step", type=int, help="kill the orchestrator at this step")
     for role in ("orchestrator", "helper", "silo"):
         prepare.add_argument(f"--{role}-hosts", nargs="+", required=True)
     prepare.add_argument("--port", type=int, default=7000)
