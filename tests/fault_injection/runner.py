@@ -255,7 +255,7 @@ class FaultRun:
         if isinstance(party, Silo):
             data_path = find_silo_files(data_directory)[party.name]
             validation_path = find_validation_file(data_directory, party.name)
-            add_node(party.name, role, data=data_path, validation=validation_path)
+            add_node(party.name, role, data=data_path, validation=validation_path, processes=4)
             return
         add_node(party.name, role, bind=party.address)
         for index, address in enumerate(party.workers):

@@ -41,7 +41,7 @@ async def run_coordinator(options: NodeOptions, server_index: int, monitor: Moni
         monitor.record_event("recovery", action=action, detail=detail)
 
     get_stop_step(options.job, options.stop_step)
-    model, job_hash = SplitModel(options.job), get_job_hash(options.job)
+    model, job_hash = options.create_model(), get_job_hash(options.job)
     state_directory, storage_key = options.state_directory, options.identity.storage_key
     ledger = await retry_while_disk_is_full(
         monitor,

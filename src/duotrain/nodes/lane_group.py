@@ -1,5 +1,6 @@
 """All lanes of one silo replica."""
 
+import math
 import os
 from collections.abc import Callable
 
@@ -11,12 +12,16 @@ from duotrain.nodes.lane import Lane
 from duotrain.nodes.lane_messages import Command, Event, LaneMemory, LaneSettings, get_memory_bytes
 from duotrain.nodes.lane_process import LaneProcess
 from duotrain.nodes.monitor import Monitor
+from duotrain.resources import get_core_count
 from duotrain.training.model import SplitModel
 from duotrain.training.run_layout import RunLayout
 
+PRODUCTS_PER_LANE = 2**24
+"""Multiplications in a silo's forward pass of one step that justify another process."""
+
 
 class LaneGroup:
-    """Route r belongs to lane r modulo the lane count. By default, a lane per route and core."""
+    """Route r belongs to lane r modulo the lane count. By default, the workload decides."""
 
     def __init__(
         self,
@@ -31,7 +36,11 @@ class LaneGroup:
         worker_indexes = layout.routes[settings.silo_index]
         offset = int(layout.stream.offsets[settings.silo_index])
         self.route_count = len(worker_indexes)
-        self.count = min(self.route_count, process_count or len(os.sched_getaffinity(0)))
+        share = layout.table_sizes[settings.silo_index] / sum(layout.table_sizes)
+        parameter_count = model.silo.layout.size + model.server.layout.size
+        product_count = share * model.job.training.batch_size * parameter_count
+        useful_count = min(math.ceil(product_count / PRODUCTS_PER_LANE), get_core_count())
+        self.count = min(self.route_count, process_count or useful_count)
         descriptor = os.memfd_create("duotrain-lanes")
         os.ftruncate(descriptor, get_memory_bytes(model, self.count))
         self.memory = LaneMemory(model, self.count, descriptor)

@@ -31,7 +31,6 @@ from duotrain.nodes.links import open_endpoint
 from duotrain.nodes.messages import Failure, Ping, Pong
 from duotrain.nodes.options import NodeOptions
 from duotrain.ring.allocator import tune_allocator
-from duotrain.training.model import SplitModel
 
 RESTART_DELAY_SECONDS = 0.1
 MAX_CRASH_COUNT = 5
@@ -152,10 +151,11 @@ async def _run_lane(socket_descriptor: int, lane_index: int, lane_count: int, me
         sock=socket.socket(fileno=socket_descriptor)
     )
     settings: LaneSettings = await _read_message(reader, LaneSettings)
-    model, identity = SplitModel(settings.job), load_identity(Path(settings.identity_directory))
+    identity = load_identity(Path(settings.identity_directory))
     options = NodeOptions(
         settings.job, settings.consortium, identity, Path(settings.state_directory)
     )
+    model = options.create_model()
     async with open_endpoint(options, None) as endpoint:
         lane = Lane(
             settings,

@@ -6,6 +6,7 @@ from pathlib import Path
 from duotrain.config.consortium import Address, Consortium
 from duotrain.config.job import Job
 from duotrain.net.identity import Identity
+from duotrain.training.model import SplitModel
 
 CACHE_DIRECTORY_NAME = "cache"
 """The subdirectory of a silo's state directory that holds its scanned and prepared rows."""
@@ -25,3 +26,6 @@ class NodeOptions:
     """The step after which the orchestrator releases the model. None means the job's last step."""
     metrics_address: Address | None = None
     """The address of the metrics and health endpoint. None disables the endpoint."""
+
+    def create_model(self) -> SplitModel:
+        return SplitModel(self.job, len(self.consortium.helper.workers))

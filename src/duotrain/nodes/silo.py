@@ -31,7 +31,6 @@ from duotrain.nodes.silo_attempt import SiloAttempt, SiloContext
 from duotrain.nodes.silo_follower import SiloFollower
 from duotrain.ring.prg import Seed
 from duotrain.ring.types import Words
-from duotrain.training.model import SplitModel
 from duotrain.training.run_layout import RunLayout
 
 
@@ -76,7 +75,7 @@ class Silo:
         self._endpoint = endpoint
         self._monitor = monitor
         self._process_count = process_count
-        self._model = SplitModel(options.job)
+        self._model = options.create_model()
         self._data = open_silo_data(settings)
         self._follower = SiloFollower(self._model, heads, options.state_directory)
         self._changes = Notifier()

@@ -17,7 +17,6 @@ from duotrain.nodes.monitor import Monitor
 from duotrain.nodes.options import NodeOptions
 from duotrain.nodes.worker_attempt import WorkerAttempt, WorkerContext
 from duotrain.ring.types import Words
-from duotrain.training.model import SplitModel
 
 
 async def run_worker(
@@ -48,7 +47,7 @@ class Worker:
         self._endpoint = endpoint
         self._twin = ExclusiveLink(f"the orchestrator's worker {worker_index}")
         self._coordinator = ExclusiveLink("the coordinator")
-        model = SplitModel(options.job)
+        model = options.create_model()
         self._context = WorkerContext(model, server_index, self._twin, self._coordinator)
         self._silo_indexes = {silo.name: i for i, silo in enumerate(options.consortium.silos)}
         self._mailboxes = Mailboxes()

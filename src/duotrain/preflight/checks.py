@@ -272,7 +272,7 @@ class Preflight:
         ]
         others = {measurement.party: measurement for measurement in measurements}
         tune_allocator()
-        cost = measure_step_cost(self._model)
+        cost = measure_step_cost(SplitModel(self._job, len(self._consortium.helper.workers)))
         prediction = SpeedModel(
             self._model, cost, self._consortium, own_measurement, others, options.total_row_count
         ).predict_speed()

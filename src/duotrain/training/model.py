@@ -21,9 +21,14 @@ class Sum(enum.IntEnum):
 
 
 class SplitModel:
-    """Without allows_fusing, the server layers always run one by one, as in the reference."""
+    """Neither option changes a result.
 
-    def __init__(self, job: Job, allows_fusing: bool = True) -> None:
+    worker_count sets how parameter programs divide into tasks. Without allows_fusing, the server
+    layers always run one by one, as in the reference.
+    """
+
+    def __init__(self, job: Job, worker_count: int = 1, allows_fusing: bool = True) -> None:
+        self.worker_count = worker_count
         self.job = job
         self.silo = create_silo_model(job)
         self.silo_optimizer = SiloOptimizer(job, self.silo.gradient_fraction_bits)

@@ -16,9 +16,10 @@ from duotrain.ring.types import Words
 from duotrain.training.model import SplitModel
 from duotrain.training.topology import split_evenly
 
-TASK_COLUMN_COUNT = 12_000
-ADAM_TASK_COLUMN_COUNT = 4_200  # Adam costs 7 times as much per parameter as SGD.
-MAX_TASKS_PER_PROGRAM = 16
+# A task has a fixed cost of milliseconds, so a worker gets one per program unless that is too big.
+MIN_TASK_COLUMN_COUNT = 12_000
+MIN_ADAM_TASK_COLUMN_COUNT = 4_200  # Adam costs 7 times as much per parameter as SGD.
+MAX_TASK_COLUMN_COUNT = 2**16
 
 
 class ParameterTask(NamedTuple):
@@ -52,8 +53,9 @@ def list_parameter_tasks(model: SplitModel, kind: str) -> list[ParameterTask]:
 
     def add_divided_program(name: str, row_count: int, size: int, is_server_part: bool) -> None:
         is_adam = name == "update" and not isinstance(model.job.training.optimizer, SgdSpec)
-        column_count = ADAM_TASK_COLUMN_COUNT if is_adam else TASK_COLUMN_COUNT
-        count = min(MAX_TASKS_PER_PROGRAM, -(-size // column_count))
+        column_count = MIN_ADAM_TASK_COLUMN_COUNT if is_adam else MIN_TASK_COLUMN_COUNT
+        count = min(model.worker_count, -(-size // column_count))
+        count = max(count, -(-size // MAX_TASK_COLUMN_COUNT))
         repeated_count = 0
         if is_server_part and model.fused is not None:
             repeated_count = 1  # Every selection ends with the output bias.
