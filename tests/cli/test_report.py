@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import re
 from html.parser import HTMLParser
 
 import pytest
@@ -51,6 +52,23 @@ def test_names_stay_text_and_the_page_loads_nothing(invoke, tmp_path):
     for text in (f"bank {MARKUP}", f"late {MARKUP}", f"refused {MARKUP}", "2.5 s", "0.7500"):
         assert text in page.text
     assert "The audit failed" in page.text
+
+
+def test_replayed_steps_do_not_count_as_throughput(invoke, tmp_path):
+    async def record_start():
+        async with Monitor("bank", "silo", tmp_path / "state", 2):
+            pass
+
+    def write_report(steps_by_time):
+        lines = [json.dumps({"time": time, "step": step}) for time, step in steps_by_time.items()]
+        (tmp_path / "state" / "progress.jsonl").write_text("\n".join(lines) + "\n")
+        assert invoke("report", "state").exit_status == 0
+        return re.findall("<svg.*?</svg>", (tmp_path / "report.html").read_text())
+
+    asyncio.run(record_start())
+    expected_charts = write_report({0: 100, 10: 110, 20: 120})
+    assert len(expected_charts) == 2
+    assert write_report({0: 100, 10: 110, 18: 0, 19: 100, 20: 120}) == expected_charts
 
 
 @given(st.just(0.0) | st.floats(1e-12, 1e15))

@@ -130,7 +130,7 @@ def _create_validation(state_directory: Path, party_name: str) -> list[Element]:
         ("Loss", "step", get_series("loss")),
         ("Average precision", "step", get_series("average_precision")),
         (
-            f"Precision against recall at step {last['step']:,}",
+            f"Consortium's precision against recall at step {last['step']:,}",
             "recall",
             {"consortium": list(zip(curve["recall"], curve["precision"], strict=True))},
         ),
@@ -146,7 +146,11 @@ def _create_validation(state_directory: Path, party_name: str) -> list[Element]:
 
 
 def _create_throughput(state_directory: Path) -> list[Element]:
-    samples = read_json_lines(state_directory / PROGRESS_FILE)
+    samples: list[dict[str, Any]] = []
+    for sample in read_json_lines(state_directory / PROGRESS_FILE):
+        # A restarted silo replays older records, which would appear as a burst of new steps.
+        if not samples or sample["step"] >= samples[-1]["step"]:
+            samples.append(sample)
     if len(samples) < 2:
         return [create_note("Too few steps have been committed.")]
     is_long_run = samples[-1]["time"] - samples[0]["time"] > 600
@@ -155,7 +159,7 @@ def _create_throughput(state_directory: Path) -> list[Element]:
     rates = []
     for (start, first_step), (end, last_step) in itertools.pairwise(steps):
         if end > start:
-            rate = 60 * max(0, last_step - first_step) / ((end - start) * unit_seconds)
+            rate = 60 * (last_step - first_step) / ((end - start) * unit_seconds)
             rates += [(start, rate), (end, rate)]
     x_label = f"{unit_name} since {_format_time(samples[0]['time'])} UTC"
     return [
