@@ -84,6 +84,8 @@ if __name__ == "__main__":
         identity_directory = Path(sys.argv[sys.argv.index("--identity") + 1])
         install_pause_points(control_directory, identity_directory.name)
     elif role == "orchestrator":
-        lateness.MIN_TIMEOUT_SECONDS = 0.4  # Parallel tests delay a process by tenths of a second.
+        # Parallel tests delay a process by tenths of a second. simulation/test_pauses.py tests the
+        # default.
+        lateness.MIN_TIMEOUT_SECONDS = 0.4
         install_plan_override(control_directory)
     sys.exit(run_node(*sys.argv[1:]))

@@ -1,7 +1,7 @@
 """The real straggler policy on a simulated clock, with silos reduced to their timing.
 
-A step is 65% silo work, 5% the upload after Done, 20% server work and 10% the commit. A retry has
-no material in advance, which adds a quarter of a step and two round trips.
+A step is silo work (65% by default), 5% the upload after Done, server work, and 10% the commit. A
+retry has no material in advance, which adds a quarter of a step and two round trips.
 """
 
 import asyncio
@@ -23,6 +23,9 @@ from simulation.runtime import SimulatedLoop
 
 TABLE_SIZES = [6000 // rank for rank in range(1, 7)]
 NAMES = [f"bank-{index}" for index in range(len(TABLE_SIZES))]
+BATCH_SIZE = 256
+VALIDATION_BATCH_COUNT = 90
+VALIDATION_SECONDS = 5.0
 
 
 @dataclass(frozen=True)
@@ -41,6 +44,7 @@ class Outcome:
     plans: list[list[int]] = field(default_factory=list)
     abort_reasons: list[str] = field(default_factory=list)
     awaited_seconds: dict[str, float] = field(default_factory=dict)
+    ping_count: int = 0
     final_debts: list[int] = field(default_factory=list)
 
     @property
@@ -73,9 +77,9 @@ class Replica:
         self._world = world
 
     def send(self, ping):
-        """The answer waits for up to a fifth of a step of computation."""
         world = self._world
-        busy_seconds = world.random.uniform(0, 0.2 * world.step_seconds)
+        world.outcome.ping_count += 1
+        busy_seconds = world.get_answer_seconds(self)
         self._reply(busy_seconds, self.pauses, world.policy.handle_message, self, messages.Pong())
 
     def release_record(self, index):
@@ -97,9 +101,13 @@ class World:
         self.random = Random(seed)
         self.loop = SimulatedLoop()
         self.on_attempt = lambda step, plan: None
+        self.silo_work_fraction = 0.65
+        self.validation_step = None
+        self.validation_answer_seconds = 0.0
+        self._validating_links = []
         self._pauses = pauses
-        self._outcome = Outcome()
-        training = SMALL_JOB["training"] | {"batch_size": 256, "steps": step_count}
+        self.outcome = Outcome()
+        training = SMALL_JOB["training"] | {"batch_size": BATCH_SIZE, "steps": step_count}
         training["straggler_policy"] = "defer" if remedy == "defer" else "wait"
         job = parse_job(tomli_w.dumps(SMALL_JOB | {"training": training}), "job")
         self._layout = RunLayout(job, TABLE_SIZES, 1)
@@ -109,6 +117,7 @@ class World:
         ]
         self._ledger = SimpleNamespace(record_count=1)
         silos = SimpleNamespace(names=NAMES, links=self._links, layout=self._layout)
+        silos.validation_counts = [VALIDATION_BATCH_COUNT * BATCH_SIZE // len(NAMES)] * len(NAMES)
         monitor = SimpleNamespace(record_event=lambda event, **fields: None)
         context = SimpleNamespace(silos=silos, ledger=self._ledger, monitor=monitor)
         self.policy = StragglerPolicy(context)
@@ -116,21 +125,27 @@ class World:
     def list_pauses(self, party):
         return [pause for pause in self._pauses if pause.party == party]
 
+    def get_answer_seconds(self, replica):
+        """In a step, the answer to a Ping waits for up to a fifth of a step of computation."""
+        if replica in self._validating_links:
+            return self.validation_answer_seconds
+        return self.random.uniform(0, 0.2 * self.step_seconds)
+
     def run(self) -> Outcome:
         for pause in self.list_pauses("orchestrator"):
             self.loop.call_at(pause.start_time, self.loop.select, pause.seconds)
         with asyncio.Runner(loop_factory=lambda: self.loop) as runner:
             runner.run(run_first(self._run_steps(), self.policy.run(), self._sample_status()))
-        return self._outcome
+        return self.outcome
 
     async def _sample_status(self):
         while True:
-            self._outcome.awaited_seconds |= self.policy.awaited_seconds
+            self.outcome.awaited_seconds |= self.policy.awaited_seconds
             await asyncio.sleep(0.1)
 
     async def _run_steps(self):
         """As in the orchestrator, the successor is planned when its parent begins."""
-        layout, outcome, position, plan = self._layout, self._outcome, Position(), None
+        layout, outcome, position, plan = self._layout, self.outcome, Position(), None
         while (step := position.step + 1) <= layout.job.training.steps:
             start_time, is_retry = self.loop.time(), plan is None
             plan = plan or self.policy.find_plan("step", position)
@@ -158,6 +173,22 @@ class World:
             outcome.commit_times.append(self.loop.time())
             outcome.plans.append(plan.row_counts)
             position, plan, outcome.final_debts = next_position, successor, debts
+            if step == self.validation_step:
+                await self._run_validation(position)
+                self._validating_links, plan = [], None
+
+    async def _run_validation(self, position):
+        while True:
+            plan, now = self.policy.find_plan("validation", position), self.loop.time()
+            self._validating_links = plan.links
+            end_time = max(get_finish_time(now, VALIDATION_SECONDS, s.pauses) for s in plan.links)
+            reason = await run_first(
+                asyncio.sleep(end_time - now),
+                self.policy.wait_for_remedy("validation", position, plan, plan.links),
+            )
+            if not reason:
+                return
+            self.outcome.abort_reasons.append(reason)
 
     async def _compute_step(self, plan, unfinished_links, is_retry):
         seconds, worker_pauses = self.step_seconds, self.list_pauses("worker")
@@ -167,7 +198,8 @@ class World:
             await asyncio.sleep(get_finish_time(now, work_seconds, pauses) - now)
 
         async def run_silo(link):
-            await run_work(self.random.uniform(0.3, 0.45) * seconds, link.pauses)
+            fraction = self.silo_work_fraction - self.random.uniform(0.2, 0.35)
+            await run_work(fraction * seconds, link.pauses)
             await run_work(0.0, worker_pauses if link.silo_index % 2 else [])
             await run_work(0.2 * seconds, link.pauses)
             unfinished_links.remove(link)
@@ -177,4 +209,4 @@ class World:
         if is_retry:
             await asyncio.sleep(0.25 * seconds + 2 * self.round_trip_seconds)
         await asyncio.gather(*map(run_silo, plan.links))
-        await run_work(0.2 * seconds, worker_pauses)
+        await run_work((0.85 - self.silo_work_fraction) * seconds, worker_pauses)

@@ -2,9 +2,10 @@
 
 from random import Random
 
+import numpy as np
 import pytest
 
-from simulation.pauses import NAMES, Pause, World
+from simulation.pauses import NAMES, VALIDATION_SECONDS, Pause, World
 
 # Step seconds, round-trip seconds, and the limit on the commit gap.
 ONE_HOST, REGIONAL = (0.08, 0.0002, 0.5), (0.3, 0.02, 1.0)
@@ -56,6 +57,47 @@ def test_no_abort_and_no_blame_unless_a_silo_is_late(remedy, network, party):
     outcome = simulate_pauses(remedy, network, pauses)
     assert outcome.abort_reasons == []
     assert outcome.awaited_seconds == {}
+
+
+@each_remedy
+def test_gap_is_under_three_steps_when_the_silos_finish_late(remedy):
+    for index in range(20):
+        world = World(remedy, 0.15, 0.0002, 30, [Pause(NAMES[0], (8 + index / 20) * 0.15, 0.7)])
+        world.silo_work_fraction = 0.85
+        assert world.run().longest_gap_seconds < 3 * 0.15, index
+
+
+@each_remedy
+@pytest.mark.parametrize(("pause_seconds", "is_late"), [(0.06, False), (0.2, True)])
+def test_minimum_timeout_tolerates_a_scheduling_delay(remedy, pause_seconds, is_late):
+    """The real-process tests raise the minimum timeout, so the default is tested here."""
+    for index in range(10):
+        pause = Pause(NAMES[0], 0.2 + 0.001 * index, pause_seconds)
+        outcome = World(remedy, 0.01, 0.0002, 100, [pause]).run()
+        assert outcome.abort_reasons == [f"late: {NAMES[0]}"] * is_late
+
+
+def simulate_validation(pauses):
+    """In the validation, a participant answers in 0.39 s, the longest delay measured in one."""
+    world = World("replica", *ONE_HOST[:2], 60, pauses)
+    world.validation_step, world.validation_answer_seconds = 20, 0.39
+    return world.run()
+
+
+def test_slow_answers_in_a_validation_cause_no_abort_and_no_blame():
+    outcome = simulate_validation([])
+    assert outcome.abort_reasons == []
+    assert outcome.awaited_seconds == {}
+
+
+def test_pause_in_a_validation_moves_it_to_the_replica():
+    assert simulate_validation([Pause(NAMES[0], 3, 4)]).abort_reasons == [f"late: {NAMES[0]}"]
+
+
+def test_slow_answers_in_a_validation_do_not_raise_the_timeout_of_later_steps():
+    outcome = simulate_validation([Pause(NAMES[0], 2.5 + VALIDATION_SECONDS)])
+    assert outcome.abort_reasons == [f"late: {NAMES[0]}"]
+    assert np.diff(outcome.commit_times[20:]).max() < ONE_HOST[2]
 
 
 @each_network
