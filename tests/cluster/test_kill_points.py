@@ -20,6 +20,15 @@ SERVER_WRITES = [
     *(f"record {kind}" for kind in KINDS),
     *("payload following step", "fsync", "prune_index", "removal"),
 ]
+SUMS = ("server", "silo")
+SEEDS = [f"Contribution {name} seed" for name in SUMS]
+HALVES = [[f"Contribution {name} half {index}" for name in SUMS] for index in range(2)]
+PARTIAL_SUMS = [f"PartialSum {name} half {index}" for name in SUMS for index in range(2)]
+OPENINGS = [
+    *(f"Opening {name} part {index}" for name in ("released", "gradient") for index in range(2)),
+    *(f"Opening {name} part 0" for name in ("state", "verdict")),
+]
+TASK_MESSAGES = ["Assignment", "TaskSeed", "TaskWords"]
 # Each test kills at every point that occurs. These points must be among them.
 EXPECTED_OPERATIONS = {
     ("orchestrator", "store"): [*SERVER_WRITES, "mark step"],
@@ -32,19 +41,41 @@ EXPECTED_OPERATIONS = {
     ("orchestrator", "send"): [
         "Propose",
         "Announce",
-        "Opening",
+        *OPENINGS,
         "ChainCommit",
         "Release",
         "Finish",
     ],
-    ("orchestrator", "receive"): ["Accept", "Done", "Opening", "ChainAcknowledgement", "Applied"],
-    ("helper", "send"): ["Accept", "Opening", "ChainAcknowledgement", "ChainSummary", "Release"],
-    ("helper", "receive"): ["Propose", "Begin", "Opening", "ChainCommit", "ChainSynchronized"],
-    ("orchestrator/worker-0", "send"): ["TaskWords", "PartialSum"],
-    ("orchestrator/worker-0", "receive"): ["Assignment", "TaskSeed", "TaskWords", "Contribution"],
-    ("helper/worker-0", "send"): ["TaskWords", "PartialSum"],
-    ("helper/worker-0", "receive"): ["Assignment", "TaskSeed", "TaskWords", "Contribution"],
-    ("bank-000", "send"): ["SiloHello", "TaskSeed", "Contribution", "Done", "Applied"],
+    ("orchestrator", "receive"): [
+        "Accept",
+        "Done",
+        *PARTIAL_SUMS,
+        *OPENINGS,
+        "ChainAcknowledgement",
+        "Applied",
+    ],
+    ("helper", "send"): ["Accept", *OPENINGS, "ChainAcknowledgement", "ChainSummary", "Release"],
+    ("helper", "receive"): [
+        "Propose",
+        "Begin",
+        *PARTIAL_SUMS,
+        *OPENINGS,
+        "ChainCommit",
+        "ChainSynchronized",
+    ],
+    ("orchestrator/worker-0", "send"): ["TaskWords", *PARTIAL_SUMS],
+    ("orchestrator/worker-0", "receive"): [*TASK_MESSAGES, *SEEDS, *HALVES[0]],
+    ("helper/worker-0", "send"): ["TaskWords", *PARTIAL_SUMS],
+    ("helper/worker-0", "receive"): [*TASK_MESSAGES, *SEEDS, *HALVES[1]],
+    ("bank-000", "send"): [
+        "SiloHello",
+        "TaskSeed",
+        *SEEDS,
+        *HALVES[0],
+        *HALVES[1],
+        "Done",
+        "Applied",
+    ],
     ("bank-000", "receive"): ["Welcome", "Announce", "TaskWords", "Release"],
 }
 

@@ -16,6 +16,7 @@ from typing import Any
 
 from duotrain.commit.record import compute_record_hash
 from duotrain.net.connection import Connection
+from duotrain.nodes import messages
 from duotrain.nodes.monitor import Monitor
 from fault_injection.control import Control
 
@@ -31,6 +32,19 @@ MESSAGE_FIELDS: dict[str, Callable[[Any], dict[str, Any]]] = {
     "Assignment": lambda message: {"attempt": message.attempt_id.hex(), "routes": message.routes},
     "Done": lambda message: {"attempt": message.attempt_id.hex()},
 }
+
+
+def describe_message(message: Any) -> str:
+    """Return the message's name in a point. Each part of a sum or an opening has its own."""
+    name = type(message).__name__
+    match message:
+        case messages.Contribution() if message.seed:
+            return f"{name} {message.name.name.lower()} seed"
+        case messages.Contribution() | messages.PartialSum():
+            return f"{name} {message.name.name.lower()} half {message.half_index}"
+        case messages.Opening():
+            return f"{name} {message.name} part {message.part_index}"
+    return name
 
 
 def wrap_function(owner: object, name: str) -> Callable[[Callable[..., Any]], None]:
@@ -90,14 +104,14 @@ class Hooks:
         @wrap_function(Connection, "send")
         def send(original, connection, message, *arrays):
             name = type(message).__name__
-            with self._surround_with_points(f"send {name}"):
+            with self._surround_with_points(f"send {describe_message(message)}"):
                 if name in MESSAGE_FIELDS:
                     self._record_event("send", type=name, **MESSAGE_FIELDS[name](message))
                 original(connection, message, *arrays)
 
         @wrap_function(Connection, "deliver_message")
         def deliver_message(original, connection, message, payload):
-            with self._surround_with_points(f"receive {type(message).__name__}"):
+            with self._surround_with_points(f"receive {describe_message(message)}"):
                 original(connection, message, payload)
 
         @wrap_function(Connection, "handle_close")

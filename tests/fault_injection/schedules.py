@@ -64,7 +64,13 @@ class RandomFaults:
 
     def _kill_at_point(self) -> Iterator[None]:
         operation = self._generator.choice(
-            ["store record *", "send Chain[CAS]*", "receive Chain[CARP]*", "* Release", "* Opening"]
+            [
+                "store record *",
+                "send Chain[CAS]*",
+                "receive Chain[CARP]*",
+                "* Release",
+                "* Opening *",
+            ]
         )
         timing = self._generator.choice(["before", "after"])
         self._run.control.add_kill(self._generator.choice(SERVER_NAMES), f"{timing} {operation}")
