@@ -59,3 +59,5 @@ They cannot show a missing fsync, since a kill keeps the page cache.
 5. A worker always reports `committed_step` 0.
 6. `storage.md` omitted `status.json`, `process.lock` and the head's `rewind_hash`, and did not say
    that the head is a map. The checker's first parser failed on that.
+
+All six are fixed; [run-end.md](run-end.md) covers the first three.

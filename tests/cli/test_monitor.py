@@ -46,6 +46,7 @@ def test_status_names_late_parties_and_the_log_records_the_stall(tmp_path, monke
     monkeypatch.setattr(monitor_module, "MIN_STALL_SECONDS", 0)
 
     def wait_for_two_banks(monitor):
+        monitor.set_state("training")
         monitor.record_commit(1)
         monitor.set_state("waiting", ["beta"])
         first_start = monitor.get_status().waiting_since["beta"]

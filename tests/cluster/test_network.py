@@ -132,7 +132,7 @@ def test_second_copy_in_the_same_state_directory_is_refused(workspace):
         run.advance_to(3)
         flags = {name: {"state-dir": run.get_state_directory(name)} for name in run.nodes}
         for copy_name in [run.start_copy(name, **flags[name]) for name in flags]:
-            assert "is using the state directory" in run.wait_for_failure(copy_name)
+            assert "is in use by another node" in run.wait_for_failure(copy_name)
         run.finish_and_verify()
 
 

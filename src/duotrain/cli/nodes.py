@@ -27,7 +27,7 @@ from duotrain.config.job import load_job
 from duotrain.errors import ConfigError, DuotrainError
 from duotrain.net.identity import load_identity
 from duotrain.nodes.monitor import Monitor
-from duotrain.nodes.options import NodeOptions
+from duotrain.nodes.options import DEFAULT_LINGER_SECONDS, NodeOptions
 from duotrain.ring.allocator import tune_allocator
 from duotrain.training.schedule import get_stop_step
 
@@ -53,6 +53,15 @@ MetricsOption = Annotated[
         help="Serve /metrics and /health. A port alone listens on 127.0.0.1.",
     ),
 ]
+LingerOption = Annotated[
+    float,
+    Option(
+        "--linger",
+        min=0,
+        metavar="SECONDS",
+        help="After the run has ended, how long to wait for a late node.",
+    ),
+]
 
 
 def start_orchestrator(
@@ -62,13 +71,16 @@ def start_orchestrator(
     identity: IdentityOption,
     state_directory: StateDirectoryOption,
     steps: StepsOption = None,
+    linger: LingerOption = DEFAULT_LINGER_SECONDS,
     bind: BindOption = None,
     metrics: MetricsOption = None,
 ) -> None:
     """Run the coordinator of the orchestrator, the server that sequences steps."""
     from duotrain.nodes.coordinator import run_coordinator
 
-    options = _load_options(job, consortium, identity, state_directory, bind, metrics, steps)
+    options = _load_options(
+        job, consortium, identity, state_directory, bind, metrics, steps, linger
+    )
     _check_role(options, "orchestrator")
     _run_node(options, "orchestrator", lambda monitor: run_coordinator(options, 0, monitor))
 
@@ -79,13 +91,14 @@ def start_helper(
     consortium: ConsortiumOption = DEFAULT_CONSORTIUM,
     identity: IdentityOption,
     state_directory: StateDirectoryOption,
+    linger: LingerOption = DEFAULT_LINGER_SECONDS,
     bind: BindOption = None,
     metrics: MetricsOption = None,
 ) -> None:
     """Run the coordinator of the helper, the second server."""
     from duotrain.nodes.coordinator import run_coordinator
 
-    options = _load_options(job, consortium, identity, state_directory, bind, metrics)
+    options = _load_options(job, consortium, identity, state_directory, bind, metrics, None, linger)
     _check_role(options, "helper")
     _run_node(options, "helper", lambda monitor: run_coordinator(options, 1, monitor))
 
@@ -153,6 +166,7 @@ def _load_options(
     bind: str | None,
     metrics: str | None,
     stop_step: int | None = None,
+    linger_seconds: float = DEFAULT_LINGER_SECONDS,
 ) -> NodeOptions:
     return NodeOptions(
         job=load_job(job_path),
@@ -162,6 +176,7 @@ def _load_options(
         bind=None if bind is None else parse_address(bind),
         stop_step=stop_step,
         metrics_address=None if metrics is None else _parse_metrics_address(metrics),
+        linger_seconds=linger_seconds,
     )
 
 

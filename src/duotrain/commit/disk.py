@@ -9,11 +9,11 @@ from duotrain.commit.rewind import read_rewind_hash
 
 
 class ServerDisk:
-    """A server's state directory, locked until `unlock`."""
+    """A server's state directory, locked until `unlock` unless `is_locked` by the caller."""
 
-    def __init__(self, state_directory: Path) -> None:
+    def __init__(self, state_directory: Path, is_locked: bool = False) -> None:
         self.state_directory = state_directory
-        self._lock = DirectoryLock(state_directory)
+        self._lock = None if is_locked else DirectoryLock(state_directory)
         self.database = ChainDatabase(state_directory)
         self.payloads = PayloadFiles(state_directory)
 
@@ -27,4 +27,5 @@ class ServerDisk:
             set_aside(self.state_directory, [self.payloads.directory, *self.database.paths])
 
     def unlock(self) -> None:
-        self._lock.release()
+        if self._lock is not None:
+            self._lock.release()

@@ -57,13 +57,17 @@ def find_current_slot(file_content: bytes) -> HeadSlot | None:
 
 
 class SiloDisk:
-    """A silo's state directory, locked until `close`. The simulation substitutes this class."""
+    """A silo's state directory, locked until `close` unless `is_locked` by the caller.
 
-    def __init__(self, state_directory: Path) -> None:
+    The simulation substitutes this class.
+    """
+
+    def __init__(self, state_directory: Path, is_locked: bool = False) -> None:
         self._state_directory = state_directory
         self._path = state_directory / HEAD_FILE_NAME
         with ExitStack() as cleanup, translate_os_errors(self._path):
-            cleanup.callback(DirectoryLock(state_directory).release)
+            if not is_locked:
+                cleanup.callback(DirectoryLock(state_directory).release)
             self._descriptor = os.open(self._path, os.O_RDWR | os.O_CREAT, 0o600)
             cleanup.callback(os.close, self._descriptor)
             os.fsync(self._descriptor)

@@ -48,7 +48,7 @@ class Node:
 
 
 class Supervisor:
-    """Owns `nodes` and keeps `processes_path` up to date."""
+    """Owns `nodes` and keeps `processes_path` up to date. The first node is the orchestrator."""
 
     def __init__(self, nodes: Sequence[Node], processes_path: Path) -> None:
         self.nodes = nodes
@@ -137,7 +137,8 @@ class Supervisor:
         status = read_node_status(node.state_directory) if process.returncode == 0 else None
         if status and status.process_id == process.pid and status.state == "finished":
             node.finished_at = time.monotonic()
-            node.crash_count += 1
+            # Other nodes may finish repeatedly while the orchestrator waits for a late one.
+            node.crash_count += node is self.nodes[0]
         elif -process.returncode in (0, signal.SIGKILL, signal.SIGTERM, signal.SIGINT):
             node.kill_count += 1
         else:

@@ -7,8 +7,10 @@ present their heads again.
 
 import asyncio
 import contextlib
+import functools
 from typing import Any, cast
 
+from duotrain.commit.disk import ServerDisk
 from duotrain.commit.errors import DiskFullError, SessionError
 from duotrain.commit.fingerprints import FingerprintLog
 from duotrain.commit.ledger import Ledger
@@ -23,17 +25,21 @@ from duotrain.nodes.disk_space import retry_while_disk_is_full, wait_for_disk_sp
 from duotrain.nodes.execution import ServerContext
 from duotrain.nodes.failures import RunHalted
 from duotrain.nodes.helper import Helper
-from duotrain.nodes.links import ExclusiveLink, open_endpoint
+from duotrain.nodes.links import SILENCE_TICK_SECONDS, ExclusiveLink, open_endpoint
 from duotrain.nodes.mailbox import Mailboxes
 from duotrain.nodes.monitor import Monitor
 from duotrain.nodes.options import NodeOptions
 from duotrain.nodes.orchestrator import Orchestrator
+from duotrain.nodes.shutdown import Shutdown
 from duotrain.nodes.silo_feed import ReleaseSource
 from duotrain.nodes.silo_registry import SiloRegistry
+from duotrain.nodes.wait_report import RECONNECTION_GRACE_SECONDS
 from duotrain.nodes.worker_pool import WorkerPool
 from duotrain.ring.types import Words
 from duotrain.training.model import SplitModel
 from duotrain.training.schedule import get_stop_step
+
+PROGRESS_INTERVAL_SECONDS = 0.5
 
 
 async def run_coordinator(options: NodeOptions, server_index: int, monitor: Monitor) -> None:
@@ -43,9 +49,12 @@ async def run_coordinator(options: NodeOptions, server_index: int, monitor: Moni
     get_stop_step(options.job, options.stop_step)
     model, job_hash = options.create_model(), get_job_hash(options.job)
     state_directory, storage_key = options.state_directory, options.identity.storage_key
+    open_disk = functools.partial(ServerDisk, is_locked=True)
     ledger = await retry_while_disk_is_full(
         monitor,
-        lambda: Ledger(state_directory, job_hash, storage_key, server_index, record_recovery),
+        lambda: Ledger(
+            state_directory, job_hash, storage_key, server_index, record_recovery, open_disk
+        ),
     )
     with contextlib.closing(ledger):
         async with open_endpoint(options, monitor) as endpoint:
@@ -76,6 +85,9 @@ class Coordinator:
         self._peer = ExclusiveLink(self._other_server.name)
         worker_count = len(self._server.workers)
         self._workers = WorkerPool(self._server.name, worker_count, self._mailboxes, self._changes)
+        self._shutdown = Shutdown(
+            options, server_index, ledger, self._peer, self._workers, self._changes, monitor
+        )
         self._silos: SiloRegistry | None = None
         self._silo_connections: set[Connection] = set()
         self._fatal_error: asyncio.Future[None] = asyncio.get_running_loop().create_future()
@@ -86,11 +98,23 @@ class Coordinator:
         )
         await self._endpoint.listen(self._options.bind or self._server.address, roles, self._accept)
         try:
-            await run_first(self._fatal_error, self._run_sessions())
+            loops = self._run_sessions(), self._check_links(), self._report_progress()
+            await run_first(self._fatal_error, self._shutdown.run(), *loops)
         except (RangeError, RunHalted) as error:
             self._broadcast(messages.Finish(str(error)))
             raise
-        self._broadcast(messages.Finish())
+
+    async def _check_links(self) -> None:
+        while True:
+            await asyncio.sleep(SILENCE_TICK_SECONDS)
+            for link in self._peer, *self._workers.links:
+                link.check_silence()
+
+    async def _report_progress(self) -> None:
+        while True:
+            await asyncio.sleep(PROGRESS_INTERVAL_SECONDS)
+            if self._silos is not None and not self._shutdown.has_ended:
+                self._workers.report_progress(self._monitor.committed_step)
 
     def _broadcast(self, message: messages.Finish) -> None:
         self._peer.send(message)
@@ -115,10 +139,12 @@ class Coordinator:
 
     async def _serve_silo(self, connection: Connection) -> None:
         self._silo_connections.add(connection)
+        self._shutdown.add_replica(connection)
         try:
-            is_in_session = self._changes.wait_until(lambda: self._silos is not None)
-            await run_first(is_in_session, connection.wait_closed())
-            if self._silos is not None and not connection.is_closed:
+            await run_first(self._wait_for_session(connection), connection.wait_closed())
+            if self._shutdown.has_model(connection.hello):
+                self._shutdown.finish_replica(connection)
+            elif self._silos is not None and not connection.is_closed:
                 await self._silos.serve_silo(connection)
         except SessionError:
             connection.close()
@@ -129,13 +155,26 @@ class Coordinator:
         finally:
             self._silo_connections.discard(connection)
 
+    async def _wait_for_session(self, silo: Connection) -> None:
+        """Meanwhile, tell the silo that this server waits for the other."""
+
+        def can_answer() -> bool:
+            return self._silos is not None or self._shutdown.has_model(silo.hello)
+
+        grace_period = asyncio.sleep(RECONNECTION_GRACE_SECONDS)
+        await run_first(self._changes.wait_until(can_answer), grace_period)
+        if not can_answer():
+            silo.send(messages.Waiting([self._other_server.name]))
+            await self._changes.wait_until(can_answer)
+            silo.send(messages.Waiting([]))
+
     async def _run_sessions(self) -> None:
         while True:
-            self._monitor.set_state("connecting", [self._other_server.name])
+            if not self._shutdown.has_ended:
+                self._monitor.set_state("connecting", [self._other_server.name])
             connection = await self._get_peer_connection()
             try:
-                if await self._run_session(connection):
-                    return
+                await self._run_session(connection)
             except SessionError as error:
                 self._monitor.record_event("abort", reason=str(error))
             except DiskFullError as error:
@@ -161,11 +200,11 @@ class Coordinator:
             )
         return self._peer.connection
 
-    async def _run_session(self, connection: Connection) -> bool:
-        """Return whether the run has finished."""
+    async def _run_session(self, connection: Connection) -> None:
+        self._shutdown.begin_session()
         session = self._ledger.open_session(connection.send)
         inbox: asyncio.Queue[Any] = asyncio.Queue()
-        finish: asyncio.Future[bool] = asyncio.get_running_loop().create_future()
+        halt: asyncio.Future[None] = asyncio.get_running_loop().create_future()
 
         def handle_message(message: Any, payload: Words) -> None:
             if isinstance(message, LEDGER_MESSAGE_TYPES):
@@ -173,29 +212,31 @@ class Coordinator:
             elif isinstance(message, messages.Opening):
                 key = "opening", message.name, message.part_index
                 self._mailboxes.put(message.attempt_id, key, (message.seed_hash, payload))
-            elif not isinstance(message, messages.Finish):
+            elif not isinstance(message, messages.Finish | messages.RunEnded):
                 inbox.put_nowait(message)
-            elif message.reason is not None and not finish.done():
-                finish.set_exception(RunHalted(message.reason))
-            elif not finish.done():
-                finish.set_result(True)
+            elif isinstance(message, messages.RunEnded) or message.reason is None:
+                self._shutdown.handle_peer_message(message)
+            elif not halt.done():
+                halt.set_exception(RunHalted(message.reason))
 
         self._peer.set_handler(connection, handle_message)
         try:
             work = self._run_attempts(connection, inbox)
-            endings = finish, work, session.wait_for_failure(), connection.wait_closed()
-            return bool(await run_first(*endings))
+            await run_first(halt, work, session.wait_for_failure(), connection.wait_closed())
         finally:
             session.close()
 
-    async def _run_attempts(self, connection: Connection, inbox: asyncio.Queue[Any]) -> bool:
+    async def _run_attempts(self, connection: Connection, inbox: asyncio.Queue[Any]) -> None:
         self._monitor.set_state("recovering", [self._other_server.name])
         await self._ledger.synchronize()
+        self._shutdown.record_synchronization()
         if (head := self._ledger.head) is not None:
             self._monitor.record_commit(head.step)
         storage_key = self._options.identity.storage_key
         source = ReleaseSource(self._ledger, storage_key, self._server_index)
-        self._silos = SiloRegistry(self._options, source, self._changes)
+        self._silos = silos = SiloRegistry(self._options, source, self._changes)
+        if head and head.kind == "export" and head.step == self._options.job.training.steps:
+            silos.allow_early_welcome()
         self._changes.notify()
         context = ServerContext(
             self._model,
@@ -211,8 +252,14 @@ class Coordinator:
             self._monitor,
             {},
         )
+        if not self._shutdown.has_ended:
+            has_ended = self._changes.wait_until(lambda: self._shutdown.has_ended)
+            await run_first(self._run_role(context, inbox), has_ended)
+        await self._shutdown.serve_session(silos)
+
+    async def _run_role(self, context: ServerContext, inbox: asyncio.Queue[Any]) -> None:
         if self._server_index == 0:
-            await Orchestrator(context, inbox, self._options).run()
+            orchestrator = Orchestrator(context, inbox, self._options, self._peer)
+            self._shutdown.record_end(await orchestrator.run())
         else:
-            await Helper(context, inbox).run()
-        return True
+            await Helper(context, inbox, self._peer).run()

@@ -11,8 +11,10 @@ from duotrain.commit.errors import SessionError
 from duotrain.concurrency import run_first
 from duotrain.nodes import messages
 from duotrain.nodes.execution import Execution, ServerContext
+from duotrain.nodes.links import SILENCE_TICK_SECONDS, ExclusiveLink
 from duotrain.nodes.messages import NONCE_BYTES
 from duotrain.nodes.silo_feed import SiloLink
+from duotrain.nodes.wait_report import WaitForwarder
 
 
 @dataclasses.dataclass
@@ -25,7 +27,10 @@ class Proposal:
 class Helper:
     """The helper never abandons an attempt itself: the orchestrator may have committed it."""
 
-    def __init__(self, context: ServerContext, inbox: asyncio.Queue[Any]) -> None:
+    def __init__(
+        self, context: ServerContext, inbox: asyncio.Queue[Any], peer_link: ExclusiveLink
+    ) -> None:
+        self._peer_link = peer_link
         self._context = context
         self._inbox = inbox
         self._proposals: dict[bytes, Proposal] = {}
@@ -37,7 +42,7 @@ class Helper:
 
     async def run(self) -> None:
         try:
-            await run_first(self._error, self._follow_orchestrator(), self._report_missing())
+            await run_first(self._error, self._follow_orchestrator(), self._report_status())
         finally:
             for proposal in self._proposals.values():
                 proposal.task.cancel()
@@ -50,18 +55,22 @@ class Helper:
     def _get_missing_names(self) -> list[str]:
         return self._context.workers.get_missing_names() + self._context.silos.get_unseen_names()
 
-    def _report_status(self) -> None:
-        names = self._get_missing_names() or self._awaited_by_orchestrator
-        self._context.monitor.set_state("waiting" if names else "training", names)
-
-    async def _report_missing(self) -> None:
+    async def _report_status(self) -> None:
+        """The orchestrator decides who is named. Only its own silence is reported from here."""
         context = self._context
+        orchestrator_forwarder, silo_forwarder = WaitForwarder(), WaitForwarder()
         while True:
-            names = self._get_missing_names()
-            context.peer.send(messages.Waiting(names))
-            self._report_status()
-            await asyncio.sleep(0.1)
-            await context.changes.wait_until(lambda: self._get_missing_names() != names)  # noqa: B023
+            missing_names = context.workers.get_down_names() + context.silos.get_unseen_names()
+            orchestrator_forwarder.send_names(missing_names, [context.peer])
+            silent_names = [context.peer.peer_name] if self._peer_link.is_silent else []
+            if silent_names or silo_forwarder.sent_names:
+                connections = [link.connection for link in context.silos.iterate_links()]
+                silo_forwarder.send_names(silent_names, connections)
+            if names := silent_names or self._awaited_by_orchestrator:
+                context.monitor.set_state("waiting", names)
+            else:
+                context.monitor.set_state("recovering" if missing_names else "training")
+            await asyncio.sleep(SILENCE_TICK_SECONDS)
 
     async def _follow_orchestrator(self) -> None:
         while True:
@@ -73,7 +82,6 @@ class Helper:
                     self._proposals[attempt.id] = proposal
                 case messages.Waiting(names):
                     self._awaited_by_orchestrator = names
-                    self._report_status()
                 case messages.Begin(attempt_id, head_hash):
                     self._proposals[attempt_id[:NONCE_BYTES]].head_hash.set_result(head_hash)
                 case messages.Close(attempt_id) if attempt_id[:NONCE_BYTES] in self._proposals:

@@ -15,6 +15,9 @@ from duotrain.nodes.options import NodeOptions
 from duotrain.ring.types import Words
 
 PING_TIMEOUT_SECONDS = 1.0
+SILENCE_TICK_SECONDS = 0.1
+PING_AFTER_TICKS = 2
+SILENT_AFTER_TICKS = 6
 
 
 @contextlib.asynccontextmanager
@@ -65,6 +68,31 @@ class ExclusiveLink:
         self._description = description
         self._has_answered = asyncio.Event()
         self._lock = asyncio.Lock()
+        self._observation: tuple[Connection, int] | None = None
+        self._silent_ticks = 0
+
+    @property
+    def is_connected(self) -> bool:
+        return self.connection is not None and not self.connection.is_closed
+
+    @property
+    def is_silent(self) -> bool:
+        """Whether the party is connected but has left a Ping unanswered, as a paused one does."""
+        return self._silent_ticks >= SILENT_AFTER_TICKS
+
+    def check_silence(self) -> None:
+        """Run one tick. Counting ticks makes this process's own pause count as one.
+
+        Any received byte ends the silence, so a link that is in use carries no Ping.
+        """
+        if self.connection is None or self.connection.is_closed:
+            self._observation, self._silent_ticks = None, 0
+            return
+        observation = self.connection, self.connection.bytes_received
+        self._silent_ticks = self._silent_ticks + 1 if observation == self._observation else 0
+        self._observation = observation
+        if self._silent_ticks == PING_AFTER_TICKS:
+            self.connection.send(Ping())
 
     async def claim(self, connection: Connection) -> bool:
         """Adopt connection and return True, or refuse it."""

@@ -71,13 +71,15 @@ class WorkerHello(_Message, frozen=True):
 
 
 class SiloHello(_Message, frozen=True):
-    """A silo to each coordinator. table_digest is keyed with a secret of the silo."""
+    """A silo to each coordinator. table_digest is keyed with a secret of the silo. export_hash is
+    the hash of the record whose model the silo's files are known to hold, or empty."""
 
     replica_index: int
     row_count: int
     validation_row_count: int
     table_digest: bytes
     head: SiloHead | None
+    export_hash: bytes = b""
 
 
 class RouteHello(_Message, frozen=True):
@@ -119,9 +121,18 @@ class Failure(_Message, frozen=True):
 
 
 class Finish(_Message, frozen=True):
-    """The run has ended, with an error if reason is set. Away from the orchestrator."""
+    """Exit, with an error if reason is set. Away from the orchestrator."""
 
     reason: str | None = None
+
+
+class RunEnded(_Message, frozen=True):
+    """Every silo has the export with record_hash. Unless is_final, a later --steps may resume the
+    run. Between the coordinators and to workers, which send it back as an acknowledgement."""
+
+    record_hash: bytes
+    step: int
+    is_final: bool
 
 
 # Between the coordinators
@@ -157,8 +168,8 @@ class Opening(_Message, frozen=True):
 
 
 class Waiting(_Message, frozen=True):
-    """Helper to orchestrator: the parties without which it cannot accept a proposal.
-    Orchestrator to helper and silos: the parties that training waits for."""
+    """Helper to orchestrator: its workers that are down, and the silos that have not connected.
+    Orchestrator to helper, and either to silos: the parties that training waits for."""
 
     names: list[str]
 
@@ -170,6 +181,12 @@ class WorkerState(_Message, frozen=True):
     """Worker to coordinator: whether it is connected to its twin."""
 
     is_paired: bool
+
+
+class Progress(_Message, frozen=True):
+    """Coordinator to worker, for its status: the last step that both servers hold."""
+
+    committed_step: int
 
 
 class Assignment(_Message, frozen=True):
@@ -267,7 +284,7 @@ class Contribution(_Message, frozen=True):
 
 
 class Welcome(_Message, frozen=True):
-    """Coordinator to silo, once every silo has connected."""
+    """Coordinator to silo, once every silo has connected or the run has ended."""
 
     table_sizes: list[int]
     worker_count: int
@@ -314,9 +331,9 @@ class Done(_Message, frozen=True):
 
 Message = (
     PeerHello | WorkerHello | SiloHello | RouteHello
-    | Ping | Pong | Announce | Close | Failure | Finish
+    | Ping | Pong | Announce | Close | Failure | Finish | RunEnded
     | Propose | Accept | Begin | Opening | Waiting | LedgerMessage
-    | WorkerState | Assignment | Weights | TaskInput | TaskOutput | PartialSum | Traffic
+    | WorkerState | Progress | Assignment | Weights | TaskInput | TaskOutput | PartialSum | Traffic
     | TaskSeed | Material | TaskWords | Contribution
     | Welcome | Subscribe | ReleasedHalf | Release | Applied | Done
 )  # fmt: skip

@@ -8,7 +8,6 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
-import fcntl
 import os
 import sys
 import threading
@@ -21,7 +20,8 @@ from typing import TYPE_CHECKING, Any, Self
 
 import msgspec
 
-from duotrain.errors import DuotrainError, StorageError
+from duotrain.commit.files import DirectoryLock, sync_path, translate_os_errors
+from duotrain.errors import DuotrainError
 from duotrain.nodes.status_files import (
     EVENTS_FILE,
     PROGRESS_FILE,
@@ -37,7 +37,6 @@ from duotrain.nodes.status_files import (
 if TYPE_CHECKING:
     from duotrain.config.consortium import Address
 
-LOCK_FILE = "process.lock"
 HEARTBEAT_INTERVAL_SECONDS = 5.0
 RATE_WINDOW_STEPS = 100
 FIRST_WAIT_EVENT_SECONDS = 2.0
@@ -48,7 +47,10 @@ _STEADY_STATES = ("training", "waiting")
 
 
 class Monitor:
-    """The observable state of one node process. `async with monitor:` publishes it."""
+    """The observable state of one node process.
+
+    `async with monitor:` locks the state directory for the whole node, and publishes the state.
+    """
 
     def __init__(
         self,
@@ -74,8 +76,9 @@ class Monitor:
         self._detail = ""
         self._waiting_since: dict[str, float] = {}
         self._next_wait_event_seconds = FIRST_WAIT_EVENT_SECONDS
-        self._committed_step = 0
-        self._commit_times: deque[float] = deque(maxlen=RATE_WINDOW_STEPS + 1)
+        self.committed_step = 0
+        self._commit_times: deque[tuple[float, int]] = deque(maxlen=RATE_WINDOW_STEPS + 1)
+        self._has_trained = False
         self._child_process_ids: list[int] = []
         self._queues: dict[str, deque[dict[str, Any]]] = {
             name: deque(maxlen=MAX_QUEUED_ENTRIES)
@@ -90,9 +93,12 @@ class Monitor:
 
     async def __aenter__(self) -> Self:
         with contextlib.ExitStack() as resources:
-            resources.callback(os.close, _lock_state_directory(self.state_directory))
+            with translate_os_errors(self.state_directory):
+                self.state_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+                sync_path(self.state_directory.parent)
+            resources.callback(DirectoryLock(self.state_directory).release)
             if previous_status := read_node_status(self.state_directory):
-                self._committed_step = previous_status.committed_step
+                self.committed_step = previous_status.committed_step
             if self._metrics_address is not None:
                 from duotrain.nodes.metrics_server import serve_metrics
 
@@ -136,7 +142,8 @@ class Monitor:
 
         `waited_seconds` backdates the wait for a party that is new in `waiting_for`.
 
-        Once this process has seen a commit, a party that leaves `waiting_for` is logged as a stall.
+        Once a step has committed while this process was training, and so after its start-up, a
+        party that leaves `waiting_for` is logged as a stall.
         """
         now = time.time()
         previous_state, self._state, self._detail = self._state, state, detail
@@ -145,7 +152,7 @@ class Monitor:
             name: previous_waits.get(name, now - (waited_seconds or {}).get(name, 0.0))
             for name in waiting_for
         }
-        for name, since in previous_waits.items() if self._commit_times else ():
+        for name, since in previous_waits.items() if self._has_trained else ():
             if name not in self._waiting_since and now - since >= MIN_STALL_SECONDS:
                 self.record_event("stall", party=name, seconds=round(now - since, 3))
         if not waiting_for:
@@ -153,18 +160,23 @@ class Monitor:
         self._has_changed = True
         is_steady = state in _STEADY_STATES and previous_state in _STEADY_STATES
         if state != previous_state and not is_steady:
-            self.record_event("state", state=state, step=self._committed_step, detail=detail)
+            self.record_event("state", state=state, step=self.committed_step, detail=detail)
             if state in ("finished", "failed"):
                 self._wakeup.set()
 
     def record_commit(self, step: int) -> None:
-        """Report that both servers hold `step`. After a jump, the rate starts a new window."""
-        if step == self._committed_step:
+        """Report that both servers hold `step`.
+
+        After a jump, the rate starts a new window, except at a worker, which only gets samples.
+        """
+        if step == self.committed_step:
             return
-        if step != self._committed_step + 1:
+        is_sample = self.role == "worker" and step > self.committed_step
+        if step != self.committed_step + 1 and not is_sample:
             self._commit_times.clear()
-        self._commit_times.append(time.monotonic())
-        self._committed_step = step
+        self._commit_times.append((time.monotonic(), step))
+        self._has_trained = self._has_trained or self._state in _STEADY_STATES
+        self.committed_step = step
         self._has_changed = True
         self._record_progress()
 
@@ -208,7 +220,7 @@ class Monitor:
             role=self.role,
             state=self._state,
             detail=self._detail,
-            committed_step=self._committed_step,
+            committed_step=self.committed_step,
             total_steps=self.total_steps,
             steps_per_minute=self._compute_steps_per_minute(),
             waiting_since=self._waiting_since,
@@ -221,19 +233,19 @@ class Monitor:
     def _compute_steps_per_minute(self) -> float:
         """Return the rate over the window. It decays while the next commit is overdue."""
         times = self._commit_times.copy()
-        if len(times) < 2 or times[-1] <= times[0]:
+        if len(times) < 2 or times[-1][0] <= times[0][0]:
             return 0.0
-        gap_count = len(times) - 1
-        seconds = times[-1] - times[0]
-        if self._state not in ("finished", "stopped"):
-            seconds = max(seconds, time.monotonic() - times[0] - seconds / gap_count)
-        return 60 * gap_count / seconds
+        (first_time, first_step), (last_time, last_step) = times[0], times[-1]
+        seconds = last_time - first_time
+        if self._state not in ("finishing", "finished", "stopped"):
+            seconds = max(seconds, time.monotonic() - first_time - seconds / (len(times) - 1))
+        return 60 * (last_step - first_step) / seconds
 
     def _record_progress(self) -> None:
         """Sample the step for throughput plots, at intervals that grow from 0.5 s to 60 s."""
         now = time.time()
         if now >= self._next_progress_time:
-            self._queues[PROGRESS_FILE].append({"time": now, "step": self._committed_step})
+            self._queues[PROGRESS_FILE].append({"time": now, "step": self.committed_step})
             self._next_progress_time = now + min(60.0, max(0.5, (now - self._started_at) / 50))
 
     def _record_long_wait(self) -> None:
@@ -283,27 +295,3 @@ def _print_events(party_name: str, entries: list[dict[str, Any]]) -> None:
                 f"{key}={value}" for key, value in entry.items() if key not in ("time", "event")
             )
             print(f"{timestamp} {party_name} {entry['event']}: {fields}", file=sys.stderr)
-
-
-def _lock_state_directory(state_directory: Path) -> int:
-    """Create and lock `state_directory`, and return the file descriptor that holds the lock.
-
-    Child processes do not inherit a POSIX lock, so an orphan cannot block a restart.
-    """
-    try:
-        state_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-        descriptor = os.open(state_directory / LOCK_FILE, os.O_CREAT | os.O_RDWR, 0o600)
-    except OSError as error:
-        raise StorageError(
-            f"cannot use the state directory {state_directory}: {error.strerror}; "
-            "pass a writable directory with free space as --state-dir"
-        ) from None
-    try:
-        fcntl.lockf(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
-    except OSError:
-        os.close(descriptor)
-        raise StorageError(
-            f"another duotrain process is using the state directory {state_directory}; "
-            "stop it, or give this node its own --state-dir"
-        ) from None
-    return descriptor

@@ -11,6 +11,8 @@ from duotrain.training.model import SplitModel
 CACHE_DIRECTORY_NAME = "cache"
 """The subdirectory of a silo's state directory that holds its scanned and prepared rows."""
 
+DEFAULT_LINGER_SECONDS = 10.0
+
 
 @dataclass(frozen=True)
 class NodeOptions:
@@ -26,6 +28,8 @@ class NodeOptions:
     """The step after which the orchestrator releases the model. None means the job's last step."""
     metrics_address: Address | None = None
     """The address of the metrics and health endpoint. None disables the endpoint."""
+    linger_seconds: float = DEFAULT_LINGER_SECONDS
+    """How long a node that knows that its run has ended waits for other nodes without progress."""
 
     def create_model(self) -> SplitModel:
         return SplitModel(self.job, len(self.consortium.helper.workers))

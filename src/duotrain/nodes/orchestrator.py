@@ -14,21 +14,21 @@ import msgspec
 from duotrain.commit.record import Record
 from duotrain.concurrency import run_all, run_first
 from duotrain.errors import ConfigError, RangeError
-from duotrain.net.connection import Connection
 from duotrain.nodes import messages
 from duotrain.nodes.execution import Execution, ServerContext
 from duotrain.nodes.failures import UNEXPECTED_PREFIX, RunHalted
-from duotrain.nodes.links import TrafficMeter
+from duotrain.nodes.links import ExclusiveLink, TrafficMeter
 from duotrain.nodes.options import NodeOptions
 from duotrain.nodes.silo_feed import SiloLink
 from duotrain.nodes.stragglers import Plan, StragglerPolicy
+from duotrain.nodes.wait_report import WaitFilter, WaitForwarder
 from duotrain.training.programs import list_parameter_tasks
 from duotrain.training.schedule import Kind, Position, get_next_kind, get_stop_step
 from duotrain.training.topology import choose_dealers
 
 STATUS_INTERVAL_SECONDS = 0.1
 EXPORT_GRACE_SECONDS = 1.0
-MAX_FORWARDED_NAME_COUNT = 20
+MAX_STATUS_MESSAGES_PER_SECOND = 2000
 MAX_RETRY_DELAY_SECONDS = 0.5
 MAX_RETRY_COUNT = 12  # For unexpected errors. A missing party is awaited without limit.
 
@@ -61,8 +61,13 @@ class OpenAttempt:
 
 class Orchestrator:
     def __init__(
-        self, context: ServerContext, inbox: asyncio.Queue[Any], options: NodeOptions
+        self,
+        context: ServerContext,
+        inbox: asyncio.Queue[Any],
+        options: NodeOptions,
+        peer_link: ExclusiveLink,
     ) -> None:
+        self._peer_link = peer_link
         self._context = context
         self._inbox = inbox
         self._job = options.job
@@ -76,7 +81,8 @@ class Orchestrator:
         context.silos.on_message = self._handle_silo_message
         context.silos.on_disconnection = self._handle_disconnection
 
-    async def run(self) -> None:
+    async def run(self) -> messages.RunEnded:
+        """Return once every silo has the export of the stop step."""
         try:
             await run_first(
                 self._run_attempts(),
@@ -86,6 +92,11 @@ class Orchestrator:
             )
         finally:
             self._drop_attempts()
+        context = self._context
+        is_final = self._stop_step == self._job.training.steps or any(
+            link.applied.has_stopped for link in context.silos.iterate_links()
+        )
+        return messages.RunEnded(context.ledger.head_hash, self._stop_step, is_final)
 
     async def _run_attempts(self) -> None:
         context, failure_count = self._context, 0
@@ -276,10 +287,19 @@ class Orchestrator:
             if all(link.applied.index < index for link in links)
         ]
 
+    def _get_down_server_names(self) -> list[str]:
+        """A silent helper's last report may be out of date."""
+        names = self._context.workers.get_down_names()
+        if self._peer_link.is_silent:
+            return [*names, self._context.peer.peer_name]
+        return names + [name for name in self._missing_at_helper if "/" in name]
+
     def _get_awaited_names(self) -> list[str]:
         context = self._context
-        names = context.workers.get_missing_names() + context.silos.get_unseen_names()
-        if names := list(dict.fromkeys(names + self._missing_at_helper)):
+        unpaired_names = context.workers.get_missing_names()
+        twin_names = [f"{context.peer.peer_name}/{name.split('/')[1]}" for name in unpaired_names]
+        unseen_names = context.silos.get_unseen_names() + self._missing_at_helper
+        if names := unpaired_names + twin_names + unseen_names:
             return names
         if self._is_export_overdue:
             return self._get_names_behind(context.ledger.record_count - 1)
@@ -290,19 +310,16 @@ class Orchestrator:
     async def _report_status(self) -> None:
         """Name who is awaited, in the status of both coordinators and of every silo."""
         context = self._context
-        sent_names: dict[Connection, list[str]] = {}
+        wait_filter, forwarder = WaitFilter(), WaitForwarder()
         while True:
-            names, seconds = self._get_awaited_names(), self._stragglers.awaited_seconds
-            context.monitor.set_state("waiting" if names else "training", names, "", seconds)
-            if names or sent_names:
-                names = names[:MAX_FORWARDED_NAME_COUNT]
-                links = (link for link in context.silos.iterate_links() if link.is_subscribed)
-                connections = [context.peer, *(link.connection for link in links)]
-                for connection in connections:
-                    if sent_names.get(connection, []) != names:
-                        connection.send(messages.Waiting(names))
-                sent_names = dict.fromkeys(connections, names) if names else {}
-            await asyncio.sleep(STATUS_INTERVAL_SECONDS)
+            down_names, other_names = self._get_down_server_names(), self._get_awaited_names()
+            state, names = wait_filter.choose_names(down_names, other_names)
+            context.monitor.set_state(state, names, "", self._stragglers.awaited_seconds)
+            if names or forwarder.sent_names:
+                connections = [link.connection for link in context.silos.iterate_links()]
+                forwarder.send_names(names, [context.peer, *connections])
+            rate_limit_seconds = len(forwarder.sent_names) / MAX_STATUS_MESSAGES_PER_SECOND
+            await asyncio.sleep(max(STATUS_INTERVAL_SECONDS, rate_limit_seconds))
 
     def _record_timing(self, execution: Execution) -> None:
         workers, peer = self._context.workers, self._context.peer

@@ -11,7 +11,7 @@ from pathlib import Path
 from typing import Any
 
 from duotrain.commit.fingerprints import FingerprintLog
-from duotrain.commit.silo_head import SiloHeadStore
+from duotrain.commit.silo_head import SiloDisk, SiloHeadStore
 from duotrain.concurrency import Notifier, run_all, run_first, run_in_daemon_thread
 from duotrain.config.job import get_job_hash
 from duotrain.errors import ConfigError, DataError, DuotrainError, HaltError
@@ -27,8 +27,10 @@ from duotrain.nodes.links import open_endpoint, refuse_message
 from duotrain.nodes.mailbox import Mailbox
 from duotrain.nodes.monitor import Monitor
 from duotrain.nodes.options import NodeOptions
+from duotrain.nodes.run_end import wait_until_idle
 from duotrain.nodes.silo_attempt import SiloAttempt, SiloContext
 from duotrain.nodes.silo_follower import SiloFollower
+from duotrain.nodes.wait_report import SiloStatus
 from duotrain.ring.prg import Seed
 from duotrain.ring.types import Words
 from duotrain.training.run_layout import RunLayout
@@ -52,12 +54,27 @@ async def run_silo(
         None if validation_path is None else str(validation_path),
         names.index(options.identity.name),
     )
-    heads = SiloHeadStore(options.state_directory, get_job_hash(options.job))
+    open_disk = functools.partial(SiloDisk, is_locked=True)
+    heads = SiloHeadStore(options.state_directory, get_job_hash(options.job), open_disk)
     with contextlib.closing(heads):
         async with open_endpoint(options, monitor) as endpoint:
             await Silo(options, settings, heads, endpoint, monitor, process_count).run(
                 replica_index
             )
+
+
+async def _receive_release(inbox: Mailbox, server_index: int) -> tuple[messages.Release, Words]:
+    """Return a server's next release and its half. Earlier halves belong to aborted attempts."""
+    attempt_id = None
+    while isinstance((item := await inbox.get(server_index))[0], messages.ReleasedHalf):
+        attempt_id, half = item[0].attempt_id, item[1]
+    release: messages.Release = item[0]
+    if attempt_id != release.record.attempt:
+        raise HaltError(
+            f"server {server_index} released record {release.record.index} without its payload; "
+            "check that all nodes use the same duotrain release"
+        )
+    return release, half
 
 
 class Silo:
@@ -79,6 +96,7 @@ class Silo:
         self._data = open_silo_data(settings)
         self._follower = SiloFollower(self._model, heads, options.state_directory)
         self._changes = Notifier()
+        self._status = SiloStatus(monitor, [server.name for server in options.consortium.servers])
         self._context: SiloContext | None = None
         self._has_open_tables = False
         self._connections: list[Connection] = []
@@ -96,11 +114,23 @@ class Silo:
         async def run_sessions() -> None:
             while True:
                 counts = summary.row_count, summary.validation_row_count
-                head = self._follower.heads.head
-                hello = messages.SiloHello(replica_index, *counts, key.get_fingerprint(), head)
+                log_state = self._follower.heads.head, self._follower.export_hash
+                hello = messages.SiloHello(
+                    replica_index, *counts, key.get_fingerprint(), *log_state
+                )
                 await self._run_session(hello)
 
-        await run_first(self._result, run_sessions(), self._run_lanes())
+        def is_needed() -> bool:
+            roles = [connection.peer_role for connection in self._connections]
+            return "orchestrator" in roles or not self._follower.export_hash
+
+        loops = [run_sessions(), self._run_lanes()]
+        if self._follower.export_hash:  # An earlier process stored the final model.
+            loops.append(wait_until_idle(is_needed, self._options.linger_seconds))
+        try:
+            await run_first(self._result, *loops)
+        finally:
+            self._status.cancel_timer()
 
     async def _run_lanes(self) -> None:
         async def open_tables(lanes: LaneGroup) -> None:
@@ -129,10 +159,11 @@ class Silo:
             server = servers[index]
             connection = await self._endpoint.connect(server.address, server.name, hello)
             connections.insert(index, connection)
+            self._status.record_names(server.name, [])
             connection.set_handler(handle_message)
             await connection.wait_closed()
 
-        self._monitor.set_state("connecting", [server.name for server in servers])
+        self._status.begin_session()
         try:
             await run_first(serve_connection(0), serve_connection(1), self._follow_log(inbox))
         finally:
@@ -150,14 +181,12 @@ class Silo:
             self._context = self._create_context(welcome.table_sizes)
             self._changes.notify()
         self._broadcast(messages.Subscribe(follower.get_report(), welcome.checkpoint_index))
-        self._monitor.set_state("training")
+        self._status.record_subscription()
         while True:
             releases, halves = [], []
             for index in range(2):
-                # A half that no release follows belongs to an aborted attempt.
-                while isinstance((item := await inbox.get(index))[0], messages.ReleasedHalf):
-                    half = item[1]
-                releases.append(item[0])
+                release, half = await _receive_release(inbox, index)
+                releases.append(release)
                 halves.append(half)
             # Only an export needs disk space, and applying it again changes no state.
             apply_release = functools.partial(follower.apply_release, releases, halves)
@@ -227,7 +256,7 @@ class Silo:
                     lambda ready: connection.send(messages.Pong(ready and self._has_open_tables))
                 )
             case messages.Waiting(names):
-                self._monitor.set_state("waiting" if names else "training", names)
+                self._status.record_names(connection.peer_name, names)
             case messages.Finish(reason):
                 self._finish(None if reason is None else HaltError(reason))
             case _:

@@ -7,11 +7,14 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
-from duotrain.commit.record import Record, check_mask_seeds
+from duotrain.commit.record import Record, check_mask_seeds, compute_record_hash
 from duotrain.commit.silo_head import SiloHeadStore
+from duotrain.config.job import get_job_hash
 from duotrain.errors import HaltError
+from duotrain.model_file import MODEL_FILE_NAME, RESULT_FILE_NAME
 from duotrain.nn.metrics import compute_metrics, get_curve
 from duotrain.nodes import messages
+from duotrain.nodes.run_end import RunEndFile
 from duotrain.nodes.sharing import derive_payload_seed, draw_mask_sum
 from duotrain.ring.prg import Seed
 from duotrain.ring.types import Words
@@ -32,6 +35,17 @@ class SiloFollower:
         self._job = model.job
         self._state_directory = state_directory
         self._verified_checkpoint_index = 0
+        self._end_file = RunEndFile(state_directory, get_job_hash(model.job))
+        self.export_hash = self._find_final_export_hash()
+        """The hash of the record whose model is in the silo's files, or empty if unknown."""
+
+    def _find_final_export_hash(self) -> bytes:
+        run_end, head = self._end_file.run_end, self.heads.head
+        if run_end is None or head is None or head.rewind_hash is not None:
+            return b""
+        paths = [self._state_directory / name for name in (MODEL_FILE_NAME, RESULT_FILE_NAME)]
+        is_current = head.record_hash == run_end.record_hash and all(map(Path.is_file, paths))
+        return run_end.record_hash if is_current else b""
 
     @property
     def index(self) -> int:
@@ -65,9 +79,18 @@ class SiloFollower:
                 self.state.apply_validation(released, record.step)
                 self._log_validation(record, released)
             case "export":
-                self.state.write_outputs(self._state_directory, released, record.step)
+                self._apply_export(record, released)
         self.record = record
         self.state_seeds = [release.state_seed for release in releases]
+
+    def _apply_export(self, record: Record, exported: Words) -> None:
+        """A replay may write an older export over the final one."""
+        self.export_hash = b""
+        self._end_file.remove()
+        self.state.write_outputs(self._state_directory, exported, record.step)
+        self.export_hash = compute_record_hash(record)
+        if record.step == self._job.training.steps or self.state.has_stopped:
+            self._end_file.store(messages.RunEnded(self.export_hash, record.step, is_final=True))
 
     def _apply_checkpoint(self, record: Record, checkpoint: Words) -> None:
         if record.index != self.index + 1:

@@ -21,7 +21,8 @@ MAX_REPLICA_COUNT = 8
 
 
 class SiloRegistry:
-    """No silo is welcomed, and so nothing commits, until every silo's head has been checked."""
+    """Nothing commits until every silo's head has been checked. No silo is welcomed before that,
+    unless the run has reached its end."""
 
     def __init__(self, options: NodeOptions, source: ReleaseSource, changes: Notifier) -> None:
         self.names = names = [silo.name for silo in options.consortium.silos]
@@ -37,6 +38,8 @@ class SiloRegistry:
         self._ledger = source.ledger
         self._changes = changes
         self._is_complete = asyncio.Event()
+        self._may_welcome = asyncio.Event()
+        self._table_sizes: list[int] = []
         self._largest_first: list[int] = []
         self._setup_roster: tuple[RosterEntry, ...] = ()
         if self._ledger.record_count:
@@ -46,6 +49,11 @@ class SiloRegistry:
                     "the consortium file lists other silos than this run began with; restore it, "
                     "or export the model and warm-start a new run"
                 )
+
+    def allow_early_welcome(self) -> None:
+        """Serve the committed records to a silo without waiting for the others."""
+        self._table_sizes = list(self._ledger.get_record(0).row_counts)
+        self._may_welcome.set()
 
     def get_unseen_names(self) -> list[str]:
         if self._is_complete.is_set():
@@ -107,7 +115,7 @@ class SiloRegistry:
         self.hellos[link.silo_index] = link.hello
         if len(self.hellos) == len(self.names) and not self._is_complete.is_set():
             hellos = [self.hellos[index] for index in range(len(self.names))]
-            sizes = [hello.row_count for hello in hellos]
+            self._table_sizes = sizes = [hello.row_count for hello in hellos]
             worker_count = len(self._options.consortium.helper.workers)
             self.layout = RunLayout(self._options.job, sizes, worker_count)
             file_counts = [hello.validation_row_count for hello in hellos]
@@ -115,6 +123,7 @@ class SiloRegistry:
             self.validation_counts = np.add(held_out_counts, file_counts).tolist()
             self._largest_first = sorted(range(len(sizes)), key=sizes.__getitem__, reverse=True)
             self._is_complete.set()
+            self._may_welcome.set()
         self._changes.notify()
 
     async def _serve_link(self, link: SiloLink) -> None:
@@ -128,11 +137,11 @@ class SiloRegistry:
                 return
             self.on_message(link, message)
 
-        await self._is_complete.wait()
+        await self._may_welcome.wait()
         checkpoint = self._ledger.get_latest("checkpoint")
         checkpoint_index = checkpoint.index if checkpoint else 0
         worker_count = len(self._options.consortium.helper.workers)
-        connection.send(messages.Welcome(self.layout.table_sizes, worker_count, checkpoint_index))
+        connection.send(messages.Welcome(self._table_sizes, worker_count, checkpoint_index))
         subscription, _ = await connection.receive()
         if not isinstance(subscription, messages.Subscribe):
             refuse_message(connection, subscription)

@@ -24,6 +24,7 @@ State = Literal[
     "recovering",
     "training",
     "waiting",
+    "finishing",
     "finished",
     "failed",
     "stopped",

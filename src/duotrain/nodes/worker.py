@@ -1,12 +1,14 @@
 """A server's worker process: its connections, and the routing of messages to attempts.
 
-A worker keeps no durable state. Losing any of its links to the servers fails its attempts.
+A worker keeps no training state. Losing any of its links to the servers fails its attempts.
 """
 
 import asyncio
 from typing import Any
 
+from duotrain.commit.fingerprints import FingerprintLog
 from duotrain.concurrency import run_first
+from duotrain.config.job import get_job_hash
 from duotrain.errors import ConfigError, HaltError
 from duotrain.net.connection import Connection
 from duotrain.net.endpoint import Endpoint
@@ -15,6 +17,7 @@ from duotrain.nodes.links import ExclusiveLink, TrafficMeter, open_endpoint, ref
 from duotrain.nodes.mailbox import Mailboxes
 from duotrain.nodes.monitor import Monitor
 from duotrain.nodes.options import NodeOptions
+from duotrain.nodes.run_end import RunEndFile, wait_until_idle
 from duotrain.nodes.worker_attempt import WorkerAttempt, WorkerContext
 from duotrain.ring.types import Words
 
@@ -28,6 +31,8 @@ async def run_worker(
             f"the worker index is {worker_index}, but the consortium file lists {worker_count} "
             f"workers; give an index from 0 to {worker_count - 1}"
         )
+    # A worker creates no seed, and its empty log is the audit's evidence of that.
+    FingerprintLog(options.state_directory).close()
     async with open_endpoint(options, monitor) as endpoint:
         await Worker(options, server_index, worker_index, monitor, endpoint).run()
 
@@ -55,6 +60,7 @@ class Worker:
         self._silo_connections: set[Connection] = set()
         self._traffic = TrafficMeter()
         self._is_paired = False
+        self._end_file = RunEndFile(options.state_directory, get_job_hash(options.job))
         self._result: asyncio.Future[None] = asyncio.get_running_loop().create_future()
 
     async def run(self) -> None:
@@ -64,10 +70,15 @@ class Worker:
         bind_address = self._options.bind or server.workers[self._index]
         await self._endpoint.listen(bind_address, roles, self._accept_connection)
         loops = [self._follow_coordinator()] + ([] if server_index else [self._connect_to_twin()])
+        if self._end_file.run_end is not None:
+            loops.append(wait_until_idle(self._is_needed, self._options.linger_seconds))
         try:
             await run_first(self._result, *loops)
         finally:
             self._fail_attempts("the worker is stopping")
+
+    def _is_needed(self) -> bool:
+        return self._coordinator.is_connected or self._end_file.run_end is None
 
     async def _follow_coordinator(self) -> None:
         server = self._options.consortium.servers[self._context.server_index]
@@ -149,7 +160,14 @@ class Worker:
                 self._attempts[attempt_id].start_parameter_task(message, payload)
             case messages.Close(attempt_id):
                 self._close_attempt(attempt_id)
-            case messages.Finish(None) if not self._result.done():
+            case messages.Progress(committed_step):
+                self._monitor.record_commit(committed_step)
+                self._end_file.remove()  # The coordinator's run has not ended.
+            case messages.RunEnded() if not self._result.done():
+                self._monitor.record_commit(message.step)
+                if message.is_final:
+                    self._end_file.store(message)
+                self._coordinator.send(message)
                 self._result.set_result(None)
             case messages.Finish(reason) if not self._result.done():
                 self._result.set_exception(HaltError(reason))
@@ -158,10 +176,10 @@ class Worker:
         self._is_paired = is_paired
         self._coordinator.send(messages.WorkerState(is_paired))
         twin_server = self._options.consortium.servers[1 - self._context.server_index]
-        if is_paired:
+        if self._coordinator.is_connected and is_paired:
             self._monitor.set_state("training")
-        else:
-            self._monitor.set_state("connecting", [twin_server.name])
+        elif self._coordinator.is_connected:
+            self._monitor.set_state("connecting", [f"{twin_server.name}/worker-{self._index}"])
 
     def _fail_attempts(self, reason: str) -> None:
         for attempt_id in list(self._attempts):

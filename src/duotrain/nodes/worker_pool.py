@@ -26,9 +26,36 @@ class WorkerPool:
         self._mailboxes = mailboxes
         self._changes = changes
         self._is_ready = [False] * worker_count
+        self._has_finished = [False] * worker_count
+        self._reported_steps: list[int | None] = [None] * worker_count
+        self._run_end: messages.RunEnded | None = None
 
     def get_missing_names(self) -> list[str]:
         return [self.get_name(index) for index, ready in enumerate(self._is_ready) if not ready]
+
+    def get_down_names(self) -> list[str]:
+        """Unlike get_missing_names, this omits a worker that only lacks its twin."""
+        return [
+            self.get_name(index)
+            for index, link in enumerate(self.links)
+            if link.is_silent or not link.is_connected
+        ]
+
+    def get_unfinished_names(self) -> list[str]:
+        return [self.get_name(index) for index, done in enumerate(self._has_finished) if not done]
+
+    def set_run_end(self, run_end: messages.RunEnded | None) -> None:
+        """Send run_end to each worker, now or when it connects."""
+        if run_end != self._run_end:
+            self._run_end, self._has_finished = run_end, [False] * len(self.links)
+            if run_end is not None:
+                self.broadcast(run_end)
+
+    def report_progress(self, committed_step: int) -> None:
+        for index, link in enumerate(self.links):
+            if self._reported_steps[index] != committed_step:
+                self._reported_steps[index] = committed_step
+                link.send(messages.Progress(committed_step))
 
     def get_name(self, index: int) -> str:
         return f"{self._server_name}/worker-{index}"
@@ -46,6 +73,9 @@ class WorkerPool:
             return
         self._set_ready(index, False)
         link.set_handler(connection, lambda *arguments: self._handle(connection, index, *arguments))
+        self._reported_steps[index] = None
+        if self._run_end is not None:
+            link.send(self._run_end)
         try:
             await connection.wait_closed()
         finally:
@@ -67,6 +97,9 @@ class WorkerPool:
                 self.round_counts = list(map(max, self.round_counts, new_counts))
             case messages.WorkerState(is_paired):
                 self._set_ready(index, is_paired)
+            case messages.RunEnded():
+                self._has_finished[index] = True
+                self._changes.notify()
             case messages.Failure():
                 self.on_failure(message)
             case _:

@@ -1,0 +1,37 @@
+# Ending a run, and naming a paused server
+
+## The problem
+
+The orchestrator sent `Finish` once and exited. A black-box check killed a node just after the export
+record and restarted it: in 3 of 4 trials one node then tried to connect forever. A replica that was
+restarted after the end got no model, and restarted servers did not help, because they waited for
+every other bank's head.
+
+No protocol lets every node learn that every other has learned the end. So the choice is who waits,
+and for how long.
+
+## Options
+
+These were compared by listing failure orders, not by measurement.
+
+| Option | Why not |
+|---|---|
+| A node that knows the end exits at once when restarted | A coordinator could then never serve a late silo, and a lost acknowledgement would never be repeated |
+| Servers never exit | `wait`, systemd and `local` all take the exit as the end |
+| Every node with the final export times out when idle | One orchestrator outage of 10 s before it hears `Applied` would strand it without silos |
+| Every node also remembers a stop by `--steps` | A helper that starts 10 s before the resuming orchestrator would exit |
+| **Chosen:** the orchestrator stores the end first. Server processes acknowledge it, and are awaited without limit by the process that committed the export. Only a *restarted* node that knows the end times out | A hang needs a second failure within the final exchange, a lost disk, or a spare replica that stays down. `--linger` serves those |
+
+## Wrong guesses
+
+- "This process committed the export" was first tested as "the head has changed since start-up". An
+  orchestrator with an empty disk copied the chain and then waited forever for workers that had exited.
+- A replay passes older exports and overwrites the model file, so a silo removes its `finished.v1`
+  before it writes any export.
+
+## Naming a paused server
+
+Only the heartbeat timeout noticed a paused helper or worker, after about 7 s. Each coordinator now
+compares its links' byte counters every 0.1 s, pings a link after two silent ticks and names it after
+six. A link in use carries no ping. Closing a dead server's connections also disconnects the banks and
+the twin worker, so those are named only 0.5 s after the last server process has returned.

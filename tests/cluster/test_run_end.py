@@ -1,0 +1,131 @@
+"""Nodes that are down at the end of a run. A node that has exited is not started again."""
+
+import json
+import shutil
+
+import pytest
+
+from cluster_harness import create_workspace, run_cli
+from duotrain.nodes.status_files import read_node_status
+from fault_injection import runner
+from fault_injection.runner import start_run
+
+pytestmark = pytest.mark.cluster
+
+STEP_COUNT = 6
+WORKERS = ("orchestrator/worker-0", "helper/worker-0")
+
+
+@pytest.fixture
+def workspace(tmp_path, monkeypatch):
+    monkeypatch.setattr(runner, "FINISHED_RESTART_DELAY_SECONDS", float("inf"))
+    job = {"training": {"steps": STEP_COUNT, "checkpoint_interval": 4, "export_interval": 1}}
+    return create_workspace(tmp_path, (300, 100), job)
+
+
+def wait_for_exits(run, *names):
+    run.wait_until(lambda: all(run.nodes[name].finished_at for name in names), f"exit of {names}")
+    for name in names:
+        assert read_node_status(run.get_state_directory(name)).state == "finished"
+
+
+def finish_run(run):
+    run.control.set_step_limit(None)
+    wait_for_exits(run, *(name for name, node in run.nodes.items() if node.is_supervised))
+
+
+def read_result(run, name):
+    return json.loads((run.get_state_directory(name) / "result.json").read_bytes())
+
+
+@pytest.mark.parametrize(
+    ("name", "point"),
+    [
+        ("orchestrator", "before send RunEnded"),
+        ("orchestrator", "after send Finish"),
+        ("orchestrator", "after receive RunEnded"),
+        ("helper", "before send RunEnded"),
+        ("helper", "before receive Finish"),
+        ("helper/worker-0", "before send RunEnded"),
+        ("bank-000", "before receive Finish"),
+    ],
+)
+def test_every_node_exits_after_a_kill_in_the_final_exchange(workspace, name, point):
+    with start_run(workspace) as run:
+        run.control.add_kill(name, point)
+        finish_run(run)
+        assert [event["point"] for event in run.control.find_events(event="kill")] == [point]
+        assert read_result(run, "bank-000") == workspace.run_reference()
+
+
+@pytest.mark.parametrize("name", ["helper", *WORKERS])
+def test_coordinator_awaits_a_server_process_beyond_the_linger_time(workspace, name):
+    with runner.create_run(workspace) as run:
+        for server_name in ("orchestrator", "helper"):
+            run.nodes[server_name].flags["linger"] = 0
+        run.control.add_kill(name, "before receive RunEnded")
+        run.control.set_step_limit(None)
+        run.start_nodes(*run.nodes)
+        run.nodes[name].is_supervised = False
+        observer_name = "helper" if name == "helper/worker-0" else "orchestrator"
+        wait_for_exits(run, "bank-000", "bank-001")
+        run.wait_until_awaited(name, observer_name)
+        run.nodes["helper"].flags["linger"] = 10
+        run.start_nodes(name)
+        finish_run(run)
+
+
+def test_finished_nodes_exit_when_restarted_alone(workspace):
+    with start_run(workspace) as run:
+        finish_run(run)
+        for names in (["orchestrator", "helper/worker-0"], ["helper", WORKERS[0], "bank-000"]):
+            run.start_nodes(*names)
+            wait_for_exits(run, *names)
+
+
+@pytest.mark.parametrize("stop_step", [5, STEP_COUNT])
+def test_restarted_coordinators_serve_a_late_replica_without_the_other_nodes(workspace, stop_step):
+    with runner.create_run(workspace) as run:
+        run.nodes["orchestrator"].flags["steps"] = stop_step
+        run.start_nodes(*run.nodes)
+        finish_run(run)
+        record_count = len(run.read_chain().entries)
+        for name in ("orchestrator", "helper"):
+            run.nodes[name].flags["linger"] = 600
+            run.start_nodes(name)
+        replica_name = run.start_copy("bank-001", replica=1)
+        run.nodes[replica_name].is_supervised = True
+        wait_for_exits(run, replica_name)
+        assert read_result(run, replica_name) == workspace.run_reference(stop_step)
+
+        (run.get_state_directory("bank-000") / "model.safetensors").unlink()
+        run.start_nodes("bank-000")
+        wait_for_exits(run, "bank-000")
+        assert (run.get_state_directory("bank-000") / "model.safetensors").exists()
+        assert len(run.read_chain().entries) == record_count
+
+
+def test_helper_tells_an_orchestrator_with_an_empty_disk_that_the_run_has_ended(workspace):
+    with start_run(workspace) as run:
+        finish_run(run)
+        shutil.rmtree(run.get_state_directory("orchestrator"))
+        run.nodes["orchestrator"].flags["linger"] = 1
+        run.nodes["helper"].flags["linger"] = 600
+        run.start_nodes("orchestrator", "helper")
+        wait_for_exits(run, "orchestrator")
+        assert run.read_chain().entries[-1].record.kind == "export"
+
+
+def test_stopped_run_resumes_and_workers_report_its_step_and_pass_the_audit(workspace):
+    with runner.create_run(workspace) as run:
+        for stop_step in (3, STEP_COUNT):
+            run.nodes["orchestrator"].flags["steps"] = stop_step
+            run.start_nodes(*run.nodes)
+            finish_run(run)
+            assert read_result(run, "bank-001") == workspace.run_reference(stop_step)
+            for name in WORKERS:
+                assert read_node_status(run.get_state_directory(name)).committed_step == stop_step
+        directories = list(map(run.get_state_directory, run.nodes))
+        assert run_cli("audit", *directories).returncode == 0
+        for directory in directories:
+            assert [path.name for path in directory.glob("*.lock")] == ["state.lock"]
