@@ -27,6 +27,7 @@ LARGEST, SMALLEST = "bank-000", "bank-003"
 STEP_POINTS = [
     (LARGEST, "before receive Announce"),
     (LARGEST, "after send TaskSeed"),
+    (LARGEST, "after send Contribution seed"),
     (LARGEST, "before send Material"),
     (LARGEST, "before receive TaskWords"),
     (LARGEST, "after send Contribution"),
