@@ -48,6 +48,19 @@ def test_paused_server_process_is_named_before_any_connection_times_out(workspac
         run.finish_and_verify()
 
 
+def test_partitioned_helper_is_named_before_any_connection_times_out(workspace):
+    with start_run(workspace, has_proxy=True) as run:
+        run.advance_to(5)
+        for name in ("orchestrator", *run.silo_names):
+            run.proxy.block_direction(name, "helper")
+            run.proxy.block_direction("helper", name)
+        run.control.set_step_limit(None)
+        wait_until_only_awaited(run, "helper", "orchestrator", "bank-000")
+        assert not run.control.find_events(event="timeout")
+        run.proxy.heal_partitions()
+        run.finish_and_verify()
+
+
 @pytest.mark.parametrize("name", [*SERVERS, *WORKERS, "bank-001"])
 def test_node_that_has_not_started_is_the_only_one_named_and_causes_no_stall(workspace, name):
     with create_run(workspace) as run:

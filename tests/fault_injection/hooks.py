@@ -186,6 +186,12 @@ class Hooks:
             self._record_event("accept", hash=record_hash, kind=record.kind, step=record.step)
             original(store, record)
 
+        @wrap_function(SiloHeadStore, "resume_after")
+        def resume_after(original, store, record):
+            record_hash = compute_record_hash(record).hex()
+            self._record_event("accept", hash=record_hash, kind="snapshot", step=record.step)
+            original(store, record)
+
         @wrap_function(SiloState, "apply_step")
         def apply_step(original, state, released, step):
             self._record_event("apply", step=step)

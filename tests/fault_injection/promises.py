@@ -70,7 +70,7 @@ def _check_order(events: Sequence[Event], chain: History) -> Iterator[str]:
     for event in events:
         process = event["process_id"]
         match event:
-            case {"event": "accept", "kind": "checkpoint"}:
+            case {"event": "accept", "kind": "checkpoint" | "snapshot"}:
                 applied_steps[process] = event["step"]
             case {"event": "accept", "kind": "export"} if event["step"] != applied_steps[process]:
                 yield f"{event} follows step {applied_steps[process]}"

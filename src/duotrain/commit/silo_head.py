@@ -143,6 +143,11 @@ class SiloHeadStore:
             return None
         return msgspec.structs.replace(self._head, rewind_hash=self._rewind_hash)
 
+    def resume_after(self, record: Record) -> None:
+        """Expect the successor of the step `record`, whose state the silo has restored locally."""
+        self._previous = SiloHead(record.index, record.step, compute_record_hash(record))
+        self._weight_step = record.step
+
     def accept_record(self, record: Record) -> None:
         """Check and remember a record, before applying it, from a server that accepted `head`.
 

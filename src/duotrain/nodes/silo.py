@@ -94,7 +94,9 @@ class Silo:
         self._process_count = process_count
         self._model = options.create_model()
         self._data = open_silo_data(settings)
-        self._follower = SiloFollower(self._model, heads, options.state_directory)
+        self._follower = SiloFollower(
+            self._model, heads, options.state_directory, len(options.consortium.silos)
+        )
         self._changes = Notifier()
         self._status = SiloStatus(monitor, [server.name for server in options.consortium.servers])
         self._context: SiloContext | None = None

@@ -16,6 +16,7 @@ from duotrain.nn.metrics import compute_metrics, get_curve
 from duotrain.nodes import messages
 from duotrain.nodes.run_end import RunEndFile
 from duotrain.nodes.sharing import derive_payload_seed, draw_mask_sum
+from duotrain.nodes.silo_snapshots import Snapshot, SnapshotStore
 from duotrain.ring.prg import Seed
 from duotrain.ring.types import Words
 from duotrain.training.model import SplitModel
@@ -25,7 +26,9 @@ VALIDATION_FILE_NAME = "validation.jsonl"
 
 
 class SiloFollower:
-    def __init__(self, model: SplitModel, heads: SiloHeadStore, state_directory: Path) -> None:
+    def __init__(
+        self, model: SplitModel, heads: SiloHeadStore, state_directory: Path, silo_count: int
+    ) -> None:
         self.state = SiloState(model)
         self.heads = heads
         self.record: Record | None = None
@@ -38,6 +41,14 @@ class SiloFollower:
         self._end_file = RunEndFile(state_directory, get_job_hash(model.job))
         self.export_hash = self._find_final_export_hash()
         """The hash of the record whose model is in the silo's files, or empty if unknown."""
+        self._setup_sum = b""
+        state_bytes = self.state.create_checkpoint().nbytes
+        self._snapshots = SnapshotStore(state_directory, state_bytes, silo_count)
+        if snapshot := self._snapshots.load_snapshot(heads.head):
+            heads.resume_after(snapshot.record)
+            self.record, self._setup_sum = snapshot.record, snapshot.setup_sum
+            self.state.apply_setup(np.frombuffer(snapshot.setup_sum, np.int64).copy())
+            self.state.load_checkpoint(np.frombuffer(snapshot.checkpoint, np.int64))
 
     def _find_final_export_hash(self) -> bytes:
         run_end, head = self._end_file.run_end, self.heads.head
@@ -70,8 +81,10 @@ class SiloFollower:
         released -= draw_mask_sum(self._job, payload_seeds, len(released))
         match record.kind:
             case "setup":
+                self._setup_sum = released.tobytes()
                 self.state.apply_setup(released)
             case "step":
+                self._save_snapshot_if_due()
                 self.state.apply_step(released, record.step)
             case "checkpoint":
                 self._apply_checkpoint(record, released)
@@ -82,6 +95,11 @@ class SiloFollower:
                 self._apply_export(record, released)
         self.record = record
         self.state_seeds = [release.state_seed for release in releases]
+
+    def _save_snapshot_if_due(self) -> None:
+        if self.record is not None and self.record.kind == "step" and self._snapshots.is_due():
+            checkpoint = self.state.create_checkpoint().tobytes()
+            self._snapshots.start_write(Snapshot(self.record, self._setup_sum, checkpoint))
 
     def _apply_export(self, record: Record, exported: Words) -> None:
         """A replay may write an older export over the final one."""

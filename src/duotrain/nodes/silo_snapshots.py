@@ -1,0 +1,106 @@
+"""Local copies of a silo's state, which shorten the replay after a restart.
+
+A snapshot is a cache: without an intact one, the silo replays from the servers' checkpoint. It
+holds no seed. Its successor record is always replayed, and that release brings the state seeds.
+"""
+
+import contextlib
+import os
+import random
+import threading
+import time
+from pathlib import Path
+
+import msgspec
+from blake3 import blake3
+
+from duotrain.commit.files import sync_path, translate_os_errors
+from duotrain.commit.record import HASH_SIZE_BYTES, Record
+from duotrain.commit.silo_head import HEAD_FILE_NAME, SiloHead
+
+SLOT_FILE_NAMES = ("snapshot-0.v1", "snapshot-1.v1")
+MIN_STATE_BYTES = 2**16
+"""A smaller state replays quickly enough."""
+MIN_INTERVAL_SECONDS = 2.0
+MAX_INTERVAL_SECONDS = 30.0
+TOTAL_BYTES_PER_SECOND = 16 * 2**20
+"""The limit for all silos together, because they may share one disk with the step logs."""
+
+
+class Snapshot(msgspec.Struct, frozen=True, array_like=True):
+    """The state after the step `record`: the setup record's sum, and a checkpoint's words."""
+
+    record: Record
+    setup_sum: bytes
+    checkpoint: bytes
+
+
+class SnapshotStore:
+    """Two files are overwritten in turn, so a torn write leaves the previous snapshot."""
+
+    def __init__(self, state_directory: Path, state_bytes: int, silo_count: int) -> None:
+        self._state_directory = state_directory
+        self._paths = [state_directory / name for name in SLOT_FILE_NAMES]
+        self._interval_seconds = max(
+            MIN_INTERVAL_SECONDS, silo_count * state_bytes / TOTAL_BYTES_PER_SECOND
+        )
+        self._is_enabled = (
+            state_bytes >= MIN_STATE_BYTES and self._interval_seconds <= MAX_INTERVAL_SECONDS
+        )
+        self._due_time = 0.0
+        self._slot_index = 0
+        self._writer: threading.Thread | None = None
+
+    def load_snapshot(self, head: SiloHead | None) -> Snapshot | None:
+        """Return the newest snapshot that precedes head, which the servers will check.
+
+        The others are removed. Without a head, or after a rewind, they may be of another chain.
+        """
+        snapshots = {}
+        end_index = 0 if head is None or head.rewind_hash is not None else head.index
+        for slot_index, path in enumerate(self._paths):
+            snapshot = _read_snapshot(path)
+            if snapshot is not None and snapshot.record.index < end_index:
+                snapshots[slot_index] = snapshot
+            elif path.exists():
+                with translate_os_errors(path):
+                    path.unlink()
+                    sync_path(self._state_directory)
+        if not snapshots:
+            return None
+        newest_index = max(snapshots, key=lambda index: snapshots[index].record.index)
+        self._slot_index = 1 - newest_index
+        return snapshots[newest_index]
+
+    def is_due(self) -> bool:
+        """A random first interval keeps silos from writing during the same step."""
+        now = time.monotonic()
+        self._due_time = self._due_time or now + random.random() * self._interval_seconds
+        is_writing = self._writer is not None and self._writer.is_alive()
+        return self._is_enabled and now >= self._due_time and not is_writing
+
+    def start_write(self, snapshot: Snapshot) -> None:
+        self._due_time = time.monotonic() + self._interval_seconds
+        self._writer = threading.Thread(target=self._write_snapshot, args=[snapshot], daemon=True)
+        self._writer.start()
+
+    def _write_snapshot(self, snapshot: Snapshot) -> None:
+        """A snapshot is usable only with a newer head, so the head is made durable too."""
+        content = msgspec.msgpack.encode(snapshot)
+        with contextlib.suppress(OSError):
+            sync_path(self._state_directory / HEAD_FILE_NAME)
+            descriptor = os.open(self._paths[self._slot_index], os.O_WRONLY | os.O_CREAT, 0o600)
+            with os.fdopen(descriptor, "wb") as file:
+                file.writelines([blake3(content).digest(), content])
+                file.truncate()
+                os.fdatasync(descriptor)
+            sync_path(self._state_directory)
+            self._slot_index = 1 - self._slot_index
+
+
+def _read_snapshot(path: Path) -> Snapshot | None:
+    with contextlib.suppress(OSError, msgspec.DecodeError):
+        content = memoryview(path.read_bytes())
+        if blake3(content[HASH_SIZE_BYTES:]).digest() == content[:HASH_SIZE_BYTES]:
+            return msgspec.msgpack.decode(content[HASH_SIZE_BYTES:], type=Snapshot)
+    return None
