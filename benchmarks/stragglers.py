@@ -9,9 +9,11 @@ clocks, the hosts choose the same directory in each period, and the one that has
 
     python benchmarks/stragglers.py pause WORK/run/bank-{00..13} --seconds 300
 
-Under `defer` the digest depends on the plans, so compute it on the orchestrator's host:
+Under `defer` the digest depends on the plans, so the check at the end of `main_job.py run` fails.
+Compute the digest on the orchestrator's host, and check it on every silo host:
 
     python benchmarks/stragglers.py replay WORK DEPLOYMENT
+    python benchmarks/stragglers.py check WORK DIGEST
 """
 
 import argparse
@@ -99,15 +101,25 @@ def run_pauses(arguments):
 
 
 def summarize_interval(orchestrator_directory, start_time, end_time):
-    """Count the commits and the aborts in the interval, and the gaps that end in it."""
+    """Count the commits and the aborts in the interval, and the gaps that end in it.
+
+    abort_gaps splits each gap with an abort into the seconds before it and those of the retry.
+    """
     history = read_history(orchestrator_directory)
     times = np.array([entry.committed_at for entry in history.get_steps()])
     first, last = np.searchsorted(times, [start_time, end_time])
     events = read_json_lines(orchestrator_directory / EVENTS_FILE)
+    abort_times = [e["time"] for e in events if e["event"] == "abort"]
+    abort_times = [t for t in abort_times if start_time <= t < end_time]
     return {
         "steps_per_minute": round(60 * (last - first) / (end_time - start_time)),
         "longest_gap": round(float(np.diff(times[max(0, first - 1) : last]).max()), 3),
-        "aborts": sum(e["event"] == "abort" and start_time <= e["time"] < end_time for e in events),
+        "aborts": len(abort_times),
+        "abort_gaps": [
+            [round(abort_time - times[index - 1], 3), round(times[index] - abort_time, 3)]
+            for abort_time, index in zip(abort_times, times.searchsorted(abort_times), strict=True)
+            if 0 < index < len(times)
+        ],
     }
 
 
@@ -200,10 +212,20 @@ def replay_run(arguments):
     directory = arguments.work_directory / "run" / "orchestrator"
     times = [entry.committed_at for entry in read_history(directory).get_steps()]
     summary = summarize_commit_times(times[WARMUP_STEP_COUNT:])
-    summary["aborts"] = summarize_interval(directory, times[0], times[-1])["aborts"]
+    interval = summarize_interval(directory, times[0], times[-1])
+    summary |= {key: interval[key] for key in ("aborts", "abort_gaps")}
     summary["final_debts"] = compute_final_debts(job_path, directory).tolist()
     summary["expected_digest"] = compute_replay_digest(job_path, data_directory, directory)
     print(json.dumps(summary))
+
+
+def check_results(arguments):
+    paths = sorted((arguments.work_directory / "run").glob("*/result.json"))
+    if not paths:
+        sys.exit(f"no silo has a result.json in {arguments.work_directory / 'run'}")
+    for path in paths:
+        check_digest(json.loads(path.read_text())["model_digest"], arguments.digest)
+    print(f"digest correct at {len(paths)} silos")
 
 
 def main():
@@ -211,10 +233,11 @@ def main():
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
     commands = parser.add_subparsers(required=True)
-    local, pause, replay = (commands.add_parser(name) for name in ("local", "pause", "replay"))
-    for command, function in ((local, run_locally), (pause, run_pauses), (replay, replay_run)):
+    local, pause, replay, check = map(commands.add_parser, ("local", "pause", "replay", "check"))
+    functions = {local: run_locally, pause: run_pauses, replay: replay_run, check: check_results}
+    for command, function in functions.items():
         command.set_defaults(function=function)
-    for command in (local, replay):
+    for command in (local, replay, check):
         command.add_argument("work_directory", type=Path, help="holds data and node state")
     for command in (local, pause):
         command.add_argument("--pause-seconds", type=float, default=2.0)
@@ -223,6 +246,7 @@ def main():
     local.add_argument("--faults", nargs="+", choices=FAULTS, default=FAULTS)
     local.add_argument("--profile", default="benchmark")
     local.add_argument("--workers", type=int)
+    local.add_argument("--largest-share", type=float, default=0, help="default: 1/rank sizes")
     defaults = {"silos": 14, "rows": 2_000_000, "steps": 2000, "seed": 7, "periods": 2, "runs": 1}
     for name, default in defaults.items():
         local.add_argument(f"--{name}", type=int, default=default)
@@ -235,6 +259,7 @@ def main():
         help="pause all of the node's processes, pause its last child, or run it 5 times slower",
     )
     replay.add_argument("deployment", type=Path)
+    check.add_argument("digest", help="the expected_digest that `replay` prints")
     arguments = parser.parse_args()
     arguments.function(arguments)
 
