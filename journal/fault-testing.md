@@ -74,6 +74,11 @@ was reproduced before it was fixed.
 - One Adam run differed from the reference by 3e-4, from before its first fault on. The optimizer's
   source was being edited while the nodes started. That is the likely cause, but it is not proven.
   No run on a fixed copy of the source has differed. Run long suites on a copy.
+- A kill point was the first message of a type. When a contribution's seed began to go out during the
+  parent attempt, the unchanged test stopped killing at the contribution's words, and it had never killed
+  between two halves. A point's name now includes the sum or payload, and the seed, half or part. The 18
+  runs that cover the servers' and workers' messages and a silo's sends made 332 kills, 108 of them at
+  contributions, partial sums and openings, with no violation.
 
 ## Not covered
 

@@ -102,8 +102,57 @@ Final runs on the idle host, replica and `defer` alternately, as steps per minut
 
 **The 0.5 s limit is missed on that host**, in 3 of 12 pauses and by up to 0.04 s. Its steps take 135 to
 165 ms, and the worst gaps are about 3.4 steps, where the simulation gives 2.7 at 300 ms and 3.5 at
-80 ms. Untried: a lower minimum timeout, and keeping the other banks' work across a retry.
+80 ms. All figures above are with a minimum timeout of 0.12 s.
 
 `defer` has no measurable effect on holdout average precision over 10 seeds: the mean changes are
 -0.003 to +0.002 with standard errors of 0.002 to 0.005. Single seeds move by up to 0.03 in either
 direction. [docs/slow-banks.md](../docs/slow-banks.md) has the table.
+
+## Where a gap's time goes
+
+| Part | Duration |
+|---|---|
+| Until the first unanswered probe | 0.75 steps, or up to one probe interval (0.25 steps) after a later pause |
+| The timeout | 0.6 steps, or the minimum |
+| Polling and the clock's ticks | Up to about 0.03 s |
+| The retry delay | None after a first failure |
+| The retry, with no material in advance and a repeated server update | More than one step |
+
+One real run with replicas (the benchmark model, 4 banks and 1 worker on 4 shared cores, 425 ms steps)
+had 4 pauses of the largest bank: 0.62 to 0.64 s until the abort (1.5 steps), and 0.44 to 0.53 s for the
+retry (1.0 to 1.25 steps). So the decision is the larger part. The benchmark prints both as `abort_gaps`.
+
+Each option alone in the simulation, as the mean and the worst gap in seconds over 20 pause times and
+both remedies, with silo work taking 85% of a step:
+
+| Option | 80 ms steps | 150 ms steps | 200 ms steps, 20 ms round trips | Pings per step, 12 replicas |
+|---|---|---|---|---|
+| Before | 0.281, 0.307 | 0.411, 0.452 | 0.546, 0.560 | 12 |
+| Minimum timeout of 0.08 s, not 0.12 s (chosen) | 0.241, 0.280 | 0.382, 0.427 | 0.546, 0.560 | 12 |
+| Half the probe interval | 0.280, 0.296 | 0.406, 0.428 | 0.545, 0.560 | 13 |
+| First probe at 0.25 steps | 0.254, 0.310 | 0.363, 0.464 | 0.487, 0.608 | 36 |
+| Ticks of 5 ms, not 10 ms | 0.280, 0.307 | 0.424, 0.457 | 0.551, 0.565 | 12 |
+
+- **Wrong guess: earlier probes shorten the worst gap.** They shorten the mean. The worst pause comes
+  just after an answer near the end of the silo's work, wherever the probes begin.
+- The lower minimum added no abort for the simulated slow bank. The gain is about as large as the
+  measured miss, so it does not by itself show that the 0.5 s limit holds at 150 ms steps.
+- Not built: reusing the update or the other banks' work in a retry. Every mask belongs to one attempt,
+  so that needs a new privacy argument, and it can shorten only the retry.
+
+## Tests that had become weaker
+
+To tolerate a loaded machine, the real-process tests raise the minimum timeout to 0.4 s, and the test of
+a long validation lost its replicas and its assertion of no abort. (Its holdout also went from 0.95 to
+0.9, the most that a job file allows.) That left the default minimum and the validation timeout
+untested. `tests/simulation/test_pauses.py` now covers both, and each of these changes makes it fail:
+
+| Planted change | Failing test |
+|---|---|
+| No validation timeout | Participants that answer in 0.39 s cause no abort |
+| A validation's answers adapt the timeout | A pause after a validation keeps the gap short |
+| A minimum of 0.03 s | A delay of 0.06 s causes no abort |
+| A minimum of 0.4 s | A pause of 0.2 s causes one |
+
+The first version of the validation test passed without the validation timeout. Its standby replicas
+were as slow as the serving ones, so no retry could help.
