@@ -31,7 +31,17 @@ class FaultInjector:
         node = self.random.choice(self.world.get_nodes())
         if node.server_index is None or self.world.checker.is_complete(node.image):
             node.backups.append(self.create_backup(node))
+        for server in self.world.servers:
+            server.backups = [backup for backup in server.backups if not self.is_fork(backup)]
         self.random.choice(self.faults)()
+
+    def is_fork(self, backup):
+        """Whether backup has confirmed a record that both servers lost before its report."""
+        chain = backup.chains[0]
+        pairs = zip(
+            chain.entries[: chain.confirmed_count], self.world.checker.reported, strict=False
+        )
+        return any(entry.record_hash != reported.record_hash for entry, reported in pairs)
 
     def create_backup(self, node):
         # If the orchestrator loses its copy of a record that the helper failed to fsync, a backup
@@ -127,8 +137,10 @@ class FaultInjector:
 
     def damage_silo_disk(self):
         # Without the head of any silo that saw the lost records, nothing can demand a rewind.
-        if not self.world.required_approvers:
-            node = self.random.choice(self.world.silos)
+        node, approvers = self.random.choice(self.world.silos), self.world.required_approvers
+        if not approvers or any(silo in approvers for silo in self.world.silos if silo is not node):
+            if node in approvers:
+                approvers.remove(node)
             self.world.crash_node(node)
             corrupt = DiskImage(slots=[self.random.randbytes(120), b""])
             node.image = self.random.choice([*node.backups, corrupt]).copy()
@@ -148,7 +160,8 @@ class FaultInjector:
         if len(world.servers) == 2:
             if (original := self.choose_redundant_server()) is None:
                 return
-            original.image.failed_chain = None  # For the same reason as in create_backup.
+            if original.server_index == 1:
+                original.image.failed_chain = None  # For the same reason as in create_backup.
             image = self.random.choice([*original.backups, original.image]).copy()
             world.servers.append(Node(f"{original.name}-copy", original.server_index, image))
             world.start_node(world.servers[2])
