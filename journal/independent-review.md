@@ -1,0 +1,116 @@
+# Independent review of messages, interleavings and fault tests
+
+## Problem
+
+The authors' tests check what the authors thought of. A model that wrote none of the code read each
+message type, event, metric and stored format against two rules: every word that a server receives
+has a fresh pad, and no party learns more than [the threat model](../docs/threat-model.md) says. It
+also traced aborts, retries and reconnections, and checked the changes made to fault tests.
+
+The review is of commit 7c64130. The silo snapshots and the messages that end a run came later and
+got one shorter reading. It found no wrong result, partial batch, reused mask or leak to a server.
+
+## Findings in the product
+
+### A silo received bits above the narrow ring
+
+Packing leaves the words after the last block of 512 at 64 bits. That is harmless toward a server,
+whose pads have 64 bits. But a row's owner knows every mask, and in the fused pass it received up to
+511 such words per chunk. Their upper 21 bits are sums of folded server weights with coefficients
+that the owner can compute from its rows' ReLU signs. The sums include inactive units, which `u` does
+not reveal. The privacy tests examine only what servers receive.
+
+To show it, the benchmark's server layers ran twice on 144 rows with the same seeds, and only the
+weights of a unit that is inactive for every row were changed. `u` was equal, yet 143 words of the
+owner's message differed. With those bits cleared (`Ring.pack_exactly`), none does. No recovery of
+weights from the bits was attempted. The owner discarded them anyway, so no digest changes.
+
+The first regression test passed without the fix. Its operands were smaller than one block, so
+nothing was ever narrowed.
+
+### TLS keys had no usage limit
+
+RFC 8446 allows about 389 GB per AES-GCM key, and OpenSSL does not count
+([issue 23566](https://github.com/openssl/openssl/issues/23566)).
+
+| Option | Result |
+|---|---|
+| `SSL_key_update` | Neither in the binding nor exported by its shared library |
+| ChaCha20-Poly1305, which has no such limit | Not measured. It gives up the AES code for which the binding was chosen |
+| A second handshake inside the connection | Not built: a new state machine that would run once in hours |
+| **End the connection at 2^38 bytes (275 GB)** | Chosen. It uses the recovery that the fault tests exercise, for one retry per connection |
+
+With a limit of 200 kB, real nodes finished 60 steps through 12 aborts with the reference's digest.
+The price is that one attempt must fit in 275 GB per connection.
+
+### Smaller findings
+
+| Finding | Fix |
+|---|---|
+| SQLite reports a refused `journal_mode = WAL` only by its result. With a rollback journal, `synchronous = FULL` does not sync the journal's removal | Such a state directory is refused |
+| A payload's fsync relied on `truncate` flushing Python's buffer | An explicit flush |
+| A silo paired a release with the last half without comparing attempt IDs. No interleaving was found that mismatches them, but every silo would apply the same wrong sum | The silo compares them |
+| The threat model omitted that a server and a dealing silo learn the sums that the range checks compare, and what an aborted and a retried attempt reveal together | Added |
+
+## The Adam run that differed by 3e-4
+
+A race on shares gives uniform garbage, not 3e-4. So the candidates are in a silo's plaintext: stale
+weights or a lost term in shared memory. None was found. A lane zeroes its terms only at `Start`,
+which follows the earlier attempt's `Close` on the same socket. That cancellation reaches every
+chunk before it can run again. Weights change only after the parent is applied, and the layers keep
+no buffer between chunks.
+
+As a search, a fixed copy of the source ran Adam jobs of 60 steps (4 banks, 2 workers per server,
+validations and checkpoints, variously with clipping and replicas) on 2 loaded cores. About 1% of all
+sends and deliveries were delayed by up to 0.4 s, and 0.15% reset their connection. Three runs gave
+the reference's digest, through 181, 181 and 137 aborts. The fourth hit the harness's 120 s timeout at
+step 42, still advancing, and has no digest. The edited source remains the likely cause, unproven.
+
+## Changes to fault tests
+
+| Change | Verdict |
+|---|---|
+| Simulation: no failed transaction in a helper's backup or copy | Justified, since that is a fork. But it also removed the orchestrator's, which is restored now. The cited test on real files had two unrelated runs, so one with a common prefix was added |
+| Simulation: no silo disk is damaged while a rewind awaits approval | Too broad. Now only the last silo that must approve is spared |
+| Simulation: files are counted a second later | As strict for leaked files, and the limit is unchanged |
+| Simulation: the model keeps both connections of a silo | Correct: the real registry does too |
+| Simulation: a decided record in a restored backup may complete | Correct: it is limited to hashes in the backups |
+| Stragglers: a contribution's seed has its own pause point | As strict. The new point was unused, and is now tested |
+| Stragglers: the plan override ends after a refusal | As strict |
+| PyTorch module: a tolerance instead of the digest | Correct for float64 sums. 1e-6 is loose beside the measured 2.3e-14 |
+| Damaged cache: 100,000 rows. Skipped silo: planted in the plan alone | Stricter, and as strict |
+| Stragglers, commit d881c6a: a validation test lost its replicas and its check for aborts, and the minimum timeout was raised | **Weaker**, and not in the journal. Simulated tests now cover both. The real-process tests still run with the raised timeout |
+| Kill points, unchanged | **Weaker** since commit 3a76737: a point was the first message of a type, which had become the seed. Each seed, half and part is now a point |
+
+Seed 1141 of the unchanged simulation failed, although it passes at commit d257116. The helper
+confirmed record 0 and was killed before anyone reported it. The injector then destroyed both copies,
+and later restored a backup that had the record. That is a fork, and both servers halted as designed.
+The injector now drops a backup whose confirmed records contradict a reported one. With that and the
+two tightened rules, seeds 0 to 3,999 pass and the planted bugs are still detected. The reviewer made
+these three changes, so this review does not check them independently.
+
+## Fuzzing
+
+`tests/net/fuzz_decoders.py`, with atheris 3.0 on one core: 571,764 inputs in 121 s from 44 seed
+frames, with no crash, no exception other than `ProtocolError` and no dependence on read sizes.
+Coverage guides only the Python frame decoder, because msgspec's native code is not instrumented.
+
+## Found sound
+
+- **Pads.** Each opening of truncation, extension, comparison, lookup and `mask_for_owner` has a fresh
+  draw of the sender, and each dealt word one of the other server, also in unpacked tails.
+- **Weights.** Their mask is per attempt. Update tasks open disjoint columns, and only the first opens
+  the output bias.
+- **Early work.** A successor of an aborted attempt uses new seeds and is dropped with it. The seeds of
+  a sum that went out early leave only with a confirmed record.
+- **Whole batches.** A worker reports a half only with every assigned term. The loss of any link fails
+  each attempt that used it, and no wait was found that outlives its cause.
+- **The 43-bit ring.** Weight guards are counts. The gradient guard's sum cannot wrap: at batch 4,096
+  it is at most 2^33.9, and the largest batch size is not fused.
+- **Logs.** Events and metrics hold names, counts and times. Range errors name only layers and limits.
+- **Libraries.** The use of `SSL_set_bio` follows its ownership rules. `cryptography` checks the size
+  of `update_into`'s buffer and GCM's byte limit (read in its source), and each key has one stream.
+  Arrow's streaming CSV reader is single-threaded, and columns are found by name. `asyncio.gather`
+  leaves siblings running after an error, and `run_all` cancels them. SQLite's files are opened for
+  fsync only before the connection, so no POSIX lock is lost. For SQLite, only secondary copies of the
+  pragma documentation were available, and uvloop's documentation was not read.
