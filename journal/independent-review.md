@@ -17,7 +17,7 @@ got one shorter reading. It found no wrong result, partial batch, reused mask or
 Packing leaves the words after the last block of 512 at 64 bits. That is harmless toward a server,
 whose pads have 64 bits. But a row's owner knows every mask, and in the fused pass it received up to
 511 such words per chunk. Their upper 21 bits are sums of folded server weights with coefficients
-that the owner can compute from its rows' ReLU signs. The sums include inactive units, which `u` does
+that depend only on its masks and its rows' ReLU signs. The sums include inactive units, which `u` does
 not reveal. The privacy tests examine only what servers receive.
 
 To show it, the benchmark's server layers ran twice on 144 rows with the same seeds, and only the
