@@ -61,3 +61,70 @@ They cannot show a missing fsync, since a kill keeps the page cache.
    that the head is a map. The checker's first parser failed on that.
 
 All six are fixed; [run-end.md](run-end.md) covers the first three.
+
+## Runs on separate machines, as of commit 7c64130
+
+A second model, which also read no source, ran the unchanged checker on 12 virtual machines of 4 cores:
+2 per server with 4 workers, and 8 for 14 banks with 500,000 rows. Round trips were 20 ms to the banks
+and 5 ms between the servers, with no bandwidth cap. Traffic went through tunnels that use the machines'
+cores, and their processors differ, so the times are approximate. Each job ran once.
+
+A power loss dropped every write that was not fsynced. In the first two runs it hit each role, both
+coordinators 0.5 s apart, and all machines at once, first by a fixed plan and then at random. One
+coordinator's machine was destroyed and replaced by an empty one: the orchestrator's in the first run,
+and the helper's in the second.
+
+| Job | Steps | Power losses | Partitions (one-way) | Pauses | Kills | Worst time from ready to commit | Failed checks |
+|---|---|---|---|---|---|---|---|
+| `benchmark`, `wait`, 2 replicas | 800 | 24 | 5 (2) | 2 | 4 | 3.32 s | `recovery_time`, `late_parties` |
+| `fraud-team`, Adam, `defer`; 347 steps off schedule | 600 | 17 | 4 (2) | 6 | 3 | 3.09 s | `recovery_time`, `deferral` |
+| `benchmark`, `wait`; only single bank machines fail | 300 | 12 | 0 | 0 | 0 | 1.64 s | None |
+
+No step was lost or changed, no batch was partial, none of 64,661 fingerprints repeated within its run,
+and the scan found no plaintext. Every silo and replica had the digest of both servers' replays.
+The largest server process had 330 MB. The third run was added to test whether one bank machine alone
+causes finding 7. It does not.
+
+| Restart | Ready to commit |
+|---|---|
+| Server machines or processes, with their disks | 0.52 to 1.48 s |
+| One bank machine, with a replica or `defer` | At most 0.74 s |
+| One bank machine, with neither | 0.92 to 1.64 s |
+| An empty orchestrator, near step 110 | 0.94 s |
+| An empty helper, at step 236 | **2.07 s** |
+| All bank machines, or all machines | **3.09, 3.12 and 3.32 s** |
+
+### Findings
+
+7. **The 2 s recovery limit is missed when all banks restart together.** They connect within 0.3 s and
+   then catch up, which took 0.8 to 3.25 s per node in the worst case. The restarts were 20, 40 and 41
+   steps after a checkpoint. The empty helper spent 0.89 s copying 241 records and 40 payloads.
+8. **Under `defer`, the first step after a restart of the helper's machine can defer healthy banks**:
+   5, 3 and 6 of 14 in three cases, the last with no `late` abort. The documents say that training waits
+   for every bank after a coordinator restarts, and that a responsive silo always contributes.
+9. Finding 2 also holds for a partitioned helper, which was named after 6.8 s.
+10. The `deferral` failure is probably the checker's misreading. A silo gave 3.75 times its average, and
+    `job-file.md` says that it may "add" 3 times. The checker bounds the total. The document's 75% figure
+    follows only if the bound is on rows above the schedule, which reached 2.61 times the average.
+    The check is unchanged, because its correction is less strict and needs a reviewer.
+11. **`check --with` predicts 36% to 41% too little**; see below.
+
+### The deployment guide, as a new user
+
+Five machines of 2 cores each held one party: two servers with one worker each, and three banks with
+the `benchmark` job. Each made its own identity, and only certificates, the consortium file and `check`
+results were exchanged. The package was copied, not installed from a wheel.
+
+The 150 steps gave the reference's digest at every bank, and no node was left running. No silo process
+had a listening socket. `export` to safetensors, `predict`, `report` and `audit` worked. The machines
+lacked the `onnx` package, so a bank's export was converted elsewhere; ONNX Runtime's scores for 2,000 rows
+were within 2e-16 of `predict`.
+
+| Source | Steps per minute |
+|---|---|
+| Measured, from the first commit to the last | 118 |
+| `check` by one party alone | 98 to 147 |
+| `check --with` all parties, when the two servers had measured at the same time | 70 |
+| `check --with` all parties, measured one at a time | 75 |
+
+Wrong guess: that the simultaneous link measurements explained the 70.
