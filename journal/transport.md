@@ -101,7 +101,8 @@ after 4.0 to 4.9 s (6 to 7 s after the last byte).
   encrypted, which can exceed the heartbeat timeout. Each chunk now retries the backlog first. A 1 GiB payload took
   8.3 s before and 4.0 to 6.6 s after.
 
-## Known limit
+## A limit that was fixed later
 
 The binding has no call for a TLS key update, so a connection keeps its keys. RFC 8446 advises an update after about
 2^24.5 full records (380 GB) for a margin of 2^-57; one connection can pass that volume in a run of several epochs.
+A connection now ends before that; see [the independent review](independent-review.md).

@@ -29,6 +29,8 @@ from duotrain.training.topology import split_chunks
 
 MAX_THREAD_COUNT = 8
 CHUNK_ROW_COUNT = 256
+MIN_ISOLATED_FILE_BYTES = 2**25
+"""A larger file is read by a child process, because readers in threads contend for the GIL."""
 
 
 class PlainAggregator:
@@ -188,7 +190,11 @@ def run_reference(
     ):
         silos = [
             SiloData(
-                job, path, find_validation_file(data_directory, name), Path(cache, name), False
+                job,
+                path,
+                find_validation_file(data_directory, name),
+                Path(cache, name),
+                isolate=path.stat().st_size > MIN_ISOLATED_FILE_BYTES,
             )
             for name, path in find_silo_files(data_directory).items()
         ]

@@ -13,7 +13,6 @@ import numpy as np
 from duotrain.config.job import Job
 from duotrain.errors import ConfigError, RangeError
 from duotrain.mpc.engine import Engine, T
-from duotrain.nn import silo_limits
 from duotrain.nn.layers import Linear, Tape, drop_bits
 from duotrain.nn.optimizers.server import ServerOptimizer
 from duotrain.nn.scales import (
@@ -27,12 +26,10 @@ from duotrain.nn.scales import (
     plan_norm_check,
     plan_server_layers,
 )
-from duotrain.nn.silo_limits import GRADIENT_REMEDY
+from duotrain.nn.silo_limits import ACTIVATION_FRACTION_BITS, GRADIENT_REMEDY
 from duotrain.ring.fixed import decode_fixed
 from duotrain.ring.kernels import get_row_norms, round_shift
 from duotrain.ring.types import Floats, Words
-
-ACTIVATION_FRACTION_BITS = silo_limits.ACTIVATION_FRACTION_BITS
 
 
 class Guard(NamedTuple):

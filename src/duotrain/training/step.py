@@ -21,7 +21,7 @@ from duotrain.concurrency import run_all
 from duotrain.mpc.engine import Engine, Owner, T
 from duotrain.nn.layers import Tape, backward_layers, forward_layers
 from duotrain.nn.losses import compute_loss_gradient
-from duotrain.nn.server_model import ACTIVATION_FRACTION_BITS
+from duotrain.nn.silo_limits import ACTIVATION_FRACTION_BITS
 from duotrain.ring.fixed import decode_fixed
 from duotrain.ring.keyed import derive_key, draw_row_uniforms
 from duotrain.ring.types import Words

@@ -4,7 +4,7 @@ from collections.abc import Callable
 
 from duotrain.mpc.engine import Engine, Owner, T
 from duotrain.nn.metrics import summarize_scores
-from duotrain.nn.server_model import ACTIVATION_FRACTION_BITS
+from duotrain.nn.silo_limits import ACTIVATION_FRACTION_BITS
 from duotrain.ring.fixed import decode_fixed
 from duotrain.ring.types import Words
 from duotrain.training.aggregation import (
