@@ -66,6 +66,10 @@ With a random bank paused for 2 s in every 10 s, the simulation keeps these shar
   and 0.31 s in its second. The first deferred plan computed the row counts of up to 600 steps, at the
   orchestrator and then at every silo. Keeping those totals current cut that plan from 39 to 50 ms to
   under 1 ms, for 0.05 ms more per step and 23 ms at the first.
+- **Healthy banks were deferred after a coordinator's restart.** A session's first step was planned once
+  every bank had said hello, but a bank counts as late until it subscribes, a round trip later. One run
+  on separate machines deferred 3 to 6 of 14 banks in that step. The first plan now waits up to 1.2 s for
+  the subscriptions. On one host, the test reproduces it only with one subscription delayed.
 - **Wrong guess: a slow replica is always replaced without an abort.** At 300 ms steps and a fifth of
   the speed, one answer exceeded the timeout before the timeout had adapted. The cost is one abort.
 - **Deferral ends sooner than `max_deferred_steps` suggests in a short job.** A test with 60 steps

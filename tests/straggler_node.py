@@ -2,7 +2,7 @@
 
 A silo claims the file `pause-<party>` when it is announced an attempt of the kind in that file,
 and stops itself at the given point of that attempt. While the file `plan` exists, the orchestrator
-proposes the row counts in it.
+proposes the row counts in it. While `delay-<party>` exists, that silo subscribes with a delay.
 """
 
 import contextlib
@@ -10,6 +10,7 @@ import json
 import os
 import signal
 import sys
+import time
 from pathlib import Path
 
 import psutil
@@ -19,6 +20,8 @@ from duotrain.nodes import lateness, messages
 from duotrain.nodes.stragglers import StragglerPolicy
 from fault_injection.hooks import wrap_function
 from fault_injection.node import run_node
+
+SUBSCRIBE_DELAY_SECONDS = 0.2
 
 
 def get_attempt_id(message):
@@ -53,6 +56,8 @@ def install_pause_points(directory: Path, party_name: str) -> None:
 
     @wrap_function(Connection, "send")
     def send(original, connection, message, *arrays):
+        if isinstance(message, messages.Subscribe) and (directory / f"delay-{party_name}").exists():
+            time.sleep(SUBSCRIBE_DELAY_SECONDS)
         reach_point("before send", message)
         original(connection, message, *arrays)
         reach_point("after send", message)

@@ -193,6 +193,16 @@ def test_absent_silo_is_deferred_and_every_command_replays_the_run(tmp_path):
     assert json.loads((output_directory / "result.json").read_text())["model_digest"] == digest
 
 
+def test_no_responsive_silo_is_deferred_after_a_coordinator_restarts(tmp_path):
+    with start_run(tmp_path, "defer", 40) as run:
+        (run.control.directory / f"delay-{SMALLEST}").touch()
+        for name in ("helper", "orchestrator"):
+            run.stop_nodes(name)
+            run.start_nodes(name)
+            advance_by(run, 4)
+        assert finish_and_verify(run) == run.workspace.run_reference()
+
+
 def test_verify_replays_a_local_run_with_deferred_steps(tmp_path):
     job = {"training": {"steps": 300, "straggler_policy": "defer"}}
     workspace = create_workspace(tmp_path, ROW_COUNTS, job)

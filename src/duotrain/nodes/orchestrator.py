@@ -27,6 +27,7 @@ from duotrain.training.schedule import Kind, Position, get_next_kind, get_stop_s
 from duotrain.training.topology import choose_dealers
 
 STATUS_INTERVAL_SECONDS = 0.1
+SUBSCRIPTION_GRACE_SECONDS = 1.2
 EXPORT_GRACE_SECONDS = 1.0
 MAX_STATUS_MESSAGES_PER_SECOND = 2000
 MAX_RETRY_DELAY_SECONDS = 0.5
@@ -101,6 +102,7 @@ class Orchestrator:
     async def _run_attempts(self) -> None:
         context, failure_count = self._context, 0
         await context.changes.wait_until(lambda: not context.silos.get_unseen_names())
+        await self._wait_for_subscriptions()
         position = _get_position(context.ledger.head)
         if position.step > self._stop_step:
             raise ConfigError(
@@ -121,6 +123,16 @@ class Orchestrator:
                 await asyncio.sleep(min(MAX_RETRY_DELAY_SECONDS, 0.005 * failure_count**2))
                 failure_count += 1
         await self._wait_for_export(position.record_index)
+
+    async def _wait_for_subscriptions(self) -> None:
+        """A plan treats a silo as late until it subscribes, a round trip after its Welcome."""
+        context = self._context
+
+        def has_every_subscription() -> bool:
+            return all(any(link.is_subscribed for link in links) for links in context.silos.links)
+
+        grace_period = asyncio.sleep(SUBSCRIPTION_GRACE_SECONDS)
+        await run_first(grace_period, context.changes.wait_until(has_every_subscription))
 
     async def _wait_for_export(self, index: int) -> None:
         """A silo that is merely writing its model file is not named as late."""
