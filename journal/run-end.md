@@ -35,3 +35,6 @@ Only the heartbeat timeout noticed a paused helper or worker, after about 7 s. E
 compares its links' byte counters every 0.1 s, pings a link after two silent ticks and names it after
 six. A link in use carries no ping. Closing a dead server's connections also disconnects the banks and
 the twin worker, so those are named only 0.5 s after the last server process has returned.
+
+The test of a paused server had required no `stall` event at all. It now requires that stalls name only
+the paused server processes.
