@@ -139,8 +139,8 @@ def check_deferral(history, limits):
             "min_contributing_silos", 3
         ):
             yield f"step {index + 1} has only {contributor_count} contributing silos"
-        if (actual > np.maximum(max_counts, scheduled)).any():
-            yield f"step {index + 1}: a count in {actual} is over 3 times its silo's average"
+        if (actual - scheduled > max_counts).any():
+            yield f"step {index + 1}: a count in {actual} is over 3 averages above {scheduled}"
         if ((actual > 0) & (actual < scheduled // 2)).any():
             yield f"step {index + 1}: a count in {actual} is under half of {scheduled}"
     if len(counts) == len(schedule) and debts[-1].any():
