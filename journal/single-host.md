@@ -1,0 +1,52 @@
+# Speed on one machine
+
+## Result
+
+The final code is 0.93 to 0.97 times as fast as `baseline` on one machine, in alternating runs. The
+expectation was that a third fewer bytes would also be a third less time. Packing, twice as many
+chunks and more small messages cost what the bytes save. An earlier round, with another job running
+beside it, gave 628, 780 and 819 against 823, 827 and 852, and SPU 67, 63 and 66.
+
+## Profile
+
+All node processes on Zen 5, 13.6 of 32 cores busy: Python 29%, native kernels 22%, NumPy 14%, the
+kernel 13%, AES 11%, libc 8%. No function but the matrix product (15%) and the interpreter loop (10%)
+has more than 6%. On Zen 3, 44% of the machine is idle.
+
+A message trace showed 39 ms between the last sum and the release. The coordinator was sending the
+banks their halves and relaying the next step's weights while the commit's messages waited. It now
+relays the weights after the parent's commit, and yields between the banks. Together with earlier
+prefetch, that gave 1,013 and 919 against 722, but not in alternation, and the host's own speed
+drifts by a fifth within minutes. The table has the fair comparison.
+
+## Variants
+
+80 steps, one run each, in this order:
+
+| Variant | Steps per minute |
+|---|---|
+| As committed | 804 |
+| Material sent after the sums | 821 |
+| Chunks of 320 rows | 833 |
+| Both | 874 |
+| Weights relayed before the parent's commit | 692 |
+| An interpreter switch interval of 0.2 ms | 830 |
+| Rare garbage collection | 815 |
+| 2 update tasks in place of 6 | 851 |
+| 6 workers, 4 workers | 807, 704 |
+| As committed | 830 |
+
+Without silo snapshots, 200 steps gave 846 against 807. On Zen 3, three runs each: chunks of 320
+rows 457 to 501, of 140 rows 494 to 519; routes of 170 rows 464 to 494; 12 workers 431 to 488; 5
+workers 436 to 477.
+
+Large chunks with late material would bring back the baseline's rate here. They lost 2% to 6% each
+on real links, which are the main job, so they were not taken, and there is no switch for loopback.
+
+## Next steps toward 1,200
+
+The roofline is about 1,900. Half of the cores wait because silos and workers take turns, so the step
+needs to be pipelined more deeply, with less Python per chunk: one native call for a comparison
+level, and fused elementwise passes in the silo layers. The coordinator spends about 10 ms per step
+on relaying weights, which links between workers would remove. For Adam, 4 of a task's 9.5 ms are
+fixed Python cost, and removing them would pass 70% of SGD.

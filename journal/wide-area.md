@@ -1,0 +1,70 @@
+# Speed between organizations
+
+## What the links really do
+
+A burst on an idle connection, median of 9, from send to acknowledgement:
+
+| Link | Round trip | 1.2 MB | 4.8 MB | 4 connections of 1.2 MB |
+|---|---|---|---|---|
+| Between servers, BBR | 5.9 ms | 19 ms | 73 ms | 38 ms |
+| Bank upload, BBR | 20.5 | 35 | 80 | 63 |
+| Bank download, BBR | 20.8 | 30 | 59 | 59 |
+| Bank download, CUBIC | 20.6 | 44 | 117 | 140 |
+
+The first guess was that TCP's slow start after idle was the limit. It was not: the baseline gave 166
+steps per minute with BBR, 160 with CUBIC, and 154 with CUBIC and that setting off. Every hop costs
+about 10 ms per MB, also inside a server. So a message trace, not a profile, showed what to do: count
+the bytes on each hop of the critical chain.
+
+## Changes in order
+
+One run each on one set of machines, 4 per server:
+
+| Change | 8 workers | 4 workers |
+|---|---|---|
+| `baseline` | 166 | |
+| [Fused layers](fused-layers.md) and the [deferred update](deferred-update.md) | 211 | 235, 215 |
+| Material sent right after the activations; the largest bank's sums go to the coordinator's machine; chunks of 140 rows | | 259 |
+| Chunks of 90 rows | 274, 275 | 259 |
+| Sums in halves, with the seeded half a step ahead; update tasks open the weights; the state goes last | 317 | |
+| The same with chunks of 140, then 320 rows | 320, 300 | 267 |
+| The same with 140 rows, and material sent after the sums | 313 | |
+| The same with 12 workers | 296 | |
+| 2 machines per server, then 1 machine with 6 workers | 277, 176 | |
+
+Material sent after the sums shared the uplink with them and delayed the commit. Fewer workers were
+expected to help by unloading the coordinator, and did so only until the last of these changes.
+
+## Each change by itself
+
+The final code on a third set of machines, with one change removed, 80 steps, one run each. The
+unchanged code gave 252, 254, 263 and 268, and 286 to 288 in later runs that even included pauses.
+So only differences of more than about 15% mean anything.
+
+| Removed | Steps per minute | Reading |
+|---|---|---|
+| Fusing, and with it the narrow ring | 192 | A gain of about 35% |
+| Announcing an attempt ahead: prefetch and the early update | 195 | About 33% |
+| The narrow ring alone | 220 | About 18% |
+| Sending the masked sum before the commit | 243 | Within the noise |
+| Starting the update before the parent commits | 262 | Within the noise |
+| Chunks of 144 rows (320 in their place) | 278 | Within the noise |
+| Sending the seeded halves early | 307 | No gain, and perhaps a loss. This needs alternating runs |
+
+## The 320 did not repeat
+
+The final code gave 252 to 263 on the third set. On the second set, whose hosts took up to 30% of a
+coordinator's processor time, it gave 156, 219 and 197 with 4 machines, 208, 230 and 244 with 2, and
+199, 198 and 217 with 1. Alternating there with a commit from before silo snapshots gave 207 and 224
+against 173 and 237, so those are not the cause. The changes of [single host](single-host.md) came
+after the 320 and were never compared on real links. They remain a suspect, beside the machines.
+
+## Next steps
+
+1. Relay the banks' halves of the sum through the workers, and the weights once per machine. That
+   takes about 10 of 20 MB off the coordinator's link.
+2. For `constrained` (91 against a roofline of 154): run two halves of the batch out of phase, so
+   that the link works during rounds, and reveal `u` from both servers, which takes 5.6 MB off each
+   server's input. The goal of 150 needs both.
+3. For `distant` (47 against 80): 2-bit comparison leaves, and material paced behind the activations
+   of all of a bank's connections. Neither profile was tuned.
