@@ -67,3 +67,6 @@ bug also has a direct test. Together the schedules had:
 | Rewind without the servers' approval | 7 |
 | Silo heads ignored | 76 |
 | No probe before halting | Not in 200. Probably the model's silos stay connected to the stale copy and block progress until its session times out. A direct test covers it |
+
+The 20,000 seeds above were run before the deferred update and the [independent review](independent-review.md)'s
+changes to the fault injector. After those, seeds 0 to 9,999 pass.

@@ -160,3 +160,27 @@ untested. `tests/simulation/test_pauses.py` now covers both, and each of these c
 
 The first version of the validation test passed without the validation timeout. Its standby replicas
 were as slow as the serving ones, so no retry could help.
+
+## The first table, on a slower host
+
+These figures were measured with steps of 135 to 165 ms, before the minimum timeout was lowered. On
+the host of `docs/slow-banks.md`, steps take 72 to 96 ms and no gap exceeded 0.28 s. The cause of the
+one 2.27 s gap on separate machines is inferred from the set-up; that run's events were not kept.
+
+`python benchmarks/stragglers.py local WORK --periods 1`: the benchmark job with 14 banks and
+2,000,000 rows on one idle 32-core AMD EPYC host, with a 2 s pause in a 10 s period. Ranges cover three
+runs. Percentages are relative to the same run without a fault, and vary by about 5 points by chance.
+
+| Fault | `wait` | Replica | `defer` |
+|---|---|---|---|
+| None: steps per minute | 408 to 444 | 366 to 414 | 390 to 444 |
+| A random bank pauses: throughput | not measured | 94% to 97% | 94% to 105% |
+| A random bank pauses: longest gap | not measured | 0.26 to 0.42 s | 0.27 to 0.47 s |
+| The largest bank pauses: throughput | 80% to 84% | 90% to 101% | 94% to 103% |
+| The largest bank pauses: longest gap | 2.13 to 2.16 s | 0.45 to 0.54 s | 0.41 to 0.52 s |
+| The largest bank is 5 times slower: throughput | not measured | 87% to 103% | 55% to 63% |
+
+With a remedy, the longest gap is up to about 3.4 step times. It exceeded 0.5 s in 3 of these 12 pauses.
+These runs had a minimum timeout of 0.12 s; in simulation, 0.08 s shortens such a gap by about 0.03 s.
+Each pause caused one retry, and the slow bank and the fault-free periods none. On one host, the standby
+replicas share the cores with the other nodes.
