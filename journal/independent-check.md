@@ -128,3 +128,42 @@ were within 2e-16 of `predict`.
 | `check --with` all parties, measured one at a time | 75 |
 
 Wrong guess: that the simultaneous link measurements explained the 70.
+
+## Repeat on separate machines, as of commit 7669f7f
+
+A model that read no source repeated the `fraud-team`, Adam, `defer` job once, with the same machine
+sizes, round trips and limits. The two `wait` jobs, and so replicas, were not repeated for lack of time.
+
+The fixed plan gained a power loss of all bank machines, and the random plan ran for 60 s instead of 90 s.
+In all there were 15 power losses, 4 partitions (2 one-way), 5 pauses and 3 kills. The helper's
+coordinator machine was destroyed and replaced as planned. Its other machine was destroyed and replaced
+too, because it had 42% to 53% CPU steal time; the replacement had 20%. The median step took 0.76 s,
+against 0.4 to 0.5 s before. Steal time is the likely cause, but no control run confirms that.
+
+**16 of 17 checks passed, and `recovery_time` failed.** All 600 steps committed, 191 of them off schedule,
+and none was lost or changed. All 14 banks and both servers' replays had the digest `40146fe4218e`.
+None of 23,083 fingerprints repeated, the scan found no plaintext, and the largest server process had 347 MB.
+
+| Restart | Ready to commit | On 7c64130 |
+|---|---|---|
+| All machines | 1.77 s | 3.09 s |
+| All bank machines; the first two steps deferred 7 of 14 banks as late | 1.64 s | Not in this job |
+| An empty helper, at step 191 | **2.92 s** | 2.07 s |
+| Other server machines or processes | 1.02 to 1.81 s | 0.52 to 1.48 s |
+| An orchestrator worker machine, with a bank machine's power loss 1.2 s after it was ready | **2.88 s** | |
+| One bank machine or process | At most 0.95 s | At most 0.74 s |
+
+12. **An empty helper still misses the 2 s limit.** Copying 195 records and 45 payloads took 1.6 s,
+    and the next step 1.1 s. In the other violation, the second fault aborted the first attempt.
+13. Finding 8 did not recur: the first step after each coordinator restart had all 14 banks. But
+    **one healthy bank was deferred for two steps** after the helper's worker machine was replaced.
+    The orchestrator had counted it as late for 43 s of that outage.
+
+### Review of two changes to the checker
+
+- **The deferral bound** now applies to rows above the schedule. That is as strict as its purpose requires:
+  the 75% figure, which predates the change, follows only from this reading. The largest addition was
+  2.65 averages and the largest total 3.67. No corruption in `tests/test_checker.py` exercises this bound.
+- **`finished.v1`** is documented, so the scan must accept it, and still searches it for weights and statistics.
+  That is weaker than the purpose requires: as with `rewind.v1`, neither its size nor its structure is
+  checked, so activations or gradients in it would pass.
