@@ -15,6 +15,7 @@ from duotrain.cli.parameters import (
     RunDirectoryOption,
     StepsOption,
 )
+from duotrain.config.consortium import MAX_REPLICA_COUNT
 from duotrain.config.job import load_job
 from duotrain.errors import HaltError
 from duotrain.inspection.formatting import format_metric
@@ -22,7 +23,6 @@ from duotrain.launcher.local import Launcher, LocalOptions
 from duotrain.model_file import MODEL_FILE_NAME
 
 MAX_WORKER_COUNT = 64
-MAX_REPLICA_COUNT = 8
 
 
 def train_locally(

@@ -16,6 +16,7 @@ from duotrain.errors import ConfigError
 
 FORMAT_VERSION = 1
 MAX_NAME_BYTES = 200
+MAX_REPLICA_COUNT = 8
 RESERVED_NAMES = frozenset({".", "..", "identities"})
 
 Role: TypeAlias = Literal["orchestrator", "helper", "silo"]

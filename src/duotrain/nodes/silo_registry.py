@@ -8,6 +8,7 @@ import numpy as np
 
 from duotrain.commit.record import RosterEntry
 from duotrain.concurrency import Notifier, run_first
+from duotrain.config.consortium import MAX_REPLICA_COUNT
 from duotrain.errors import HaltError
 from duotrain.net.connection import Connection
 from duotrain.nodes import messages
@@ -16,8 +17,6 @@ from duotrain.nodes.options import NodeOptions
 from duotrain.nodes.silo_feed import ReleaseSource, SiloLink
 from duotrain.ring.types import Words
 from duotrain.training.run_layout import RunLayout
-
-MAX_REPLICA_COUNT = 8
 
 
 class SiloRegistry:
