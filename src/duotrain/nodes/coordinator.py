@@ -194,10 +194,10 @@ class Coordinator:
             helper = self._other_server
             hello = messages.PeerHello()
             self._peer.connection = await self._endpoint.connect(helper.address, helper.name, hello)
+            # If it has closed already, its session ends at once and the next one reconnects.
+            return self._peer.connection
         while self._peer.connection is None or self._peer.connection.is_closed:
-            await self._changes.wait_until(
-                lambda: self._peer.connection and not self._peer.connection.is_closed
-            )
+            await self._changes.wait_for_change()
         return self._peer.connection
 
     async def _run_session(self, connection: Connection) -> None:
