@@ -81,8 +81,8 @@ class SiloLink:
         """Send the masked sum while the servers commit it. It is useless without their seeds."""
         is_at_head = self._next_index == attempt.index and self.applied.index == attempt.index - 1
         if self.is_subscribed and is_at_head:
-            self._early_attempt_id = attempt.id
             self.connection.send(messages.ReleasedHalf(attempt.id), self._source.get_half(payload))
+            self._early_attempt_id = attempt.id  # If the send raised, the feed sends the half.
 
     async def feed_records(self, subscription: messages.Subscribe) -> None:
         """Send the confirmed records in order, until the silo must subscribe again."""
