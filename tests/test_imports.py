@@ -23,7 +23,8 @@ LAYERS = [
     {"nn", "commit", "net"},
     {"data", "mpc"},
     {"ring", "config"},
-    {"atomic_file", "concurrency", "errors", "exact_math", "exit_status", "resources"},
+    {"atomic_file", "concurrency", "exact_math", "exit_status", "resources"},
+    {"errors", "internal_errors"},
 ]
 LAYER_INDEXES = {name: index for index, layer in enumerate(LAYERS) for name in layer}
 

@@ -2,9 +2,13 @@
 
 import asyncio
 import concurrent.futures
+import sys
 import threading
 from collections.abc import Awaitable, Callable, Iterable
 from typing import Any, TypeVar
+
+from duotrain.errors import DuotrainError
+from duotrain.internal_errors import log_internal_error
 
 Result = TypeVar("Result")
 
@@ -55,9 +59,15 @@ async def run_in_daemon_thread(function: Callable[[], Result]) -> Result:
 
 
 def discard_futures(futures: Iterable[asyncio.Future[Any]]) -> None:
+    """Cancel `futures`, and log each unexpected error other than the one that is being raised.
+
+    Use this instead of `cancel`, which also suppresses asyncio's report of a finished task's error.
+    """
     for future in futures:
         if not future.cancel() and not future.cancelled():
-            future.exception()  # Marks a second error as retrieved.
+            error = future.exception()
+            if error is not sys.exception() and not isinstance(error, DuotrainError):
+                log_internal_error(error)
 
 
 class Notifier:

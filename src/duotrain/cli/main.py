@@ -8,9 +8,9 @@ from typing import Annotated, NoReturn
 
 import typer
 
-from duotrain.cli.failures import describe_internal_error
 from duotrain.errors import DuotrainError
 from duotrain.exit_status import ERROR_PREFIX, EXIT_FINAL_FAILURE, EXIT_INTERNAL_ERROR
+from duotrain.internal_errors import describe_internal_error
 
 _ONE_MACHINE = "On one machine"
 _ONBOARDING = "Setting up a consortium"

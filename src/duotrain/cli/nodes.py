@@ -3,15 +3,13 @@
 import asyncio
 import gc
 import signal
-import sys
 from collections.abc import Awaitable, Callable
 from pathlib import Path
-from typing import Annotated, Any
+from typing import Annotated
 
 import uvloop
 from typer import Option
 
-from duotrain.cli.failures import describe_internal_error, get_first_error
 from duotrain.cli.parameters import (
     DEFAULT_CONSORTIUM,
     DEFAULT_JOB,
@@ -25,6 +23,7 @@ from duotrain.cli.parameters import (
 from duotrain.config.consortium import Address, Role, load_consortium, parse_address
 from duotrain.config.job import load_job
 from duotrain.errors import ConfigError, DuotrainError
+from duotrain.internal_errors import get_first_error, install_error_handlers
 from duotrain.net.identity import load_identity
 from duotrain.nodes.monitor import Monitor
 from duotrain.nodes.options import DEFAULT_LINGER_SECONDS, NodeOptions
@@ -218,7 +217,7 @@ def _run_node(options: NodeOptions, role: str, run: Callable[[Monitor], Awaitabl
 
     async def run_until_signal() -> None:
         loop = asyncio.get_running_loop()
-        loop.set_exception_handler(_log_callback_error)
+        install_error_handlers(loop)
         task = asyncio.create_task(run_with_monitor())
         for signal_number in (signal.SIGTERM, signal.SIGINT):
             loop.add_signal_handler(signal_number, task.cancel)
@@ -229,9 +228,3 @@ def _run_node(options: NodeOptions, role: str, run: Callable[[Monitor], Awaitabl
     # Imported modules are permanent. Without this, each full collection scans them during a step.
     gc.freeze()
     uvloop.run(run_until_signal())
-
-
-def _log_callback_error(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
-    """Replace asyncio's default handler, which prints exception messages and argument values."""
-    if (error := context.get("exception")) is not None:
-        print(describe_internal_error(error), file=sys.stderr)

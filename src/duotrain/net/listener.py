@@ -58,4 +58,11 @@ class Listener:
                 return
             task = self._loop.create_task(self._start_connection(sock, peer_address[0]))
             self._tasks.add(task)
-            task.add_done_callback(self._tasks.discard)
+            task.add_done_callback(self._finish_task)
+
+    def _finish_task(self, task: asyncio.Task[None]) -> None:
+        """Report an error now. By default, asyncio does so only when it collects the task."""
+        self._tasks.discard(task)
+        if not task.cancelled() and (error := task.exception()) is not None:
+            context = {"message": "A connection's task failed", "exception": error}
+            self._loop.call_exception_handler(context)

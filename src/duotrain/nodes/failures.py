@@ -4,6 +4,7 @@ import traceback
 from pathlib import Path
 
 from duotrain.errors import HaltError, RangeError
+from duotrain.internal_errors import log_internal_error
 from duotrain.nodes.messages import Failure
 
 UNEXPECTED_PREFIX = "unexpected "
@@ -14,9 +15,13 @@ class RunHalted(HaltError):
 
 
 def describe_failure(attempt_id: bytes, error: BaseException) -> Failure:
-    """A range error is final, and its text names only a layer. Other texts may hold a value."""
+    """A range error is final, and its text names only a layer. Other texts may hold a value.
+
+    Other errors are also logged here, because the orchestrator ignores a closed attempt's Failure.
+    """
     if isinstance(error, RangeError):
         return Failure(attempt_id, str(error), is_final=True)
+    log_internal_error(error)
     frames = traceback.extract_tb(error.__traceback__)[-3:]
     locations = " > ".join(f"{Path(frame.filename).name}:{frame.lineno}" for frame in frames)
     return Failure(attempt_id, f"{UNEXPECTED_PREFIX}{type(error).__name__} at {locations}")

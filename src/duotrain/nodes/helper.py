@@ -8,7 +8,7 @@ from typing import Any
 import msgspec
 
 from duotrain.commit.errors import SessionError
-from duotrain.concurrency import run_first
+from duotrain.concurrency import discard_futures, run_first
 from duotrain.nodes import messages
 from duotrain.nodes.execution import Execution, ServerContext
 from duotrain.nodes.links import SILENCE_TICK_SECONDS, ExclusiveLink
@@ -88,7 +88,9 @@ class Helper:
                     self._proposals.pop(attempt_id[:NONCE_BYTES]).task.cancel()
 
     def _check_task(self, task: asyncio.Task[None]) -> None:
-        if not task.cancelled() and (error := task.exception()) and not self._error.done():
+        if self._error.done():
+            discard_futures([task])
+        elif not task.cancelled() and (error := task.exception()):
             self._error.set_exception(error)
 
     async def _run_proposal(self, proposal: Proposal) -> None:

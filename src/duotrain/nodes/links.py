@@ -7,6 +7,7 @@ from collections.abc import AsyncIterator, Collection
 from typing import Any
 
 from duotrain.config.job import get_job_hash
+from duotrain.internal_errors import install_error_handlers
 from duotrain.net.connection import Connection, MessageHandler
 from duotrain.net.endpoint import Endpoint
 from duotrain.nodes.messages import Message, Ping, Pong
@@ -22,10 +23,13 @@ SILENT_AFTER_TICKS = 6
 
 @contextlib.asynccontextmanager
 async def open_endpoint(options: NodeOptions, monitor: Monitor | None) -> AsyncIterator[Endpoint]:
+    """Every node process, a silo's children included, calls this before it receives a share."""
+
     def report_refusal(reason: str) -> None:
         if monitor is not None:
             monitor.record_event("refusal", reason=reason)
 
+    install_error_handlers(asyncio.get_running_loop())
     job_hash = get_job_hash(options.job)
     endpoint = Endpoint(options.identity, options.consortium, job_hash, Message, report_refusal)
     try:

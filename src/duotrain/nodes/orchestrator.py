@@ -12,7 +12,7 @@ from typing import Any, cast
 import msgspec
 
 from duotrain.commit.record import Record
-from duotrain.concurrency import run_all, run_first
+from duotrain.concurrency import discard_futures, run_all, run_first
 from duotrain.errors import ConfigError, RangeError
 from duotrain.nodes import messages
 from duotrain.nodes.execution import Execution, ServerContext
@@ -244,7 +244,7 @@ class Orchestrator:
 
     def _drop_attempts(self) -> None:
         for attempt in self._attempts:
-            attempt.opening.cancel()
+            discard_futures([attempt.opening])
             self._context.peer.send(messages.Close(attempt.proposal_id))
             if attempt.execution is not None and attempt.plan is not None:
                 attempt.execution.close()

@@ -1,8 +1,15 @@
-"""Describes unexpected exceptions without the values that they may carry."""
+"""Describes and logs unexpected exceptions without the values that they may carry."""
 
+import contextlib
 import os
+import sys
+import threading
 import traceback
 from pathlib import Path
+from typing import TYPE_CHECKING
+
+if TYPE_CHECKING:
+    import asyncio
 
 
 def get_first_error(error: BaseException) -> BaseException:
@@ -24,3 +31,16 @@ def describe_internal_error(error: BaseException) -> str:
         if f"{os.sep}typer{os.sep}" not in frame.f_code.co_filename
     ]
     return f"internal {error_name} at {' < '.join(reversed(frames))}; report this as a bug"
+
+
+def log_internal_error(error: BaseException | None) -> None:
+    """Write the description of `error`, if there is one, to standard error."""
+    if error is not None:
+        with contextlib.suppress(OSError):  # Standard error may be a file on a full disk.
+            print(describe_internal_error(error), file=sys.stderr)
+
+
+def install_error_handlers(loop: "asyncio.AbstractEventLoop") -> None:
+    """Replace the default handlers of `loop` and of threads, which print exception messages."""
+    loop.set_exception_handler(lambda _, context: log_internal_error(context.get("exception")))
+    threading.excepthook = lambda arguments: log_internal_error(arguments.exc_value)

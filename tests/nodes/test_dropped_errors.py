@@ -1,0 +1,157 @@
+"""An exception that no caller receives is logged, and never with its message."""
+
+import asyncio
+import threading
+from types import SimpleNamespace
+from unittest import mock
+
+import numpy as np
+import pytest
+
+from duotrain.commit.errors import SessionError
+from duotrain.concurrency import run_all, run_first
+from duotrain.nodes import messages
+from duotrain.nodes.execution import Execution
+from duotrain.nodes.failures import describe_failure
+from duotrain.nodes.helper import Helper
+from duotrain.nodes.links import open_endpoint
+from duotrain.nodes.orchestrator import Orchestrator
+from duotrain.training.schedule import Position
+from net.harness import ALL_ROLES, ANY_PORT, Hello, Network
+from node_harness import create_options, wait_until
+
+SECRET = "protected-value"
+
+
+def raise_secret(*arguments):
+    raise ValueError(SECRET)
+
+
+async def raise_error(error):
+    raise error
+
+
+@pytest.fixture
+def read_logged_types(capsys):
+    def read_types():
+        output = capsys.readouterr().err
+        assert SECRET not in output
+        return [line.split()[1] for line in output.splitlines()]
+
+    return read_types
+
+
+def create_context(tmp_path):
+    """Return a coordinator's options and context. Only the model and the key are real."""
+    options, context = create_options(tmp_path, "orchestrator"), mock.MagicMock()
+    context.model, context.storage_key = options.create_model(), options.identity.storage_key
+    context.server_index, context.executions = 0, {}
+    return options, context
+
+
+@pytest.mark.parametrize(
+    ("second_error", "expected_types"),
+    [(ValueError(SECRET), ["ValueError"]), (SessionError("expected"), [])],
+)
+@pytest.mark.parametrize("combine", [run_first, lambda *awaitables: run_all(awaitables)])
+def test_second_error_is_logged_unless_it_is_expected(
+    read_logged_types, combine, second_error, expected_types
+):
+    with pytest.raises(KeyError):
+        asyncio.run(combine(raise_error(KeyError(SECRET)), raise_error(second_error)))
+    assert read_logged_types() == expected_types
+
+
+def test_error_beside_the_first_result_is_logged(read_logged_types):
+    async def return_result():
+        return 7
+
+    assert asyncio.run(run_first(return_result(), raise_error(ValueError(SECRET)))) == 7
+    assert read_logged_types() == ["ValueError"]
+
+
+def test_error_in_the_early_send_is_logged(tmp_path, read_logged_types):
+    _, context = create_context(tmp_path)
+    context.silos.iterate_links = lambda: [SimpleNamespace(send_early=raise_secret)]
+
+    async def run_attempt():
+        context.mailboxes.open().get = lambda key: asyncio.Event().wait()
+        attempt = messages.Attempt(bytes(32), "checkpoint", 1, 0, b"", [0], [], [], [])
+        execution = Execution(context, attempt)
+        execution._send_early("released", np.zeros(2, np.int64))
+        await asyncio.sleep(0)
+        execution.close()
+
+    asyncio.run(run_attempt())
+    assert read_logged_types() == ["ValueError"]
+
+
+def test_error_in_the_opening_of_a_dropped_successor_is_logged(tmp_path, read_logged_types):
+    options, context = create_context(tmp_path)
+    context.workers.get_missing_names = raise_secret
+
+    async def drop_successor():
+        orchestrator = Orchestrator(context, asyncio.Queue(), options, mock.MagicMock())
+        orchestrator._open_attempt("step", Position())
+        await asyncio.sleep(0)
+        orchestrator._drop_attempts()
+
+    asyncio.run(drop_successor())
+    assert read_logged_types() == ["ValueError"]
+
+
+def test_error_of_the_helpers_second_proposal_is_logged(tmp_path, read_logged_types):
+    _, context = create_context(tmp_path)
+    context.changes.wait_until.side_effect = [KeyError(SECRET), ValueError(SECRET)]
+
+    async def run_helper():
+        inbox = asyncio.Queue()
+        for attempt_id in (b"1", b"2"):
+            attempt = messages.Attempt(attempt_id, "step", 1, 1, b"", [0], [], [], [])
+            inbox.put_nowait(messages.Propose(attempt))
+        await Helper(context, inbox, mock.MagicMock()).run()
+
+    with pytest.raises(KeyError):
+        asyncio.run(run_helper())
+    assert read_logged_types() == ["ValueError"]
+
+
+def test_error_that_fails_an_attempt_is_logged_where_it_occurs(read_logged_types):
+    assert SECRET not in describe_failure(b"closed", ValueError(SECRET)).reason
+    assert read_logged_types() == ["ValueError"]
+
+
+def test_errors_of_callbacks_and_threads_are_logged(tmp_path, monkeypatch, read_logged_types):
+    """A silo's child process installs no handler other than through open_endpoint."""
+    monkeypatch.setattr(threading, "excepthook", threading.__excepthook__)
+
+    async def run_child():
+        async with open_endpoint(create_options(tmp_path, "bank"), None):
+            asyncio.get_running_loop().call_soon(raise_secret)
+            await asyncio.sleep(0)
+            thread = threading.Thread(target=raise_secret)
+            thread.start()
+            thread.join()
+
+    asyncio.run(run_child())
+    assert read_logged_types() == ["ValueError", "ValueError"]
+
+
+def test_error_of_a_connections_task_is_reported_before_the_task_is_collected(tmp_path):
+    tasks, errors = [], []
+
+    async def serve_client(connection):
+        tasks.append(asyncio.current_task())
+        raise_secret()
+
+    async def connect_client():
+        loop, network = asyncio.get_running_loop(), Network(tmp_path)
+        loop.set_exception_handler(lambda _, context: errors.append(context["exception"]))
+        async with network.cleanup:
+            server = network.create_endpoint("orchestrator")
+            listener = await server.listen(ANY_PORT, ALL_ROLES, serve_client)
+            await network.create_endpoint("bank").connect(listener.address, "orchestrator", Hello())
+            await wait_until(lambda: errors)
+
+    asyncio.run(connect_client())
+    assert errors == [tasks[0].exception()]
