@@ -62,3 +62,36 @@ truncations. For a 4-8-4-1 model at batch size 512:
 At batch size 32, a LayerNorm run was at 2e-5 for 13 steps and jumped to 2e-4 in the next, as a ReLU
 that changes sign would cause. The per-feature tests therefore use batches of 512, and limit the error
 to 0.2% of the distance that training moved the weights. Mean squared error is the closest, at 0.13%.
+
+## Is Adam in fixed point biased?
+
+Average precision was inside the floating-point range in 2 of 8 runs. That settles nothing: each range
+came from 4 runs, so an exchangeable fifth falls outside 40% of the time, one holdout had 72 positives,
+and the 30,000-step runs used a 16-32-16-1 model.
+
+### The plan, committed before the runs
+
+`benchmarks/accuracy_adam.py` defines the settings. Run 0 of each arithmetic starts from the job's
+initial weights, and the others from weights with a relative error of up to 2**-24.
+
+| Setting | Seeds | Fixed point | float64 | float32 |
+|---|---|---|---|---|
+| `adam`, `adam-rare`: 1,000 steps of 4,096 rows | 7, 8, 9, 10, 11 | 6 | 4 | 26 |
+| `adam-long`, `adam-long-rare`: 30,000 steps of 1,024 rows | 7, 10, 11 | 6 | 4 | 16 |
+| `adam-small-rare`: the earlier largest shortfall, on the same data | 7, 8, 9 | 6 | 4 | 26 |
+
+The first four use the benchmark layers with embeddings, and holdouts with about 2,000 or 400
+positives. A long run takes 15 to 27 core-minutes, which limits their batch size, seeds and run counts.
+
+The metrics are average precision (primary), ROC AUC and the loss, at the last step. Steps 3,000 and
+10,000 of the long runs are reported, but not judged. A setting passes if all of these hold:
+
+1. No fixed-point run is refused.
+2. **Range.** For each seed and metric, the median of the fixed-point runs lies inside the range of the
+   floating-point runs. The count of single runs inside is reported beside its expectation,
+   (n - 1) / (n + 1) for n floating-point runs, and so is run 0, which is the one that a user gets.
+3. **Bias.** For each metric, a two-sided permutation test of the ranks, stratified by seed, gives
+   p >= 0.05 / 15 (5 settings times 3 metrics). The mean difference is reported with its 95% interval.
+
+If the numerics change because of these runs, both versions are reported, and the new one must also
+pass on seeds that the diagnosis did not use.
