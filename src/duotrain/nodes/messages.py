@@ -64,6 +64,10 @@ class PeerHello(_Message, frozen=True):
     """Orchestrator to helper."""
 
 
+class CopyHello(_Message, frozen=True):
+    """Orchestrator to helper, on an additional connection for the copy of payloads."""
+
+
 class WorkerHello(_Message, frozen=True):
     """A worker to its coordinator, and an orchestrator's worker to its twin at the helper."""
 
@@ -72,7 +76,8 @@ class WorkerHello(_Message, frozen=True):
 
 class SiloHello(_Message, frozen=True):
     """A silo to each coordinator. table_digest is keyed with a secret of the silo. export_hash is
-    the hash of the record whose model the silo's files are known to hold, or empty."""
+    the hash of the record whose model the silo's files are known to hold, or empty. applied_index
+    is the record after which its replay would start."""
 
     replica_index: int
     row_count: int
@@ -80,6 +85,7 @@ class SiloHello(_Message, frozen=True):
     table_digest: bytes
     head: SiloHead | None
     export_hash: bytes = b""
+    applied_index: int = -1
 
 
 class RouteHello(_Message, frozen=True):
@@ -98,6 +104,7 @@ class Pong(_Message, frozen=True):
     is ready if they have their tables and their connections to the workers."""
 
     is_ready: bool = True
+    has_tables: bool = True
 
 
 class Announce(_Message, frozen=True):
@@ -330,7 +337,7 @@ class Done(_Message, frozen=True):
 
 
 Message = (
-    PeerHello | WorkerHello | SiloHello | RouteHello
+    PeerHello | CopyHello | WorkerHello | SiloHello | RouteHello
     | Ping | Pong | Announce | Close | Failure | Finish | RunEnded
     | Propose | Accept | Begin | Opening | Waiting | LedgerMessage
     | WorkerState | Progress | Assignment | Weights | TaskInput | TaskOutput | PartialSum | Traffic
