@@ -7,19 +7,33 @@ from pathlib import Path
 from typing import BinaryIO
 
 
+def sync_path(path: Path) -> None:
+    """Make the content of a file, or the entries of a directory, durable."""
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
+
+
 @contextmanager
-def open_replacement(path: Path, temporary_path: Path | None = None) -> Iterator[BinaryIO]:
+def open_replacement(
+    path: Path, temporary_path: Path | None = None, mode: int = 0o666
+) -> Iterator[BinaryIO]:
     """Yield a temporary file that is fsynced and renamed to `path`, unless the block raises.
 
-    The caller translates OSError, and fsyncs the directory if the rename must be durable.
+    The file has the permissions `mode`, less the umask, from its creation. The caller translates
+    OSError, and fsyncs the directory if the rename must be durable.
     """
     temporary_path = temporary_path or path.with_name(f".{path.name}.tmp")
     try:
-        with temporary_path.open("wb") as file:
+        # A file that a crash left behind would keep its own permissions.
+        temporary_path.unlink(missing_ok=True)
+        descriptor = os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, mode)
+        with os.fdopen(descriptor, "wb") as file:
             yield file
         # A writer that wraps `file` may already have closed it.
-        with temporary_path.open("rb") as written_file:
-            os.fsync(written_file.fileno())
+        sync_path(temporary_path)
         temporary_path.replace(path)
     finally:
         temporary_path.unlink(missing_ok=True)

@@ -5,8 +5,8 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import BinaryIO
 
-from duotrain.atomic_file import open_replacement
-from duotrain.commit.files import create_directory, sync_path, translate_os_errors
+from duotrain.atomic_file import open_replacement, sync_path
+from duotrain.commit.files import create_directory, translate_os_errors
 
 
 @contextmanager

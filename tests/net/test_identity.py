@@ -50,6 +50,15 @@ def test_key_files_must_be_private_and_intact(tmp_path, file_name):
         load_identity(tmp_path)
 
 
+def test_temporary_file_of_an_interrupted_call_does_not_expose_a_key(tmp_path):
+    temporary_path = tmp_path / ".key-1.pem.tmp"
+    temporary_path.write_text("partial")
+    temporary_path.chmod(0o644)
+    generate_identity("bank", tmp_path)
+    assert (tmp_path / "key-1.pem").stat().st_mode & 0o777 == 0o600
+    assert not temporary_path.exists()
+
+
 def test_rotation_keeps_the_storage_key_and_older_certificates(tmp_path):
     identities = [generate_identity("bank", tmp_path)]
     identities += [rotate_certificate(tmp_path) for _ in range(10)]

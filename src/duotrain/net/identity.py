@@ -14,6 +14,7 @@ from typing import Annotated, Literal
 
 import msgspec
 
+from duotrain.atomic_file import open_replacement, sync_path
 from duotrain.config.consortium import check_party_name
 from duotrain.errors import ConfigError
 
@@ -138,21 +139,10 @@ def _read_private_file(path: Path) -> bytes:
 
 def _write_file(path: Path, content: bytes, mode: int) -> None:
     """Replace `path` atomically and durably. The file has `mode` from its creation."""
-    temporary_path = path.with_name(path.name + ".tmp")
     try:
         path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
-        temporary_path.unlink(missing_ok=True)
-        with os.fdopen(
-            os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, mode), "wb"
-        ) as file:
+        with open_replacement(path, mode=mode) as file:
             file.write(content)
-            file.flush()
-            os.fsync(file.fileno())
-        temporary_path.replace(path)
-        directory_descriptor = os.open(path.parent, os.O_RDONLY)
-        try:
-            os.fsync(directory_descriptor)
-        finally:
-            os.close(directory_descriptor)
+        sync_path(path.parent)
     except OSError as error:
         raise ConfigError(f"cannot write {path}: {error.strerror}") from error
