@@ -4,6 +4,7 @@ import msgspec
 import numpy as np
 
 from duotrain.config.job import Job
+from duotrain.training.model import SplitModel
 
 SGD = {"type": "sgd", "lr": 0.05, "momentum": 0.9}
 WEIGHT_PATTERNS = ("uniform", "diagonal", "first_unit", "first_input", "bias", "random")
@@ -34,6 +35,18 @@ def create_job(
         "precision": precision or {},
     }
     return msgspec.convert(content, Job)
+
+
+def create_model(cut_width, layers, **job_options):
+    return SplitModel(create_job(cut_width, layers, **job_options))
+
+
+def run_owner(first_inputs, second_inputs, revealed_values=None):
+    """Yield a row pass's two inputs, and append the values that it reveals to revealed_values."""
+    for inputs in first_inputs, second_inputs:
+        revealed = yield inputs
+        if revealed_values is not None:
+            revealed_values.append(revealed)
 
 
 def create_weight_direction(server, pattern, generator):

@@ -6,7 +6,6 @@ import pytest
 from duotrain.mpc.plain import PlainEngine, run_immediately
 from duotrain.ring.prg import Stream
 from duotrain.training.fused_step import train_fused_rows
-from duotrain.training.model import SplitModel
 from duotrain.training.programs import join_outputs, list_parameter_tasks, run_parameter_program
 from duotrain.training.step import train_rows
 from mpc_harness import ExtremeStream, run_on_shares
@@ -14,10 +13,11 @@ from scale_harness import (
     ROW_PATTERNS,
     WEIGHT_PATTERNS,
     create_activations,
-    create_job,
+    create_model,
     create_weight_direction,
     encode_gradient_words,
     list_layers,
+    run_owner,
 )
 
 ROW_COUNT = 40
@@ -30,21 +30,14 @@ MODEL_OPTIONS = [
 ]
 
 
-def create_model(cut_width, hidden_width, options):
-    return SplitModel(create_job(cut_width, list_layers(hidden_width, 1), **options))
-
-
-def run_owner(first_inputs, second_inputs, revealed):
-    revealed.append((yield first_inputs))
-    revealed.append((yield second_inputs))
-
-
 @pytest.mark.parametrize("stream_type", [Stream, ExtremeStream])
 @pytest.mark.parametrize("weight_pattern", WEIGHT_PATTERNS)
 @pytest.mark.parametrize("model_index", range(len(MODEL_OPTIONS)))
 def test_fused_rows_equal_the_layers_at_the_limits(model_index, weight_pattern, stream_type):
     seed = model_index + 10 * WEIGHT_PATTERNS.index(weight_pattern)
-    generator, model = np.random.default_rng(seed), create_model(*MODEL_OPTIONS[model_index])
+    cut_width, hidden_width, options = MODEL_OPTIONS[model_index]
+    model = create_model(cut_width, list_layers(hidden_width, 1), **options)
+    generator = np.random.default_rng(seed)
     server, fused, ring = model.server, model.fused, model.get_ring("step")
     sharing = {"seed": seed, "primary_index": seed % 2, "stream_type": stream_type}
     assert ring.bit_count < 64
@@ -84,7 +77,7 @@ def test_fused_rows_equal_the_layers_at_the_limits(model_index, weight_pattern, 
 
 
 def test_divided_update_equals_the_whole_update():
-    model, generator = create_model(512, 128, {}), np.random.default_rng(0)
+    model, generator = create_model(512, list_layers(128, 1)), np.random.default_rng(0)
     server = model.server
     state = server.optimizer.create_state(server.layout.create_initial_weights(0))
     operands = np.vstack([state, generator.integers(-(2**30), 2**30, server.layout.size)])
@@ -112,4 +105,4 @@ def test_divided_update_equals_the_whole_update():
     ],
 )
 def test_other_models_are_not_fused(layers, options):
-    assert SplitModel(create_job(8, layers, **options)).fused is None
+    assert create_model(8, layers, **options).fused is None

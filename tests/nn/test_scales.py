@@ -30,9 +30,11 @@ from scale_harness import (
     WEIGHT_PATTERNS,
     create_activations,
     create_job,
+    create_model,
     create_weight_direction,
     encode_gradient_words,
     list_layers,
+    run_owner,
 )
 
 WORD_LIMIT = 2**63 - 1
@@ -139,10 +141,6 @@ class Batch(NamedTuple):
         except RangeError:
             return False
 
-        def run_owner():
-            yield inputs, unit
-            yield gradient
-
         def run_program(name, *rows):
             program = run_parameter_program(engine, model, "step", 1, name, np.stack(rows))
             return run_immediately(program)[0]
@@ -151,9 +149,8 @@ class Batch(NamedTuple):
         if model.fused is not None:
             folded_weights = run_immediately(model.fused.fold_weights(engine, weights))
             row_weights = np.concatenate([weights, folded_weights])
-        row_engine = (
-            create_engine(run_owner(), ring_bits) if is_unbounded else PlainEngine(run_owner())
-        )
+        owner = run_owner((inputs, unit), gradient)
+        row_engine = create_engine(owner, ring_bits) if is_unbounded else PlainEngine(owner)
         program = get_row_pass(model, "step").run_rows(row_engine, model, row_weights, 1)
         if not (parts := run_immediately(program)):
             return True
@@ -205,7 +202,7 @@ def find_undetected_violations(shape_index, seed):
     """Return the exceeded ranges of runs in which every guard passed. Seed 0 uses the defaults."""
     generator, undetected = np.random.default_rng([shape_index, seed]), set()
     shape = SHAPES[shape_index]
-    model = draw_model(shape, generator) if seed else SplitModel(create_job(*shape))
+    model = draw_model(shape, generator) if seed else create_model(*shape)
     server, batch_size = model.server, model.job.training.batch_size
     largest_weight = server.optimizer.weight_bound * 2 ** scales.get_weight_fraction_bits(model.job)
     cases = [(*patterns, batch_size) for patterns in ALIGNED_PATTERNS] + [
@@ -296,7 +293,7 @@ def test_weight_guards_on_shares_detect_squares_that_wrap(weight):
 @pytest.mark.parametrize("optimizer", [SGD, ADAM], ids=["sgd", "adam"])
 @pytest.mark.parametrize("batch_size", [1, 4096])
 def test_weight_guards_enforce_exactly_the_documented_limit(shape, optimizer, batch_size):
-    server = SplitModel(create_job(*shape, optimizer=optimizer, batch_size=batch_size)).server
+    server = create_model(*shape, optimizer=optimizer, batch_size=batch_size).server
     generator = np.random.default_rng(0)
     for pattern in WEIGHT_PATTERNS:
         direction = create_weight_direction(server, pattern, generator)
@@ -334,7 +331,7 @@ def test_a_budget_that_cannot_fit_is_refused():
 
 def test_initial_weights_whose_squares_would_wrap_are_refused():
     """A warm start is the base case of the induction, and no optimizer bounds it."""
-    server = SplitModel(create_job(4, list_layers(1))).server
+    server = create_model(4, list_layers(1)).server
     assert server.create_state(np.array([16.0, 0, 0, 0, 0]))[0, 0] == 2**20
     with pytest.raises(ConfigError, match=r"precision\.weight_limit"):
         server.create_state(np.array([2.0**16, 0, 0, 0, 0]))
