@@ -18,7 +18,7 @@ Relaying measurements through the orchestrator would need new messages before a 
 party can instead save its measurements to a file for another to combine. A party without one is
 assumed to have the same processor and an unlimited link, and the output counts such parties.
 
-## Accuracy
+## The first model
 
 Three silos with 1/rank sizes, batch 1,024, one worker per server, all on 4 cores of a loaded
 machine. A relay in user space delayed and limited each silo's link; the servers were on loopback.
@@ -31,7 +31,61 @@ The prediction used the orchestrator's and all silos' measurements. One run each
 | `demo` | 1 Gbit/s, 80 ms | 901 Mbit/s, 81 ms | 222 | 256 | Latency of the largest silo |
 | `demo` | 20 Mbit/s, 20 ms | 20 Mbit/s, 21 ms | 289 | 280 | Uplink of the largest silo |
 
-The error is between -15% and +3%. No constant was fitted to these runs. The model adds the slowest
-silo's time to the servers' time although chunks overlap them, which probably explains the low
-predictions. Slow links between the servers, several machines per server and many silos are modelled
-but were not compared with a run.
+The error was between -15% and +3%. Then the protocol changed, and the [independent
+check](independent-check.md) found predictions 36% to 41% too low on separate machines. The dry run
+had kept the bytes and rounds of each task current, but not the order in which the tasks run.
+
+## The second model
+
+| The first model | The protocol, and the second model |
+|---|---|
+| 3 round trips of a silo | 2 with fused layers or without silo layers, 1 without server layers, otherwise 3 |
+| The update's 11 or 25 rounds in series with the rows | The update starts before the commit, in a cycle of its own. The longer cycle counts |
+| Dealing on the silo's critical path | It is a step ahead, so it only loads the processor and the uplink |
+| Silo processor, uplink, server processor, server link and downlink added up | A pipeline: the slowest stage, plus one chunk's time in each other stage |
+| The sum's download after the commit | Beside the commit |
+| The server sum in 64-bit words | In the narrow ring, 43 bits for the benchmark |
+| No coordinator link, range checks or clipping | The relay of the weights, the halves of the released sum, and those programs' rounds |
+
+No constant was added or changed. The changes were not evaluated one by one.
+
+Runs through the relay, with the real `check --with`, after the model was written. Three silos, batch
+1,024 and one worker, with all processes and the relay on 2 cores; one run each of 25 to 40 steps.
+
+| Job | Silo links | Servers' round trip | Measured | First model | Second model |
+|---|---|---|---|---|---|
+| `benchmark` | 100 Mbit/s, 80 ms | 5 ms | 88 | 67 | 93 |
+| `benchmark` | 200 Mbit/s, 20 ms | 5 ms | 129 | 96 | 161 |
+| `demo` | 1 Gbit/s, 80 ms | 5 ms | 255 | 176 | 262 |
+| `demo` | 1 Gbit/s, 20 ms | 20 ms | 230 | 183 | 233 |
+| `demo` with Adam | 1 Gbit/s, 20 ms | 20 ms | 136 | 123 | 144 |
+| `demo` with server layers 16-8-1 | 1 Gbit/s, 80 ms | 20 ms | 90 | 71 | 75 |
+
+In the second row the parties probably compete for the 2 cores, which the model excludes. In the last,
+it puts all 35 rounds of a row task before the cut gradient, although the guards' rounds follow it.
+
+Earlier runs on separate machines, predicted afterwards. Only the first has its own saved
+measurements. The others use round figures near those: 86 MB/s up and 77 down at 22 ms for a bank,
+and 166 MB/s at 6.6 ms for a server. The ranges cover three evaluations, whose dry runs differ.
+
+| Run | Measured | First model | Second model |
+|---|---|---|---|
+| Three banks, one worker, 2-core machines | 118 | 66 to 79 | 107 to 132 |
+| `regional`, 4 machines and 8 workers | 252 | 147 to 156 | 231 to 241 |
+| `regional`, 2 and 8 | 259 | 125 to 131 | 188 to 195 |
+| `regional`, 1 and 6 | 177 | 95 to 100 | 134 to 137 |
+| `regional`, Adam, 4 and 12 | 168 | 107 to 114 | 146 to 155 |
+| `constrained`, with a bank's link for the servers | 91 | 53 to 55 | 67 to 69 |
+| `constrained`, with its nominal 125 MB/s and 20 ms (two evaluations) | 91 | 76 | 97 to 98 |
+| `distant`, with its nominal 12.5 MB/s, and 82 ms | 47 | 45 to 46 | 63 to 65 |
+
+Two errors remain:
+
+- The probe uses one connection, and these machines carry [up to twice as much](wide-area.md) through
+  four. So predictions that a server's link limits are 25% low. A probe with several connections would
+  measure that.
+- `distant` is 34% to 37% too high, where the first model's errors cancelled. The same link through the
+  relay is 6% too high, so the cause is probably TCP, which the relay terminates, or the next step's
+  material delaying the activations. Neither was tested.
+
+Many silos were not compared with a run.

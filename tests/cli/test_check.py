@@ -5,7 +5,7 @@ import json
 import msgspec
 import pytest
 
-from cluster_harness import create_workspace
+from cluster_harness import create_workspace, write_job
 from duotrain.config.consortium import load_consortium
 from duotrain.config.job import load_job
 from duotrain.launcher.ports import reserve_addresses
@@ -32,6 +32,34 @@ def get_results(outcome, expected_outcome):
     return {
         item["name"]: item["message"] for item in results if item["outcome"] == expected_outcome
     }
+
+
+@pytest.fixture
+def predict_speed(create_consortium, tmp_path):
+    """Predict at north, which has a fast link. Each keyword argument is another party's link."""
+    create_consortium()
+    consortium = load_consortium(tmp_path / "consortium.toml")
+    own = PartyMeasurement(
+        party="north",
+        job_hash="",
+        row_count=None,
+        core_count=4,
+        products_per_second=1e10,
+        fsync_seconds=0.001,
+        links={"south": LinkMeasurement(0.001, 1e9, 1e9)},
+    )
+
+    def predict_job_speed(job, **links_by_party):
+        write_job(tmp_path / "job.toml", job)
+        model = SplitModel(load_job(tmp_path / "job.toml"))
+        others = {
+            name: msgspec.structs.replace(own, party=name, links={"north": link})
+            for name, link in links_by_party.items()
+        }
+        cost = measure_step_cost(model)
+        return SpeedModel(model, cost, consortium, own, others, None).predict_speed()
+
+    return predict_job_speed
 
 
 def test_offline_check_passes(invoke, create_consortium, tmp_path):
@@ -86,23 +114,35 @@ def test_identity_that_the_consortium_does_not_list_fails(invoke, create_consort
         ("south", LinkMeasurement(0.001, 1e9, 100), "link"),
     ],
 )
-def test_prediction_names_the_slow_party(
-    create_consortium, tmp_path, job, slow_party, link, resource
-):
-    model = SplitModel(load_job(create_workspace(tmp_path, job=job).job_path))
-    create_consortium()
-    own = PartyMeasurement(
-        party="north",
-        job_hash="",
-        row_count=None,
-        core_count=4,
-        products_per_second=1e10,
-        fsync_seconds=0.001,
-        links={"south": LinkMeasurement(0.001, 1e9, 1e9)},
-    )
-    slow = msgspec.structs.replace(own, party=slow_party, links={"north": link})
-    arguments = model, measure_step_cost(model), load_consortium(tmp_path / "consortium.toml"), own
-    baseline = SpeedModel(*arguments, {}, None).predict_speed()
-    prediction = SpeedModel(*arguments, {slow_party: slow}, None).predict_speed()
+def test_prediction_names_the_slow_party(predict_speed, job, slow_party, link, resource):
+    baseline, prediction = predict_speed(job), predict_speed(job, **{slow_party: link})
     assert (prediction.limiting_party, prediction.resource) == (slow_party, resource)
     assert prediction.steps_per_minute < baseline.steps_per_minute
+
+
+@pytest.mark.parametrize(
+    ("model", "expected_count"),
+    [
+        ({}, 2),
+        ({"server": [{"type": "linear", "out_features": 1}]}, 3),
+        ({"silo": []}, 2),
+        ({"silo": [{"type": "linear", "out_features": 1}], "server": []}, 1),
+    ],
+    ids=["fused", "not-fused", "no-silo-layers", "no-server-layers"],
+)
+def test_prediction_counts_a_silos_round_trips(predict_speed, model, expected_count):
+    prediction = predict_speed({"model": model}, alpha=LinkMeasurement(60.0, 1e9, 1e9))
+    assert 1 / prediction.steps_per_minute == pytest.approx(expected_count, abs=0.01)
+
+
+def test_prediction_overlaps_the_server_update_with_a_distant_silo(predict_speed):
+    def compute_adam_slowdown(silo_round_trip_seconds):
+        links = {
+            "south": LinkMeasurement(1.0, 1e9, 1e9),
+            "alpha": LinkMeasurement(silo_round_trip_seconds, 1e9, 1e9),
+        }
+        adam = predict_speed({"training": {"optimizer": {"type": "adam"}}}, **links)
+        return predict_speed({}, **links).steps_per_minute / adam.steps_per_minute
+
+    assert compute_adam_slowdown(0.001) > 1.3
+    assert compute_adam_slowdown(20.0) == pytest.approx(1, abs=0.01)

@@ -33,8 +33,8 @@ from duotrain.preflight.measurements import (
     read_measurement,
     write_measurement,
 )
-from duotrain.preflight.prediction import WORD_BYTES, SpeedModel
-from duotrain.preflight.step_cost import measure_step_cost
+from duotrain.preflight.prediction import SpeedModel
+from duotrain.preflight.step_cost import WORD_BYTES, measure_step_cost
 from duotrain.resources import get_core_count
 from duotrain.ring.allocator import tune_allocator
 from duotrain.training.model import SplitModel
@@ -282,7 +282,10 @@ class Preflight:
             f"({format_duration(total_seconds)} in all), limited by the {prediction.resource} of "
             f"{prediction.limiting_party}"
         )
-        if unknown_count := 2 + len(self._consortium.silos) - len({*others, self._identity.name}):
+        measured_names = {*others, self._identity.name}
+        if prediction.limiting_party not in measured_names:
+            message += ", if its machine equals this one"
+        if unknown_count := 2 + len(self._consortium.silos) - len(measured_names):
             message += f"; {unknown_count} other parties may be slower (see --with)"
         yield CheckResult("speed", "ok", message)
 

@@ -1,31 +1,34 @@
 """A model of the time of one step, from the step's cost and the parties' measurements.
 
-A step takes as long as the slowest silo's part plus the servers' part, and at least as long as any
-silo's uplink needs for everything that it sends. Each party is assumed to have its own machines.
-journal/speed-prediction.md compares the model with measured runs.
+Two dependency cycles run concurrently (docs/architecture.md):
+
+- the silo cycle: release, rows, sums, range checks, commit;
+- the update cycle: deferred server update, rows, server sum.
+
+A step takes as long as the longer cycle, and at least as long as any one resource needs for all of
+its work, which includes the material that is dealt a step ahead. Each party is assumed to have its
+own machines. journal/speed-prediction.md compares the model with measured runs.
 """
 
+import math
 from collections.abc import Mapping
 from typing import NamedTuple
 
 from duotrain.config.consortium import Consortium, Server
 from duotrain.errors import ConfigError
+from duotrain.preflight.delays import Delay, PartyDelays, combine_parallel, combine_pipelined
 from duotrain.preflight.measurements import PartyMeasurement
-from duotrain.preflight.step_cost import StepCost
+from duotrain.preflight.step_cost import WORD_BYTES, Cost, StepCost
 from duotrain.training.model import SplitModel
+from duotrain.training.passes import get_row_pass
 from duotrain.training.topology import assign_routes
 
-WORD_BYTES = 8
-SILO_ROUND_TRIPS = 3
-"""Activations to logits, loss gradient to cut gradient, and silo gradient to released sum."""
-COMMIT_ROUND_TRIPS = 2
-COMMIT_FSYNC_COUNT = 2
+COMMIT_FSYNC_COUNT = 4
 SECONDS_PER_ROUND = 0.0004
 """Event loop, TLS and scheduling time of one exchange between the servers."""
-TLS_BYTES_PER_SECOND = 1e9
 
-_Delays = dict[tuple[str, str], float]
-"""Seconds per step, by party and resource."""
+_CLIPPING_PROGRAM_NAMES = ("expand_gradient", "square_silo_gradient", "compute_clip_factor")
+"""These run in sequence after the sums. "square_server_gradient" runs beside the second."""
 
 
 class Prediction(NamedTuple):
@@ -34,8 +37,38 @@ class Prediction(NamedTuple):
     resource: str
 
 
+class _SiloPhases(NamedTuple):
+    """The delays at one silo. `load` is that of its busiest resource over a whole step."""
+
+    route_chunk_count: int
+    round_trip: Delay
+    row_processing: Delay
+    row_upload: Delay
+    row_download: Delay
+    server_sum_upload: Delay
+    silo_sum_upload: Delay
+    release: Delay
+    load: Delay
+
+
+class _ServerPhases(NamedTuple):
+    """The delays at one server. `load` is that of its busiest resource over a whole step."""
+
+    update: Delay
+    row_processing: Delay
+    row_download: Delay
+    row_rounds: Delay
+    sum_download: Delay
+    clipping: Delay
+    opening: Delay
+    range_checks: Delay
+    commit: Delay
+    release: Delay
+    load: Delay
+
+
 class SpeedModel:
-    """A party without a measurement gets the processor of `own`, and an unlimited link."""
+    """`cost` must be that of a model with the consortium's worker count."""
 
     def __init__(
         self,
@@ -53,24 +86,43 @@ class SpeedModel:
         self._measurements = {**others, own.party: own}
         self._table_sizes = self._estimate_table_sizes(total_row_count)
         self._batch_size = model.job.training.batch_size
-        self._chunk_count = self._batch_size / cost.chunk_row_count
-        self._sum_bytes = WORD_BYTES * sum(model.get_sum_sizes("step").values())
+        self._routes = assign_routes(
+            self._table_sizes, self._batch_size, len(consortium.helper.workers)
+        )
         self._release_bytes = WORD_BYTES * model.silo.layout.size
 
     def predict_speed(self) -> Prediction:
-        consortium, sizes = self._consortium, self._table_sizes
-        routes = assign_routes(sizes, self._batch_size, len(consortium.helper.workers))
-        silo_parts, uplinks = zip(
-            *(
-                self._compute_silo_delays(silo.name, size / sum(sizes), len(silo_routes))
-                for silo, size, silo_routes in zip(consortium.silos, sizes, routes, strict=True)
-            ),
-            strict=True,
+        silos = map(self._estimate_silo_phases, range(len(self._table_sizes)))
+        servers = [self._estimate_server_phases(server) for server in self._consortium.servers]
+        delay = combine_parallel(
+            *(self._estimate_step(silo, server) for silo in silos for server in servers)
         )
-        server_parts = [self._compute_server_delays(server) for server in consortium.servers]
-        critical_path = max(silo_parts, key=_sum_delays) | max(server_parts, key=_sum_delays)
-        delays = max(critical_path, *uplinks, key=_sum_delays)
-        return Prediction(60 / _sum_delays(delays), *max(delays, key=delays.__getitem__))
+        return Prediction(60 / delay.seconds, *delay.get_largest_resource())
+
+    def _estimate_step(self, silo: _SiloPhases, server: _ServerPhases) -> Delay:
+        row_pass, has_row_tasks = get_row_pass(self._model, "step"), self._model.has_server_layers
+        later_stages = [server.row_processing, server.row_download, silo.row_download]
+        all_stages = [silo.row_processing, silo.row_upload, *later_stages]
+        commit = combine_parallel(server.opening, server.range_checks) + server.commit
+        silo_cycle = (
+            silo.round_trip * (1 + has_row_tasks * row_pass.reveal_count)
+            + combine_pipelined(all_stages, silo.route_chunk_count)
+            + server.row_rounds
+            + combine_parallel(silo.server_sum_upload + silo.silo_sum_upload, server.sum_download)
+            + server.clipping
+            # The masked sum is sent to the silos while the servers commit it.
+            + combine_parallel(commit, silo.release, server.release)
+        )
+        update_cycle = (
+            server.update
+            + silo.round_trip * (has_row_tasks * (row_pass.input_count - 1))
+            + combine_pipelined(later_stages, silo.route_chunk_count)
+            + server.row_rounds
+            + combine_parallel(silo.server_sum_upload, server.sum_download)
+            + server.clipping
+            + server.opening
+        )
+        return combine_parallel(silo_cycle, update_cycle, silo.load, server.load)
 
     def _estimate_table_sizes(self, total_row_count: int | None) -> list[int]:
         """Silos without a measurement share the remaining rows, or have the mean size."""
@@ -90,65 +142,114 @@ class SpeedModel:
             )
         return [sizes.get(name, max(1, default_size)) for name in names]
 
-    def _scale_seconds(self, name: str, seconds: float, process_count: int) -> float:
-        """Convert single-core time on this machine to wall time on the party's machines."""
-        measurement = self._measurements.get(name, self._own)
-        return (
-            seconds
-            * self._own.products_per_second
-            / measurement.products_per_second
-            / process_count
+    def _estimate_silo_phases(self, silo_index: int) -> _SiloPhases:
+        cost, chunk, sizes = self._cost, self._cost.chunk, self._table_sizes
+        name, route_count = self._consortium.silos[silo_index].name, len(self._routes[silo_index])
+        silo = PartyDelays(
+            name,
+            self._measurements.get(name),
+            self._own,
+            is_server=False,
+            process_count=route_count,
+        )
+        chunk_count = self._batch_size * sizes[silo_index] / sum(sizes) / cost.chunk_row_count
+        upload_bytes = chunk_count * chunk.upload_bytes
+        download_bytes = chunk_count * chunk.download_bytes
+        row_processing = silo.estimate_processing(
+            chunk_count * chunk.silo_seconds, upload_bytes + download_bytes, route_count
+        )
+        # The silos take equal parts of the dealing for the parameter programs.
+        dealt_costs = [(chunk, chunk_count), *((c, 1 / len(sizes)) for c in cost.programs.values())]
+        early_seconds = sum(item.early_silo_seconds * count for item, count in dealt_costs)
+        early_bytes = sum(item.early_upload_bytes * count for item, count in dealt_costs)
+        sum_bytes = cost.server_sum_bytes + cost.silo_sum_bytes
+        other_processing = silo.estimate_processing(
+            early_seconds, early_bytes + sum_bytes + self._release_bytes, route_count
+        )
+        return _SiloPhases(
+            route_chunk_count=math.ceil(chunk_count / route_count),
+            round_trip=silo.estimate_latency(1),
+            row_processing=row_processing,
+            row_upload=silo.estimate_upload(upload_bytes),
+            row_download=silo.estimate_download(download_bytes),
+            server_sum_upload=silo.estimate_upload(cost.server_sum_bytes),
+            silo_sum_upload=silo.estimate_upload(cost.silo_sum_bytes),
+            release=silo.estimate_download(self._release_bytes),
+            load=combine_parallel(
+                row_processing + other_processing,
+                silo.estimate_upload(upload_bytes + early_bytes + sum_bytes),
+                silo.estimate_download(download_bytes + self._release_bytes),
+            ),
         )
 
-    def _compute_silo_delays(
-        self, name: str, share: float, route_count: int
-    ) -> tuple[_Delays, _Delays]:
-        """Return the silo's part of the critical path, and the load of its uplink."""
-        chunk, chunk_count = self._cost.chunk, share * self._chunk_count
-        upload_bytes = chunk_count * chunk.upload_bytes + self._sum_bytes
-        download_bytes = chunk_count * chunk.download_bytes + self._release_bytes
+    def _estimate_server_phases(self, addresses: Server) -> _ServerPhases:
+        model, cost, chunk = self._model, self._cost, self._cost.chunk
+        server = PartyDelays(
+            addresses.name,
+            self._measurements.get(addresses.name),
+            self._own,
+            is_server=True,
+            process_count=len(addresses.workers),
+            host_count=len({address.host for address in addresses.workers}),
+        )
+
+        def estimate_rounds(round_count: int) -> Delay:
+            overhead = server.estimate_processing(round_count * SECONDS_PER_ROUND, 0, 1)
+            return server.estimate_latency(round_count / 2) + overhead
+
+        def estimate_work(program: Cost) -> tuple[Delay, Delay]:
+            return (
+                server.estimate_processing(
+                    program.server_seconds, program.peer_bytes, program.task_count
+                ),
+                server.estimate_download(program.peer_bytes / 2, program.task_count),
+            )
+
+        def estimate_program(name: str, extra_round_count: int = 0) -> Delay:
+            if (program := cost.programs.get(name)) is None:
+                return Delay()
+            rounds = estimate_rounds(program.round_count + extra_round_count)
+            return sum(estimate_work(program), rounds)
+
+        # The next step's material arrives while this step's rows are processed. Each server
+        # receives half of every upload and half of the bytes between the servers.
+        chunk_count = self._batch_size / cost.chunk_row_count
         early_bytes = chunk_count * chunk.early_upload_bytes
-        early_bytes += self._cost.parameters.early_upload_bytes / len(self._table_sizes)
-        seconds = chunk_count * chunk.silo_seconds
-        seconds += (upload_bytes + download_bytes + early_bytes) / TLS_BYTES_PER_SECOND
-        core_count = self._measurements.get(name, self._own).core_count
-        delays = {
-            (name, "processor"): self._scale_seconds(name, seconds, min(core_count, route_count))
-        }
-        if name not in self._measurements:
-            return delays, {}
-        links = self._measurements[name].links.values()
-        upload_rate = min(link.upload_bytes_per_second for link in links)
-        download_rate = min(link.download_bytes_per_second for link in links)
-        delays[name, "uplink"] = upload_bytes / upload_rate
-        delays[name, "downlink"] = download_bytes / download_rate
-        delays[name, "latency"] = SILO_ROUND_TRIPS * max(link.round_trip_seconds for link in links)
-        return delays, {(name, "uplink"): (upload_bytes + early_bytes) / upload_rate}
-
-    def _compute_server_delays(self, server: Server) -> _Delays:
-        chunk, parameters, name = self._cost.chunk, self._cost.parameters, server.name
-        peer_bytes = self._chunk_count * chunk.peer_bytes + parameters.peer_bytes
-        silo_bytes = self._chunk_count * (chunk.upload_bytes + chunk.early_upload_bytes)
-        silo_bytes += min(len(self._table_sizes), self._batch_size) * self._sum_bytes
-        received_bytes = (peer_bytes + silo_bytes + parameters.early_upload_bytes) / 2
-        host_count = len({address.host for address in server.workers})
-        measurement = self._measurements.get(name, self._own)
-        seconds = self._chunk_count * chunk.server_seconds + parameters.server_seconds
-        seconds += 2 * received_bytes / TLS_BYTES_PER_SECOND
-        process_count = min(len(server.workers), host_count * measurement.core_count)
-        round_count = chunk.round_count + parameters.round_count
-        delays = {
-            (name, "processor"): self._scale_seconds(name, seconds, process_count)
-            + round_count * SECONDS_PER_ROUND,
-            (name, "disk"): 2 * COMMIT_FSYNC_COUNT * measurement.fsync_seconds,
-        }
-        if name in self._measurements:
-            (link, *_) = measurement.links.values()
-            delays[name, "link"] = received_bytes / (host_count * link.download_bytes_per_second)
-            round_trips = round_count / 2 + COMMIT_ROUND_TRIPS
-            delays[name, "latency"] = round_trips * link.round_trip_seconds
-        return delays
-
-
-def _sum_delays(delays: _Delays) -> float:
-    return sum(delays.values())
+        early_bytes += sum(program.early_upload_bytes for program in cost.programs.values())
+        received_bytes = (chunk_count * (chunk.upload_bytes + chunk.peer_bytes) + early_bytes) / 2
+        sent_bytes = chunk_count * (chunk.download_bytes + chunk.peer_bytes) / 2
+        row_workers = {index for routes in self._routes for index in routes}
+        row_processing = server.estimate_processing(
+            chunk_count * chunk.server_seconds, received_bytes + sent_bytes, len(row_workers)
+        )
+        row_download = server.estimate_download(received_bytes, len(row_workers))
+        silo_count = len(self._table_sizes)
+        half_sum_bytes = (cost.server_sum_bytes + cost.silo_sum_bytes) / 2
+        sum_download = server.estimate_download(
+            min(silo_count, self._batch_size) * half_sum_bytes, silo_count
+        )
+        # The coordinator exchanges the update's operands and results with the workers, and relays
+        # the weights to them. A worker on the coordinator's machine needs no link for that.
+        remote_count = sum(addresses.workers[i].host != addresses.address.host for i in row_workers)
+        state_bytes = WORD_BYTES * math.prod(model.server_state_shape)
+        relay = server.estimate_upload(
+            remote_count * (cost.weight_bytes + 2 * state_bytes / len(row_workers))
+        )
+        release = server.estimate_upload(silo_count * self._release_bytes / 2)
+        program_work = [estimate_work(program) for program in cost.programs.values()]
+        return _ServerPhases(
+            update=estimate_program("update", extra_round_count=1) + relay,
+            row_processing=row_processing,
+            row_download=row_download,
+            row_rounds=estimate_rounds(chunk.round_count),
+            sum_download=sum_download,
+            clipping=sum(map(estimate_program, _CLIPPING_PROGRAM_NAMES), Delay()),
+            opening=estimate_rounds(1) + server.estimate_download(half_sum_bytes),
+            range_checks=estimate_program("compare_guards", extra_round_count=1),
+            commit=estimate_rounds(2) + server.estimate_fsyncs(COMMIT_FSYNC_COUNT),
+            release=release,
+            load=combine_parallel(
+                sum((processing for processing, _ in program_work), row_processing),
+                sum((download for _, download in program_work), row_download + sum_download),
+            ),
+        )

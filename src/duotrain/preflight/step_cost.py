@@ -19,19 +19,22 @@ from duotrain.mpc.tensors import DealerMasked, Masked, Secret, Shared
 from duotrain.ring.prg import Seed, Stream
 from duotrain.ring.types import Words
 from duotrain.ring.wire import FULL_RING, Ring
-from duotrain.training.model import SplitModel
+from duotrain.training.model import SplitModel, Sum
 from duotrain.training.passes import get_row_pass
 from duotrain.training.programs import ParameterTask, list_parameter_tasks, run_parameter_program
 from duotrain.training.silo_data import Chunk
 from duotrain.training.topology import CHUNK_ROW_COUNT
 
+WORD_BYTES = 8
 _REPEAT_COUNT = 3
 
 
 @dataclass
 class Cost:
-    """The cost of some tasks. Material that is independent of the inputs is sent a step ahead."""
+    """The cost of parallel tasks. The `early_` fields are for material dealt a step ahead."""
 
+    task_count: int = 0
+    early_silo_seconds: float = 0.0
     early_upload_bytes: float = 0.0
     upload_bytes: float = 0.0
     download_bytes: float = 0.0
@@ -44,11 +47,16 @@ class Cost:
 
 @dataclass(frozen=True)
 class StepCost:
-    """`chunk` is for `chunk_row_count` rows, and `parameters` is for one whole step."""
+    """`chunk` is for `chunk_row_count` rows. `programs` has a step's parameter programs by name."""
 
     chunk_row_count: int
     chunk: Cost
-    parameters: Cost
+    programs: dict[str, Cost]
+    server_sum_bytes: int
+    """One silo's term of the server sum."""
+    silo_sum_bytes: int
+    weight_bytes: int
+    """The masked weights that each worker with rows receives."""
 
 
 class _EchoLink:
@@ -79,15 +87,23 @@ def measure_step_cost(model: SplitModel) -> StepCost:
     """Return the cost in secure mode, with the times of the fastest of a few runs."""
     row_count = min(CHUNK_ROW_COUNT, model.job.training.batch_size)
     chunk_costs = [_measure_chunk(model, row_count) for _ in range(_REPEAT_COUNT)]
-    parameter_cost = Cost()
+    program_costs: dict[str, Cost] = {}
     for task in list_parameter_tasks(model, "step"):
-        _add_parameter_task(parameter_cost, model, task)
+        _add_parameter_task(program_costs.setdefault(task.program_name, Cost()), model, task)
     fastest = min(chunk_costs, key=lambda cost: cost.silo_seconds + cost.server_seconds)
-    return StepCost(row_count, fastest, parameter_cost)
+    sizes, ring = model.get_sum_sizes("step"), model.get_ring("step")
+    return StepCost(
+        chunk_row_count=row_count,
+        chunk=fastest,
+        programs=program_costs,
+        server_sum_bytes=WORD_BYTES * ring.count_packed_words((sizes.get(Sum.SERVER, 0),)),
+        silo_sum_bytes=WORD_BYTES * sizes.get(Sum.SILO, 0),
+        weight_bytes=WORD_BYTES * ring.count_packed_words((model.row_weight_count,)),
+    )
 
 
 def _measure_chunk(model: SplitModel, row_count: int) -> Cost:
-    cost, data = Cost(), model.job.data
+    cost, data = Cost(task_count=1), model.job.data
     rows = Rows(
         np.zeros((row_count, len(data.numeric)), np.int64),
         np.zeros((row_count, len(data.categorical)), np.int64),
@@ -105,8 +121,10 @@ def _measure_chunk(model: SplitModel, row_count: int) -> Cost:
     if model.has_server_layers:
         dealer, server = _create_engines(cost, ring)
         mask: Secret = DealerMasked(Deferred.from_words(zeros))
+        dealer_start_time = time.thread_time()
         offsets = run_immediately(program(dealer, model, mask, row_count))
         cost.early_upload_bytes = _count_bytes(dealer.take_independent_material())
+        cost.early_silo_seconds = time.thread_time() - dealer_start_time
         widths = [model.server.plan.output_width, model.server.input_width]
         if model.fused is not None:
             widths = [model.server.input_width + 1, 0]
@@ -122,25 +140,24 @@ def _measure_chunk(model: SplitModel, row_count: int) -> Cost:
         run_immediately(program(server, model, Masked(zeros, zeros, 1), row_count))
         cost.server_seconds = time.thread_time() - server_start_time
         cost.round_count = server.round_count
-    cost.silo_seconds = time.thread_time() - start_time - cost.server_seconds
+    total_seconds = time.thread_time() - start_time
+    cost.silo_seconds = total_seconds - cost.early_silo_seconds - cost.server_seconds
     return cost
 
 
 def _add_parameter_task(cost: Cost, model: SplitModel, task: ParameterTask) -> None:
-    dealer, server = _create_engines(cost)
-    seconds = []
-    for engine, operands in (
-        (dealer, Shared(Deferred.from_zeros(task.shape))),
-        (server, Shared(np.zeros(task.shape, np.int64))),
-    ):
+    def time_program(engine: DealerEngine | ServerEngine, operands: Secret) -> float:
         start_time = time.thread_time()
         run_immediately(
             run_parameter_program(engine, model, "step", 2, task.program_name, operands)
         )
-        seconds.append(time.thread_time() - start_time)
+        return time.thread_time() - start_time
+
+    dealer, server = _create_engines(cost)
+    cost.task_count += 1
+    cost.early_silo_seconds += time_program(dealer, Shared(Deferred.from_zeros(task.shape)))
     cost.early_upload_bytes += _count_bytes(dealer.take_independent_material())
-    cost.silo_seconds += seconds[0]
-    cost.server_seconds += seconds[1]
+    cost.server_seconds += time_program(server, Shared(np.zeros(task.shape, np.int64)))
     cost.round_count = max(cost.round_count, server.round_count)
 
 
