@@ -29,7 +29,7 @@ def run_schedule(seed: int) -> Outcome:
     """Run the schedule that `seed` determines."""
     # Small batches make a copy of a short chain take several requests.
     with (
-        mock.patch.multiple(synchronization, RECORD_BATCH_SIZE_BYTES=1000, PAYLOAD_BATCH_COUNT=3),
+        mock.patch.multiple(synchronization, RECORD_BATCH_SIZE_BYTES=1000, PAYLOAD_WINDOW_COUNT=3),
         asyncio.Runner(loop_factory=SimulatedLoop) as runner,
     ):
         return runner.run(_run_phases(seed))

@@ -7,6 +7,7 @@ leaves the old chain with all its payloads.
 """
 
 from collections.abc import Awaitable, Callable
+from itertools import islice
 from typing import TypeVar
 
 import msgspec
@@ -34,7 +35,8 @@ from duotrain.errors import HaltError
 from duotrain.ring.types import Words
 
 RECORD_BATCH_SIZE_BYTES = 2 << 20
-PAYLOAD_BATCH_COUNT = 8
+PAYLOAD_WINDOW_COUNT = 16
+"""The most payloads that are requested and not yet stored, which bounds the memory of a copy."""
 
 Message = TypeVar("Message")
 _batch_decoder = msgspec.msgpack.Decoder(list[tuple[bytes, float]])
@@ -130,23 +132,28 @@ class Synchronization:
     ) -> None:
         host, store = self._host, self._store
         missing_digests = await host.call_store(store.find_missing_digests, entries_by_digest)
-        for start in range(0, len(missing_digests), PAYLOAD_BATCH_COUNT):
-            batch = missing_digests[start : start + PAYLOAD_BATCH_COUNT]
-            for digest in batch:
+        unrequested_digests = iter(missing_digests)
+        requested_digests: set[bytes] = set()
+        for _ in missing_digests:
+            free_count = PAYLOAD_WINDOW_COUNT - len(requested_digests)
+            for digest in islice(unrequested_digests, free_count):
+                requested_digests.add(digest)
                 host.send_message(ChainPayloadRequest(digest))
-            for digest in batch:
-                message, payload = await self._receive_reply(ChainPayload)
-                index = entries_by_digest[digest].header.index
-                if not message.is_available and index >= confirmed_count:
-                    # The orchestrator now knows of the damage, and will not offer the record again.
-                    raise SessionError(f"A payload of unconfirmed record {index} is corrupt.")
-                if not message.is_available:
-                    raise HaltError(
-                        f"Neither server has an intact copy of payload {digest.hex()} of record "
-                        f"{index}; restore that file, or both "
-                        "state directories, from a backup."
-                    )
-                await host.call_store(store.import_payload, digest, payload)
+            # Replies may arrive in any order, because they may use several connections.
+            message, payload = await self._receive_reply(ChainPayload)
+            if message.digest not in requested_digests:
+                raise SessionError(f"The peer sent the unrequested payload {message.digest.hex()}.")
+            requested_digests.remove(message.digest)
+            index = entries_by_digest[message.digest].header.index
+            if not message.is_available and index >= confirmed_count:
+                # The orchestrator now knows of the damage, and will not offer the record again.
+                raise SessionError(f"A payload of unconfirmed record {index} is corrupt.")
+            if not message.is_available:
+                raise HaltError(
+                    f"Neither server has an intact copy of payload {message.digest.hex()} of "
+                    f"record {index}; restore that file, or both state directories, from a backup."
+                )
+            await host.call_store(store.import_payload, message.digest, payload)
         if missing_digests:
             host.report_recovery("copy_payloads", f"copied {len(missing_digests)} payloads")
 

@@ -21,6 +21,7 @@ from duotrain.errors import ConfigError, DataError, HaltError, RangeError
 from duotrain.net.connection import Connection
 from duotrain.net.endpoint import Endpoint
 from duotrain.nodes import messages
+from duotrain.nodes.copy_router import CopyRouter
 from duotrain.nodes.disk_space import retry_while_disk_is_full, wait_for_disk_space
 from duotrain.nodes.execution import ServerContext
 from duotrain.nodes.failures import RunHalted
@@ -89,6 +90,7 @@ class Coordinator:
             options, server_index, ledger, self._peer, self._workers, self._changes, monitor
         )
         self._silos: SiloRegistry | None = None
+        self._copy_router: CopyRouter | None = None
         self._silo_connections: set[Connection] = set()
         self._fatal_error: asyncio.Future[None] = asyncio.get_running_loop().create_future()
 
@@ -131,6 +133,10 @@ class Coordinator:
             case messages.PeerHello() if connection.peer_name == self._other_server.name:
                 await self._peer.claim(connection)
                 self._changes.notify()
+            case messages.CopyHello() if connection.peer_name == self._other_server.name:
+                if self._copy_router is not None:
+                    await self._copy_router.serve_connection(connection)
+                connection.close()
             case _:
                 connection.refuse(
                     f"wrong role: this is the coordinator of {self._server.name}; "
@@ -202,13 +208,15 @@ class Coordinator:
 
     async def _run_session(self, connection: Connection) -> None:
         self._shutdown.begin_session()
-        session = self._ledger.open_session(connection.send)
+        self._copy_router = router = CopyRouter(connection)
+        session = self._ledger.open_session(router.send)
+        router.on_message = session.handle_message
         inbox: asyncio.Queue[Any] = asyncio.Queue()
         halt: asyncio.Future[None] = asyncio.get_running_loop().create_future()
 
         def handle_message(message: Any, payload: Words) -> None:
             if isinstance(message, LEDGER_MESSAGE_TYPES):
-                session.handle_message(cast("LedgerMessage", message), payload)
+                router.handle_message(connection, cast("LedgerMessage", message), payload)
             elif isinstance(message, messages.Opening):
                 key = "opening", message.name, message.part_index
                 self._mailboxes.put(message.attempt_id, key, (message.seed_hash, payload))
@@ -221,14 +229,25 @@ class Coordinator:
 
         self._peer.set_handler(connection, handle_message)
         try:
-            work = self._run_attempts(connection, inbox)
+            work = self._run_attempts(connection, inbox, router)
             await run_first(halt, work, session.wait_for_failure(), connection.wait_closed())
         finally:
             session.close()
 
-    async def _run_attempts(self, connection: Connection, inbox: asyncio.Queue[Any]) -> None:
+    async def _synchronize_chains(self, router: CopyRouter) -> None:
+        peer, hello = self._other_server, messages.CopyHello()
+        connect = functools.partial(self._endpoint.connect, peer.address, peer.name, hello)
+        openings = [] if self._server_index else [router.open_connections(connect)]
+        try:
+            await run_first(self._ledger.synchronize(), *openings)
+        finally:
+            router.close_additional_connections()
+
+    async def _run_attempts(
+        self, connection: Connection, inbox: asyncio.Queue[Any], router: CopyRouter
+    ) -> None:
         self._monitor.set_state("recovering", [self._other_server.name])
-        await self._ledger.synchronize()
+        await self._synchronize_chains(router)
         self._shutdown.record_synchronization()
         if (head := self._ledger.head) is not None:
             self._monitor.record_commit(head.step)
