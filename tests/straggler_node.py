@@ -3,8 +3,11 @@
 A silo claims the file `pause-<party>` when it is announced an attempt of the kind in that file,
 and stops itself at the given point of that attempt. While the file `plan` exists, the orchestrator
 proposes the row counts in it. While `delay-<party>` exists, that silo subscribes with a delay.
+While `block-<party>` exists, that silo's main process opens no connection to the servers' workers,
+and while `block-helper-<party>` exists, none to the helper's coordinator.
 """
 
+import asyncio
 import contextlib
 import json
 import os
@@ -16,6 +19,7 @@ from pathlib import Path
 import psutil
 
 from duotrain.net.connection import Connection
+from duotrain.net.endpoint import Endpoint
 from duotrain.nodes import lateness, messages
 from duotrain.nodes.stragglers import StragglerPolicy
 from fault_injection.hooks import wrap_function
@@ -70,6 +74,15 @@ def install_pause_points(directory: Path, party_name: str) -> None:
         original(connection, message, payload)
 
 
+def install_connection_blocks(directory: Path, party_name: str) -> None:
+    @wrap_function(Endpoint, "connect")
+    async def connect(original, endpoint, address, expected_name, hello):
+        prefix = "" if isinstance(hello, messages.RouteHello) else f"{expected_name}-"
+        while (directory / f"block-{prefix}{party_name}").exists():
+            await asyncio.sleep(0.005)
+        return await original(endpoint, address, expected_name, hello)
+
+
 def install_plan_override(directory: Path) -> None:
     @wrap_function(StragglerPolicy, "find_plan")
     def find_plan(original, policy, kind, position):
@@ -88,6 +101,7 @@ if __name__ == "__main__":
     if role == "silo":
         identity_directory = Path(sys.argv[sys.argv.index("--identity") + 1])
         install_pause_points(control_directory, identity_directory.name)
+        install_connection_blocks(control_directory, identity_directory.name)
     elif role == "orchestrator":
         # Parallel tests delay a process by tenths of a second. simulation/test_pauses.py tests the
         # default.

@@ -15,6 +15,7 @@ import pytest
 
 from cluster_harness import create_table, create_workspace, run_cli, write_silos
 from duotrain.commit.history import read_history
+from duotrain.nodes.orchestrator import SUBSCRIPTION_GRACE_SECONDS
 from duotrain.nodes.status_files import EVENTS_FILE, read_json_lines, read_node_status
 from fault_injection.runner import create_run
 
@@ -200,6 +201,41 @@ def test_no_responsive_silo_is_deferred_after_a_coordinator_restarts(tmp_path):
             run.stop_nodes(name)
             run.start_nodes(name)
             advance_by(run, 4)
+        assert finish_and_verify(run) == run.workspace.run_reference()
+
+
+def test_no_responsive_silo_is_deferred_after_a_worker_outage(tmp_path):
+    """One silo restarts during the outage, and reaches the worker only after the next plan."""
+    name = "helper/worker-0"
+    with start_run(tmp_path, "defer", 60) as run:
+        (block_path := run.control.directory / f"block-{SMALLEST}").touch()
+        with run.take_offline(name):
+            run.control.set_step_limit(15)
+            run.wait_until_awaited(name)
+            run.stop_nodes(SMALLEST)
+            event_count = len(run.control.read_history())
+            run.start_nodes(SMALLEST)
+            run.wait_until(lambda: run.get_reported_step(SMALLEST) >= 9, "catch-up")
+            time.sleep(1.0)
+
+        def has_begun():
+            return any(e.get("type") == "Begin" for e in run.control.read_history()[event_count:])
+
+        run.wait_until(has_begun, "attempt after the outage")
+        block_path.unlink()
+        assert finish_and_verify(run) == run.workspace.run_reference()
+
+
+def test_no_responsive_silo_is_deferred_after_a_late_welcome_of_the_helper(tmp_path):
+    """The helper welcomes nobody until the largest bank has reached it too."""
+    with start_run(tmp_path, "defer", 40) as run:
+        (run.control.directory / f"delay-{SMALLEST}").touch()
+        (block_path := run.control.directory / f"block-helper-{LARGEST}").touch()
+        run.stop_nodes("helper")
+        run.start_nodes("helper")
+        run.wait_until(lambda: run.get_reported_step("helper") >= 8, "synchronization")
+        time.sleep(SUBSCRIPTION_GRACE_SECONDS + 0.5)
+        block_path.unlink()
         assert finish_and_verify(run) == run.workspace.run_reference()
 
 

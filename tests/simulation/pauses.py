@@ -5,6 +5,7 @@ retry has no material in advance, which adds a quarter of a step and two round t
 """
 
 import asyncio
+import math
 from dataclasses import dataclass, field
 from random import Random
 from types import SimpleNamespace
@@ -36,6 +37,31 @@ class Pause:
     start_time: float
     seconds: float = 2.0
     is_child_only: bool = False
+
+
+@dataclass(frozen=True)
+class Outage:
+    """A worker is down. The silos in `reconnection_seconds` use it, and reconnect that long after.
+
+    The largest silo's process restarts at `restart_time`, and lacks its tables until `table_time`.
+    """
+
+    start_time: float = math.inf
+    end_time: float = math.inf
+    reconnection_seconds: dict[str, float] = field(default_factory=dict)
+    restart_time: float | None = None
+    table_time: float = 0.0
+
+    def get_connection_time(self, name, now):
+        """Return when the silo is next connected to its workers."""
+        if now < self.start_time or name not in self.reconnection_seconds:
+            return now
+        return max(now, self.end_time + self.reconnection_seconds[name])
+
+    def create_pong(self, name, now):
+        has_restarted = name == NAMES[0] and now >= (self.restart_time or math.inf)
+        has_tables = not has_restarted or now >= self.table_time
+        return messages.Pong(has_tables and self.get_connection_time(name, now) == now, has_tables)
 
 
 @dataclass
@@ -80,7 +106,8 @@ class Replica:
         world = self._world
         world.outcome.ping_count += 1
         busy_seconds = world.get_answer_seconds(self)
-        self._reply(busy_seconds, self.pauses, world.policy.handle_message, self, messages.Pong())
+        pong = world.outage.create_pong(self.name, world.loop.time())
+        self._reply(busy_seconds, self.pauses, world.policy.handle_message, self, pong)
 
     def release_record(self, index):
         def record_applied():
@@ -101,6 +128,7 @@ class World:
         self.random = Random(seed)
         self.loop = SimulatedLoop()
         self.on_attempt = lambda step, plan: None
+        self.outage = Outage()
         self.silo_work_fraction = 0.65
         self.validation_step = None
         self.validation_answer_seconds = 0.0
@@ -120,7 +148,10 @@ class World:
         silos.validation_counts = [VALIDATION_BATCH_COUNT * BATCH_SIZE // len(NAMES)] * len(NAMES)
         monitor = SimpleNamespace(record_event=lambda event, **fields: None)
         context = SimpleNamespace(silos=silos, ledger=self._ledger, monitor=monitor)
-        self.policy = StragglerPolicy(context)
+        self.policy = StragglerPolicy(context, self.is_worker_down)
+
+    def is_worker_down(self):
+        return self.outage.start_time <= self.loop.time() < self.outage.end_time
 
     def list_pauses(self, party):
         return [pause for pause in self._pauses if pause.party == party]
@@ -134,6 +165,9 @@ class World:
     def run(self) -> Outcome:
         for pause in self.list_pauses("orchestrator"):
             self.loop.call_at(pause.start_time, self.loop.select, pause.seconds)
+        if self.outage.restart_time is not None:
+            subscription = self._links[0][0], messages.Subscribe(None, 0)
+            self.loop.call_at(self.outage.restart_time, self.policy.handle_message, *subscription)
         with asyncio.Runner(loop_factory=lambda: self.loop) as runner:
             runner.run(run_first(self._run_steps(), self.policy.run(), self._sample_status()))
         return self.outcome
@@ -147,6 +181,9 @@ class World:
         """As in the orchestrator, the successor is planned when its parent begins."""
         layout, outcome, position, plan = self._layout, self.outcome, Position(), None
         while (step := position.step + 1) <= layout.job.training.steps:
+            if self.is_worker_down():
+                await self._wait_for_worker()
+                plan = None
             start_time, is_retry = self.loop.time(), plan is None
             plan = plan or self.policy.find_plan("step", position)
             layout.check_counts(step, position.debts, plan.row_counts)
@@ -177,6 +214,13 @@ class World:
                 await self._run_validation(position)
                 self._validating_links, plan = [], None
 
+    async def _wait_for_worker(self):
+        """Probes that began in the failed attempt go on during the outage."""
+        await asyncio.sleep(0.01)
+        self.policy._detector.probe_links(link for links in self._links for link in links)
+        while self.is_worker_down():
+            await asyncio.sleep(0.001)
+
     async def _run_validation(self, position):
         while True:
             plan, now = self.policy.find_plan("validation", position), self.loop.time()
@@ -198,6 +242,8 @@ class World:
             await asyncio.sleep(get_finish_time(now, work_seconds, pauses) - now)
 
         async def run_silo(link):
+            if is_retry and (now := self.loop.time()) >= self.outage.end_time:
+                await asyncio.sleep(self.outage.get_connection_time(link.name, now) - now)
             fraction = self.silo_work_fraction - self.random.uniform(0.2, 0.35)
             await run_work(fraction * seconds, link.pauses)
             await run_work(0.0, worker_pauses if link.silo_index % 2 else [])

@@ -5,7 +5,7 @@ from random import Random
 import numpy as np
 import pytest
 
-from simulation.pauses import NAMES, VALIDATION_SECONDS, Pause, World
+from simulation.pauses import NAMES, VALIDATION_SECONDS, Outage, Pause, World
 
 # Step seconds, round-trip seconds, and the limit on the commit gap.
 ONE_HOST, REGIONAL = (0.08, 0.0002, 0.5), (0.3, 0.02, 1.0)
@@ -57,6 +57,47 @@ def test_no_abort_and_no_blame_unless_a_silo_is_late(remedy, network, party):
     outcome = simulate_pauses(remedy, network, pauses)
     assert outcome.abort_reasons == []
     assert outcome.awaited_seconds == {}
+
+
+def simulate_outage(remedy, network, reconnection_seconds, pauses=(), **restart):
+    """A worker of the two largest banks is down from second 3 to second 10."""
+    world = World(remedy, *network[:2], round(20 / network[0]), list(pauses))
+    delays = {NAMES[0]: reconnection_seconds, NAMES[1]: 0.01}
+    world.outage = Outage(3, 10, delays, **restart)
+    outcome = world.run()
+    first_index = np.searchsorted(outcome.commit_times, 10)
+    deferred_names = [
+        name for name, count in zip(NAMES, outcome.plans[first_index], strict=True) if not count
+    ]
+    return outcome, deferred_names, outcome.commit_times[first_index] - 10
+
+
+@each_network
+@each_remedy
+@pytest.mark.parametrize("reconnection_seconds", [0.05, 0.3, 1.1])
+@pytest.mark.parametrize("restart_time", [None, 6])
+def test_bank_that_awaits_a_worker_is_not_late(remedy, network, reconnection_seconds, restart_time):
+    outcome, *_ = simulate_outage(remedy, network, reconnection_seconds, restart_time=restart_time)
+    assert outcome.abort_reasons == []
+    assert outcome.awaited_seconds == {}
+    assert outcome.plans == simulate_pauses(remedy, network, []).plans
+
+
+@each_network
+@pytest.mark.parametrize(
+    "fault", [{"pauses": [Pause(NAMES[0], 5, 8)]}, {"restart_time": 6, "table_time": 13}]
+)
+def test_bank_with_its_own_delay_in_an_outage_is_deferred_at_once(network, fault):
+    outcome, deferred_names, recovery_seconds = simulate_outage("defer", network, 0.05, **fault)
+    assert (deferred_names, outcome.abort_reasons) == ([NAMES[0]], [])
+    assert recovery_seconds < 2 * network[0]
+
+
+@each_network
+def test_bank_that_does_not_reconnect_after_an_outage_is_deferred_within_2_seconds(network):
+    outcome, deferred_names, recovery_seconds = simulate_outage("defer", network, 4)
+    assert (deferred_names, outcome.abort_reasons) == ([NAMES[0]], [f"late: {NAMES[0]}"])
+    assert recovery_seconds < 2
 
 
 @each_remedy

@@ -3,14 +3,17 @@
 A probe of a replica lasts from a Ping until a Pong that says all of its processes are ready, at a
 time when it has applied the newest records. A replica is late while its probe is older than its
 timeout. A silo that computes, or that waits for a slow server, still answers and is never late.
+Nor is one that answers but lacks its connections to the workers, while a server process is down
+and until it can have reconnected.
 journal/slow-banks.md compares this with a deadline on the step.
 """
 
 import asyncio
 import dataclasses
+import math
 import statistics
 from collections import deque
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 
 from duotrain.commit.ledger import Ledger
 from duotrain.nodes import messages
@@ -27,6 +30,8 @@ TIMEOUT_STEP_FRACTION = 0.6
 LATENCY_MARGIN = 1.5
 LATENCY_DECAY_PER_STEP = 0.99
 MAX_LAG_RECORD_COUNT = 1
+SERVER_RETURN_GRACE_SECONDS = 1.2
+"""A connection attempt to an unreachable machine is repeated after at most 1 s."""
 
 
 @dataclasses.dataclass
@@ -38,11 +43,13 @@ class _Probe:
 
 
 class LatenessDetector:
-    def __init__(self, ledger: Ledger) -> None:
+    def __init__(self, ledger: Ledger, is_server_down: Callable[[], object]) -> None:
         self.clock_seconds = 0.0
         self.step_seconds = INITIAL_STEP_SECONDS
         """The median duration of the recent steps' successful attempts."""
         self._ledger = ledger
+        self._is_server_down = is_server_down
+        self._grace_end_seconds = -math.inf
         self._step_durations: deque[float] = deque(maxlen=STEP_WINDOW)
         self._probes: dict[SiloLink, _Probe] = {}
         self._peak_latencies: dict[SiloLink, float] = {}
@@ -54,6 +61,8 @@ class LatenessDetector:
             start_time = loop.time()
             await asyncio.sleep(TICK_SECONDS)
             self.clock_seconds += min(loop.time() - start_time, MAX_TICK_SECONDS)
+            if self._is_server_down():
+                self._grace_end_seconds = self.clock_seconds + SERVER_RETURN_GRACE_SECONDS
             self.probe_links(list(self._probes))
 
     def record_step(self, seconds: float) -> None:
@@ -90,6 +99,9 @@ class LatenessDetector:
         probe.has_ping_in_flight = False
         # Until the session's first step, every silo is starting and any answer is sufficient.
         if self._step_durations and (not pong.is_ready or self.is_behind(link)):
+            lacks_only_connections = pong.has_tables and not self.is_behind(link)
+            if lacks_only_connections and self.clock_seconds < self._grace_end_seconds:
+                probe.start_time, probe.is_joining = self.clock_seconds, False
             return None
         seconds, was_late = self.get_probe_seconds(link), self.is_late(link)
         # A retry gains nothing over an answer that is this quick, so the timeout must exceed it.

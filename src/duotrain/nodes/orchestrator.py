@@ -73,7 +73,7 @@ class Orchestrator:
         self._inbox = inbox
         self._job = options.job
         self._stop_step = get_stop_step(options.job, options.stop_step)
-        self._stragglers = StragglerPolicy(context)
+        self._stragglers = StragglerPolicy(context, self._is_server_down)
         self._attempts: list[OpenAttempt] = []  # The running attempt, then its successor.
         self._missing_at_helper: list[str] = []
         self._is_export_overdue = False
@@ -125,14 +125,18 @@ class Orchestrator:
         await self._wait_for_export(position.record_index)
 
     async def _wait_for_subscriptions(self) -> None:
-        """A plan treats a silo as late until it subscribes, a round trip after its Welcome."""
-        context = self._context
+        """A plan treats a silo as late until it subscribes, a round trip after its Welcome.
+
+        Each silo also needs the helper's Welcome, so the first subscription starts the timeout.
+        """
+        silos, wait_until = self._context.silos, self._context.changes.wait_until
 
         def has_every_subscription() -> bool:
-            return all(any(link.is_subscribed for link in links) for links in context.silos.links)
+            return all(any(link.is_subscribed for link in links) for links in silos.links)
 
+        await wait_until(lambda: any(link.is_subscribed for link in silos.iterate_links()))
         grace_period = asyncio.sleep(SUBSCRIPTION_GRACE_SECONDS)
-        await run_first(grace_period, context.changes.wait_until(has_every_subscription))
+        await run_first(grace_period, wait_until(has_every_subscription))
 
     async def _wait_for_export(self, index: int) -> None:
         """A silo that is merely writing its model file is not named as late."""
@@ -305,6 +309,9 @@ class Orchestrator:
         if self._peer_link.is_silent:
             return [*names, self._context.peer.peer_name]
         return names + [name for name in self._missing_at_helper if "/" in name]
+
+    def _is_server_down(self) -> bool:
+        return bool(self._context.workers.get_missing_names() or self._get_down_server_names())
 
     def _get_awaited_names(self) -> list[str]:
         context = self._context

@@ -114,11 +114,16 @@ class Silo:
         key = Seed(self._options.identity.storage_key).derive("table", *digests)
 
         async def run_sessions() -> None:
+            follower = self._follower
             while True:
-                counts = summary.row_count, summary.validation_row_count
-                log_state = self._follower.heads.head, self._follower.export_hash
                 hello = messages.SiloHello(
-                    replica_index, *counts, key.get_fingerprint(), *log_state
+                    replica_index,
+                    summary.row_count,
+                    summary.validation_row_count,
+                    key.get_fingerprint(),
+                    follower.heads.head,
+                    follower.export_hash,
+                    follower.index,
                 )
                 await self._run_session(hello)
 
@@ -254,15 +259,17 @@ class Silo:
             case messages.Close(attempt_id):
                 self._close_attempt(attempt_id)
             case messages.Ping() if self._context and connection.peer_role == "orchestrator":
-                self._context.lanes.ping_lanes(
-                    lambda ready: connection.send(messages.Pong(ready and self._has_open_tables))
-                )
+                self._context.lanes.ping_lanes(functools.partial(self._send_pong, connection))
             case messages.Waiting(names):
                 self._status.record_names(connection.peer_name, names)
             case messages.Finish(reason):
                 self._finish(None if reason is None else HaltError(reason))
             case _:
                 refuse_message(connection, message)
+
+    def _send_pong(self, orchestrator: Connection, are_lanes_ready: bool) -> None:
+        has_tables = self._has_open_tables
+        orchestrator.send(messages.Pong(are_lanes_ready and has_tables, has_tables))
 
     def _finish(self, error: DuotrainError | None) -> None:
         if self._result.done():

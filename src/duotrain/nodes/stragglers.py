@@ -3,7 +3,7 @@
 import asyncio
 import statistics
 from collections import defaultdict, deque
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from typing import Any, NamedTuple
 
 from duotrain.data.deferral import plan_step
@@ -41,12 +41,12 @@ class Plan(NamedTuple):
 
 
 class StragglerPolicy:
-    def __init__(self, context: ServerContext) -> None:
+    def __init__(self, context: ServerContext, is_server_down: Callable[[], object]) -> None:
         self.awaited_seconds: dict[str, float] = {}
         """The late silos that block the running attempt, and for how long they have done so."""
         self._context = context
         self._silos = context.silos
-        self._detector = LatenessDetector(context.ledger)
+        self._detector = LatenessDetector(context.ledger, is_server_down)
         self._start_time = 0.0
         self._retry_counts: dict[int, int] = {}  # For the running attempt's parent index only.
         self._done_seconds: dict[SiloLink, float] = {}
@@ -69,6 +69,14 @@ class StragglerPolicy:
             self._done_seconds[link] = asyncio.get_running_loop().time() - self._start_time
         elif isinstance(message, messages.Subscribe):
             self._detector.add_link(link)
+            # If the replica has restarted, a Ping makes its half-open connection fail at once.
+            self._detector.probe_links(
+                other
+                for other in self._silos.links[link.silo_index]
+                if other is not link
+                and other.is_subscribed
+                and other.hello.replica_index == link.hello.replica_index
+            )
         elif isinstance(message, messages.Pong) and (
             seconds := self._detector.handle_pong(link, message)
         ):
