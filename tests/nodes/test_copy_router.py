@@ -13,6 +13,7 @@ from duotrain.commit.errors import SessionError
 from duotrain.commit.history import read_history
 from duotrain.commit.messages import ChainPayload, ChainPayloadRequest
 from duotrain.commit.synchronization import PAYLOAD_WINDOW_COUNT
+from duotrain.concurrency import discard_futures
 from duotrain.nodes.copy_router import (
     ADDITIONAL_CONNECTION_COUNT,
     REQUESTS_PER_CONNECTION,
@@ -124,6 +125,7 @@ async def test_loss_of_a_connection_with_a_request_ends_the_session(pair, empty_
     copy = await start_copy(pair, empty_index)
     copy.pipes[2][empty_index].close()
     await wait_until(lambda: copy.pipes[0][empty_index].is_closed)
+    discard_futures(copy.results)
     await pair.connect()
     assert audit_directories(pair.directories).findings == []
 
@@ -142,6 +144,7 @@ async def test_wrong_reply_ends_the_session(pair, field, expected_text):
     copy.senders[1].release_payloads()
     with pytest.raises(SessionError, match=expected_text):
         await copy.results[1]
+    discard_futures(copy.results)
     assert pair.ledgers[1].record_count == 0
 
 

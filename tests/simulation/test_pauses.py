@@ -101,6 +101,13 @@ def test_bank_that_does_not_reconnect_after_an_outage_is_deferred_within_2_secon
 
 
 @each_remedy
+def test_first_step_of_a_session_is_probed_before_its_step_time_is_known(remedy):
+    outcome = simulate_pauses(remedy, REGIONAL, [Pause(NAMES[0], 0.05, 5)])
+    assert outcome.abort_reasons == [f"late: {NAMES[0]}"]
+    assert outcome.commit_times[0] < 0.5 + 1.2 + 2 * REGIONAL[0]
+
+
+@each_remedy
 def test_gap_is_under_three_steps_when_the_silos_finish_late(remedy):
     for index in range(20):
         world = World(remedy, 0.15, 0.0002, 30, [Pause(NAMES[0], (8 + index / 20) * 0.15, 0.7)])

@@ -33,6 +33,10 @@ from duotrain.net.tls import TlsContext
 HANDSHAKE_TIMEOUT_SECONDS = 15.0
 MIN_BACKOFF_SECONDS = 0.02
 MAX_BACKOFF_SECONDS = 0.25
+"""Applies after a refusal, and to the silos of a large consortium."""
+SHORT_BACKOFF_SECONDS = 0.05
+"""The limit otherwise. Each backoff after a server's restart adds to the recovery time."""
+BACKOFF_SECONDS_PER_SILO = 0.001
 CLOSE_TIMEOUT_SECONDS = 2.0
 _MAX_REMEMBERED_REFUSALS = 4096
 
@@ -57,6 +61,11 @@ class Endpoint:
         self.heartbeats = HeartbeatMonitor()
         self._consortium = consortium
         self._credential = select_credential(identity, consortium)
+        is_silo = consortium.get_party(identity.name)[1] == "silo"
+        scaled_seconds = is_silo * len(consortium.silos) * BACKOFF_SECONDS_PER_SILO
+        self._max_backoff_seconds = min(
+            max(SHORT_BACKOFF_SECONDS, scaled_seconds), MAX_BACKOFF_SECONDS
+        )
         self._job_hash = job_hash
         self._message_decoder = msgspec.msgpack.Decoder(message_type)
         self._on_refusal = on_refusal
@@ -95,9 +104,11 @@ class Endpoint:
         while True:
             try:
                 connection = await self._open_connection(address, expected_name, is_probe=False)
-            except NetworkError:
+            except NetworkError as error:
                 await _sleep_with_jitter(backoff_seconds)
-                backoff_seconds = min(2 * backoff_seconds, MAX_BACKOFF_SECONDS)
+                is_refusal = isinstance(error, PeerRefused)
+                limit_seconds = MAX_BACKOFF_SECONDS if is_refusal else self._max_backoff_seconds
+                backoff_seconds = min(2 * backoff_seconds, limit_seconds)
             else:
                 connection.message_decoder = self._message_decoder
                 connection.send(hello)

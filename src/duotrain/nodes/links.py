@@ -132,7 +132,11 @@ class ExclusiveLink:
             return False
         self._has_answered.clear()
         self.connection.send(Ping())
-        deadline = asyncio.get_running_loop().time() + PING_TIMEOUT_SECONDS
+        timeout_seconds = PING_TIMEOUT_SECONDS
+        if self._observation == (self.connection, self.connection.bytes_received):
+            # The Ping of check_silence has been unanswered for this long already.
+            timeout_seconds -= max(0, self._silent_ticks - PING_AFTER_TICKS) * SILENCE_TICK_SECONDS
+        deadline = asyncio.get_running_loop().time() + timeout_seconds
         while asyncio.get_running_loop().time() < deadline and not self.connection.is_closed:
             with contextlib.suppress(TimeoutError):
                 return await asyncio.wait_for(self._has_answered.wait(), 0.02)

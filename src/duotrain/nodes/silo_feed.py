@@ -56,6 +56,7 @@ class SiloLink:
         self.connection = connection
         self.silo_index = silo_index
         self.hello: messages.SiloHello = connection.hello
+        self.welcome_time: float | None = None
         self.is_subscribed = False
         self.applied = messages.Applied(-1, 0, False)
         self._source = source

@@ -15,6 +15,7 @@ from duotrain.nodes import messages
 from duotrain.nodes.links import refuse_message
 from duotrain.nodes.options import NodeOptions
 from duotrain.nodes.silo_feed import ReleaseSource, SiloLink
+from duotrain.nodes.standby_delay import delay_standby
 from duotrain.ring.types import Words
 from duotrain.training.run_layout import RunLayout
 
@@ -137,6 +138,9 @@ class SiloRegistry:
             self.on_message(link, message)
 
         await self._may_welcome.wait()
+        if self._options.identity.name == self._options.consortium.orchestrator.name:
+            await delay_standby(link, self.links[link.silo_index], self._ledger)
+        link.welcome_time = asyncio.get_running_loop().time()
         checkpoint = self._ledger.get_latest("checkpoint")
         checkpoint_index = checkpoint.index if checkpoint else 0
         worker_count = len(self._options.consortium.helper.workers)

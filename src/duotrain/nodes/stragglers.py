@@ -115,7 +115,7 @@ class StragglerPolicy:
         self._start_time, start_clock = asyncio.get_running_loop().time(), detector.clock_seconds
         self._done_seconds.clear()
         retry_count = self._retry_counts.get(position.record_index, 0)
-        next_probe_seconds = self._get_first_probe_steps(plan) * step_seconds
+        next_probe_seconds = self._get_first_probe_seconds(plan)
         try:
             while True:
                 elapsed_seconds = detector.clock_seconds - start_clock
@@ -136,12 +136,15 @@ class StragglerPolicy:
         finally:
             self.awaited_seconds = {}
 
-    def _get_first_probe_steps(self, plan: Plan) -> float:
+    def _get_first_probe_seconds(self, plan: Plan) -> float:
+        """A Ping also reveals a half-open connection, so an early one has an absolute limit."""
+        step_seconds = self._detector.step_seconds
         link_count = sum(len(self._silos.links[link.silo_index]) for link in plan.links)
         can_defer = self._silos.layout.job.training.straggler_policy == "defer"
         can_retry = can_defer or link_count > len(plan.links)
-        is_early = can_retry and link_count <= MAX_EARLY_PROBE_LINK_COUNT
-        return EARLY_PROBE_STEPS if is_early else OVERDUE_STEPS
+        if can_retry and link_count <= MAX_EARLY_PROBE_LINK_COUNT:
+            return min(EARLY_PROBE_STEPS * step_seconds, MAX_PROBE_INTERVAL_SECONDS)
+        return OVERDUE_STEPS * step_seconds
 
     def _probe_replicas(self, kind: Kind, plan: Plan) -> None:
         """Standby replicas are probed too, so that a retry does not go to another paused one."""
