@@ -68,3 +68,11 @@ def test_tasks_go_to_idle_workers_first():
     routes = assign_routes([1000] * 8, 2048, 4)
     dealers = choose_dealers(routes, dict.fromkeys(range(8), 256), 4)
     assert {routes[silo][route] for silo, route in dealers} == set(range(4))
+
+
+def test_no_worker_gets_a_second_task_while_one_that_serves_only_large_silos_is_idle():
+    sizes = [1_000_000 // rank for rank in range(1, 15)]
+    routes = assign_routes(sizes, 4096, 8)
+    row_counts = {index: 4096 * size // sum(sizes) for index, size in enumerate(sizes)}
+    dealers = choose_dealers(routes, row_counts, 8)
+    assert sorted(routes[silo][route] for silo, route in dealers) == list(range(8))

@@ -58,17 +58,17 @@ def choose_dealers(
 ) -> list[tuple[int, int]]:
     """Return a (silo index, route index) per task: idle workers first, then idle uplinks.
 
-    row_counts has the participants.
+    row_counts has the participants. Two update tasks on one worker would delay every row.
     """
     contributors = heapq.nsmallest(4 * task_count, row_counts, key=row_counts.__getitem__)
     candidates = [(silo, route) for silo in contributors for route in range(len(routes[silo]))]
     worker_loads: Counter[int] = Counter()
     silo_loads: Counter[int] = Counter()
 
-    def get_cost(candidate: tuple[int, int]) -> float:
+    def get_cost(candidate: tuple[int, int]) -> tuple[int, float]:
         silo, route = candidate
         silo_load = silo_loads[silo] + row_counts[silo] / ROUTE_ROW_COUNT
-        return 1.5 * worker_loads[routes[silo][route]] + silo_load
+        return worker_loads[routes[silo][route]], silo_load
 
     dealers = []
     for _ in range(task_count):
