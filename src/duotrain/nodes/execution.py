@@ -167,10 +167,14 @@ class Execution:
         async def relay_weights() -> None:
             if self._parent is not None:  # Its commit is more urgent, and no row comes before it.
                 await self._parent._has_committed.wait()
-            for _ in find_tasks(model, self.attempt.kind, "update") if row_workers else ():
-                message, public = await self._mailbox.get("weights")
+            missing_count = len(find_tasks(model, self.attempt.kind, "update"))
+            while missing_count and row_workers:
+                headers, parts = zip(*await self._mailbox.get_all("weights"), strict=True)
+                indexes = [index for header in headers for index in header.task_indexes]
+                message = messages.Weights(self.attempt.id, indexes, seed)
                 for index in row_workers:
-                    self._context.workers.links[index].send(message, public)
+                    self._context.workers.links[index].send(message, *parts)
+                missing_count -= len(indexes)
             self._mark_time("weights")
 
         seed = derive_weight_seed(self._state_seed, self.attempt.id).key if row_workers else b""

@@ -31,6 +31,10 @@ class Mailbox:
             del self._queues[key]
         return queue.popleft()
 
+    async def get_all(self, key: Hashable) -> list[Any]:
+        """Wait for one item, and return it with all that are queued behind it."""
+        return [await self.get(key), *self._queues.pop(key, ())]
+
 
 class Mailboxes:
     """A mailbox per attempt. A message may arrive before its attempt is known, or after its end."""

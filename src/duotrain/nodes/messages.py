@@ -219,11 +219,11 @@ class TaskInput(_Message, frozen=True):
 
 
 class Weights(_Message, frozen=True):
-    """Worker to coordinator, and on to the workers that have rows. Payload: one task's part of the
-    masked row weights."""
+    """Worker to coordinator, and on to the workers that have rows. Payload: these tasks' parts of
+    the masked row weights, each packed by itself."""
 
     attempt_id: bytes
-    task_index: int
+    task_indexes: list[int]
     weight_seed: bytes
 
 

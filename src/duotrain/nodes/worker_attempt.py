@@ -133,13 +133,16 @@ class WorkerAttempt:
         model = self._context.model
         public = mask = np.empty(0, np.int64)
         tasks = find_tasks(model, self._assignment.kind, "update")
-        for _ in tasks:
+        while tasks:
             message, packed = await self._mailbox.get("weights")
             if not mask.size:
                 mask = self._draw_weight_mask(message.weight_seed)
                 public = np.empty_like(mask)
-            columns = tasks[message.task_index].result_columns
-            public[:, columns] = ring.unpack(packed, (len(public), len(columns)))
+            for index in message.task_indexes:
+                columns = tasks.pop(index).result_columns
+                shape = len(public), len(columns)
+                part, packed = np.split(packed, [ring.count_packed_words(shape)])
+                public[:, columns] = ring.unpack(part, shape)
         return Masked(public.reshape(-1), mask.reshape(-1), self._context.server_index)
 
     async def _run_routes(self, total: Words, ring: Ring) -> None:
@@ -190,7 +193,7 @@ class WorkerAttempt:
         if not self._is_plaintext:
             context.twin.send(messages.TaskWords(task.attempt_id, task.task), ring.pack(public))
             public += ring.unpack(await self._mailbox.get((task.task, "twin")), public.shape)
-        header = messages.Weights(task.attempt_id, task.task.index, task.weight_seed)
+        header = messages.Weights(task.attempt_id, [task.task.index], task.weight_seed)
         context.coordinator.send(header, ring.pack(public))
 
     async def _create_engine(self, task: TaskId, ring: Ring) -> Any:
