@@ -3,7 +3,7 @@
 import asyncio
 import functools
 import tempfile
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -55,10 +55,11 @@ class PlainAggregator:
     async def load(self, payload_name: PayloadName) -> Words | None:
         return self._stored.get(payload_name)
 
-    async def run_update(self, operands: Words) -> Words:
-        state = operands[: self._model.server.optimizer.slot_count]
-        if operands.size:
-            state = await self._run("update", operands)
+    async def run_update(
+        self, state: Words, load_gradient: Callable[[], Awaitable[Words]]
+    ) -> Words:
+        if state.size:
+            state = await self._run("update", np.vstack([state, await load_gradient()]))
         for terms in self._sum_rows(state[0]):
             for name, term in terms.items():
                 self._sums[name] += term

@@ -6,7 +6,8 @@ Both coordinators run this on their own shares. It is the `Aggregator` of traini
 import asyncio
 import itertools
 import time
-from typing import NamedTuple, cast
+from collections.abc import Awaitable, Callable
+from typing import NamedTuple
 
 import numpy as np
 
@@ -159,43 +160,27 @@ class Execution:
         mask = Stream(derive_payload_seed(root_seed, payload_name)).draw_words(public.shape)
         return Masked(public, mask, context.server_index).get_share()
 
-    async def run_update(self, operands: Words) -> Words:
-        model, row_workers = self._context.model, self._work.row_workers
-        if not operands.size:
-            return operands[: model.server.optimizer.slot_count]
-
-        async def relay_weights() -> None:
-            if self._parent is not None:  # Its commit is more urgent, and no row comes before it.
-                await self._parent._has_committed.wait()
-            missing_count = len(find_tasks(model, self.attempt.kind, "update"))
-            while missing_count and row_workers:
-                headers, parts = zip(*await self._mailbox.get_all("weights"), strict=True)
-                indexes = [index for header in headers for index in header.task_indexes]
-                message = messages.Weights(self.attempt.id, indexes, seed)
-                for index in row_workers:
-                    self._context.workers.links[index].send(message, *parts)
-                missing_count -= len(indexes)
-            self._mark_time("weights")
-
-        seed = derive_weight_seed(self._state_seed, self.attempt.id).key if row_workers else b""
-        results = await run_all([self.run_program("update", operands, seed), relay_weights()])
-        return cast("Words", results[0])
+    async def run_update(
+        self, state: Words, load_gradient: Callable[[], Awaitable[Words]]
+    ) -> Words:
+        if not state.size:
+            return state
+        seed = derive_weight_seed(self._state_seed, self.attempt.id).key
+        seed = seed if self._work.row_workers else b""
+        self._send_operands("update", state, 0, seed)
+        self._send_operands("update", await load_gradient(), len(state), seed)
+        if self._parent is not None:  # Its commit is more urgent, and no row comes before it.
+            await self._parent._has_committed.wait()
+        if seed:
+            await self._relay_weights(seed)
+        return await self._collect_outputs("update", state.shape[1])
 
     async def get_sum(self, name: Sum) -> Words:
         return np.concatenate([await asyncio.shield(self._halves[name, i]) for i in range(2)])
 
-    async def run_program(self, name: str, operands: Words, weight_seed: bytes = b"") -> Words:
-        attempt, context = self.attempt, self._context
-        tasks = find_tasks(context.model, attempt.kind, name)
-        for index, task in tasks.items():
-            silo_index, route_index = attempt.dealers[index]
-            task_id = messages.TaskId(silo_index, None, index)
-            worker = context.workers.links[context.silos.layout.routes[silo_index][route_index]]
-            header = messages.TaskInput(attempt.id, task_id, weight_seed)
-            worker.send(header, operands.take(task.columns, 1))
-        outputs = [await self._mailbox.get(("task", index)) for index in tasks]
-        self._mark_time(name)
-        return join_outputs(list(tasks.values()), outputs, operands.shape[1])
+    async def run_program(self, name: str, operands: Words) -> Words:
+        self._send_operands(name, operands)
+        return await self._collect_outputs(name, operands.shape[1])
 
     async def open_verdict(self, bits: Words) -> Words:
         return await self._open("verdict", 0, bits.copy())
@@ -229,6 +214,34 @@ class Execution:
 
     def _mark_time(self, phase: str) -> None:
         self._end_times[phase] = time.monotonic()
+
+    def _send_operands(
+        self, name: str, rows: Words, first_row: int = 0, weight_seed: bytes = b""
+    ) -> None:
+        attempt, context = self.attempt, self._context
+        for index, task in find_tasks(context.model, attempt.kind, name).items():
+            silo_index, route_index = attempt.dealers[index]
+            task_id = messages.TaskId(silo_index, None, index)
+            worker = context.workers.links[context.silos.layout.routes[silo_index][route_index]]
+            header = messages.TaskInput(attempt.id, task_id, first_row, weight_seed)
+            worker.send(header, rows.take(task.columns, 1))
+
+    async def _collect_outputs(self, name: str, column_count: int) -> Words:
+        tasks = find_tasks(self._context.model, self.attempt.kind, name)
+        outputs = [await self._mailbox.get(("task", index)) for index in tasks]
+        self._mark_time(name)
+        return join_outputs(list(tasks.values()), outputs, column_count)
+
+    async def _relay_weights(self, seed: bytes) -> None:
+        missing_count = len(find_tasks(self._context.model, self.attempt.kind, "update"))
+        while missing_count:
+            headers, parts = zip(*await self._mailbox.get_all("weights"), strict=True)
+            indexes = [index for header in headers for index in header.task_indexes]
+            message = messages.Weights(self.attempt.id, indexes, seed)
+            for index in self._work.row_workers:
+                self._context.workers.links[index].send(message, *parts)
+            missing_count -= len(indexes)
+        self._mark_time("weights")
 
     def _draw_storage_mask(self, name: PayloadName, size: int) -> Words:
         return Stream(derive_payload_seed(self._mask_seed, name)).draw_words(size)

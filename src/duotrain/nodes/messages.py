@@ -208,13 +208,14 @@ class Assignment(_Message, frozen=True):
 
 
 class TaskInput(_Message, frozen=True):
-    """Coordinator to worker. Payload: a share of a parameter task's operands.
+    """Coordinator to worker. Payload: a share of a parameter task's operands, from first_row on.
 
     With a weight_seed, the task also opens its part of the row weights under that seed's mask.
     """
 
     attempt_id: bytes
     task: TaskId
+    first_row: int
     weight_seed: bytes
 
 

@@ -157,7 +157,7 @@ class Worker:
             case messages.Weights(attempt_id):
                 self._mailboxes.put(attempt_id, "weights", (message, payload))
             case messages.TaskInput(attempt_id) if attempt_id in self._attempts:
-                self._attempts[attempt_id].start_parameter_task(message, payload)
+                self._attempts[attempt_id].add_operands(message, payload)
             case messages.Close(attempt_id):
                 self._close_attempt(attempt_id)
             case messages.Progress(committed_step):

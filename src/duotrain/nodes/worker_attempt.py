@@ -1,6 +1,7 @@
 """A worker's part of one attempt: row tasks, parameter tasks and partial sums."""
 
 import asyncio
+import math
 from collections.abc import Coroutine
 from typing import Any, NamedTuple
 
@@ -77,8 +78,10 @@ class WorkerAttempt:
         self._tasks: list[asyncio.Task[None]] = []
         self._start_task(self._form_sums())
 
-    def start_parameter_task(self, message: messages.TaskInput, share: Words) -> None:
-        self._start_task(self._run_parameter_task(message, share))
+    def add_operands(self, message: messages.TaskInput, share: Words) -> None:
+        self._mailbox.put((message.task, "operands"), share)
+        if message.first_row == 0:
+            self._start_task(self._run_parameter_task(message))
 
     def cancel(self) -> None:
         for task in self._tasks:
@@ -167,13 +170,16 @@ class WorkerAttempt:
 
         await run_all(run_route(*route) for route in self._assignment.routes)
 
-    async def _run_parameter_task(self, message: messages.TaskInput, share: Words) -> None:
+    async def _run_parameter_task(self, message: messages.TaskInput) -> None:
         assignment, model, task = self._assignment, self._context.model, message.task
         kind, step = assignment.kind, assignment.step
         definition = list_parameter_tasks(model, kind)[task.index]
+        engine = await self._create_engine(task, FULL_RING)
+        share = await self._mailbox.get((task, "operands"))
+        while share.size < math.prod(definition.shape):
+            share = np.concatenate([share, await self._mailbox.get((task, "operands"))])
         share = share.reshape(definition.shape)
         operands: Any = share if self._is_plaintext else Shared(share)
-        engine = await self._create_engine(task, FULL_RING)
         name = definition.program_name
         result = _get_share(await run_parameter_program(engine, model, kind, step, name, operands))
         self.round_counts[1] = max(self.round_counts[1], engine.round_count)

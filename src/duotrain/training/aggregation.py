@@ -4,6 +4,7 @@ A coordinator holds additive shares and the reference holds values. Both apply o
 operations to them and leave the rest to `Aggregator.run_program`.
 """
 
+from collections.abc import Awaitable, Callable
 from typing import Protocol
 
 import numpy as np
@@ -19,8 +20,13 @@ class Aggregator(Protocol):
     async def load(self, payload_name: PayloadName) -> Words | None:
         """Return a payload of the newest step or setup record, if that record has it."""
 
-    async def run_update(self, operands: Words) -> Words:
-        """Run the program "update" and return the state. Any row tasks get the new weights."""
+    async def run_update(
+        self, state: Words, load_gradient: Callable[[], Awaitable[Words]]
+    ) -> Words:
+        """Run the program "update" and return the new state. Any row tasks get the new weights.
+
+        The operands are the rows of state, then those of the gradient, which is stored much later.
+        """
 
     async def get_sum(self, name: Sum) -> Words:
         """Wait for a sum over the whole batch."""
@@ -45,14 +51,18 @@ async def update_server_state(aggregator: Aggregator, model: SplitModel) -> Word
     for the optimizer.
     """
     slot_count, size = model.server_state_shape
-    operands = np.zeros((slot_count + 1 + (model.clipper is not None), size), np.int64)
-    stored_state, gradient = await aggregator.load("state"), await aggregator.load("gradient")
-    if stored_state is not None:
-        operands[:slot_count] = stored_state.reshape(slot_count, size)
-    if gradient is not None:
-        operands[slot_count] = gradient[:size]
-        operands[slot_count + 1 :] = gradient[size:, None]
-    return await aggregator.run_update(operands)
+
+    async def load_gradient() -> Words:
+        """Return a row for the gradient, and one that repeats any clip factor."""
+        rows = np.zeros((1 + (model.clipper is not None), size), np.int64)
+        if (gradient := await aggregator.load("gradient")) is not None:
+            rows[0], rows[1:] = gradient[:size], gradient[size:, None]
+        return rows
+
+    state = await aggregator.load("state")
+    if state is None:  # The server layers have no parameters.
+        state = np.empty(0, np.int64)
+    return await aggregator.run_update(state.reshape(slot_count, size), load_gradient)
 
 
 async def measure_weights(aggregator: Aggregator, state: Words) -> Words:

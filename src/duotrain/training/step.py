@@ -45,10 +45,10 @@ async def run_step(aggregator: Aggregator, model: SplitModel) -> None:
     ]
 
     async def check_and_store_state() -> None:
-        # The state is not urgent, so it stays off the links until the weights have gone out.
-        weight_values = await measure_weights(aggregator, state)
-        checks = check_ranges(aggregator, model, weight_values, "step")
-        await run_all([checks, aggregator.store("state", state)])
+        async def check_state() -> None:
+            await check_ranges(aggregator, model, await measure_weights(aggregator, state), "step")
+
+        await run_all([check_state(), aggregator.store("state", state)])
 
     async def store_with_clip_factor() -> None:
         factor = await compute_clip_factor(aggregator, model, state)
