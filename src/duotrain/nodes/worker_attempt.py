@@ -27,6 +27,7 @@ from duotrain.training.passes import get_row_pass
 from duotrain.training.programs import (
     find_tasks,
     list_parameter_tasks,
+    put_columns,
     run_parameter_program,
     split_update,
 )
@@ -145,7 +146,7 @@ class WorkerAttempt:
                 columns = tasks.pop(index).result_columns
                 shape = len(public), len(columns)
                 part, packed = np.split(packed, [ring.count_packed_words(shape)])
-                public[:, columns] = ring.unpack(part, shape)
+                put_columns(public, columns, ring.unpack(part, shape))
         return Masked(public.reshape(-1), mask.reshape(-1), self._context.server_index)
 
     async def _run_routes(self, total: Words, ring: Ring) -> None:

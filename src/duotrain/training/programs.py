@@ -145,5 +145,11 @@ def join_outputs(tasks: Sequence[ParameterTask], outputs: Sequence[Words], size:
         return np.hstack(outputs)
     joined = np.empty((len(outputs[0]), size), np.int64)
     for task, output in zip(tasks, outputs, strict=True):
-        joined[:, task.result_columns] = output[:, : task.result_count]
+        put_columns(joined, task.result_columns, output[:, : task.result_count])
     return joined
+
+
+def put_columns(matrix: Words, columns: Words, values: Words) -> None:
+    """Equals matrix[:, columns] = values, which NumPy takes six times as long for."""
+    for row, row_values in zip(matrix, values, strict=True):
+        row[columns] = row_values
