@@ -29,12 +29,12 @@ from duotrain.nodes.sharing import (
     get_half,
 )
 from duotrain.nodes.silo_registry import SiloRegistry
+from duotrain.nodes.task_dispatch import TaskDispatcher
 from duotrain.nodes.worker_pool import WorkerPool
 from duotrain.ring.prg import Seed, Stream
 from duotrain.ring.types import Words
 from duotrain.training.model import SplitModel, Sum
 from duotrain.training.passes import COORDINATOR_PASSES
-from duotrain.training.programs import find_tasks, join_outputs
 
 EARLY_BURST_BYTES = 2**19
 PAYLOAD_NAMES: dict[str, tuple[PayloadName, ...]] = {
@@ -74,6 +74,9 @@ class Execution:
         context.fingerprints.append_seed(self._mask_seed)
         self._context = context
         self._mailbox = context.mailboxes.open(attempt.id)
+        self._dispatcher = TaskDispatcher(
+            context.model, layout.routes, attempt, context.workers, self._mailbox
+        )
         self._is_plaintext = context.model.job.mode == "plaintext"
         self._sum_sizes = context.model.get_sum_sizes(attempt.kind)
         self._digests: dict[PayloadName, bytes] = {}
@@ -165,21 +168,22 @@ class Execution:
     ) -> Words:
         if not state.size:
             return state
-        seed = derive_weight_seed(self._state_seed, self.attempt.id).key
-        seed = seed if self._work.row_workers else b""
-        self._send_operands("update", state, 0, seed)
-        self._send_operands("update", await load_gradient(), len(state), seed)
+        row_workers = self._work.row_workers
+        seed = derive_weight_seed(self._state_seed, self.attempt.id).key if row_workers else b""
+        self._dispatcher.send_operands("update", state, 0, seed)
+        self._dispatcher.send_operands("update", await load_gradient(), len(state), seed)
         if self._parent is not None:  # Its commit is more urgent, and no row comes before it.
             await self._parent._has_committed.wait()
-        if seed:
-            await self._relay_weights(seed)
+        if row_workers:
+            await self._dispatcher.relay_weights(row_workers, seed)
+            self._mark_time("weights")
         return await self._collect_outputs("update", state.shape[1])
 
     async def get_sum(self, name: Sum) -> Words:
         return np.concatenate([await asyncio.shield(self._halves[name, i]) for i in range(2)])
 
     async def run_program(self, name: str, operands: Words) -> Words:
-        self._send_operands(name, operands)
+        self._dispatcher.send_operands(name, operands)
         return await self._collect_outputs(name, operands.shape[1])
 
     async def open_verdict(self, bits: Words) -> Words:
@@ -215,33 +219,10 @@ class Execution:
     def _mark_time(self, phase: str) -> None:
         self._end_times[phase] = time.monotonic()
 
-    def _send_operands(
-        self, name: str, rows: Words, first_row: int = 0, weight_seed: bytes = b""
-    ) -> None:
-        attempt, context = self.attempt, self._context
-        for index, task in find_tasks(context.model, attempt.kind, name).items():
-            silo_index, route_index = attempt.dealers[index]
-            task_id = messages.TaskId(silo_index, None, index)
-            worker = context.workers.links[context.silos.layout.routes[silo_index][route_index]]
-            header = messages.TaskInput(attempt.id, task_id, first_row, weight_seed)
-            worker.send(header, rows.take(task.columns, 1))
-
-    async def _collect_outputs(self, name: str, column_count: int) -> Words:
-        tasks = find_tasks(self._context.model, self.attempt.kind, name)
-        outputs = [await self._mailbox.get(("task", index)) for index in tasks]
-        self._mark_time(name)
-        return join_outputs(list(tasks.values()), outputs, column_count)
-
-    async def _relay_weights(self, seed: bytes) -> None:
-        missing_count = len(find_tasks(self._context.model, self.attempt.kind, "update"))
-        while missing_count:
-            headers, parts = zip(*await self._mailbox.get_all("weights"), strict=True)
-            indexes = [index for header in headers for index in header.task_indexes]
-            message = messages.Weights(self.attempt.id, indexes, seed)
-            for index in self._work.row_workers:
-                self._context.workers.links[index].send(message, *parts)
-            missing_count -= len(indexes)
-        self._mark_time("weights")
+    async def _collect_outputs(self, program_name: str, column_count: int) -> Words:
+        result = await self._dispatcher.collect_outputs(program_name, column_count)
+        self._mark_time(program_name)
+        return result
 
     def _draw_storage_mask(self, name: PayloadName, size: int) -> Words:
         return Stream(derive_payload_seed(self._mask_seed, name)).draw_words(size)

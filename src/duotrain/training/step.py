@@ -44,11 +44,8 @@ async def run_step(aggregator: Aggregator, model: SplitModel) -> None:
         ("released", Sum.SILO, model.silo.layout.size),
     ]
 
-    async def check_and_store_state() -> None:
-        async def check_state() -> None:
-            await check_ranges(aggregator, model, await measure_weights(aggregator, state), "step")
-
-        await run_all([check_state(), aggregator.store("state", state)])
+    async def check_state() -> None:
+        await check_ranges(aggregator, model, await measure_weights(aggregator, state), "step")
 
     async def store_with_clip_factor() -> None:
         factor = await compute_clip_factor(aggregator, model, state)
@@ -62,9 +59,10 @@ async def run_step(aggregator: Aggregator, model: SplitModel) -> None:
         )
 
     if model.clipper is None:
-        await run_all([check_and_store_state(), *(aggregator.store_sum(*item) for item in sums)])
+        sum_stores = [aggregator.store_sum(*item) for item in sums]
     else:
-        await run_all([check_and_store_state(), store_with_clip_factor()])
+        sum_stores = [store_with_clip_factor()]
+    await run_all([check_state(), aggregator.store("state", state), *sum_stores])
 
 
 def own_training_rows(
