@@ -2,10 +2,8 @@
 
 Usage: python benchmarks/accuracy.py [SETTING ...] [--seeds 7 8 9] [--rows N]
 
-SGD settings print the relative L2 distance of all weights, and the exit status is 1 if one is
-beyond the tolerance. Adam settings print holdout metrics, because there the weights of float32 and
-float64 runs drift apart too. Their float32 runs are repeated from initial weights that differ by
-one rounding error, which shows the spread that rounding alone causes.
+Each setting trains with SGD and prints the relative L2 distance of all weights. The exit status is
+1 if one is beyond the tolerance. benchmarks/accuracy_adam.py has the comparison for Adam.
 """
 
 import argparse
@@ -21,7 +19,6 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet
 import torch
-from sklearn.metrics import average_precision_score, roc_auc_score
 
 from duotrain.config.job import Job, load_job
 from duotrain.data.synthetic import write_synthetic
@@ -32,32 +29,20 @@ from duotrain.ring.types import Floats
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests"))
 
-from torch_oracle import OracleData, OracleRun, TorchModel, compute_distance, compute_torch_losses
+from torch_oracle import OracleData, OracleRun, TorchModel, compute_distance
 
 SILO_COUNT = 14
 TOLERANCES = {100: 2e-4, 1000: 2e-3}
 OUTLIER_MAGNITUDE = 200
-FLOAT32_RUN_COUNT = 3
 
 
 @dataclass(frozen=True)
 class Setting:
-    """A synthetic profile, and the keys of its job that differ. `steps` selects holdout metrics."""
+    """The data, and the keys that differ from the benchmark job."""
 
-    profile: str = "benchmark"
     fraud_rate: float = 0.002
     overrides: Mapping[str, Mapping[str, Any]] = field(default_factory=dict)
     has_outliers: bool = False
-    steps: int | None = None
-
-
-def create_adam_setting(profile: str, steps: int, is_rare: bool, batch_size: int) -> Setting:
-    overrides = {
-        "data": {"validation_fraction": 0.4},
-        "model": {"loss": {"type": "bce", "pos_weight": 1000.0 if is_rare else 1.0}},
-        "training": {"optimizer": {"type": "adam"}, "steps": steps, "batch_size": batch_size},
-    }
-    return Setting(profile, 0.0002 if is_rare else 0.002, overrides, steps=steps)
 
 
 WEIGHTED_LOSS = {"model": {"loss": {"type": "bce", "pos_weight": 1000.0}}}
@@ -68,16 +53,11 @@ SETTINGS = {
     "rare-weighted": Setting(fraud_rate=0.0002, overrides=WEIGHTED_LOSS),
     "rare-weighted-low-lr": Setting(fraud_rate=0.0002, overrides=WEIGHTED_LOSS | LOW_RATE),
     "outliers": Setting(has_outliers=True),
-    "adam": create_adam_setting("fraud-team", 1000, False, 4096),
-    "adam-rare": create_adam_setting("benchmark", 1000, True, 4096),
-    "adam-long": create_adam_setting("many-silos", 30_000, False, 1024),
-    "adam-long-rare": create_adam_setting("many-silos", 30_000, True, 1024),
 }
 
 
 def prepare_job(setting: Setting, directory: Path, row_count: int, seed: int) -> Job:
-    options = {"profile": setting.profile, "seed": seed, "fraud_rate": setting.fraud_rate}
-    write_synthetic(directory, SILO_COUNT, row_count, **options)
+    write_synthetic(directory, SILO_COUNT, row_count, seed=seed, fraud_rate=setting.fraud_rate)
     document = msgspec.to_builtins(load_job(directory / "job.toml"))
     for table_name, values in setting.overrides.items():
         document[table_name] |= values
@@ -128,30 +108,6 @@ def compare_weights(label: str, job: Job, directory: Path, data: OracleData) -> 
     return is_within_tolerance
 
 
-def compare_metrics(label: str, job: Job, directory: Path, data: OracleData, steps: int) -> None:
-    expected = OracleRun(job, data).train_until(steps)
-    models = {"float64": expected, "fixed": train_fixed_point(job, directory, steps)}
-    generator, initial_tensors = np.random.default_rng(job.seed), TorchModel(job).get_tensors()
-    for run_index in range(FLOAT32_RUN_COUNT):
-        noise = 2.0**-24 if run_index else 0.0
-        tensors = {
-            name: tensor * generator.uniform(1 - noise, 1 + noise, tensor.shape)
-            for name, tensor in initial_tensors.items()
-        }
-        run = OracleRun(job, data, torch.float32, tensors)
-        models[f"float32 #{run_index + 1}"] = run.train_until(steps)
-    for name, tensors in models.items():
-        logits, labels = data.score_holdout(TorchModel(job, tensors))
-        losses = compute_torch_losses(job.model.loss, torch.tensor(logits), torch.tensor(labels))
-        print(
-            f"{label} {name:10}: loss {losses.mean():.5f}, "
-            f"average precision {average_precision_score(labels, logits):.4f}, "
-            f"ROC AUC {roc_auc_score(labels, logits):.4f}, "
-            f"distance {compute_distance(tensors, expected):.1e}, {labels.sum():.0f} positives",
-            flush=True,
-        )
-
-
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("settings", nargs="*", metavar="SETTING", help=", ".join(SETTINGS))
@@ -168,10 +124,7 @@ def main() -> int:
                 job = prepare_job(setting, directory, arguments.rows, seed)
                 label, data = f"{name} seed {seed}", OracleData(job, directory / "data")
                 try:
-                    if setting.steps is None:
-                        is_within_tolerance &= compare_weights(label, job, directory, data)
-                    else:
-                        compare_metrics(label, job, directory, data, setting.steps)
+                    is_within_tolerance &= compare_weights(label, job, directory, data)
                 except RangeError as error:
                     print(f"{label} refused: {error}", flush=True)
                     is_within_tolerance = False
