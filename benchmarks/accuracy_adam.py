@@ -16,7 +16,7 @@ import sys
 import tempfile
 import time
 from collections.abc import Iterator, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import NamedTuple
 
@@ -56,6 +56,7 @@ class Setting:
     scored_steps: tuple[int, ...]
     profile: str = "fraud-team"
     validation_fraction: float = 0.5
+    gradient_scale: int | None = None
 
 
 SETTINGS = {
@@ -82,6 +83,7 @@ class Experiment:
         document = msgspec.to_builtins(load_job(directory / "job.toml"))
         document["data"]["validation_fraction"] = setting.validation_fraction
         document["model"]["loss"] = {"type": "bce", "pos_weight": setting.pos_weight}
+        document["precision"]["gradient_scale"] = setting.gradient_scale
         document["training"] |= {
             "optimizer": {"type": "adam"},
             "steps": setting.scored_steps[-1],
@@ -102,6 +104,8 @@ class Experiment:
         """Yield one record per scored step. After a refusal, the records hold its message."""
         start_time, tensors = time.monotonic(), self.create_initial_tensors(run)
         header = {"setting": self._name, "seed": self.job.seed, **run._asdict()}
+        if run.arithmetic == "fixed":
+            header["gradient_scale"] = self.job.get_gradient_scale()
         models: dict[int, Tensors] = {}
         refusal = None
         if run.arithmetic == "fixed":
@@ -176,6 +180,7 @@ def main() -> int:
     parser.add_argument("seed", type=int)
     for arithmetic, run_count in zip(ARITHMETICS, (6, 4, 26), strict=True):
         parser.add_argument(f"--{arithmetic}", type=int, default=run_count, metavar="RUN_COUNT")
+    parser.add_argument("--gradient-scale", type=int, help="replaces the job's default")
     parser.add_argument("--processes", type=int, default=len(cores))
     parser.add_argument(
         "--shard",
@@ -192,7 +197,7 @@ def main() -> int:
     # Forked processes share the oracle's table.
     context = multiprocessing.get_context("fork")
     with tempfile.TemporaryDirectory() as directory_name:
-        setting = SETTINGS[arguments.setting]
+        setting = replace(SETTINGS[arguments.setting], gradient_scale=arguments.gradient_scale)
         experiment = Experiment(arguments.setting, setting, arguments.seed, Path(directory_name))
         queue = context.Queue()
         processes = [

@@ -95,3 +95,10 @@ The metrics are average precision (primary), ROC AUC and the loss, at the last s
 
 If the numerics change because of these runs, both versions are reported, and the new one must also
 pass on seeds that the diagnosis did not use.
+
+### Second plan, committed before its runs
+
+The fixed-point runs of `adam-long-rare` are being refused by gradient limits: 17 of 17 so far. The
+candidate is a default `gradient_scale` with Adam of the largest class weight, 1,024 in place of 64.
+It is judged as above on every setting with `pos_weight` 1,000, against the same floating-point runs,
+and on the new seed 12 of `adam-long-rare`. The fallback of 256 runs on seeds 7, 10 and 11.
