@@ -43,6 +43,9 @@ def is_running(process):
         ("benchmark", 14, 32, 8),
         ("benchmark", 14, 2, 1),
         ("demo", 14, 32, 1),
+        ("many-silos", 10, 32, 2),
+        ("many-silos", 100, 32, 8),
+        ("many-silos", 100, 8, 2),
         ("many-silos", 1000, 32, 8),
     ],
 )

@@ -39,11 +39,13 @@ from duotrain.resources import get_core_count
 from duotrain.training.model import SplitModel
 from duotrain.training.schedule import get_stop_step
 from duotrain.training.silo_data import SiloData
+from duotrain.training.topology import CHUNK_ROW_COUNT
 
 POLL_INTERVAL_SECONDS = 0.04
 PRODUCTS_PER_WORKER = 2**25
 """Multiplications in the server layers' forward pass of one batch that justify another worker."""
-SILOS_PER_WORKER = 100
+TASKS_PER_WORKER = 16
+"""Row tasks of one batch whose fixed cost justifies another worker (journal/local-launcher.md)."""
 CORES_PER_WORKER_PAIR = 4
 MAX_SMALL_FILE_BYTES = 2**21
 MAX_SCAN_THREAD_COUNT = 4
@@ -243,8 +245,11 @@ def choose_worker_count(job: Job, silo_count: int, core_count: int) -> int:
         if isinstance(layer, LinearSpec):
             products_per_row += width * layer.out_features
             width = layer.out_features
+    batch_size = job.training.batch_size
+    # Each contributing silo adds one partial chunk to the batch's full chunks.
+    full_chunk_count = batch_size // CHUNK_ROW_COUNT if job.model.server else 0
+    task_count = full_chunk_count + min(silo_count, batch_size)
     useful_count = max(
-        job.training.batch_size * products_per_row // PRODUCTS_PER_WORKER,
-        silo_count // SILOS_PER_WORKER,
+        batch_size * products_per_row // PRODUCTS_PER_WORKER, task_count // TASKS_PER_WORKER
     )
     return max(1, min(useful_count, core_count // CORES_PER_WORKER_PAIR))
