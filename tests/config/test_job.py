@@ -74,6 +74,8 @@ def test_either_model_part_may_be_empty():
         ("seed = 7", "seed = -1", "seed: -1 is invalid; expected int >= 0"),
         ("seed = 7", "seed = true", "seed: True is invalid"),
         ("seed = 7", "seed = ", "invalid TOML"),
+        ("seed = 7", "seed =\u00a07", "NO-BREAK SPACE"),
+        ("seed = 7", "seed = \u201c7\u201d", "LEFT DOUBLE QUOTATION MARK"),
         ("seed = 7", "seed = " + "[" * 5000, "invalid TOML"),
         ("seed = 7", 'mode = "fast"', "use one of plaintext, secure"),
         ("steps = 100", "", "training: the key steps is missing"),

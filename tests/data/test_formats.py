@@ -89,6 +89,7 @@ CSV_VARIANTS = {
     "number spellings": CLEAN.replace("12.5", "+1.25E+01").replace("0.1", ".10"),
     "column order": "\n".join(",".join(line.split(",")[::-1]) for line in LINES),
     "multi-line note": CLEAN.replace(",d", ',"one,\n""two""\n"'),
+    "NUL in an undeclared column": CLEAN.replace(",a\n", ",a\0\n"),
     "undeclared column in another encoding": CLEAN.replace(",d", ",é").encode("cp1252"),
 }
 
@@ -151,6 +152,7 @@ CSV_ERRORS = {
     "row 3, column 'channel': the text is not UTF-8": CLEAN.replace("web", "é").encode("cp1252"),
     "row 3, column 'channel': 'WEB' is not a listed value": CLEAN.replace("web", "WEB"),
     "row 1 is not UTF-8": CLEAN.encode("utf-16"),
+    "row 1 is not UTF-8 text": ("\n" + CLEAN).encode("utf-16"),
     "the header has no column 'amount' (it has 'Amount')": CLEAN.replace("amount", "Amount"),
     "the header has column 'age' 2 times": CLEAN.replace("note", "age"),
     "the file has no rows": LINES[0],

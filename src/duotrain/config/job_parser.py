@@ -3,6 +3,7 @@
 import difflib
 import re
 import tomllib
+import unicodedata
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -36,12 +37,23 @@ def decode_job_text(text: str, job_type: type[T], source: str) -> T:
     try:
         document = tomllib.loads(text)
     except (ValueError, RecursionError) as error:
-        raise ConfigError(f"{source}: invalid TOML: {error}; correct the syntax") from error
+        remedy = _describe_syntax_remedy(text, str(error))
+        raise ConfigError(f"{source}: invalid TOML: {error}; {remedy}") from error
     try:
         _check_tables(document, inspect.type_info(job_type), "")
     except _TableError as error:
         raise ConfigError(f"{source}: {error}") from None
     return msgspec.convert(document, job_type)
+
+
+def _describe_syntax_remedy(text: str, parser_message: str) -> str:
+    """Name a non-ASCII character at the error's position, such as a typographic quote."""
+    if position := re.search(r"\(at line (\d+), column (\d+)\)$", parser_message):
+        character = text.split("\n")[int(position[1]) - 1][int(position[2]) - 1 :][:1]
+        if not character.isascii():
+            description = f"U+{ord(character):04X} {unicodedata.name(character, '')}".rstrip()
+            return f"replace {description} with ASCII, or put it inside straight quotes"
+    return "correct the syntax"
 
 
 class _TableError(Exception):

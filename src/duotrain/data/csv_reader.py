@@ -70,7 +70,8 @@ def _parse_sample(sample: str, delimiter: str) -> Iterator[tuple[list[str], int]
 
 def _find_header(path: Path, sample: str, names: Sequence[str]) -> _Header:
     """Return the first row and delimiter that give the most declared names."""
-    if "\0" in sample[:100]:
+    # In UTF-16, a NUL byte precedes or follows the first line ending.
+    if "\0" in sample[: len(sample.partition("\n")[0]) + 2]:
         raise DataError(f"{path}: row 1 is not UTF-8 text; save the file as CSV in UTF-8")
     candidates = [
         _Header(delimiter, row, row_number, line_count)
