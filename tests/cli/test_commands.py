@@ -12,6 +12,7 @@ from cluster_harness import create_workspace, write_job
 from duotrain.cli import onboarding
 from duotrain.cli.main import COMMANDS
 from duotrain.config.consortium import load_consortium
+from duotrain.launcher.run_directory import RunDirectory
 from duotrain.net.identity import load_identity
 
 COMMANDS_PAGE = Path(__file__).parents[2] / "docs" / "commands.md"
@@ -156,3 +157,10 @@ def test_silo_command_imports_no_large_library():
     script = f"import sys, {modules}; print(*sys.modules)"
     loaded = subprocess.check_output([sys.executable, "-c", script], text=True).split()
     assert not {"pyarrow", "rich", "torch", "onnx", "prometheus_client", "psutil"} & set(loaded)
+
+
+def test_audit_distinguishes_a_run_directory_from_a_damaged_state_directory(invoke, tmp_path):
+    with RunDirectory(tmp_path / "run").acquire_lock():
+        outcome = invoke("audit", "run")
+    assert "pass it as --run-dir" in outcome.get_error()
+    assert "FAILED" not in outcome.stdout

@@ -106,6 +106,9 @@ def _select_directories(
     state_directories: list[Path] | None, run_directory: Path | None, includes_workers: bool = True
 ) -> list[Path]:
     directories = list(state_directories or ())
+    for directory in directories:
+        if RunDirectory(directory).lock_path.exists():
+            raise ConfigError(f"{directory} is the directory of a local run; pass it as --run-dir")
     if run_directory is not None:
         directories += RunDirectory(run_directory).find_state_directories(includes_workers)
     if not directories:

@@ -34,7 +34,8 @@ def get_party_status(state_directory: Path) -> RunStatus:
     status = read_node_status(state_directory)
     if status is None:
         raise ConfigError(
-            f"{state_directory} has no status file; pass the --state-dir of a node that has started"
+            f"{state_directory} has no status file; pass the state directory of a node that has "
+            "started, which in a local run is RUN/<party>"
         )
     return interpret_status(status, get_effective_state(status))
 
