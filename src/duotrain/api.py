@@ -15,7 +15,8 @@ import numpy as np
 
 from duotrain.config.job import load_job
 from duotrain.data.batches import BatchStream
-from duotrain.data.table import find_silo_files, scan_table
+from duotrain.data.files import find_silo_files
+from duotrain.data.table import scan_table
 from duotrain.errors import ConfigError
 from duotrain.inspection.status import RunStatus
 from duotrain.inspection.step_log import read_plans

@@ -4,9 +4,9 @@ import pytest
 
 from data_fixtures import load_rows
 from duotrain.config.job import load_job
+from duotrain.data.files import find_silo_files
 from duotrain.data.synthetic import divide_rows, write_synthetic
 from duotrain.data.synthetic_profiles import PROFILES
-from duotrain.data.table import find_silo_files
 from duotrain.errors import ConfigError
 
 

@@ -11,8 +11,9 @@ import pytest
 
 from data_fixtures import assert_rows_equal, create_job, load_rows
 from duotrain.data import builder, reader
+from duotrain.data.files import find_silo_files, find_validation_file
 from duotrain.data.statistics import compute_statistics
-from duotrain.data.table import find_silo_files, find_validation_file, open_table, scan_table
+from duotrain.data.table import open_table, scan_table
 from duotrain.errors import DataError, StorageError
 
 JOB = create_job(data={"categorical": {"c": {"buckets": 64}}})

@@ -88,8 +88,8 @@ def assemble_consortium(
     elif certificates and orchestrator and helper:
         certificates_by_name = _read_certificates(certificates)
         consortium = Consortium(
-            _take_server("--orchestrator", orchestrator, certificates_by_name),
-            _take_server("--helper", helper, certificates_by_name),
+            _pop_server("--orchestrator", orchestrator, certificates_by_name),
+            _pop_server("--helper", helper, certificates_by_name),
             tuple(Silo(name, pems) for name, pems in certificates_by_name.items()),
         )
         write_consortium(output, consortium)
@@ -130,7 +130,7 @@ def _read_certificates(paths: list[Path]) -> dict[str, tuple[str, ...]]:
     return certificates_by_name
 
 
-def _take_server(
+def _pop_server(
     option_name: str, value: str, certificates_by_name: dict[str, tuple[str, ...]]
 ) -> Server:
     """Parse a server option, and remove that party from `certificates_by_name`."""

@@ -107,10 +107,10 @@ def _get_stages(stream: BatchStream, step: int, debts: Words) -> tuple[list[Word
     """Return growing row counts in order of preference, and the most that the invariant allows."""
     wait_counts, horizon = stream.get_wait_counts(step), _get_horizon(stream, step)
     available_counts = wait_counts + debts + stream.sum_half_counts(step + 1, horizon)
-    falling_back = wait_counts - np.clip(-debts, 0, wait_counts // 2)
-    repaying = falling_back + np.clip(debts, 0, _get_extra_rows(stream, REPAYMENT_RATE))
-    staying_ahead = np.maximum(repaying, np.minimum(wait_counts, available_counts))
-    return [falling_back, repaying, staying_ahead], available_counts
+    reduced_counts = wait_counts - np.clip(-debts, 0, wait_counts // 2)
+    repayment_counts = reduced_counts + np.clip(debts, 0, _get_extra_rows(stream, REPAYMENT_RATE))
+    unreduced_counts = np.maximum(repayment_counts, np.minimum(wait_counts, available_counts))
+    return [reduced_counts, repayment_counts, unreduced_counts], available_counts
 
 
 def _get_oldest_step(stream: BatchStream, step: int) -> int:

@@ -19,7 +19,7 @@ from duotrain.config.consortium import (
     write_consortium,
 )
 from duotrain.config.job import Job, LinearSpec, load_job
-from duotrain.data.table import find_silo_files, find_validation_file
+from duotrain.data.files import find_silo_files, find_validation_file
 from duotrain.errors import ConfigError, DuotrainError, StorageError
 from duotrain.inspection.status import RunStatus
 from duotrain.launcher.ports import reserve_addresses

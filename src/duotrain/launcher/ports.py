@@ -2,7 +2,6 @@
 
 import contextlib
 import socket
-import sys
 from collections.abc import Iterator
 
 from duotrain.config.consortium import Address
@@ -16,7 +15,7 @@ def reserve_addresses(count: int) -> Iterator[list[Address]]:
 
     Linux lets a node listen on a port that another SO_REUSEADDR socket has bound without
     listening, and never assigns such a port to anyone else. So the ports stay reserved while a
-    node restarts. Other systems refuse the second bind, so there the sockets are closed at once.
+    node restarts.
     """
     with contextlib.ExitStack() as sockets:
         addresses = []
@@ -25,6 +24,4 @@ def reserve_addresses(count: int) -> Iterator[list[Address]]:
             reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
             reservation.bind((LOOPBACK_HOST, 0))
             addresses.append(Address(*reservation.getsockname()))
-        if sys.platform != "linux":
-            sockets.close()
         yield addresses
