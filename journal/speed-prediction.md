@@ -79,6 +79,9 @@ and 166 MB/s at 6.6 ms for a server. The ranges cover three evaluations, whose d
 | `constrained`, with its nominal 125 MB/s and 20 ms (two evaluations) | 91 | 76 | 97 to 98 |
 | `distant`, with its nominal 12.5 MB/s, and 82 ms | 47 | 45 to 46 | 63 to 65 |
 
+Since these runs, the optimizer state goes to the workers ahead of the gradient. Following that in the
+model raises the Adam row to 166 and leaves the others in their ranges.
+
 Two errors remain:
 
 - The probe uses one connection, and these machines carry [up to twice as much](wide-area.md) through

@@ -228,13 +228,11 @@ class SpeedModel:
         sum_download = server.estimate_download(
             min(silo_count, self._batch_size) * half_sum_bytes, silo_count
         )
-        # The coordinator exchanges the update's operands and results with the workers, and relays
-        # the weights to them. A worker on the coordinator's machine needs no link for that.
+        # The coordinator sends each worker its part of the gradient, and then all new weights.
+        # A worker on the coordinator's machine needs no link for that.
         remote_count = sum(addresses.workers[i].host != addresses.address.host for i in row_workers)
-        state_bytes = WORD_BYTES * math.prod(model.server_state_shape)
-        relay = server.estimate_upload(
-            remote_count * (cost.weight_bytes + 2 * state_bytes / len(row_workers))
-        )
+        gradient_part_bytes = WORD_BYTES * model.server.layout.size / len(row_workers)
+        relay = server.estimate_upload(remote_count * (gradient_part_bytes + cost.weight_bytes))
         release = server.estimate_upload(silo_count * self._release_bytes / 2)
         program_work = [estimate_work(program) for program in cost.programs.values()]
         return _ServerPhases(
