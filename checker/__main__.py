@@ -88,7 +88,7 @@ def run_check(arguments):
         print(f"{verdict:8}{check.__name__}", f"({len(messages)})" if messages else "")
         for message in messages[:PRINTED_MESSAGE_COUNT]:
             print(f"{'':10}{message}")
-    print(json.dumps(checks.measure_history(history), indent=1))
+    print(json.dumps(checks.measure_history(history, limits), indent=1))
     return exit_status
 
 

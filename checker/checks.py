@@ -1,6 +1,7 @@
 """One function per promise. Each yields a message for every violation in a `History`."""
 
 import bisect
+import itertools
 import json
 import math
 from collections import Counter
@@ -12,6 +13,21 @@ from checker.deployment import SERVERS
 
 SERVER_LIMIT_BYTES = 2 * 10**9
 UNHEALTHY_SECONDS = 60
+HEARTBEAT_TIMEOUT_SECONDS = 6
+# slow-banks.md gives gaps of up to 3.8 step times, and a checkpoint can add one.
+FAILOVER_STEP_COUNT = 5
+# A silo that is ready may still be replaying the log, and cannot serve until it has.
+CATCH_UP_SECONDS = 10
+EVENT_FIELDS = {
+    "start": {"process_id"},
+    "state": {"state", "step", "detail"},
+    "abort": {"reason", "step"},
+    "caught_up": {"party", "replica", "seconds"},
+    "waiting": {"parties", "party_count", "seconds"},
+    "stall": {"party", "seconds"},
+    "refusal": {"reason"},
+    "recovery": {"action", "detail"},
+}
 
 
 @dataclass(frozen=True)
@@ -29,7 +45,7 @@ def check_completeness(history, limits):
         kinds = {"silo": ["result", "fingerprints"], "worker": ["scan"]}.get(
             node.role, ["final_log", "replay", "scan", "fingerprints"]
         )
-        for kind in ["events", *kinds]:
+        for kind in ["events", "files", *kinds]:
             if not history.get_node_entries(kind, name):
                 yield f"{name} has no `{kind}` entry"
         exits = history.get_node_entries("exit", name)
@@ -83,6 +99,9 @@ def check_durability(history, limits):
                     f"{server} restarted at {time} with step {start['disk_step']} on disk, "
                     f"after step {reported_step} was reported"
                 )
+    for entry in history.entries["start"] + history.entries["final_log"]:
+        if names := entry.get("missing_payloads"):
+            yield f"{entry['node']} had records without their payloads at {entry['time']}: {names}"
 
 
 def check_order(history, limits):
@@ -94,6 +113,41 @@ def check_order(history, limits):
         chain_hashes = {(step, record_hash) for step, record_hash, *_ in entry["chain"]}
         if any((row[0], row[2]) not in chain_hashes for row in entry["rows"]):
             yield f"the log of {server} has a hash that its database does not"
+
+
+def check_records(history, limits):
+    """The stored records match the log, and checkpoints, validations and the export are on time."""
+    last_step, debts = len(history.log), history.compute_debts()
+    intervals = {
+        "checkpoint": history.training.get("checkpoint_interval", 50),
+        "validation": history.deployment.job.get("validation", {}).get("interval"),
+        "export": history.training.get("export_interval"),
+    }
+    for server, entry in history.final_logs.items():
+        steps = [content[2:] for content in entry["contents"] if content[0] == "step"]
+        for (counts, stored_debts), row, debt in zip(steps, history.log, debts, strict=False):
+            if counts != row[3] or stored_debts != (debt.tolist() if debt.any() else []):
+                yield f"{server} stored counts {counts} and debts {stored_debts} for step {row[0]}"
+        for kind, interval in intervals.items():
+            actual = [content[1] for content in entry["contents"] if content[0] == kind]
+            expected = list(range(interval, last_step, interval)) if interval else []
+            if [step for step in actual if step != last_step] != expected:
+                yield f"{server} has `{kind}` records at steps {actual}; expected {expected}"
+        if [content[:2] for content in entry["contents"][-1:]] != [["export", last_step]]:
+            yield f"the last record of {server} is not the export of step {last_step}"
+
+
+def check_files(history, limits):
+    expected_end = [*history.chain[-1][:2], True] if history.chain else None
+    for node, entry in history.get_latest_entries("files").items():
+        if entry["run_end"] != expected_end:
+            yield f"finished.v1 of {node} holds {entry['run_end']}; expected {expected_end}"
+        if modes := set(entry["snapshot_modes"]) - {0o600}:
+            yield f"{node} has a snapshot with mode {min(modes):o}; expected 600"
+    for event in history.events:
+        documented = EVENT_FIELDS.get(event["event"], set())
+        if not documented or set(event) - documented - {"time", "event", "node"}:
+            yield f"{event['node']} logged an undocumented `{event['event']}` with {sorted(event)}"
 
 
 def check_agreement(history, limits):
@@ -126,7 +180,7 @@ def check_deferral(history, limits):
         return
     schedule = np.array(history.deployment.schedule["row_counts"])
     counts = np.array([row[3] for row in history.log])[: len(schedule)]
-    debts = np.cumsum(schedule[: len(counts)] - counts, axis=0)
+    debts = history.compute_debts()
     window = history.training.get("max_deferred_steps", 200)
     # The mean of the schedule only estimates the average that the documented bound refers to.
     max_counts = 3 * schedule.mean(axis=0) * 1.02 + 1
@@ -159,14 +213,19 @@ def check_absences(history, limits):
         ]
         if len(steps) > 1:
             yield f"steps {steps[:5]} committed while {party} was absent from {start} to {end}"
+        for outage in history.find_outages(start, end) if party in history.silos else []:
+            if outage.node in SERVERS and outage.cause == "restart":
+                commit_time = history.find_next_commit_time(outage.end)
+                if start + skew < outage.end and commit_time < end - skew:
+                    yield f"{outage.node} restarted and committed at {commit_time} without {party}"
 
 
 def check_digests(history, limits):
     for server, replay in history.get_latest_entries("replay").items():
         for silo, result in history.get_latest_entries("result").items():
-            for key in ("steps", "model_digest"):
-                if result[key] != replay[key]:
-                    yield f"{silo} has {key} {result[key]}; replaying {server} gives {replay[key]}"
+            for key in ("steps", "model_digest", "file_digest", "validation"):
+                if (actual := result.get(key)) != (expected := replay.get(key)):
+                    yield f"{silo} has {key} {actual}; replaying {server} gives {expected}"
 
 
 def check_randomness(history, limits):
@@ -229,6 +288,12 @@ def check_late_parties(history, limits):
         ]
         if (delay := min(naming_times, default=end) - stall_start) > limits.naming_seconds:
             yield f"{party} was absent from {start:.1f}, and was not named for {delay:.1f} s"
+        if party in SERVERS:
+            suspects = history.find_impaired_parties(start - CATCH_UP_SECONDS, end)
+            settled = [entry for entry in answers if start + 1 < entry["time"] < end]
+            named = {name for entry in settled for name in entry["waiting_for"]}
+            if names := named & set(history.silos) - suspects:
+                yield f"/health named {sorted(names)} while {party} was absent from {start:.1f}"
         is_long = end - stall_start > UNHEALTHY_SECONDS + limits.naming_seconds
         if is_long and all(entry["http_status"] == 200 for entry in answers):
             yield f"/health stayed 200 while {party} was absent from {start} to {end}"
@@ -242,6 +307,76 @@ def check_late_parties(history, limits):
                     f"the orchestrator named {sorted(names)} at {event['time']:.1f} after "
                     f"{event['seconds']} s; the impaired parties were {sorted(impaired)}"
                 )
+
+
+def find_healthy_deferrals(history, limits):
+    """Yields (step, silo, impaired servers) where the deferral of a silo without a fault begins."""
+    deferred_before = set()
+    for row, scheduled in zip(history.log, history.deployment.schedule["row_counts"], strict=False):
+        step, counts = row[0], zip(history.silos, row[3], scheduled, strict=True)
+        deferred = {silo for silo, actual, expected in counts if actual == 0 and expected > 1}
+        if new_silos := deferred - deferred_before:
+            # A prefetched step is planned while its parent runs, so two commits earlier.
+            start = history.commit_times.get(step - 2, -math.inf) - limits.recovery_seconds
+            impaired = history.find_impaired_parties(start, history.commit_times[step])
+            for silo in sorted(new_silos - impaired):
+                yield step, silo, sorted(impaired & set(SERVERS))
+        deferred_before = deferred
+
+
+def check_healthy_deferrals(history, limits):
+    """A silo that waits for a server is not late. One that is merely slow can be."""
+    for step, silo, servers in find_healthy_deferrals(history, limits):
+        if servers:
+            yield f"step {step} deferred {silo}, which had no fault, after an outage of {servers}"
+
+
+def is_deferral_certain(history, step, debts, absent_silos):
+    """Returns whether the step after `step` is far from every bound of job-file.md."""
+    averages = np.mean(history.deployment.schedule["row_counts"], axis=0)
+    is_absent = np.isin(history.silos, absent_silos)
+    debt_steps = (np.abs(debts) / averages).max() + 1
+    validation_interval = history.deployment.job.get("validation", {}).get("interval")
+    return (
+        history.is_deferring
+        and averages[is_absent].sum() < averages.sum() / 2
+        and (~is_absent).sum() >= history.training.get("min_contributing_silos", 3)
+        and 2 * debt_steps < history.training.get("max_deferred_steps", 200)
+        and 4 * debt_steps < history.training["steps"] - step
+        and not (validation_interval and step % validation_interval == 0)
+    )
+
+
+def find_failover_gaps(history):
+    """Yields (step, seconds, is_partial) for each commit gap in which a remedy has to apply.
+
+    `is_partial` says that a silo may still have reached the orchestrator.
+    """
+    nodes, debts = history.deployment.nodes, history.compute_debts()
+    for (step, start), (_, end) in itertools.pairwise(sorted(history.commit_times.items())):
+        current = history.find_outages(start, end)
+        if not current or step > len(debts):
+            continue
+        if any(nodes[outage.node].party in SERVERS for outage in current):
+            continue
+        recent = {outage.node for outage in history.find_outages(start - CATCH_UP_SECONDS, end)}
+        available = {node.party for name, node in nodes.items() if name not in recent}
+        absent = [silo for silo in history.silos if silo not in available]
+        if not absent or is_deferral_certain(history, step, debts[step - 1], absent):
+            notes = [outage for outage in current if outage.cause == "note"]
+            isolated = {outage.node for outage in notes if any(outage.certain)}
+            yield step, end - start, any(outage.node not in isolated for outage in notes)
+
+
+def check_failover(history, limits):
+    gaps = np.diff(sorted(history.commit_times.values()))
+    for step, seconds, is_partial in find_failover_gaps(history):
+        limit_seconds = max(limits.recovery_seconds, FAILOVER_STEP_COUNT * np.median(gaps))
+        if seconds > limit_seconds + is_partial * HEARTBEAT_TIMEOUT_SECONDS:
+            yield (
+                f"nothing committed for {seconds:.2f} s after step {step} at "
+                f"{history.commit_times[step]:.1f}, although a replica or deferral was available"
+            )
 
 
 def measure_recoveries(history):
@@ -260,15 +395,17 @@ def check_recovery_time(history, limits):
             yield f"{outage.node} was ready at {outage.end:.1f}, {seconds:.2f} s before a commit"
 
 
-def measure_history(history):
+def measure_history(history, limits):
     """Returns the figures that show what the run exercised."""
     times, recoveries = sorted(history.commit_times.values()), measure_recoveries(history)
     restart_seconds = [seconds for seconds, outage in recoveries if outage.cause == "restart"]
     other_seconds = [seconds for seconds, outage in recoveries if outage.cause != "restart"]
+    failovers = [gap for _, gap, is_partial in find_failover_gaps(history) if not is_partial]
     schedule = history.deployment.schedule["row_counts"]
     return {
         "committed_steps": len(history.log),
         "steps_off_schedule": sum(a[3] != b for a, b in zip(history.log, schedule, strict=False)),
+        "healthy_deferrals": len(list(find_healthy_deferrals(history, limits))),
         "faults": dict(Counter(entry["action"] for entry in history.entries["fault"])),
         "restarts": len(history.entries["start"]) - len(history.deployment.nodes),
         "aborts": sum(event["event"] == "abort" for event in history.events),
@@ -280,17 +417,20 @@ def measure_history(history):
         "timed_restarts": len(restart_seconds),
         "worst_ready_to_commit_seconds": round(max(restart_seconds, default=0), 2),
         "worst_resume_to_commit_seconds": round(max(other_seconds, default=0), 2),
+        "worst_failover_gap_seconds": round(max(failovers, default=0), 2),
         "worst_commit_gap_seconds": round(float(max(np.diff(times), default=0)), 2),
     }
 
 
-TIMING_CHECKS = (check_late_parties, check_recovery_time)
+TIMING_CHECKS = (check_late_parties, check_healthy_deferrals, check_failover, check_recovery_time)
 CHECKS = (
     check_completeness,
     check_exit_statuses,
     check_reported_steps,
     check_durability,
     check_order,
+    check_records,
+    check_files,
     check_agreement,
     check_batches,
     check_deferral,

@@ -1,10 +1,9 @@
 """Appends the final evidence of one host's stopped nodes to its record."""
 
-import json
 import tempfile
 from pathlib import Path
 
-from checker import leaks, product
+from checker import formats, leaks, product
 from checker.deployment import SERVERS, summarize_batches
 from checker.processes import NodeFiles
 from checker.records import CheckerError, RecordWriter
@@ -23,15 +22,24 @@ def collect_host(deployment, host, state_root, record_directory):
     secret_arrays = []
     for node in nodes:
         state_directory = files[node.name].state_directory
+        snapshots = state_directory.glob("snapshot-*")
+        writer.append_entry(
+            "files",
+            node=node.name,
+            run_end=product.read_run_end(state_directory),
+            snapshot_modes=[path.stat().st_mode & 0o777 for path in snapshots],
+        )
         if node.role in SERVERS:
             secret_arrays = collect_server(deployment, node, state_directory, writer)
         elif node.role == "silo" and (state_directory / "result.json").exists():
-            result = json.loads((state_directory / "result.json").read_text())
+            result = product.read_result(state_directory)
             head = product.read_silo_head(state_directory)
             writer.append_entry("result", node=node.name, head=head, **result)
     if server_nodes := [node for node in nodes if node.party in SERVERS]:
         # A host with only workers has no log to replay, so it knows only the statistics.
-        scanner = leaks.LeakScanner(secret_arrays or train_reference(deployment, "--steps", 0)[1])
+        secret_arrays = secret_arrays or train_reference(deployment, "--steps", 0)[1]
+        identities = (deployment.directory / "identities" / server for server in SERVERS)
+        scanner = leaks.LeakScanner(secret_arrays, map(product.read_storage_key, identities))
         for node in server_nodes:
             paths = [path for path in files[node.name].state_directory.rglob("*") if path.is_file()]
             paths += files[node.name].directory.glob("output.log")
@@ -45,7 +53,14 @@ def collect_host(deployment, host, state_root, record_directory):
 def collect_server(deployment, node, state_directory, writer):
     """Records the log and its central replay, and returns the replay's secret values."""
     log, chain = product.read_log(state_directory), product.read_chain(state_directory)
-    writer.append_entry("final_log", node=node.name, rows=log or [], chain=chain)
+    writer.append_entry(
+        "final_log",
+        node=node.name,
+        rows=log or [],
+        chain=chain,
+        contents=product.read_record_contents(state_directory),
+        missing_payloads=formats.find_missing_payloads(state_directory),
+    )
     if not log:
         return []
     result, secret_arrays = train_reference(deployment, "--replay", state_directory)
@@ -61,6 +76,6 @@ def train_reference(deployment, *options):
     inputs = [deployment.job_path, "--data-dir", deployment.data_directory]
     with tempfile.TemporaryDirectory() as directory:
         product.get_command_output("reference", *inputs, "--output-dir", directory, *options)
-        result = json.loads((Path(directory) / "result.json").read_text())
+        result = product.read_result(Path(directory))
         model_path = Path(directory) / "model.safetensors"
         return result, leaks.read_secret_arrays(model_path, result["steps"] > 0)

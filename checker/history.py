@@ -5,6 +5,8 @@ import math
 from collections import defaultdict
 from dataclasses import dataclass
 
+import numpy as np
+
 from checker.deployment import SERVERS
 
 # A recorder that writes nothing for this long was itself paused or killed, with its host.
@@ -74,6 +76,9 @@ class History:
     def get_reported_step(self, before):
         return max((step for time, _, step in self.reports if time < before), default=0)
 
+    def find_next_commit_time(self, after):
+        return min((time for time in self.commit_times.values() if time > after), default=math.inf)
+
     def find_restarts(self):
         """Yields each interval from a process's end to the time that its successor is ready.
 
@@ -138,9 +143,14 @@ class History:
                     intervals = [(max(a, c), min(b, d)) for a, b in intervals for c, d in group]
             yield from ((party, start, end) for start, end in intervals if start < end)
 
+    def find_outages(self, start, end):
+        return [outage for outage in self.outages if outage.start < end and outage.end > start]
+
     def find_impaired_parties(self, start, end):
-        return {
-            self.deployment.nodes[outage.node].party
-            for outage in self.outages
-            if outage.start < end and outage.end > start
-        }
+        nodes = self.deployment.nodes
+        return {nodes[outage.node].party for outage in self.find_outages(start, end)}
+
+    def compute_debts(self):
+        """Returns the rows that each silo is behind the schedule, after each logged step."""
+        pairs = zip(self.deployment.schedule["row_counts"], self.log, strict=False)
+        return np.cumsum([np.subtract(scheduled, row[3]) for scheduled, row in pairs], axis=0)

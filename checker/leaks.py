@@ -2,15 +2,19 @@
 
 Known values (weights and statistics of the central model) are searched by value. Activations and
 gradients are not visible from outside, so they are searched by form: a payload must be uniform,
-a text file must hold no array, and no undocumented file may exist.
+a text file must hold no array, a binary file must have its documented format, and no undocumented
+file may exist.
 """
 
+import base64
 import itertools
 import json
 import re
 
 import numpy as np
 from safetensors import safe_open
+
+from checker.formats import find_format_errors
 
 BLOCK_SIZE_BYTES = 2048
 MIN_BLOCK_SIZE_BYTES = 512
@@ -46,7 +50,12 @@ def iterate_triples(values):
 class LeakScanner:
     """Matches runs of consecutive values, since single values would match by chance."""
 
-    def __init__(self, secret_arrays):
+    def __init__(self, secret_arrays, keys=()):
+        self.key_encodings = [
+            encoding
+            for key in keys
+            for encoding in (key, key.hex().encode(), base64.b64encode(key))
+        ]
         hashes = []
         for values in secret_arrays:
             values = values[np.abs(values) > 1e-3]
@@ -89,6 +98,10 @@ class LeakScanner:
                 findings.append("holds weights or statistics as text")
         elif not BINARY_FILE.fullmatch(path.name):
             findings.append("is not a documented file")
+        if "damaged" not in path.parts:
+            findings += find_format_errors(path, content)
+        if any(encoding in content for encoding in self.key_encodings):
+            findings.append("holds a storage key")
         if match_count := self.count_binary_matches(content, range(1 if is_payload else 8)):
             findings.append(f"holds {match_count} pairs of weights or statistics")
         return [f"{path.name[:24]}: {finding}" for finding in findings]

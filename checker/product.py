@@ -1,18 +1,19 @@
 """Access to duotrain through its commands, its HTTP endpoints and the formats in storage.md."""
 
+import base64
+import hashlib
 import http.client
 import json
-import shutil
 import sqlite3
 import subprocess
 import sys
-import tempfile
 from contextlib import closing
-from pathlib import Path
 
 import blake3
 import msgspec
+from safetensors import safe_open
 
+from checker import formats
 from checker.records import CheckerError, parse_json_lines
 
 COMMAND_PREFIX = [sys.executable, "-m", "duotrain"]
@@ -80,22 +81,24 @@ def read_health(port):
     return bodies[0] | {"http_status": response[0]} if bodies else None
 
 
-def read_chain(state_directory):
-    """Returns [step, hash, attempt, is_linked] for each record of a stopped server.
+def read_encodings(state_directory):
+    try:
+        with formats.open_database_copy(state_directory) as database:
+            return formats.read_encodings(database)
+    except sqlite3.DatabaseError:
+        return []
 
-    It opens a copy, so that the node itself has to recover the original's write-ahead log.
-    """
-    with tempfile.TemporaryDirectory() as directory:
-        for path in state_directory.glob("chain.sqlite*"):
-            shutil.copy(path, directory)
-        try:
-            with closing(sqlite3.connect(Path(directory) / "chain.sqlite")) as database:
-                rows = database.execute("SELECT record FROM records ORDER BY record_index")
-                encodings = [encoding for (encoding,) in rows]
-        except sqlite3.DatabaseError:
-            return []
+
+def read_record_contents(state_directory):
+    """Returns [kind, step, row counts, debts] for each record of a stopped server."""
+    records = map(msgspec.msgpack.decode, read_encodings(state_directory))
+    return [[*fields[2:4], *fields[8:10]] for fields in records]
+
+
+def read_chain(state_directory):
+    """Returns [step, hash, attempt, is_linked] for each record of a stopped server."""
     chain, expected_parent = [], bytes(32)
-    for expected_index, encoding in enumerate(encodings):
+    for expected_index, encoding in enumerate(read_encodings(state_directory)):
         _, index, _, step, attempt, parent_hash, *_ = msgspec.msgpack.decode(encoding)
         is_linked = index == expected_index and parent_hash == expected_parent
         hasher = blake3.blake3(encoding, derive_key_context="duotrain record hash version 1")
@@ -103,6 +106,32 @@ def read_chain(state_directory):
         hashes = [value.hex()[:HASH_DIGIT_COUNT] for value in (expected_parent, attempt)]
         chain.append([step, *hashes, is_linked])
     return chain
+
+
+def read_run_end(state_directory):
+    """Returns [step, record hash, is_final] from `finished.v1`, or None without a valid file."""
+    try:
+        run_end = formats.decode_run_end((state_directory / "finished.v1").read_bytes())
+    except (OSError, msgspec.DecodeError):
+        return None
+    return [run_end.step, run_end.record_hash.hex()[:HASH_DIGIT_COUNT], run_end.is_final]
+
+
+def read_result(directory):
+    """Returns `result.json`, and a digest of the model file that the product did not compute."""
+    hasher = hashlib.sha256()
+    with safe_open(directory / "model.safetensors", "numpy") as model:
+        metadata = json.loads(model.metadata()["duotrain"])
+        hasher.update(json.dumps([metadata[name] for name in ("step", "mean", "std")]).encode())
+        for name in sorted(model.keys()):
+            tensor = model.get_tensor(name)
+            hasher.update(f"{name}{tensor.shape}".encode() + tensor.tobytes())
+    return json.loads((directory / "result.json").read_text()) | {"file_digest": hasher.hexdigest()}
+
+
+def read_storage_key(identity_directory):
+    identity = json.loads((identity_directory / "identity.json").read_text())
+    return base64.b64decode(identity["storage_key"], validate=True)
 
 
 def read_silo_head(state_directory):

@@ -10,7 +10,7 @@ from contextlib import ExitStack, suppress
 
 import psutil
 
-from checker import product
+from checker import formats, product
 from checker.deployment import SERVERS
 from checker.processes import NodeFiles
 from checker.records import RecordWriter, parse_json_lines, read_entries
@@ -78,7 +78,12 @@ class NodeRecorder:
             kind: path.stat().st_size if path.exists() else 0 for kind, path in paths.items()
         }
         chain = product.read_chain(state_directory) if self.is_coordinator else []
-        self.append_entry("start", offsets=self.offsets, disk_step=chain[-1][0] if chain else 0)
+        self.append_entry(
+            "start",
+            offsets=self.offsets,
+            disk_step=chain[-1][0] if chain else 0,
+            missing_payloads=formats.find_missing_payloads(state_directory) if chain else [],
+        )
         with self.files.output_path.open("ab") as output:
             process = subprocess.Popen(
                 [*product.COMMAND_PREFIX, *self.node.arguments, "--state-dir", state_directory],

@@ -3,13 +3,18 @@
 import copy
 import json
 import os
+import shutil
 import socket
-from contextlib import ExitStack
+import sqlite3
+from contextlib import ExitStack, closing
 
+import msgspec
 import numpy as np
 import pytest
+from safetensors import safe_open
+from safetensors.numpy import load_file, save_file
 
-from checker import checks, leaks
+from checker import checks, formats, leaks, product
 from checker.deployment import Options, prepare_deployment
 from checker.history import History
 from checker.loopback import run_loopback
@@ -69,6 +74,11 @@ def skip_step(entries, log):
     del log[5]
 
 
+def drop_last_step(entries, log):
+    for entry in find_entries(entries, "final_log"):
+        entry["rows"].pop()
+
+
 def change_helper_log(entries, log):
     find_entries(entries, "final_log", "helper")[0]["rows"][3][1] = "0"
 
@@ -91,6 +101,41 @@ def leave_two_contributors(entries, log):
     log[0][3][2:] = [0, 0]
 
 
+def exceed_added_rows(entries, log):
+    log[0][3][3] *= 6
+
+
+def cut_below_half(entries, log):
+    log[0][3][0] //= 3
+
+
+def set_record_field(record_index, field_index, value):
+    def corrupt_entries(entries, log):
+        contents = find_entries(entries, "final_log", "helper")[0]["contents"]
+        contents[record_index][field_index] = value
+
+    return corrupt_entries
+
+
+def break_chain(entries, log):
+    find_entries(entries, "final_log", "helper")[0]["chain"][3][3] = False
+
+
+def change_logged_hash(entries, log):
+    log[3][2] = "0"
+
+
+def serve_old_step(entries, log):
+    event = {"event": "state", "time": log[-1][4] + 501, "state": "training", "step": 1}
+    entries.append(create_entry("start", log[-1][4] + 500, node="helper", disk_step=len(log)))
+    entries.append(create_entry("events", 0, node="helper", items=[event]))
+
+
+def log_undocumented_field(entries, log):
+    event = {"event": "stall", "time": 0, "party": "bank-00", "seconds": 1, "loss": 0.5}
+    entries.append(create_entry("events", 0, node="helper", items=[event]))
+
+
 def commit_without_helper(entries, log):
     entries.append(create_entry("pause", 0, node="helper", start=log[0][4] - 1, end=log[9][4] + 1))
 
@@ -110,11 +155,54 @@ def show_paused_node_as_training(entries, log):
     entries.append(create_entry("fault_status", 0, node="helper", **states))
 
 
-def delay_last_commit(entries, log):
+def delay_commits(entries, log, first_step):
+    """Inserts 1,000 s before `first_step`, and returns the middle of that gap."""
     for entry in find_entries(entries, "log") + find_entries(entries, "final_log"):
         for row in entry["rows"]:
-            row[4] += 1000 * (row[0] == len(log))
-    return log[-1][4] - 500
+            row[4] += 1000 * (row[0] >= first_step)
+    return log[first_step - 1][4] - 500
+
+
+def delay_last_commit(entries, log):
+    return delay_commits(entries, log, len(log))
+
+
+def add_pause(entries, node, start, end):
+    entries.append(create_entry("pause", start, node=node, start=start, end=end))
+
+
+def add_restart(entries, node, time):
+    event = {"event": "state", "time": time + 1, "state": "connecting", "step": 0}
+    entries.append(create_entry("start", time, node=node))
+    entries.append(create_entry("events", time, node=node, items=[event]))
+
+
+def commit_before_silo_connects(entries, log):
+    time = delay_last_commit(entries, log)
+    add_pause(entries, "bank-01", time - 1, time + 600)
+    add_restart(entries, "orchestrator", time)
+
+
+def name_silo_for_helper(entries, log):
+    time = delay_last_commit(entries, log)
+    add_pause(entries, "helper", time, time + 100)
+    fields = {"committed_step": 0, "waiting_for": ["helper", "bank-01"], "http_status": 200}
+    entries.append(create_entry("health", time + 2, node="orchestrator", **fields))
+
+
+def defer_silo_for_helper(entries, log):
+    time = delay_commits(entries, log, len(log) - 5)
+    add_pause(entries, "helper", time, log[-1][4])
+    log[-2][3][3], log[-1][3][3] = 100, 0
+
+
+def wait_for_deferrable_silo(entries, log):
+    """Step 2 takes 1,000 s while bank-03 is paused and no other node has a fault."""
+    time = delay_commits(entries, log, 2)
+    entries[:] = [
+        entry for entry in entries if entry["kind"] not in ("start", "pause", "heartbeat")
+    ]
+    add_pause(entries, "bank-03", time, time + 10)
 
 
 def name_working_silo(entries, log):
@@ -124,42 +212,64 @@ def name_working_silo(entries, log):
 
 def omit_late_silo(entries, log):
     time = delay_last_commit(entries, log)
-    entries.append(create_entry("pause", time, node="bank-01", start=time, end=time + 10))
+    add_pause(entries, "bank-01", time, time + 10)
     for entry in find_entries(entries, "health"):
         entry["waiting_for"] = []
 
 
 def recover_slowly(entries, log):
-    time = delay_last_commit(entries, log)
-    event = {"event": "state", "time": time + 1, "state": "connecting", "step": 0}
-    entries.append(create_entry("start", time, node="bank-01"))
-    entries.append(create_entry("events", time, node="bank-01", items=[event]))
+    add_restart(entries, "bank-01", delay_last_commit(entries, log))
 
 
 CORRUPTIONS = [
     (checks.check_completeness, drop_result, "no `result`"),
+    (checks.check_completeness, drop_last_step, "199 of 200"),
+    (checks.check_completeness, update_last("exit", "helper", is_finished=False), "by itself"),
     (checks.check_exit_statuses, update_last("exit", "helper", exit_status=1), "status 1"),
     (checks.check_reported_steps, change_logged_step, "lost or changed"),
     (checks.check_reported_steps, report_step_early, "not committed then"),
     (checks.check_reported_steps, update_last("result", None, head=[1, "0"]), "record 1"),
     (checks.check_durability, update_last("start", "orchestrator", disk_step=-1), "on disk"),
+    (checks.check_durability, serve_old_step, "served at step 1,"),
+    (checks.check_durability, update_last("start", "helper", missing_payloads=["a"]), "payloads"),
     (checks.check_order, skip_step, "not consecutive"),
+    (checks.check_order, break_chain, "is broken"),
+    (checks.check_order, change_logged_hash, "its database does not"),
+    (checks.check_records, set_record_field(1, 2, [1024, 0, 0, 0]), "counts [1024,"),
+    (checks.check_records, set_record_field(1, 3, [1, -1, 0, 0]), "debts [1, -1,"),
+    (checks.check_records, set_record_field(51, 0, "validation"), "`checkpoint` records"),
+    (checks.check_records, set_record_field(-1, 1, 199), "not the export"),
+    (checks.check_files, update_last("files", "bank-01", run_end=None), "finished.v1 of bank-01"),
+    (checks.check_files, update_last("files", "bank-01", snapshot_modes=[0o644]), "mode 644"),
+    (checks.check_files, log_undocumented_field, "'loss'"),
     (checks.check_agreement, change_helper_log, "differ"),
     (checks.check_batches, drop_row, "has 1023 rows"),
     (checks.check_batches, update_last("replay", None, use_digest="0"), "lose or repeat"),
+    (checks.check_batches, update_last("replay", None, row_counts=[]), "differs from the logged"),
+    (checks.check_deferral, exceed_added_rows, "over 3 averages"),
+    (checks.check_deferral, cut_below_half, "under half"),
     (checks.check_deferral, leave_debt, "remain"),
     (checks.check_deferral, exceed_deferral_window, "exceed 20 steps"),
     (checks.check_deferral, leave_two_contributors, "only 2"),
     (checks.check_absences, commit_without_helper, "while helper was absent"),
+    (checks.check_absences, commit_before_silo_connects, "without bank-01"),
     (checks.check_digests, update_last("result", None, model_digest="0"), "model_digest"),
+    (checks.check_digests, update_last("result", None, file_digest="0"), "file_digest"),
+    (checks.check_digests, update_last("result", None, validation={}), "validation"),
     (checks.check_randomness, repeat_fingerprint, "fingerprint"),
     (checks.check_randomness, repeat_attempt, "attempt"),
     (checks.check_audits, update_last("audit", None, exit_status=2), "failed"),
     (checks.check_plaintext, update_last("scan", None, findings=["leak"]), "leak"),
+    (checks.check_plaintext, update_last("metrics", None, unknown_names=["loss"]), "['loss']"),
     (checks.check_resources, update_last("scan", None, size_bytes=3 * 10**9), "size_bytes"),
     (checks.check_states, show_paused_node_as_training, "shown as training"),
+    (checks.check_states, update_last("health", None, http_status=500), "returned"),
+    (checks.check_late_parties, name_silo_for_helper, "/health named ['bank-01']"),
+    (checks.check_late_parties, name_silo_for_helper, "stayed 200"),
     (checks.check_late_parties, name_working_silo, "named ['bank-01']"),
     (checks.check_late_parties, omit_late_silo, "bank-01 was absent"),
+    (checks.check_healthy_deferrals, defer_silo_for_helper, "step 200 deferred bank-03"),
+    (checks.check_failover, wait_for_deferrable_silo, "after step 1 "),
     (checks.check_recovery_time, recover_slowly, "bank-01 was ready"),
 ]
 
@@ -186,6 +296,44 @@ def test_run_under_faults_passes_and_each_corruption_fails(tmp_path):
         messages = list(check(History(deployment, corrupted), LIMITS))
         assert any(expected_text in message for message in messages), (expected_text, messages)
 
+    assert_damaged_files_are_detected(tmp_path / "state", tmp_path / "copy")
+
+
+def assert_damaged_files_are_detected(state_root, copy_directory):
+    shutil.copytree(state_root / "127.0.0.2" / "helper", copy_directory)
+    with formats.open_database_copy(copy_directory) as database:
+        record = [item for item in formats.decode_records(database) if item.kind == "step"][-1]
+    paths = {
+        name: copy_directory / "payloads" / digest.hex()
+        for name, digest in record.payload_digests.items()
+    }
+    paths["state"].unlink()
+    paths["gradient"].write_bytes(bytes(paths["gradient"].stat().st_size))
+    expected = [f"`{name}` of record {record.index}" for name in ("gradient", "state")]
+    assert sorted(formats.find_missing_payloads(copy_directory)) == expected
+
+    database_path = copy_directory / "chain.sqlite"
+    fields = msgspec.to_builtins(record, builtin_types=[bytes])
+    for changed_fields, expected_text in [
+        ([*fields, ACTIVATIONS.tobytes()], "documented format"),
+        ([*fields[:9], list(range(100)), []], "one entry per silo"),
+    ]:
+        with closing(sqlite3.connect(database_path)) as database, database:
+            encoding = msgspec.msgpack.encode(changed_fields)
+            database.execute("UPDATE records SET record = ? WHERE record_index = 1", [encoding])
+        assert expected_text in " ".join(leaks.LeakScanner([WEIGHTS]).scan_file(database_path))
+    with closing(sqlite3.connect(database_path)) as database, database:
+        database.execute("CREATE TABLE activations (words BLOB)")
+    assert "'activations'" in " ".join(leaks.LeakScanner([WEIGHTS]).scan_file(database_path))
+
+    silo_directory = state_root / "127.0.0.3" / "bank-01"
+    model_path, result = silo_directory / "model.safetensors", product.read_result(silo_directory)
+    with safe_open(model_path, "numpy") as model:
+        metadata = model.metadata()
+    tensors = load_file(model_path)
+    save_file(tensors | {"server.0.bias": tensors["server.0.bias"] + 2**-40}, model_path, metadata)
+    assert product.read_result(silo_directory)["file_digest"] != result["file_digest"]
+
 
 def test_every_check_has_a_corruption():
     assert {check for check, _, _ in CORRUPTIONS} == set(checks.CHECKS)
@@ -202,7 +350,27 @@ def test_record_resumes_after_an_incomplete_line(tmp_path):
 GENERATOR = np.random.default_rng(0)
 WEIGHTS, ACTIVATIONS = GENERATOR.normal(size=(2, 1000))
 RANDOM_BYTES = GENERATOR.bytes(100_000)
+STORAGE_KEY = GENERATOR.bytes(32)
+
+
+def encode_run_end(**fields):
+    run_end = {"type": "RunEnded", "record_hash": bytes(32), "step": 10**8, "is_final": True}
+    return msgspec.msgpack.encode([bytes(32), run_end | fields])
+
+
 FILE_CASES = {
+    "run-end": ("finished.v1", encode_run_end(), None),
+    "run-end-field": ("finished.v1", encode_run_end(a=1), "unknown field"),
+    "run-end-hash": ("finished.v1", encode_run_end(record_hash=bytes(36)), "length <= 32"),
+    "run-end-suffix": ("finished.v1", encode_run_end() + b"a", "trailing"),
+    "run-end-size": ("finished.v1", encode_run_end() + ACTIVATIONS.tobytes(), "at most 128"),
+    "rewind": ("rewind.v1", bytes(32), None),
+    "rewind-size": ("rewind.v1", bytes(40), "expected 32"),
+    "lock-size": ("state.lock", b"a", "expected 0"),
+    "fingerprints": ("fingerprints.v1.log", b"abc\0\0" + b"0f" * 16 + b"\n", None),
+    "fingerprints-words": ("fingerprints.v1.log", RANDOM_BYTES[:64], "not a fingerprint"),
+    "key": ("payloads/a", RANDOM_BYTES + STORAGE_KEY, "storage key"),
+    "key-text": ("output.log", STORAGE_KEY.hex().encode(), "storage key"),
     "masked": ("payloads/a", RANDOM_BYTES, None),
     "unsynced": ("payloads/a", RANDOM_BYTES + bytes(9000), None),
     "fixed-point": ("payloads/a", (ACTIVATIONS * 2**16).astype(np.int64).tobytes(), "uniform"),
@@ -219,5 +387,5 @@ def test_scanner_finds_planted_plaintext(tmp_path, case):
     name, content, expected_text = FILE_CASES[case]
     (tmp_path / "payloads").mkdir()
     (tmp_path / name).write_bytes(content)
-    findings = leaks.LeakScanner([WEIGHTS]).scan_file(tmp_path / name)
+    findings = leaks.LeakScanner([WEIGHTS], [STORAGE_KEY]).scan_file(tmp_path / name)
     assert expected_text in " ".join(findings) if expected_text else findings == []

@@ -1,0 +1,128 @@
+"""The binary formats of storage.md, as strict types: a file has no room for other content."""
+
+import re
+import shutil
+import sqlite3
+import tempfile
+from contextlib import closing, contextmanager
+from pathlib import Path
+from typing import Annotated, Literal
+
+import blake3
+import msgspec
+
+Digest = Annotated[bytes, msgspec.Meta(min_length=32, max_length=32)]
+Fingerprint = Annotated[bytes, msgspec.Meta(max_length=32)]
+# The job hash, the record hash, the keys and a 64-bit step.
+MAX_RUN_END_BYTES = 128
+FIXED_SIZES_BYTES = {"rewind.v1": 32, "state.lock": 0}
+DATABASE_COLUMNS = {
+    "records": ["record_index", "record", "record_hash", "committed_at", "is_confirmed"],
+    "retention": ["prune_index"],
+}
+# A power loss can leave zeros, or a partial line to which the next one is appended.
+FINGERPRINT_LINE = re.compile(rb"[0-9a-f]{0,64}")
+
+
+class Record(msgspec.Struct, array_like=True, forbid_unknown_fields=True):
+    job_hash: Digest
+    index: int
+    kind: Literal["setup", "step", "validation", "checkpoint", "export"]
+    step: int
+    attempt: Fingerprint
+    parent_hash: Digest
+    payload_digests: dict[Literal["released", "state", "gradient"], Digest]
+    seed_hashes: tuple[Fingerprint, Fingerprint]
+    row_counts: list[int]
+    debts: list[int]
+    roster: list[tuple[str, Fingerprint]]
+
+
+class RunEnd(msgspec.Struct, tag="RunEnded", forbid_unknown_fields=True):
+    record_hash: Digest
+    step: int
+    is_final: bool
+
+
+def decode_run_end(content):
+    if len(content) > MAX_RUN_END_BYTES:
+        raise msgspec.DecodeError(f"{len(content)} bytes; expected at most {MAX_RUN_END_BYTES}")
+    return msgspec.msgpack.decode(content, type=tuple[Digest, RunEnd])[1]
+
+
+@contextmanager
+def open_database_copy(state_directory):
+    """Opens a copy, so that the node itself has to recover the original's write-ahead log."""
+    with tempfile.TemporaryDirectory() as directory:
+        for path in state_directory.glob("chain.sqlite*"):
+            shutil.copy(path, directory)
+        with closing(sqlite3.connect(Path(directory) / "chain.sqlite")) as database:
+            yield database
+
+
+def read_encodings(database):
+    rows = database.execute("SELECT record FROM records ORDER BY record_index")
+    return [encoding for (encoding,) in rows]
+
+
+def decode_records(database):
+    return [msgspec.msgpack.decode(encoding, type=Record) for encoding in read_encodings(database)]
+
+
+def find_database_errors(state_directory):
+    with open_database_copy(state_directory) as database:
+        tables = database.execute("SELECT name FROM sqlite_master WHERE type = 'table'").fetchall()
+        query = "SELECT name FROM pragma_table_info(?)"
+        columns = {t[0]: [name for (name,) in database.execute(query, t)] for t in tables}
+        if columns != DATABASE_COLUMNS:
+            yield f"has the columns {columns}"
+        records = decode_records(database)
+    for record in records:
+        if {len(record.row_counts), len(record.debts)} - {0, len(records[0].roster)}:
+            yield f"record {record.index} has a list without one entry per silo"
+
+
+def find_format_errors(path, content):
+    """Yields each deviation of a file in a state directory from its documented format."""
+    try:
+        if path.name == "finished.v1":
+            decode_run_end(content)
+        elif path.name == "chain.sqlite":
+            yield from find_database_errors(path.parent)
+    except (msgspec.DecodeError, sqlite3.DatabaseError) as error:
+        yield f"does not have the documented format: {error}"
+    if len(content) != (expected_size := FIXED_SIZES_BYTES.get(path.name, len(content))):
+        yield f"has {len(content)} bytes; expected {expected_size}"
+    if path.name == "fingerprints.v1.log":
+        lines = content.replace(b"\0", b"\n").split(b"\n")
+        if not all(map(FINGERPRINT_LINE.fullmatch, lines)):
+            yield "has a line that is not a fingerprint"
+
+
+def iterate_retained_payloads(records, prune_index):
+    """Yields (record, payload name) for each payload that storage.md says is kept."""
+    updates = [record for record in records if record.kind in ("setup", "step")]
+    exports = [record for record in records if record.kind == "export"]
+    for record in updates[-1:]:
+        yield from ((record, name) for name in record.payload_digests if name != "released")
+    for record in records:
+        is_permanent = record.kind in ("setup", "validation") or record in exports[-1:]
+        if is_permanent or record.index >= prune_index:
+            yield record, "released"
+
+
+def find_missing_payloads(state_directory):
+    """Returns the retained payloads that a stopped server lacks or holds with other content."""
+    try:
+        with open_database_copy(state_directory) as database:
+            records = decode_records(database)
+            prune_index = database.execute("SELECT max(prune_index) FROM retention").fetchone()[0]
+    except (msgspec.DecodeError, sqlite3.DatabaseError):
+        return []  # `durability` reports a lost database, and `plaintext` a malformed one.
+    missing_names = []
+    for record, name in iterate_retained_payloads(records, prune_index or 0):
+        digest = record.payload_digests[name]
+        path = state_directory / "payloads" / digest.hex()
+        if not path.exists() or blake3.blake3(path.read_bytes()).digest() != digest:
+            missing_names.append(f"`{name}` of record {record.index}")
+    return missing_names
