@@ -22,6 +22,20 @@ These were compared by listing failure orders, not by measurement.
 | Every node also remembers a stop by `--steps` | A helper that starts 10 s before the resuming orchestrator would exit |
 | **Chosen:** the orchestrator stores the end first. Server processes acknowledge it, and are awaited without limit by the process that committed the export. Only a *restarted* node that knows the end times out | A hang needs a second failure within the final exchange, a lost disk, or a spare replica that stays down. `--linger` serves those |
 
+## A spare replica that returns after the servers have exited
+
+It still waits. Its only sources are its own disk, which predates the end, and the two servers, whose
+silence looks the same during an outage. No option was both simple and safe:
+
+| Option | Why not |
+|---|---|
+| A spare exits after a timeout | An outage that outlasts the timeout removes the standby, or the bank's only working node, while the run goes on |
+| The servers wait for every replica that they have seen | A retired replica then keeps both servers running forever |
+| It asks its bank's other replica | Silos have no listener, and that replica has exited too |
+| It exits if its head is near the last step | The servers may have stopped just there, and then need a replica of every bank |
+
+Nothing is lost: the run ends only once another replica of the bank has the model.
+
 ## Wrong guesses
 
 - "This process committed the export" was first tested as "the head has changed since start-up". An

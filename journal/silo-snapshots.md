@@ -24,4 +24,4 @@ parent hash then ties it to the chain, and the next checkpoint is compared with 
 
 The separate-machine run was not repeated, and the effect on steps per minute was not measured. The
 tests show only that a restarted silo replays from its snapshot and reaches the reference's digest.
-Standby replicas still catch up at the same time as serving ones.
+[recovery-time.md](recovery-time.md) covers the order in which replicas catch up.

@@ -75,6 +75,29 @@ With a random bank paused for 2 s in every 10 s, the simulation keeps these shar
 - **Deferral ends sooner than `max_deferred_steps` suggests in a short job.** A test with 60 steps
   and a bank with 60% of the rows blocked at step 26, because the debt could not have been repaid.
 
+## A server's outage counted as a bank's lateness
+
+On separate machines, one healthy bank was deferred for two steps after a worker machine was replaced.
+It had answered every ping for 43 s, but as not ready, since it could not reach that worker. The plan
+was made as soon as the workers had paired, and its successor with it, while the bank was still in
+its reconnection backoff.
+
+| Option | Outcome |
+|---|---|
+| Stop the detector's clock during an outage | Rejected: a bank that really paused meanwhile would cost a timeout and a retry afterwards |
+| Clear all probes when the workers return | Rejected for the same reason. Also, the timeout can be 0.08 s, less than a backoff |
+| **Chosen:** during an outage and for 1.2 s after it, an answer that lacks only the worker connections restarts the probe | A bank that is silent, behind or without its tables is still deferred in the first plan |
+
+The cost falls on a bank that answers but cannot reconnect: it is deferred 1.2 s later. The simulation
+requires the next commit within 2 s even then.
+
+Reading for other waits on a server found a second case. The 1.2 s wait for subscriptions began when the
+orchestrator had seen every bank, but banks also need the helper's welcome. If that came later, the first
+banks to subscribe formed the plan. The wait now begins at the first subscription.
+
+Each case has a real-process test that fails without its fix. Not covered: a worker that reaches its
+coordinator and its twin but no bank looks like a fault of those banks.
+
 ## Real processes
 
 Single runs of `benchmarks/stragglers.py local --rows 400000 --periods 1`, before the change to the
