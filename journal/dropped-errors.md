@@ -43,3 +43,9 @@ They are in `tests/nodes/`, and start no process. Each change below was applied 
 | Revert 88a53a4 | The orchestrator reconnects after a connection that is already closed |
 | The silo accepts a half with any attempt ID | Two cases, whose last half belongs to an aborted attempt |
 | Remove the logging | Nine cases, at least one for each row above |
+
+## A corrupt key in a log
+
+One run of `test_party_recovers_from_old_empty_and_corrupt_disks` flipped a bit that turned `"event"` into
+`"uvent"`. The line was still JSON, and the test's reader raised `KeyError`. `report` and `status --timing`
+index their entries in the same way. All of them now skip a line that lacks a required key or is not UTF-8.

@@ -1,6 +1,7 @@
 """The HTML report."""
 
 import asyncio
+import itertools
 import json
 import re
 from html.parser import HTMLParser
@@ -9,6 +10,7 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
+from duotrain.inspection.timing import get_step_timing
 from duotrain.nodes.monitor import Monitor
 from duotrain.report.charts import compute_ticks
 
@@ -69,6 +71,29 @@ def test_replayed_steps_do_not_count_as_throughput(invoke, tmp_path):
     expected_charts = write_report({0: 100, 10: 110, 20: 120})
     assert len(expected_charts) == 2
     assert write_report({0: 100, 10: 110, 18: 0, 19: 100, 20: 120}) == expected_charts
+
+
+def test_a_flipped_bit_in_a_key_loses_only_its_line(invoke, tmp_path):
+    async def record_history():
+        async with Monitor("bank", "silo", directory, 2) as monitor:
+            monitor.record_commit(1)
+            monitor.record_event("stall", party="late-bank", seconds=2.5)
+            monitor.record_timing(1, {"commit": 0.1}, {"between_servers": 8}, 3)
+
+    directory = tmp_path / "state"
+    asyncio.run(record_history())
+    entry = {"step": 1, "own": {}, "consortium": {}, "curve": {"recall": [1], "precision": [1]}}
+    (directory / "validation.jsonl").write_text(json.dumps(entry) + "\n")
+    for path in directory.glob("*.jsonl"):
+        content = path.read_bytes()
+        with path.open("ab") as file:
+            for match, bit in itertools.product(re.finditer(rb'"(\w+)":', content), (16, 128)):
+                damaged = bytearray(content)
+                damaged[match.start(1)] ^= bit
+                file.write(damaged)
+    assert invoke("report", "state").exit_status == 0
+    assert "late-bank" in Page((tmp_path / "report.html").read_text()).text
+    assert get_step_timing(directory).round_count == 3
 
 
 @given(st.just(0.0) | st.floats(1e-12, 1e15))

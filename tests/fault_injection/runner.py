@@ -30,7 +30,7 @@ from duotrain.data.table import find_silo_files, find_validation_file
 from duotrain.launcher.ports import reserve_addresses
 from duotrain.net.identity import generate_identity
 from duotrain.nodes.failures import UNEXPECTED_PREFIX
-from duotrain.nodes.status_files import EVENTS_FILE, read_json_lines, read_node_status
+from duotrain.nodes.status_files import read_events, read_node_status
 from fault_injection.control import Control
 from fault_injection.promises import find_violations
 from fault_injection.proxy import Proxy
@@ -141,7 +141,7 @@ class FaultRun:
         return read_history(self.get_state_directory(server_name))
 
     def read_events(self, name: str, event: str) -> list[dict[str, Any]]:
-        entries = read_json_lines(self.get_state_directory(name) / EVENTS_FILE)
+        entries = read_events(self.get_state_directory(name))
         return [entry for entry in entries if entry["event"] == event]
 
     def wait_for_refusal(self, name: str, text: str) -> str:

@@ -21,7 +21,8 @@ class StepTiming(msgspec.Struct):
 
 def get_step_timing(state_directory: Path) -> StepTiming | None:
     """Return the mean cost of the node's recent steps, or None if it has recorded none."""
-    entries = read_json_lines(state_directory / TIMING_FILE)[-TIMING_WINDOW_STEPS:]
+    keys = "seconds_by_phase", "bytes_by_link", "round_count"
+    entries = read_json_lines(state_directory / TIMING_FILE, keys)[-TIMING_WINDOW_STEPS:]
     if not entries:
         return None
 

@@ -4,7 +4,7 @@ They are diagnostics: recovery never reads them and they are not synced to disk.
 step numbers, durations and byte counts, and never a value that promise P3 protects.
 """
 
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from pathlib import Path
 from typing import Any, Literal
 
@@ -16,6 +16,13 @@ PROGRESS_FILE = "progress.jsonl"
 TIMING_FILE = "timing.jsonl"
 MAX_FILE_BYTES = 1 << 20
 """A JSON Lines file of this size replaces its previous generation, `<name>.1`."""
+
+_REQUIRED_KEYS_BY_EVENT = {
+    "abort": ("reason",),
+    "caught_up": ("party", "seconds"),
+    "refusal": ("reason",),
+    "stall": ("party", "seconds"),
+}
 
 State = Literal[
     "starting",
@@ -60,7 +67,7 @@ def read_node_status(state_directory: Path) -> NodeStatus | None:
     """Return the last status that the node wrote, or None if it is missing or damaged."""
     try:
         return msgspec.json.decode((state_directory / STATUS_FILE).read_bytes(), type=NodeStatus)
-    except (OSError, msgspec.DecodeError):
+    except (OSError, msgspec.DecodeError, UnicodeDecodeError):
         return None
 
 
@@ -74,10 +81,10 @@ def append_json_lines(path: Path, entries: Iterable[dict[str, Any]]) -> None:
         path.replace(path.with_name(path.name + ".1"))
 
 
-def read_json_lines(path: Path) -> list[dict[str, Any]]:
+def read_json_lines(path: Path, required_keys: Collection[str] = ()) -> list[dict[str, Any]]:
     """Return the entries of both generations of `path`, oldest first.
 
-    A line that a crash or a full disk truncated is skipped.
+    A line is skipped if it is truncated, or if corruption changed one of `required_keys`.
     """
     entries = []
     for generation in (path.with_name(path.name + ".1"), path):
@@ -87,10 +94,21 @@ def read_json_lines(path: Path) -> list[dict[str, Any]]:
             continue
         for line in lines:
             try:
-                entries.append(msgspec.json.decode(line, type=dict[str, Any]))
-            except msgspec.DecodeError:
+                entry = msgspec.json.decode(line, type=dict[str, Any])
+            except (msgspec.DecodeError, UnicodeDecodeError):
                 continue
+            if all(key in entry for key in required_keys):
+                entries.append(entry)
     return entries
+
+
+def read_events(state_directory: Path) -> list[dict[str, Any]]:
+    """Return the node's events that have the keys of their kind."""
+    return [
+        entry
+        for entry in read_json_lines(state_directory / EVENTS_FILE, ("time", "event"))
+        if all(key in entry for key in _REQUIRED_KEYS_BY_EVENT.get(entry["event"], ()))
+    ]
 
 
 def _encode_other_type(value: object) -> object:

@@ -17,7 +17,7 @@ from duotrain.inspection.status import RunStatus, get_party_status
 from duotrain.launcher.run_directory import RunDirectory
 from duotrain.model_file import MODEL_FILE_NAME, compute_model_digest, read_model
 from duotrain.nodes.silo_follower import VALIDATION_FILE_NAME
-from duotrain.nodes.status_files import EVENTS_FILE, PROGRESS_FILE, read_json_lines
+from duotrain.nodes.status_files import PROGRESS_FILE, read_events, read_json_lines
 from duotrain.output_file import replace_file
 from duotrain.report.charts import Points, create_line_chart
 from duotrain.report.markup import create_element, create_note, create_table
@@ -62,7 +62,7 @@ def write_report_page(
         is_local_run = run.lock_path.exists()
         other_directories = [run.path / name for name in SERVER_NAMES] if is_local_run else []
     directories = list(dict.fromkeys(p.resolve() for p in [state_directory, *other_directories]))
-    events = {path.name: read_json_lines(path / EVENTS_FILE) for path in directories}
+    events = {path.name: read_events(path) for path in directories}
     title = f"Training report for {status.party}"
     sections = {
         "Run": _create_summary(state_directory, status),
@@ -107,8 +107,11 @@ def _create_summary(state_directory: Path, status: RunStatus) -> list[Element]:
 
 
 def _create_validation(state_directory: Path, party_name: str) -> list[Element]:
+    path, keys = state_directory / VALIDATION_FILE_NAME, ("step", "own", "consortium", "curve")
     entries = {
-        entry["step"]: entry for entry in read_json_lines(state_directory / VALIDATION_FILE_NAME)
+        entry["step"]: entry
+        for entry in read_json_lines(path, keys)
+        if entry["curve"].keys() >= {"recall", "precision"}
     }
     if not entries:
         return [create_note("No validation has run. Only silos see metrics.")]
@@ -147,7 +150,7 @@ def _create_validation(state_directory: Path, party_name: str) -> list[Element]:
 
 def _create_throughput(state_directory: Path) -> list[Element]:
     samples: list[dict[str, Any]] = []
-    for sample in read_json_lines(state_directory / PROGRESS_FILE):
+    for sample in read_json_lines(state_directory / PROGRESS_FILE, ("time", "step")):
         # A restarted silo replays older records, which would appear as a burst of new steps.
         if not samples or sample["step"] >= samples[-1]["step"]:
             samples.append(sample)
