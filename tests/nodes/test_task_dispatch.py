@@ -1,4 +1,4 @@
-"""Workers get the same row weights, however the update tasks' parts are grouped into messages."""
+"""Parameter tasks: the relay of their row weights, and the balance of their material."""
 
 import asyncio
 from types import SimpleNamespace
@@ -12,6 +12,7 @@ from duotrain.nodes.task_dispatch import TaskDispatcher
 from duotrain.nodes.worker_attempt import WorkerAttempt, WorkerContext
 from duotrain.training.model import SplitModel
 from duotrain.training.programs import find_tasks
+from duotrain.training.topology import assign_routes, choose_dealers
 from scale_harness import create_model, list_layers
 
 ATTEMPT = messages.Attempt(bytes(32), "step", 1, 1, b"", [0], [4], [], [])
@@ -50,3 +51,10 @@ def test_relayed_parts_join_to_the_row_weights(groups):
     actual = asyncio.run(relay_weights()).public & (2**ring.bit_count - 1)
     np.testing.assert_array_equal(actual, expected)
     assert sent_indexes == groups
+
+
+def test_each_server_gets_half_of_the_update_material():
+    routes = assign_routes([1000] * 14, 4096, 8)
+    dealers = choose_dealers(routes, {index: 400 - index for index in range(14)}, 6)
+    tasks = [messages.TaskId(silo, None, index) for index, (silo, _) in enumerate(dealers)]
+    assert sorted(task.primary_index for task in tasks) == [0, 0, 0, 1, 1, 1]

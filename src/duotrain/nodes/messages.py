@@ -54,7 +54,9 @@ class TaskId(msgspec.Struct, frozen=True, array_like=True, gc=False):
     @property
     def primary_index(self) -> int:
         """The server that receives the task's material. It alternates to balance the links."""
-        return (self.silo_index + (self.route_index or 0) + self.index) % 2
+        if self.route_index is None:  # Consecutive tasks often have consecutive silo indexes.
+            return self.index % 2
+        return (self.silo_index + self.route_index + self.index) % 2
 
 
 # The first message of each connection
