@@ -20,10 +20,11 @@ from msgspec.structs import replace
 from duotrain.config.job import Job, load_job
 from duotrain.data.batches import BatchStream
 from duotrain.data.deferral import check_plan, plan_step
+from duotrain.data.files import find_silo_files
 from duotrain.data.statistics import compute_statistics
 from duotrain.data.synthetic import divide_rows, write_synthetic
 from duotrain.data.synthetic_profiles import PROFILES
-from duotrain.data.table import find_silo_files, open_table, scan_table
+from duotrain.data.table import open_table, scan_table
 
 
 def convert_to_csv(path: Path) -> None:

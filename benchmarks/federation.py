@@ -22,9 +22,9 @@ from threadpoolctl import threadpool_limits
 
 from duotrain import api
 from duotrain.config.job import load_job
+from duotrain.data.files import find_silo_files
 from duotrain.data.rows import Rows
 from duotrain.data.synthetic import write_synthetic
-from duotrain.data.table import find_silo_files
 from duotrain.errors import RangeError
 from duotrain.model_file import MODEL_FILE_NAME, read_model
 from duotrain.nn.float_model import FloatModel, TrainingBatch

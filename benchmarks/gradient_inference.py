@@ -19,9 +19,9 @@ from typing import NamedTuple
 import numpy as np
 
 from duotrain.config.job import load_job
+from duotrain.data.files import find_silo_files
 from duotrain.data.rows import Rows
 from duotrain.data.synthetic import write_synthetic
-from duotrain.data.table import find_silo_files
 from duotrain.reference import CentralRun
 from duotrain.ring.types import Floats, Words
 from duotrain.training.silo_data import SiloData

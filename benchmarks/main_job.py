@@ -33,8 +33,8 @@ from pyarrow import parquet
 from duotrain.commit.history import read_history
 from duotrain.config.consortium import Address, Consortium, Server, Silo, write_consortium
 from duotrain.config.job import load_job
+from duotrain.data.files import find_silo_files
 from duotrain.data.synthetic import write_synthetic
-from duotrain.data.table import find_silo_files
 from duotrain.launcher.local import Launcher, LocalOptions
 from duotrain.launcher.results import summarize_commit_times
 from duotrain.launcher.run_directory import get_replica_name

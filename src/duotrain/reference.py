@@ -11,7 +11,7 @@ import numpy as np
 
 from duotrain.commit.record import PayloadName
 from duotrain.config.job import Job
-from duotrain.data.table import find_silo_files, find_validation_file
+from duotrain.data.files import find_silo_files, find_validation_file
 from duotrain.errors import ConfigError
 from duotrain.mpc.plain import PlainEngine, run_immediately
 from duotrain.resources import get_core_count

@@ -79,7 +79,7 @@ def test_launcher_survives_sigkill_of_every_kind_of_process(tmp_path):
     prefix = control.create_command_prefix(workspace.run_directory)
     control.set_step_limit(0)
     # Index 0 is a coordinator or a silo's main process. The others are workers or its children.
-    victims = [
+    killed_processes = [
         (name, index)
         for index in (0, 1, 2, None)
         for name in ("helper", "orchestrator", "bank-000")
@@ -87,8 +87,8 @@ def test_launcher_survives_sigkill_of_every_kind_of_process(tmp_path):
     with workspace.start_cluster(
         worker_count=2, silo_process_count=3, command_prefix=prefix
     ) as cluster:
-        for victim_index, (name, index) in enumerate(victims):
-            step = 3 * victim_index + 3
+        for kill_index, (name, index) in enumerate(killed_processes):
+            step = 3 * kill_index + 3
             control.set_step_limit(step)
             cluster.wait_until_step(step)
             wait_until(lambda: len(cluster.get_process_ids(name)) == 3, "processes")  # noqa: B023

@@ -20,20 +20,11 @@ from duotrain.config.job import Job
 from duotrain.data.build_request import BuildRequest
 from duotrain.data.cache import RowFormat, Scan, compute_cache_key, lock_cache_file, read_scan
 from duotrain.data.features import ValueBatch, prepare_rows
-from duotrain.data.files import find_silo_files, find_validation_file, get_file_signature
+from duotrain.data.files import get_file_signature
 from duotrain.data.rows import Rows
 from duotrain.data.statistics import Statistics
 from duotrain.errors import DataError, StorageError
 from duotrain.ring.types import Words
-
-__all__ = [
-    "Table",
-    "TableSummary",
-    "find_silo_files",
-    "find_validation_file",
-    "open_table",
-    "scan_table",
-]
 
 _CHILD_ATTEMPT_COUNT = 3
 

@@ -27,6 +27,7 @@ from duotrain.nodes.lane_messages import (
     Start,
 )
 from duotrain.nodes.links import refuse_message
+from duotrain.nodes.options import CACHE_DIRECTORY_NAME
 from duotrain.nodes.sharing import get_computing_servers
 from duotrain.ring.types import Words
 from duotrain.training.model import SplitModel
@@ -35,7 +36,7 @@ from duotrain.training.silo_data import SiloData
 
 def open_silo_data(settings: LaneSettings) -> SiloData:
     validation_path = None if settings.validation_path is None else Path(settings.validation_path)
-    cache_directory = Path(settings.state_directory, "cache")
+    cache_directory = Path(settings.state_directory, CACHE_DIRECTORY_NAME)
     return SiloData(settings.job, Path(settings.data_path), validation_path, cache_directory)
 
 
