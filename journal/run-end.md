@@ -42,6 +42,13 @@ Nothing is lost: the run ends only once another replica of the bank has the mode
   orchestrator with an empty disk copied the chain and then waited forever for workers that had exited.
 - A replay passes older exports and overwrites the model file, so a silo removes its `finished.v1`
   before it writes any export.
+- A silo counted as finished once `Finish` was *sent* to it. Behind a relay that delayed data by 40 ms,
+  the helper's close overtook that message in 3 of 3 runs. The silo dropped both connections with the
+  message unread, and waited forever. It now answers with `Finished`, and the orchestrator lets the
+  helper exit only after that. Reading on after the helper's close would have fixed that order alone,
+  and not a connection that breaks.
+- `finished.v1` had no checksum, since it only shortens waits. One flipped bit could still turn a
+  pause by `--steps` into the final end.
 
 ## Naming a paused server
 
@@ -49,6 +56,10 @@ Only the heartbeat timeout noticed a paused helper or worker, after about 7 s. E
 compares its links' byte counters every 0.1 s, pings a link after two silent ticks and names it after
 six. A link in use carries no ping. Closing a dead server's connections also disconnects the banks and
 the twin worker, so those are named only 0.5 s after the last server process has returned.
+
+A session's tasks are cancelled some event loop iterations after its connection closes. Once, the
+orchestrator's status task ran in that gap and named all banks for a whole outage of the helper. A
+closed session now reports no state.
 
 The test of a paused server had required no `stall` event at all. It now requires that stalls name only
 the paused server processes.

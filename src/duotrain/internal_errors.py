@@ -41,6 +41,7 @@ def log_internal_error(error: BaseException | None) -> None:
 
 
 def install_error_handlers(loop: "asyncio.AbstractEventLoop") -> None:
-    """Replace the default handlers of `loop` and of threads, which print exception messages."""
+    """Replace the default handlers of `loop`, threads and finalizers, which print messages."""
     loop.set_exception_handler(lambda _, context: log_internal_error(context.get("exception")))
     threading.excepthook = lambda arguments: log_internal_error(arguments.exc_value)
+    sys.unraisablehook = lambda arguments: log_internal_error(arguments.exc_value)

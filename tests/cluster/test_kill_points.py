@@ -28,7 +28,8 @@ OPENINGS = [
     *(f"Opening {name} part {index}" for name in ("released", "gradient") for index in range(2)),
     *(f"Opening {name} part 0" for name in ("state", "verdict")),
 ]
-TASK_MESSAGES = ["Assignment", "TaskSeed", "TaskWords"]
+TASK_INPUTS = ["TaskInput first rows", "TaskInput gradient"]
+TASK_MESSAGES = ["Assignment", *TASK_INPUTS, "TaskSeed", "TaskWords"]
 # Each test kills at every point that occurs. These points must be among them.
 EXPECTED_OPERATIONS = {
     ("orchestrator", "store"): [*SERVER_WRITES, "mark step"],
@@ -41,6 +42,7 @@ EXPECTED_OPERATIONS = {
     ("orchestrator", "send"): [
         "Propose",
         "Announce",
+        *TASK_INPUTS,
         *OPENINGS,
         "ChainCommit",
         "Release",

@@ -48,6 +48,8 @@ def read_result(run, name):
         ("helper", "before receive Finish"),
         ("helper/worker-0", "before send RunEnded"),
         ("bank-000", "before receive Finish"),
+        ("bank-000", "before send Finished"),
+        ("orchestrator", "before receive Finished"),
     ],
 )
 def test_every_node_exits_after_a_kill_in_the_final_exchange(workspace, name, point):

@@ -1,6 +1,7 @@
 """An exception that no caller receives is logged, and never with its message."""
 
 import asyncio
+import sys
 import threading
 from types import SimpleNamespace
 from unittest import mock
@@ -124,6 +125,7 @@ def test_error_that_fails_an_attempt_is_logged_where_it_occurs(read_logged_types
 def test_errors_of_callbacks_and_threads_are_logged(tmp_path, monkeypatch, read_logged_types):
     """A silo's child process installs no handler other than through open_endpoint."""
     monkeypatch.setattr(threading, "excepthook", threading.__excepthook__)
+    monkeypatch.setattr(sys, "unraisablehook", sys.__unraisablehook__)
 
     async def run_child():
         async with open_endpoint(create_options(tmp_path, "bank"), None):
@@ -132,9 +134,10 @@ def test_errors_of_callbacks_and_threads_are_logged(tmp_path, monkeypatch, read_
             thread = threading.Thread(target=raise_secret)
             thread.start()
             thread.join()
+            type("Finalized", (), {"__del__": raise_secret})()
 
     asyncio.run(run_child())
-    assert read_logged_types() == ["ValueError", "ValueError"]
+    assert read_logged_types() == ["ValueError"] * 3
 
 
 def test_error_of_a_connections_task_is_reported_before_the_task_is_collected(tmp_path):

@@ -5,9 +5,10 @@ from collections.abc import Iterator, Sequence
 from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 
+from duotrain.atomic_file import sync_path
 from duotrain.commit.chain import Entry, StoredChain, check_links, create_entry
 from duotrain.commit.errors import InvalidChainError
-from duotrain.commit.files import create_disk_full_error, sync_path, translate_os_errors
+from duotrain.commit.files import create_disk_full_error, translate_os_errors
 from duotrain.errors import StorageError
 
 DATABASE_FILE_NAME = "chain.sqlite"

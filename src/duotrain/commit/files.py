@@ -2,13 +2,15 @@
 
 import errno
 import fcntl
-import os
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from itertools import count
 from pathlib import Path
 from typing import ClassVar
 
+from blake3 import blake3
+
+from duotrain.atomic_file import sync_path
 from duotrain.commit.errors import DiskFullError
 from duotrain.errors import StorageError
 
@@ -33,13 +35,15 @@ def translate_os_errors(path: Path) -> Iterator[None]:
         ) from error
 
 
-def sync_path(path: Path) -> None:
-    """Make the content of a file, or the entries of a directory, durable."""
-    descriptor = os.open(path, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
+def add_checksum(content: bytes) -> bytes:
+    return blake3(content).digest() + content
+
+
+def read_checked_file(path: Path) -> memoryview:
+    """Return the content that `add_checksum` was given, or nothing if it is corrupt."""
+    data = memoryview(path.read_bytes())
+    checksum, content = data[: blake3.digest_size], data[blake3.digest_size :]
+    return content if blake3(content).digest() == checksum else data[:0]
 
 
 def create_directory(directory: Path) -> None:

@@ -11,7 +11,8 @@ from uuid import uuid4
 
 import numpy as np
 
-from duotrain.commit.files import create_directory, set_aside, sync_path, translate_os_errors
+from duotrain.atomic_file import sync_path
+from duotrain.commit.files import create_directory, set_aside, translate_os_errors
 from duotrain.commit.record import HASH_SIZE_BYTES
 from duotrain.ring.types import Words
 

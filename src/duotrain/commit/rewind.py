@@ -3,8 +3,9 @@
 from contextlib import suppress
 from pathlib import Path
 
+from duotrain.atomic_file import sync_path
 from duotrain.commit.database import DATABASE_FILE_NAME, read_chain
-from duotrain.commit.files import LOCK_FILE_NAME, sync_path, translate_os_errors
+from duotrain.commit.files import LOCK_FILE_NAME, translate_os_errors
 from duotrain.commit.record import EMPTY_CHAIN_HASH, HASH_SIZE_BYTES
 from duotrain.errors import ConfigError
 

@@ -8,8 +8,9 @@ from pathlib import Path
 import msgspec
 from blake3 import blake3
 
+from duotrain.atomic_file import sync_path
 from duotrain.commit.errors import DiskFullError
-from duotrain.commit.files import DirectoryLock, sync_path, translate_os_errors
+from duotrain.commit.files import DirectoryLock, translate_os_errors
 from duotrain.commit.record import HASH_SIZE_BYTES, Record, compute_record_hash
 from duotrain.commit.rewind import read_rewind_hash, remove_rewind_hash
 from duotrain.errors import HaltError, StorageError

@@ -6,7 +6,7 @@ Both coordinators run this on their own shares. It is the `Aggregator` of traini
 import asyncio
 import itertools
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -29,6 +29,7 @@ from duotrain.nodes.sharing import (
     get_half,
 )
 from duotrain.nodes.silo_registry import SiloRegistry
+from duotrain.nodes.status_files import State
 from duotrain.nodes.task_dispatch import TaskDispatcher
 from duotrain.nodes.worker_pool import WorkerPool
 from duotrain.ring.prg import Seed, Stream
@@ -59,6 +60,16 @@ class ServerContext(NamedTuple):
     monitor: Monitor
     executions: dict[bytes, "Execution"]
     """The open attempts by ID."""
+
+    def report_state(
+        self,
+        state: State,
+        waiting_for: Sequence[str] = (),
+        waited_seconds: Mapping[str, float] | None = None,
+    ) -> None:
+        """A session's tasks outlive it by some event loop iterations, and must not report then."""
+        if not self.peer.is_closed:
+            self.monitor.set_state(state, waiting_for, "", waited_seconds)
 
 
 class Execution:

@@ -67,9 +67,9 @@ class Helper:
                 connections = [link.connection for link in context.silos.iterate_links()]
                 silo_forwarder.send_names(silent_names, connections)
             if names := silent_names or self._awaited_by_orchestrator:
-                context.monitor.set_state("waiting", names)
+                context.report_state("waiting", names)
             else:
-                context.monitor.set_state("recovering" if missing_names else "training")
+                context.report_state("recovering" if missing_names else "training")
             await asyncio.sleep(SILENCE_TICK_SECONDS)
 
     async def _follow_orchestrator(self) -> None:

@@ -135,6 +135,10 @@ class Finish(_Message, frozen=True):
     reason: str | None = None
 
 
+class Finished(_Message, frozen=True):
+    """Silo to orchestrator: it has received Finish, so the servers may exit."""
+
+
 class RunEnded(_Message, frozen=True):
     """Every silo has the export with record_hash. Unless is_final, a later --steps may resume the
     run. Between the coordinators and to workers, which send it back as an acknowledgement."""
@@ -341,7 +345,7 @@ class Done(_Message, frozen=True):
 
 Message = (
     PeerHello | CopyHello | WorkerHello | SiloHello | RouteHello
-    | Ping | Pong | Announce | Close | Failure | Finish | RunEnded
+    | Ping | Pong | Announce | Close | Failure | Finish | Finished | RunEnded
     | Propose | Accept | Begin | Opening | Waiting | LedgerMessage
     | WorkerState | Progress | Assignment | Weights | TaskInput | TaskOutput | PartialSum | Traffic
     | TaskSeed | Material | TaskWords | Contribution

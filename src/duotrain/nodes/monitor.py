@@ -20,7 +20,8 @@ from typing import TYPE_CHECKING, Any, Self
 
 import msgspec
 
-from duotrain.commit.files import DirectoryLock, sync_path, translate_os_errors
+from duotrain.atomic_file import sync_path
+from duotrain.commit.files import DirectoryLock, translate_os_errors
 from duotrain.errors import DuotrainError
 from duotrain.nodes.status_files import (
     EVENTS_FILE,

@@ -333,7 +333,7 @@ class Orchestrator:
         while True:
             down_names, other_names = self._get_down_server_names(), self._get_awaited_names()
             state, names = wait_filter.choose_names(down_names, other_names)
-            context.monitor.set_state(state, names, "", self._stragglers.awaited_seconds)
+            context.report_state(state, names, self._stragglers.awaited_seconds)
             if names or forwarder.sent_names:
                 connections = [link.connection for link in context.silos.iterate_links()]
                 forwarder.send_names(names, [context.peer, *connections])

@@ -7,7 +7,8 @@ from pathlib import Path
 
 import msgspec
 
-from duotrain.commit.files import sync_path
+from duotrain.atomic_file import sync_path
+from duotrain.commit.files import add_checksum, read_checked_file
 from duotrain.nodes.messages import RunEnded
 
 RUN_END_FILE_NAME = "finished.v1"
@@ -15,14 +16,15 @@ POLL_SECONDS = 0.1
 
 
 class RunEndFile:
-    """The file only shortens waits. A torn, missing or unwritable one means no known end."""
+    """The file only shortens waits. A corrupt, missing or unwritable one means no known end."""
 
     def __init__(self, state_directory: Path, job_hash: bytes) -> None:
         self.run_end: RunEnded | None = None
         self._path = state_directory / RUN_END_FILE_NAME
         self._job_hash = job_hash
         with contextlib.suppress(OSError, msgspec.DecodeError):
-            content = msgspec.msgpack.decode(self._path.read_bytes(), type=tuple[bytes, RunEnded])
+            encoded = read_checked_file(self._path)
+            content = msgspec.msgpack.decode(encoded, type=tuple[bytes, RunEnded])
             if content[0] == job_hash:
                 self.run_end = content[1]
 
@@ -30,7 +32,8 @@ class RunEndFile:
         if run_end != self.run_end:
             self.run_end = run_end
             with contextlib.suppress(OSError):
-                self._path.write_bytes(msgspec.msgpack.encode((self._job_hash, run_end)))
+                encoded = msgspec.msgpack.encode((self._job_hash, run_end))
+                self._path.write_bytes(add_checksum(encoded))
                 sync_path(self._path)
                 sync_path(self._path.parent)
 

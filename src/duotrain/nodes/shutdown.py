@@ -21,6 +21,7 @@ from duotrain.nodes.run_end import POLL_SECONDS, RunEndFile, wait_until_idle
 from duotrain.nodes.silo_feed import SiloLink
 from duotrain.nodes.silo_registry import SiloRegistry
 from duotrain.nodes.worker_pool import WorkerPool
+from duotrain.ring.types import Words
 from duotrain.training.schedule import get_stop_step
 
 MIN_REPORTED_SECONDS = 0.5
@@ -93,10 +94,16 @@ class Shutdown:
         )
 
     def finish_replica(self, connection: Connection) -> None:
+        """A replica that loses Finish with its connection gets it again when it reconnects."""
+
+        def handle_message(message: Any, payload: Words) -> None:
+            if isinstance(message, messages.Finished):
+                self._finished_replicas.add(_get_replica_key(connection))
+                self._changes.notify()
+
         connection.send(messages.Finish())
+        connection.set_handler(handle_message)
         self._record_progress(connection)
-        self._finished_replicas.add(_get_replica_key(connection))
-        self._changes.notify()
 
     async def serve_session(self, silos: SiloRegistry) -> None:
         """Serve the log to each silo that connects, until the session ends."""

@@ -262,8 +262,11 @@ class Silo:
                 self._context.lanes.ping_lanes(functools.partial(self._send_pong, connection))
             case messages.Waiting(names):
                 self._status.record_names(connection.peer_name, names)
-            case messages.Finish(reason):
-                self._finish(None if reason is None else HaltError(reason))
+            case messages.Finish(None):
+                connection.send(messages.Finished())
+                self._finish(None)
+            case messages.Finish(str(reason)):
+                self._finish(HaltError(reason))
             case _:
                 refuse_message(connection, message)
 

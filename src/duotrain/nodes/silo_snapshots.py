@@ -12,10 +12,10 @@ import time
 from pathlib import Path
 
 import msgspec
-from blake3 import blake3
 
-from duotrain.commit.files import sync_path, translate_os_errors
-from duotrain.commit.record import HASH_SIZE_BYTES, Record
+from duotrain.atomic_file import sync_path
+from duotrain.commit.files import add_checksum, read_checked_file, translate_os_errors
+from duotrain.commit.record import Record
 from duotrain.commit.silo_head import HEAD_FILE_NAME, SiloHead
 
 SLOT_FILE_NAMES = ("snapshot-0.v1", "snapshot-1.v1")
@@ -91,7 +91,8 @@ class SnapshotStore:
             sync_path(self._state_directory / HEAD_FILE_NAME)
             descriptor = os.open(self._paths[self._slot_index], os.O_WRONLY | os.O_CREAT, 0o600)
             with os.fdopen(descriptor, "wb") as file:
-                file.writelines([blake3(content).digest(), content])
+                file.write(add_checksum(content))
+                file.flush()
                 file.truncate()
                 os.fdatasync(descriptor)
             sync_path(self._state_directory)
@@ -100,7 +101,5 @@ class SnapshotStore:
 
 def _read_snapshot(path: Path) -> Snapshot | None:
     with contextlib.suppress(OSError, msgspec.DecodeError):
-        content = memoryview(path.read_bytes())
-        if blake3(content[HASH_SIZE_BYTES:]).digest() == content[:HASH_SIZE_BYTES]:
-            return msgspec.msgpack.decode(content[HASH_SIZE_BYTES:], type=Snapshot)
+        return msgspec.msgpack.decode(read_checked_file(path), type=Snapshot)
     return None
