@@ -11,7 +11,7 @@ from duotrain.net import connection as connection_module
 from duotrain.net import frames, stream
 from duotrain.net.connection import Connection
 from duotrain.net.errors import ConnectionClosed, NetworkError, PeerRefused
-from duotrain.net.frames import PREFIX, FrameKind
+from duotrain.net.frames import PREFIX, PROTOCOL_VERSION, FrameKind
 from net.harness import Hello, Tensor, run_on_network, wait_until
 
 MEBIBYTE_WORDS = 2**17
@@ -227,17 +227,23 @@ async def test_connection_closes_at_the_key_usage_limit(network, monkeypatch, is
 
 
 def create_message_frame(header):
-    return PREFIX.pack(1, FrameKind.MESSAGE, len(header), 0) + header
+    return PREFIX.pack(PROTOCOL_VERSION, FrameKind.MESSAGE, len(header), 0) + header
 
 
 @pytest.mark.parametrize(
     ("frame", "expected"),
     [
-        (PREFIX.pack(2, FrameKind.MESSAGE, 0, 0), "protocol versions differ (1 and 2)"),
-        (PREFIX.pack(1, 99, 0, 0), "malformed frame: unknown frame kind"),
-        (PREFIX.pack(1, FrameKind.MESSAGE, 0, 7), "malformed frame: invalid payload length"),
-        (PREFIX.pack(1, FrameKind.MESSAGE, 0, 2**30 + 8), "oversized frame: the payload"),
-        (PREFIX.pack(1, FrameKind.MESSAGE, 2**31, 0), "oversized frame: the header"),
+        (PREFIX.pack(1, FrameKind.MESSAGE, 0, 0), f"versions differ ({PROTOCOL_VERSION} and 1)"),
+        (PREFIX.pack(PROTOCOL_VERSION, 99, 0, 0), "malformed frame: unknown frame kind"),
+        (
+            PREFIX.pack(PROTOCOL_VERSION, FrameKind.MESSAGE, 0, 7),
+            "malformed frame: invalid payload length",
+        ),
+        (
+            PREFIX.pack(PROTOCOL_VERSION, FrameKind.MESSAGE, 0, 2**30 + 8),
+            "oversized frame: the payload",
+        ),
+        (PREFIX.pack(PROTOCOL_VERSION, FrameKind.MESSAGE, 2**31, 0), "oversized frame: the header"),
         (create_message_frame(msgspec.msgpack.encode({"type": "SECRET"})), "not a valid message"),
         (create_message_frame(b"\xc1SECRET"), "not a valid message"),
     ],

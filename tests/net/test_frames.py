@@ -55,7 +55,10 @@ def test_small_frame_is_one_part_and_large_array_is_not_copied():
 
 def test_deeply_nested_header_is_a_protocol_error():
     header = b"\x82\xa4type\xa5hello\xa1x" + b"\x91" * 100_000
-    content = frames.PREFIX.pack(1, frames.FrameKind.MESSAGE, len(header), 0) + header
+    content = (
+        frames.PREFIX.pack(frames.PROTOCOL_VERSION, frames.FrameKind.MESSAGE, len(header), 0)
+        + header
+    )
     assert classify_outcome(content, random.Random(0)).startswith("malformed frame")
 
 
