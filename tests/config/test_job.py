@@ -60,6 +60,14 @@ def test_gradient_scale_follows_the_class_weight(pos_weight, scale):
     assert job.get_gradient_scale() == scale
 
 
+@pytest.mark.parametrize("optimizer", ["adam", "adamw"])
+@pytest.mark.parametrize(("pos_weight", "scale"), [(0.1, 1), (1, 1), (17, 32), (1000, 1024)])
+def test_gradient_scale_of_adam_covers_the_whole_class_weight(optimizer, pos_weight, scale):
+    loss = {"type": "bce", "pos_weight": pos_weight}
+    job = create_job(model={"loss": loss}, training={"optimizer": {"type": optimizer}})
+    assert job.get_gradient_scale() == scale
+
+
 def test_either_model_part_may_be_empty():
     layers = [{"type": "linear", "out_features": 1}]
     assert create_job(model={"silo": layers, "server": []}).get_cut_width() == 1

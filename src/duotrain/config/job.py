@@ -369,7 +369,10 @@ class Job(_Spec, frozen=True, kw_only=True):
                 largest_weight = max(weight or (1.0,))
             case _:
                 largest_weight = 1.0
-        return 1 << (math.ceil(largest_weight / 16) - 1).bit_length()
+        # Adam's activations keep growing, so a weighted row needs the full range of an unweighted
+        # one. SGD trades 4 bits of that range for resolution. See journal/accuracy.md.
+        divisor = 16 if isinstance(self.training.optimizer, SgdSpec) else 1
+        return 1 << (math.ceil(largest_weight / divisor) - 1).bit_length()
 
 
 _BINARY_METRICS = ("loss", "average_precision", "roc_auc", "recall")
