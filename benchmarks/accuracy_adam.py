@@ -5,7 +5,8 @@ Usage: python benchmarks/accuracy_adam.py SETTING SEED [--processes N] [--shard 
 With Adam, runs that differ by one rounding error end far apart, so single runs cannot be compared.
 Run 0 of each arithmetic starts from the job's initial weights, and every other run from weights
 with its own relative error of up to 2**-24. Each output line is one run at one step, as JSON.
-benchmarks/accuracy_report.py summarizes the lines.
+benchmarks/accuracy_report.py summarizes the lines, and benchmarks/accuracy_runs/ holds those of
+docs/numerics.md.
 """
 
 import argparse
@@ -40,6 +41,8 @@ from torch_oracle import OracleData, OracleRun, TorchModel, compute_torch_losses
 
 SILO_COUNT = 14
 PERTURBATION = 2.0**-24
+CONTROL_PERTURBATION = 2.0**-16  # Absolute: the rounding error of a server weight with Adam.
+CONTROL_STREAM_INDEX = 99
 ARITHMETICS = ("fixed", "float64", "float32")
 
 Tensors = dict[str, Floats]
@@ -57,6 +60,7 @@ class Setting:
     profile: str = "fraud-team"
     validation_fraction: float = 0.5
     gradient_scale: int | None = None
+    is_control: bool = False
 
 
 SETTINGS = {
@@ -95,10 +99,15 @@ class Experiment:
     def create_initial_tensors(self, run: Run) -> Tensors:
         entropy = [self.job.seed, ARITHMETICS.index(run.arithmetic), run.run_index]
         generator, error = np.random.default_rng(entropy), PERTURBATION if run.run_index else 0.0
-        return {
+        tensors = {
             name: tensor * generator.uniform(1 - error, 1 + error, tensor.shape)
             for name, tensor in TorchModel(self.job).get_tensors().items()
         }
+        if self._setting.is_control:
+            generator = np.random.default_rng([self.job.seed, CONTROL_STREAM_INDEX, run.run_index])
+            for tensor in tensors.values():
+                tensor += generator.uniform(-1, 1, tensor.shape) * CONTROL_PERTURBATION
+        return tensors
 
     def measure_run(self, run: Run) -> Iterator[dict[str, object]]:
         """Yield one record per scored step. After a refusal, the records hold its message."""
@@ -181,6 +190,7 @@ def main() -> int:
     for arithmetic, run_count in zip(ARITHMETICS, (6, 4, 26), strict=True):
         parser.add_argument(f"--{arithmetic}", type=int, default=run_count, metavar="RUN_COUNT")
     parser.add_argument("--gradient-scale", type=int, help="replaces the job's default")
+    parser.add_argument("--control", action="store_true", help="also move weights by up to 2**-16")
     parser.add_argument("--processes", type=int, default=len(cores))
     parser.add_argument(
         "--shard",
@@ -197,7 +207,11 @@ def main() -> int:
     # Forked processes share the oracle's table.
     context = multiprocessing.get_context("fork")
     with tempfile.TemporaryDirectory() as directory_name:
-        setting = replace(SETTINGS[arguments.setting], gradient_scale=arguments.gradient_scale)
+        setting = replace(
+            SETTINGS[arguments.setting],
+            gradient_scale=arguments.gradient_scale,
+            is_control=arguments.control,
+        )
         experiment = Experiment(arguments.setting, setting, arguments.seed, Path(directory_name))
         queue = context.Queue()
         processes = [

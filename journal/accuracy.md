@@ -102,3 +102,88 @@ The fixed-point runs of `adam-long-rare` are being refused by gradient limits: 1
 candidate is a default `gradient_scale` with Adam of the largest class weight, 1,024 in place of 64.
 It is judged as above on every setting with `pos_weight` 1,000, against the same floating-point runs,
 and on the new seed 12 of `adam-long-rare`. The fallback of 256 runs on seeds 7, 10 and 11.
+
+### The refusals: a real defect
+
+With the default `gradient_scale` of 64, all 18 fixed-point runs of `adam-long-rare` were refused, one
+before step 10,000. Seed 7 hit the server layers' limit on a row's loss gradient, and seeds 10 and 11
+the limit on a row's gradient at the embeddings. All floating-point runs finished. The small model had
+hidden this: at a scale of 1,024 it uses under 2% of every gradient limit.
+
+Under Adam this model's activations keep growing. The median norm at the cut went from 28 at step
+1,000 to 78 at step 4,000 in float32, and single rows reach about 10,000 in fixed point by the end. A
+misjudged fraud row multiplies that by 1,000. A scale of a sixteenth of the class weight left such a
+row a sixteenth of the range that it has in an unweighted job.
+
+| `gradient_scale` | Refused, of the runs that ended | Peak use of the silo limit | Of the server limit |
+|---|---|---|---|
+| 64 | 18 of 18 | Exceeded | Exceeded |
+| 256 | 4 of 9 | Exceeded | 60% |
+| 1,024 (chosen for Adam and AdamW) | 0 of 16 | 47% | 10% |
+
+The peaks came from a temporary wrapper around the checks. The compute budget ended before 9 runs at
+256 and 8 at 1,024 did: all of seed 7 and two of seed 11. Those 8 were past step 10,000 and not refused
+after 30 minutes, when most runs at 64 had been refused within 20. Four floating-point runs of seed 12
+lack their last step too.
+
+**The cost is resolution.** This is the distance from float64 after 10 Adam steps of 4,096 rows, as a
+part of the distance that the weights moved (benchmark layers, `pos_weight` 1,000, one seed):
+
+| Server layers | Scale 64 | Scale 1,024 |
+|---|---|---|
+| 512-128-1 | 1.7% | 7.6% |
+| 256-512-128-1 | 5.5% | 16.6% |
+| None | 0.9% | 3.7% |
+
+Only the first row's cut has holdout metrics. The scale won because a refusal is final. SGD keeps the
+sixteenth, since it is held to a distance of the weights. Not tried: separate scales for the two
+limits. The silo limit binds first partly because a batch of 1,024 rows gets 2 more fraction bits, and
+so a quarter of the range, than one of 4,096. A scale of 256 with those 2 bits given back might do,
+but it would leave the server limit a margin of under 2.
+
+### Results
+
+Fixed minus floating point at the last step, with the 95% margin and the rank test's p. Bold is a miss.
+`benchmarks/accuracy_report.py` prints each seed's range and the rank of run 0 from
+`benchmarks/accuracy_runs/`, which also holds the runs at scales 64 and 256 and the control.
+
+| Setting | Scale | Average precision | ROC AUC | Loss | Medians outside |
+|---|---|---|---|---|---|
+| `adam` | 1 | **+0.0016 ± 0.0009, 0.0016** | **+0.0002 ± 0.0001, 0.0003** | **-2e-5 ± 1e-5, 4e-5** | **4 of 15** |
+| `adam-rare` | 64 | +0.0006 ± 0.0022, 0.43 | +0.0002 ± 0.0006, 0.43 | +0.001 ± 0.018, 0.11 | 0 of 15 |
+| `adam-rare` | 1,024 | -0.0015 ± 0.0025, 0.20 | +0.0009 ± 0.0005, 0.006 | **-0.013 ± 0.009, 0.0003** | **1 of 15** |
+| `adam-long` | 1 | -0.0002 ± 0.0037, 0.96 | -0.0002 ± 0.0006, 0.39 | +0.002 ± 0.003, 0.28 | 0 of 9 |
+| `adam-long-rare` | 64 | **Refused** | | | |
+| `adam-long-rare`, 3 of 4 seeds | 1,024 | -0.011 ± 0.011, 0.06 | -0.001 ± 0.005, 0.73 | +0.06 ± 1.0, 0.69 | 0 of 9 |
+| `adam-small-rare` | 64 | +0.009 ± 0.025, 0.08 | +0.0004 ± 0.0012, 0.88 | +0.02 ± 0.09, 0.15 | 0 of 9 |
+| `adam-small-rare` | 1,024 | +0.012 ± 0.017, 0.12 | +0.0007 ± 0.0008, 1 | -0.01 ± 0.08, 0.58 | 0 of 9 |
+
+Every miss at the chosen scales is on the better side, and `adam-rare` passed before the scale grew.
+The earlier largest shortfall was chance: run 0 of `adam-small-rare` seed 7 repeats its 0.178, below
+all 30 floating-point runs, but the median of the 6 runs at that scale is 0.338 against 0.329.
+
+### A flaw in the plan: 2**-24 is too small a perturbation
+
+These controls were chosen after the results, so they explain a miss and do not remove it.
+
+**Wrong guess: fixed point kills server units.** At step 3,000 of `adam-long-rare` at scale 64, 4 of 18
+fixed-point runs had an average precision under 0.01, against 1 of 60 in floating point. In such runs
+no hidden server unit is active for many fraud rows, so they tie at the output bias. Seed 11 was then
+scored every 125 steps, on all positives and a fiftieth of the negatives:
+
+| Runs | Mean average precision of steps 2,000 to 4,000 under 0.04 |
+|---|---|
+| float32, perturbed by a relative 2**-24 | 0 of 16 |
+| float32, perturbed by an absolute 2**-16 | 5 of 16 |
+| Fixed point, scale 8 | 4 of 7; another was refused before step 2,000 |
+| Fixed point, scale 64 | 5 of 8 |
+| Fixed point, scale 1,024 | 0 of 8 |
+
+Finer gradients did not help, and float32 collapses too once it is perturbed as much as fixed point
+rounds. The state is visible by step 1,000, when runs perturbed by 2**-24 are probably still on one
+trajectory. Their range then understates the spread, and the rank test counts one outcome 30 times.
+The fixed-point runs of a seed are not independent either, as they share the dither.
+
+The same control for `adam` (`--control`, 8 float32 runs per seed) gives p = 0.19, 0.08 and 0.13, and
++0.0011 ± 0.0010 in average precision. Seed 9 stays outside, at 0.247 against 0.241 to 0.245, and that
+is unexplained. A next plan should perturb by 2**-16 and take more seeds with fewer runs each.

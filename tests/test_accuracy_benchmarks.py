@@ -83,3 +83,12 @@ def test_report_fails_on_a_refusal_or_on_missing_runs():
     assert not report_records([*records, refused | {"refusal": "a limit"}])
     assert not report_records(records[5:])
     assert not report_records([])
+
+
+def test_control_moves_the_weights_by_a_fixed_point_rounding_error(experiment, tmp_path):
+    setting, run = Setting(0.05, 2.0, 4000, 256, (5,), "demo", is_control=True), Run("float32", 0)
+    weights, control_weights = (
+        each.create_initial_tensors(run)["silo.0.weight"]
+        for each in (experiment, Experiment("control", setting, 7, tmp_path))
+    )
+    assert np.abs(control_weights - weights).max() == pytest.approx(2.0**-16, rel=0.05)
