@@ -187,3 +187,20 @@ The fixed-point runs of a seed are not independent either, as they share the dit
 The same control for `adam` (`--control`, 8 float32 runs per seed) gives p = 0.19, 0.08 and 0.13, and
 +0.0011 ± 0.0010 in average precision. Seed 9 stays outside, at 0.247 against 0.241 to 0.245, and that
 is unexplained. A next plan should perturb by 2**-16 and take more seeds with fewer runs each.
+
+### Third plan, committed before its runs
+
+The stopped runs of `adam-long-rare` are repeated to their end, and judged by the first plan.
+
+The first plan's rank test counted a seed's 6 fixed-point runs as independent, and they are not. The
+two 1,000-step settings are therefore run on the new seeds 21 to 30, with one fixed-point run each:
+run 0, which a user gets. Each seed has 2 float64 and 7 float32 runs. The perturbation stays at
+2**-24, because the question is the spread between float32 and float64. The first plan's seeds count
+too, with their run 0, so a setting has 15 independent trials. It passes if, for each of the three
+metrics:
+
+1. The rank test gives p >= 0.05 / 6.
+2. The count of seeds inside the floating-point range is not below its expectation at that level,
+   one-sided.
+
+The first plan's misses stay on record whatever this gives.
