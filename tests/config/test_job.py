@@ -177,3 +177,12 @@ def test_documented_jobs_load():
     page = (Path(__file__).parents[2] / "docs" / "job-file.md").read_text()
     examples = re.findall(r"```toml\n(.*?)```", page, re.DOTALL)
     assert [parse_job(example) for example in examples]
+
+
+@pytest.mark.parametrize("key", ["weight_limit", "gradient_scale"])
+def test_hash_covers_the_scale_in_effect(monkeypatch, key):
+    job = parse_job(JOB_TEXT)
+    expected, default = get_job_hash(job), getattr(job, f"get_{key}")()
+    assert get_job_hash(parse_job(f"{JOB_TEXT}\n[precision]\n{key} = {default}")) == expected
+    monkeypatch.setattr(type(job), f"get_{key}", lambda job: 2 * default)
+    assert get_job_hash(job) != expected

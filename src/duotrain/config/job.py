@@ -401,6 +401,11 @@ def get_job_hash(job: Job) -> bytes:
     """
     if job.model.warm_start is not None:
         job = _replace_warm_start(job, "set")
+    # Stored words are read at these scales, so a release with other defaults must not accept them.
+    scales = PrecisionSpec(
+        weight_limit=job.get_weight_limit(), gradient_scale=job.get_gradient_scale()
+    )
+    job = msgspec.structs.replace(job, precision=scales)
     return hashlib.sha256(b"duotrain job 1\n" + msgspec.json.encode(job, order="sorted")).digest()
 
 
