@@ -167,3 +167,33 @@ None of 23,083 fingerprints repeated, the scan found no plaintext, and the large
 - **`finished.v1`** is documented, so the scan must accept it, and still searches it for weights and statistics.
   That is weaker than the purpose requires: as with `rewind.v1`, neither its size nor its structure is
   checked, so activations or gradients in it would pass.
+
+## Gaps in the checker, as of commit 7a1f715
+
+A model that read no source listed the promises again and compared them with the checker. No check
+was loosened. `tests/test_checker.py` has a corruption for each addition, and for the deferral bounds.
+
+| Gap | Addition |
+|---|---|
+| Any content passed in `finished.v1`, `rewind.v1`, `state.lock`, the fingerprint log and the database's records | Strict formats. `finished.v1` must name the export record on every node |
+| Only the database was read before a restart. The other server would repair a payload that was not fsynced, and hide it | Every retained payload is hashed before each restart |
+| The model was judged by the digest in the silo's own `result.json` | The checker hashes `model.safetensors` itself, and compares the validation metrics |
+| Findings 8 and 13 were found by reading the record | `healthy_deferrals`. On the earlier records it reports exactly those 14 deferrals and that one |
+| A replica or deferral that never took over would pass | `failover` |
+| Stored debts, the steps of checkpoints and exports, event fields, the snapshots' mode, storage keys in files | `records`, `files` and the scan |
+| A commit without a bank after a coordinator's restart; `/health` naming banks for a server | `absences` and `late_parties` |
+
+The documents give no limit for a failover. A first limit of 2 s failed seven gaps of 2.0 to 2.8 s in
+the earlier records, six of them with a median step of 0.76 s. `slow-banks.md` gives the gap in step
+times, so the limit became 2 s or 5 median steps, before any new run. One earlier gap, of 8.03 s after
+a one-way partition, still exceeds its limit of 8 s.
+
+Seven loopback runs of `demo` with 25 or 30 faults each, over `wait`, `defer`, replicas and Adam,
+tested the additions. Four passed every check.
+
+14. **After SIGTERM of the helper, the orchestrator named all five banks and not the helper**, for the
+    whole outage of 2.9 s. It went from `connecting` to `waiting` 10 ms after the connection closed.
+    This occurred once.
+15. `storage.md` omitted the `type` key of `finished.v1`. Fixed.
+16. Both runs with replicas failed `completeness`, because one standby had logged no fingerprint. A standby
+    computes no rows, so this is probably the checker's error. The check is unchanged, since the correction is less strict.
