@@ -13,8 +13,8 @@ import msgspec
 
 Digest = Annotated[bytes, msgspec.Meta(min_length=32, max_length=32)]
 Fingerprint = Annotated[bytes, msgspec.Meta(max_length=32)]
-# The job hash, the record hash, the keys and a 64-bit step.
-MAX_RUN_END_BYTES = 128
+# The checksum, the job hash, the record hash, the keys and a 64-bit step.
+MAX_RUN_END_BYTES = 160
 FIXED_SIZES_BYTES = {"rewind.v1": 32, "state.lock": 0}
 DATABASE_COLUMNS = {
     "records": ["record_index", "record", "record_hash", "committed_at", "is_confirmed"],
@@ -47,7 +47,10 @@ class RunEnd(msgspec.Struct, tag="RunEnded", forbid_unknown_fields=True):
 def decode_run_end(content):
     if len(content) > MAX_RUN_END_BYTES:
         raise msgspec.DecodeError(f"{len(content)} bytes; expected at most {MAX_RUN_END_BYTES}")
-    return msgspec.msgpack.decode(content, type=tuple[Digest, RunEnd])[1]
+    checksum, body = content[:32], content[32:]
+    if blake3.blake3(body).digest() != checksum:
+        raise msgspec.DecodeError("the checksum does not match")
+    return msgspec.msgpack.decode(body, type=tuple[Digest, RunEnd])[1]
 
 
 @contextmanager

@@ -8,6 +8,7 @@ import socket
 import sqlite3
 from contextlib import ExitStack, closing
 
+import blake3
 import msgspec
 import numpy as np
 import pytest
@@ -353,17 +354,19 @@ RANDOM_BYTES = GENERATOR.bytes(100_000)
 STORAGE_KEY = GENERATOR.bytes(32)
 
 
-def encode_run_end(**fields):
+def encode_run_end(suffix=b"", **fields):
     run_end = {"type": "RunEnded", "record_hash": bytes(32), "step": 10**8, "is_final": True}
-    return msgspec.msgpack.encode([bytes(32), run_end | fields])
+    body = msgspec.msgpack.encode([bytes(32), run_end | fields]) + suffix
+    return blake3.blake3(body).digest() + body
 
 
 FILE_CASES = {
     "run-end": ("finished.v1", encode_run_end(), None),
     "run-end-field": ("finished.v1", encode_run_end(a=1), "unknown field"),
     "run-end-hash": ("finished.v1", encode_run_end(record_hash=bytes(36)), "length <= 32"),
-    "run-end-suffix": ("finished.v1", encode_run_end() + b"a", "trailing"),
-    "run-end-size": ("finished.v1", encode_run_end() + ACTIVATIONS.tobytes(), "at most 128"),
+    "run-end-suffix": ("finished.v1", encode_run_end(b"a"), "trailing"),
+    "run-end-checksum": ("finished.v1", bytes(32) + encode_run_end()[32:], "checksum"),
+    "run-end-size": ("finished.v1", encode_run_end(ACTIVATIONS.tobytes()), "at most 160"),
     "rewind": ("rewind.v1", bytes(32), None),
     "rewind-size": ("rewind.v1", bytes(40), "expected 32"),
     "lock-size": ("state.lock", b"a", "expected 0"),
