@@ -114,3 +114,75 @@ Coverage guides only the Python frame decoder, because msgspec's native code is 
   leaves siblings running after an error, and `run_all` cancels them. SQLite's files are opened for
   fsync only before the connection, so no POSIX lock is lost. For SQLite, only secondary copies of the
   pragma documentation were available, and uvloop's documentation was not read.
+
+## Second review: faster recovery and the early optimizer state
+
+Another model that wrote none of the code read the changes to `src/` from 7c64130 to fa5c5f0. It read
+the nodes, commit, storage and training changes in full. The commands, the report and the speed
+prediction were read only in part. Within one version of the code, it found no wrong result, lost
+step, partial batch, reused mask or leak.
+
+### A changed default gave a wrong model after an upgrade
+
+Commit e2652b8 raised Adam's default `gradient_scale`. The job hash covered the absent key and not
+the value in effect, so the new code accepted an old state directory and read its gradients at the
+wrong scale. A run with `pos_weight` 50 was stopped at step 10 on the old code and resumed to step 20
+on the new. It exited with status 0, and its weights were 7.1% from those of either uninterrupted run.
+Those two differ by 0.09%. No test could find this, because each runs one version.
+
+Since 9bcec69 the hash covers both scales in effect, and the same resumption is refused. Constants in
+the code, such as fraction bits, are still outside the hash. A change to one needs a new hash prefix.
+
+### Smaller findings
+
+All are fixed.
+
+| Finding | Fix |
+|---|---|
+| One flipped bit in `finished.v1` turned a pause by `--steps` into the final end | A checksum |
+| The promise checker then rejected every `finished.v1` | It verifies the checksum |
+| Messages and the choice of a task's primary server changed under one protocol version | Version 2 |
+| An exception in a finalizer would be printed with its message. None was observed | `sys.unraisablehook` is replaced |
+| A snapshot's fsync relied on `truncate` flushing Python's buffer | An explicit flush |
+| An update's two `TaskInput` messages shared one kill point | One point each |
+| No test killed a process during a copy over several connections, and the simulation has one ordered channel | `tests/cluster/test_copy_faults.py`. It fails if one payload is not stored |
+
+### Found sound
+
+- **The copy.** Only payloads and their requests leave the main connection, and each payload is
+  verified by its digest. `ChainSynchronized` follows the last fsync, and neither server opens an
+  attempt or welcomes a silo before it has the peer's. A stale additional connection can only end a
+  session.
+- **The early state.** A worker gets shares from its own coordinator only, and starts with all rows.
+  Row weights keep their per-attempt mask. The new state is stored after the parent's commit, and its
+  seeds leave only with a confirmed record. With Adam, clipping and two workers per server, 57 kills
+  at `TaskInput` and `Weights` messages in four runs gave the reference's digest.
+- **Shorter waits.** A standby's head is checked before its delay. An earlier replacement of a silent
+  connection is fenced as before. Lateness changes who serves a batch, and never its size.
+- **New fields.** `applied_index`, `has_tables`, `first_row`, `task_indexes`, `CopyHello` and
+  `Finished` hold positions and readiness, and no protected value.
+- **Snapshots.** A checkpoint directly follows its step, so a replay that skips steps loads it and
+  never compares it with an old state.
+- **Libraries.** `cancel` does suppress asyncio's report of a failed task
+  ([CPython pull request 2050](https://github.com/python/cpython/pull/2050)). uvloop 0.24's source
+  treats a poll error as fatal for the handle, so reading until `EAGAIN` is needed. TLS sessions stay
+  in one thread, as `openssl-threads(7)` advises. Arrow keeps a NUL byte in a cell and refuses such a
+  number (both measured). No SQLite statement changed after the first review's fix, and again only
+  secondary copies of its pragma documentation were available.
+
+### Changes to fault tests after 60cfb46
+
+None is weaker. The one raised limit is the size of `finished.v1`, by the 32 bytes of its checksum.
+
+| Change | Verdict |
+|---|---|
+| Simulation: a window of 3 payloads replaces batches of 3 | As strict |
+| Pause simulation: worker outages | Additions. Without an outage, the model is unchanged |
+| The runner skips an event with a corrupt key | As strict: only the injected damage makes such a line |
+| Kill points, the final exchange, stragglers and the checker | Stricter |
+| Malformed frames use the current protocol version | As strict: each case still requires its own error |
+
+### Fuzzing
+
+`tests/net/fuzz_decoders.py` at 2e446b5, with atheris 3.0 on one core: 937,894 inputs in 181 s from
+48 seed frames, with no failure. No frame or message changed after that commit.
