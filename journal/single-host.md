@@ -47,6 +47,5 @@ on real links, which are the main job, so they were not taken, and there is no s
 
 The roofline is about 1,900. Half of the cores wait because silos and workers take turns, so the step
 needs to be pipelined more deeply, with less Python per chunk: one native call for a comparison
-level, and fused elementwise passes in the silo layers. The coordinator spends about 10 ms per step
-on relaying weights, which links between workers would remove. For Adam, 4 of a task's 9.5 ms are
-fixed Python cost, and removing them would pass 70% of SGD.
+level, and fused elementwise passes in the silo layers. The coordinator spends about 5 ms per step
+on relaying weights and 10 ms on the banks' halves; [threads did not help](update-latency.md).
