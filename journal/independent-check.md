@@ -197,3 +197,46 @@ tested the additions. Four passed every check.
 15. `storage.md` omitted the `type` key of `finished.v1`. Fixed.
 16. Both runs with replicas failed `completeness`, because one standby had logged no fingerprint. A standby
     computes no rows, so this is probably the checker's error. The check is unchanged, since the correction is less strict.
+
+## Third check on separate machines, as of commit a944b08
+
+The same model ran both jobs once, at the same time, on 12 virtual machines each. Machine sizes, round
+trips and limits were as before. Both runs got the union of the two earlier fixed plans, then 100 s of
+seeded random faults. Each had 26 power losses, 9 partitions (4 one-way), 9 pauses, 5 kills, 4 emptied
+state directories and 2 destroyed and replaced machines: the orchestrator's two in the first run, and
+the helper's two in the second.
+
+| Job | Steps | Median step | Fingerprints | Digest | Checks passed |
+|---|---|---|---|---|---|
+| `benchmark`, SGD, `wait`, 2 replicas | 1,100 | 0.36 s | 42,901 | `df57766d83b3` at 28 nodes | 20 of 21 |
+| `fraud-team`, Adam, `defer`; 333 steps off schedule | 1,000 | 0.56 s | 38,327 | `7c9198c4ba8b` at 14 nodes | 20 of 21 |
+
+**Both failed `failover`.** No step was lost or changed, no batch was partial, no fingerprint repeated,
+no retained payload was missing after a power loss, and the scan found no plaintext. The digests equal
+both servers' replays. The largest server process had 308 MB. Findings 7, 8, 9, 12 and 13 did not recur.
+The plans had no SIGTERM, so they did not test the fix of finding 14.
+
+`recovery_time` passed for the first time with these jobs: the worst of 37 restarts took 1.24 s in the
+first run, and the worst of 34 took 1.93 s in the second. [recovery.md](../docs/recovery.md#recovery-time)
+has the time for each kind of fault.
+
+17. **A bank machine that cannot send to the helper stopped training for 8.40 s and 9.81 s**, against
+    limits of 8.0 s and 8.8 s, although a replica or deferral was available. The first abort came after
+    6.4 s and 7.0 s, and three and four more followed, as each worker connection and each of the machine's
+    banks was given up separately. The documents promise only the 6 s detection, so the limit is the
+    checker's. Steal time was at most 13% in the first run. In the second it was 16% and 11% on the helper's
+    machines and 32% on one bank machine. The opposite direction cost 7.3 s and 7.85 s. Open.
+18. **The metrics endpoint prints a traceback with the exception's message** when its client has closed
+    the connection: `BrokenPipeError`, four times in each run at one bank. `monitoring.md` promises one line
+    without the message. No protected value appeared. A search of the output found this; no check does. Open.
+
+What went wrong in the procedure:
+
+- **A steal test before the runs predicted little.** With every core busy for 8 s, each chosen machine lost
+  under 1%, and each replacement under 5% in 3 s. Over the runs, machines lost 1% to 18% of their busy time,
+  and one bank machine of the second run 36%. The two healed partitions that took over 2 s to resume (2.15 s
+  and 2.27 s) coincided with 57% and 59% on the orchestrator's worker machine.
+- Wrong guess: that such machines would be faster than the earlier ones. A first start, with 1,900 and 1,400 steps,
+  made 104 to 114 steps per minute. It was discarded before any fault, and the runs were shortened.
+- The coordinators' machines were destroyed soon after a checkpoint, so only 11 and 13 payloads were copied.
+  Each coordinator was therefore also emptied 47 steps after a checkpoint, which copied 51.
