@@ -214,7 +214,8 @@ the helper's two in the second.
 **Both failed `failover`.** No step was lost or changed, no batch was partial, no fingerprint repeated,
 no retained payload was missing after a power loss, and the scan found no plaintext. The digests equal
 both servers' replays. The largest server process had 308 MB. Findings 7, 8, 9, 12 and 13 did not recur.
-The plans had no SIGTERM, so they did not test the fix of finding 14.
+The plans had no SIGTERM. The loopback run of finding 14, repeated once with its seed after the fix,
+passed all 21 checks. That is weak evidence, because the finding was a race.
 
 `recovery_time` passed for the first time with these jobs: the worst of 37 restarts took 1.24 s in the
 first run, and the worst of 34 took 1.93 s in the second. [recovery.md](../docs/recovery.md#recovery-time)
