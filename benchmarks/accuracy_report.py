@@ -1,12 +1,16 @@
 """Compare the fixed-point runs of benchmarks/accuracy_adam.py with its floating-point runs.
 
-Usage: python benchmarks/accuracy_report.py FILE.jsonl ... [--all-steps]
+Usage: python benchmarks/accuracy_report.py FILE.jsonl ... [--all-steps | --by-seed]
 
 The exit status is 1 if a setting fails at its last step: a fixed-point run is refused, a seed's
 fixed-point median is outside the floating-point range, or the rank test finds a bias.
+
+--by-seed judges only each seed's fixed-point run 0, because the runs of one seed are correlated. A
+setting then fails on a refusal, on a bias, or if too few seeds are inside their ranges.
 """
 
 import argparse
+import functools
 import json
 import sys
 from collections import defaultdict
@@ -21,6 +25,7 @@ from duotrain.ring.types import Floats
 
 METRICS = ("average_precision", "roc_auc", "loss")
 SIGNIFICANCE_LEVEL = 0.05 / 15  # Five settings times three metrics.
+SEED_SIGNIFICANCE_LEVEL = 0.05 / 6  # Two settings times three metrics.
 PERMUTATION_COUNT = 100_000
 
 Record = dict[str, Any]
@@ -58,8 +63,10 @@ def estimate_difference(samples: Sequence[Sample]) -> tuple[float, float]:
     return float(np.mean([fixed.mean() - floating.mean() for fixed, floating in samples])), margin
 
 
-def collect_samples(records: Iterable[Record], metric: str) -> dict[int, Sample]:
-    """Return the sample of each seed that has at least two runs of each kind."""
+def collect_samples(
+    records: Iterable[Record], metric: str, min_run_count: int = 2
+) -> dict[int, Sample]:
+    """Return the sample of each seed that has min_run_count runs of each kind."""
     groups: dict[int, tuple[list[float], list[float]]] = defaultdict(lambda: ([], []))
     for record in sorted(records, key=lambda record: (record["seed"], record["run_index"])):
         if metric in record:
@@ -67,7 +74,7 @@ def collect_samples(records: Iterable[Record], metric: str) -> dict[int, Sample]
     return {
         seed: Sample(*map(np.array, values))
         for seed, values in groups.items()
-        if min(map(len, values)) >= 2
+        if min(map(len, values)) >= min_run_count
     }
 
 
@@ -98,6 +105,28 @@ def report_metric(metric: str, samples: dict[int, Sample]) -> bool:
     return has_passed and not is_biased
 
 
+def report_seeds(records: Sequence[Record]) -> bool:
+    """Like `report_step`, with each seed as one trial."""
+    has_passed = not any("refusal" in record for record in records)
+    print(f"{records[0]['setting']} step {records[0]['step']}{' REFUSED' * (not has_passed)}")
+    for metric in METRICS:
+        samples = collect_samples(records, metric, 1).values()
+        trials = [Sample(fixed[:1], floating) for fixed, floating in samples]
+        inside_count = sum(int(trial.is_in_range(trial.fixed[0])) for trial in trials)
+        chances = [1 - 2 / (len(trial.floating) + 1) for trial in trials]
+        distribution = functools.reduce(np.convolve, ([1 - chance, chance] for chance in chances))
+        p_values = compute_p_value(trials), distribution[: inside_count + 1].sum()
+        differences = [fixed[0] - floating.mean() for fixed, floating in trials]
+        margin = stats.t.ppf(0.975, len(trials) - 1) * stats.sem(differences)
+        has_passed &= min(p_values) >= SEED_SIGNIFICANCE_LEVEL
+        print(
+            f"  {metric}: {inside_count} of {len(trials)} seeds inside ({sum(chances):.1f} "
+            f"expected, p {p_values[1]:.2g}), difference {np.mean(differences):+.3g} +- "
+            f"{margin:.2g}, p {p_values[0]:.2g}"
+        )
+    return bool(has_passed)
+
+
 def report_step(records: Sequence[Record]) -> bool:
     """Print the comparison of one setting at one step, and return whether it passes."""
     positive_counts = {r["seed"]: r["positive_count"] for r in records if "positive_count" in r}
@@ -116,7 +145,9 @@ def report_step(records: Sequence[Record]) -> bool:
     return has_passed
 
 
-def report_records(records: Iterable[Record], includes_all_steps: bool = False) -> bool:
+def report_records(
+    records: Iterable[Record], includes_all_steps: bool = False, is_by_seed: bool = False
+) -> bool:
     settings: dict[str, dict[int, list[Record]]] = defaultdict(lambda: defaultdict(list))
     for record in records:
         settings[record["setting"]][record["step"]].append(record)
@@ -125,7 +156,7 @@ def report_records(records: Iterable[Record], includes_all_steps: bool = False) 
         *earlier_steps, last_step = sorted(steps)
         for step in earlier_steps if includes_all_steps else ():
             report_step(steps[step])
-        has_passed &= report_step(steps[last_step])
+        has_passed &= (report_seeds if is_by_seed else report_step)(steps[last_step])
     return has_passed
 
 
@@ -133,9 +164,11 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("paths", nargs="+", type=Path, metavar="FILE")
     parser.add_argument("--all-steps", action="store_true", help="also print the earlier steps")
+    parser.add_argument("--by-seed", action="store_true", help="one trial per seed")
     arguments = parser.parse_args()
     lines = [line for path in arguments.paths for line in path.read_text().splitlines()]
-    return 0 if report_records(map(json.loads, lines), arguments.all_steps) else 1
+    records = map(json.loads, lines)
+    return 0 if report_records(records, arguments.all_steps, arguments.by_seed) else 1
 
 
 if __name__ == "__main__":

@@ -92,3 +92,19 @@ def test_control_moves_the_weights_by_a_fixed_point_rounding_error(experiment, t
         for each in (experiment, Experiment("control", setting, 7, tmp_path))
     )
     assert np.abs(control_weights - weights).max() == pytest.approx(2.0**-16, rel=0.05)
+
+
+@pytest.mark.parametrize(
+    ("fixed_values", "expected"),
+    [([3.5, 4.5] * 6, True), ([7.5] * 12, False), ([-1, 9] * 6, False)],
+    ids=["central", "biased inside the range", "outside on both sides"],
+)
+def test_seeds_fail_on_a_bias_or_on_a_wider_spread(fixed_values, expected):
+    records = [
+        {"setting": "test", "seed": seed, "step": 1, "arithmetic": arithmetic, "run_index": index}
+        | dict.fromkeys(METRICS, value)
+        for seed, fixed_value in enumerate(fixed_values)
+        for arithmetic, values in (("fixed", [fixed_value, 100]), ("float32", range(9)))
+        for index, value in enumerate(values)
+    ]
+    assert report_records(records, is_by_seed=True) is expected
