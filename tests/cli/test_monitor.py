@@ -145,3 +145,24 @@ def test_endpoint_serves_metrics_and_health(tmp_path, monkeypatch):
     with reserve_addresses(1) as (address,):
         run_with_monitor(tmp_path, send_requests, address)
     assert get_step_timing(tmp_path).seconds_by_phase == {"commit": 0.25}
+
+
+@pytest.mark.parametrize(
+    ("error_type", "expected_types"), [(BrokenPipeError, []), (ValueError, ["ValueError"])]
+)
+def test_error_in_a_request_prints_no_message(
+    tmp_path, monkeypatch, capsys, error_type, expected_types
+):
+    def raise_error(status):
+        raise error_type("protected-value")
+
+    def request_health(monitor):
+        with pytest.raises(http.client.RemoteDisconnected):
+            send_request(address, "/health")
+
+    monkeypatch.setattr(metrics_server, "is_healthy", raise_error)
+    with reserve_addresses(1) as (address,):
+        run_with_monitor(tmp_path, request_health, address)
+    output = capsys.readouterr().err
+    assert "protected-value" not in output
+    assert [line.split()[1] for line in output.splitlines()] == expected_types

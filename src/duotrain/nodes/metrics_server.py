@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import contextlib
 import socket
+import sys
 import threading
 from collections.abc import Iterator
 from http import HTTPStatus
@@ -17,6 +18,7 @@ from prometheus_client.exposition import generate_latest
 from prometheus_client.registry import Collector
 
 from duotrain.errors import ConfigError
+from duotrain.internal_errors import log_internal_error
 from duotrain.nodes.status_files import NodeStatus, State
 
 if TYPE_CHECKING:
@@ -102,6 +104,11 @@ def serve_metrics(monitor: Monitor, address: Address) -> Iterator[None]:
 
     class Server(ThreadingHTTPServer):
         address_family = socket.AF_INET6 if ":" in address.host else socket.AF_INET
+
+        def handle_error(self, request: object, client_address: object) -> None:
+            """The default prints the exception's message. A client may disconnect at any time."""
+            if not isinstance(error := sys.exception(), ConnectionError | TimeoutError):
+                log_internal_error(error)
 
     try:
         server = Server((address.host, address.port), Handler)
