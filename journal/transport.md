@@ -83,10 +83,14 @@ congestion control.
 
 ## Heartbeats
 
-One timer ticks every second for all connections. An idle connection sends a heartbeat every second tick, and six
+One timer ticks for all connections. An idle connection sends a heartbeat every 2 s, and 6 s of
 ticks without a received byte abort it. Counting ticks instead of seconds makes a pause of the process itself count
 as one tick. With real processes, three pauses of 3 s by SIGSTOP kept the connection, and a permanent one was detected
 after 4.0 to 4.9 s (6 to 7 s after the last byte).
+
+That was with one tick per second. Each process ticks in its own phase, so the connections that one partition cut ended
+up to 1 s apart, and each end aborted another attempt: a one-way partition between a bank's machine and the helper
+stopped commits for 8.4 and 9.8 s, with four and five aborts. The tick is now 0.25 s, with the same timeouts in seconds.
 
 ## Bugs found on the way
 

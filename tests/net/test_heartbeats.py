@@ -10,6 +10,8 @@ from duotrain.net import heartbeats
 from duotrain.net.heartbeats import TIMEOUT_TICKS
 from net.harness import Tensor, run_on_network, wait_until
 
+TICKS_PER_SECOND = round(1 / heartbeats.TICK_SECONDS)
+
 
 @pytest.fixture(autouse=True)
 def disable_timer(monkeypatch):
@@ -27,19 +29,20 @@ async def run_ticks(network, count, names, links=()):
 @run_on_network
 async def test_idle_connection_stays_open(network):
     client, server = await network.create_pair()
-    await run_ticks(network, 30, ["bank", "orchestrator"], [(client, server), (server, client)])
+    links = [(client, server), (server, client)]
+    await run_ticks(network, 30 * TICKS_PER_SECOND, ["bank", "orchestrator"], links)
     client.send(Tensor(1))
     assert (await server.receive())[0] == Tensor(1)
 
 
-@pytest.mark.parametrize("ticks_before_pause", [1, 2, 3])
+@pytest.mark.parametrize("ticks_before_pause", range(1, 3 * TICKS_PER_SECOND + 1))
 @run_on_network
-async def test_peer_may_pause_for_three_ticks(network, ticks_before_pause):
+async def test_peer_may_pause_for_three_seconds(network, ticks_before_pause):
     client, server = await network.create_pair()
     links = [(client, server), (server, client)]
     await run_ticks(network, ticks_before_pause, ["orchestrator", "bank"], links)
-    await run_ticks(network, 3, ["orchestrator"], links)
-    await run_ticks(network, 10, ["orchestrator", "bank"], links)
+    await run_ticks(network, 3 * TICKS_PER_SECOND, ["orchestrator"], links)
+    await run_ticks(network, 10 * TICKS_PER_SECOND, ["orchestrator", "bank"], links)
     assert not server.is_closed
 
 

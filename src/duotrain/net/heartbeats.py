@@ -6,9 +6,13 @@ from dataclasses import dataclass
 from duotrain.net.frames import HEARTBEAT_FRAME
 from duotrain.net.stream import TlsStream
 
-TICK_SECONDS = 1.0
-# An idle stream sends a heartbeat every second tick, so a peer can pause for 3 ticks.
-TIMEOUT_TICKS = 6
+# The connections that one partition cuts time out within a tick of one another. Each later timeout
+# would abort another attempt.
+TICK_SECONDS = 0.25
+# An idle stream sends a heartbeat every 2 s and a silent one ends after 6 s, which allows
+# a peer to pause for 3 s.
+HEARTBEAT_TICKS = 8
+TIMEOUT_TICKS = 24
 
 
 @dataclass(slots=True)
@@ -18,6 +22,7 @@ class _Activity:
     bytes_sent: int = 0
     bytes_received: int = 0
     silent_ticks: int = 0
+    idle_ticks: int = 0
 
 
 class HeartbeatMonitor:
@@ -62,7 +67,9 @@ def _check_stream(stream: TlsStream, activity: _Activity) -> None:
     # A lingering stream only sends. A stream with paused reading cannot observe its peer.
     is_alive = has_sent if stream.error is not None else has_received or not stream.is_reading
     activity.silent_ticks = 0 if is_alive else activity.silent_ticks + 1
+    activity.idle_ticks = 1 if has_sent else activity.idle_ticks + 1
+    is_heartbeat_due = stream.is_established and activity.idle_ticks >= HEARTBEAT_TICKS
     if activity.silent_ticks >= TIMEOUT_TICKS:
         stream.abort(f"it sent nothing for {TIMEOUT_TICKS * TICK_SECONDS:g} s")
-    elif stream.is_established and not has_sent and not stream.backlog_bytes:
+    elif is_heartbeat_due and not stream.backlog_bytes:
         stream.write([HEARTBEAT_FRAME])
