@@ -204,3 +204,29 @@ metrics:
    one-sided.
 
 The first plan's misses stay on record whatever this gives.
+
+### Results of the third plan
+
+`adam-long-rare` is complete and passes: none of 24 runs was refused, every median is inside, and
+average precision differs by -0.004 ± 0.009 (p = 0.55). The suspected shortfall of 0.011 came from the
+missing seed and runs.
+
+| Setting | Inside, of 15: average precision, ROC AUC, loss | Smallest p of these counts | Smallest p of the rank tests | Result |
+|---|---|---|---|---|
+| `adam` | 10, 11, 12 | 0.066 | 0.018 | Passes |
+| `adam-rare` | 9, 7, 7 | **0.0006** | 0.032 | **Misses** |
+
+The expectation was that both would pass. `adam-rare` shows no bias, but it leaves the range on both
+sides. The guess that the gradient scale of 1,024 alone causes this was then tested on the new seeds:
+
+| `gradient_scale` | Inside, of 10 (8 expected) |
+|---|---|
+| 1,024 | 6, 3, 4 |
+| 64 | 6, 7, 6 |
+| 8 | 5, 6, 5 of 9; one run was refused |
+
+So the scale probably costs some of it, and finer gradients alone do not reach the expectation. The next
+step has two parts. A loss scale that follows a public function of the step would keep 64 early and 1,024
+late. And the products need more than 15 bits of the server weights, which takes the plan with
+truncations or a lower `weight_limit`. Neither was built: each changes every Adam digest, so all
+fixed-point runs above would have to be repeated.
