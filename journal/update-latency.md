@@ -36,6 +36,8 @@ three changes of the last row were not timed separately. Their phases were: with
 durable after 15 to 18 ms in place of 57 to 67, and with Adam the commit follows the last sum by 35 to
 36 ms in place of 37 to 45.
 
+On Zen 5, six alternating pairs of 200 steps then gave Adam 78%, 69%, 81%, 80%, 77% and 85% of SGD.
+
 Two smaller changes came later, and have no timing of their own:
 
 - `matrix[:, columns] = values` took 0.20 ms where one assignment per row takes 0.03.

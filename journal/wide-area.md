@@ -59,12 +59,33 @@ coordinator's processor time, it gave 156, 219 and 197 with 4 machines, 208, 230
 against 173 and 237, so those are not the cause. The changes of [single host](single-host.md) came
 after the 320 and were never compared on real links. They remain a suspect, beside the machines.
 
+## A fourth set: the slowest machine decides
+
+All its machines lost under 2% of their processor time in an 8 s spin test, and the job still gave 172
+(166 before the [changes to the update](update-latency.md)). A message trace showed one worker machine
+whose large sends took 25 to 30 ms longer than the others'; under the real load it had two to six times
+the steal of most others. With it replaced the rate was 247, and with one bank moved from such a machine
+281 to 297. So a spin test does not find these machines, and they may explain the lost 320.
+
+| In turn, 100 steps | Steps per minute |
+|---|---|
+| def3ec0 | 279, 307, 281 |
+| 60cfb46, before the changes to the update | 265, 311, 284 |
+| `baseline` | 188, 178, 167, and 175 in a run before these |
+
+Those changes gain nothing for SGD here. A sixth Adam run, at 131, is not in the manual: the links were
+switched to `distant` before it had ended.
+
+On `distant`, a bank's prefetch shares its uplink with its activations. Holding it back until the
+kernel's send queue is acknowledged gave 48.2 in one run, against 43.7 to 46.8. The estimate was 58, and
+the difference was not traced. It is kept as `experiments/prefetch-after-acknowledgement.patch`.
+
 ## Next steps
 
 1. Relay the banks' halves of the sum through the workers, and the weights once per machine. That
    takes about 10 of 20 MB off the coordinator's link.
-2. For `constrained` (91 against a roofline of 154): run two halves of the batch out of phase, so
+2. For `constrained` (94 against a roofline of 154): run two halves of the batch out of phase, so
    that the link works during rounds, and reveal `u` from both servers, which takes 5.6 MB off each
    server's input. The goal of 150 needs both.
-3. For `distant` (47 against 80): 2-bit comparison leaves, and material paced behind the activations
+3. For `distant` (44 against 80): 2-bit comparison leaves, and material paced behind the activations
    of all of a bank's connections. Neither profile was tuned.
