@@ -227,6 +227,6 @@ sides. The guess that the gradient scale of 1,024 alone causes this was then tes
 
 So the scale probably costs some of it, and finer gradients alone do not reach the expectation. The next
 step has two parts. A loss scale that follows a public function of the step would keep 64 early and 1,024
-late. And the products need more than 15 bits of the server weights, which takes the plan with
+late. And the products probably need more than 15 bits of the server weights, which takes the plan with
 truncations or a lower `weight_limit`. Neither was built: each changes every Adam digest, so all
 fixed-point runs above would have to be repeated.
