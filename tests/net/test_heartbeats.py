@@ -63,11 +63,11 @@ async def test_long_transfer_on_a_slow_link_does_not_time_out(network):
     client, server, proxy = await network.create_proxied_pair()
     proxy.upload_budget = 0
     client.send(Tensor(1), np.arange(10_000))
-    for _ in range(3 * TIMEOUT_TICKS):
+    for _ in range(3 * TIMEOUT_TICKS // TICKS_PER_SECOND):
         previous_bytes = server.bytes_received
         proxy.upload_budget = 1
         await wait_until(lambda previous=previous_bytes: server.bytes_received > previous)
-        await run_ticks(network, 1, ["bank", "orchestrator"], [(server, client)])
+        await run_ticks(network, TICKS_PER_SECOND, ["bank", "orchestrator"], [(server, client)])
     proxy.upload_budget = None
     assert np.array_equal((await server.receive())[1], np.arange(10_000))
     assert not client.is_closed
@@ -105,6 +105,6 @@ async def test_timer_counts_a_pause_of_this_process_as_one_tick(network, monkeyp
     check_streams = monitor.check_streams
     monitor.check_streams = lambda: (tick_times.append(time.monotonic()), check_streams())
     monitor.add_stream(server.stream)
-    time.sleep(0.2)
+    time.sleep(3 * TIMEOUT_TICKS * heartbeats.TICK_SECONDS)
     await server.wait_closed()
     assert len(tick_times) == TIMEOUT_TICKS + 1
