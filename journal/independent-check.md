@@ -196,7 +196,7 @@ tested the additions. Four passed every check.
     This occurred once.
 15. `storage.md` omitted the `type` key of `finished.v1`. Fixed.
 16. Both runs with replicas failed `completeness`, because one standby had logged no fingerprint. A standby
-    computes no rows, so this is probably the checker's error. The check is unchanged, since the correction is less strict.
+    computes no rows, so this is probably the checker's error. The check was left unchanged then; see [Idle standbys](#idle-standbys).
 
 ## Third check on separate machines, as of commit a944b08
 
@@ -241,3 +241,63 @@ What went wrong in the procedure:
   made 104 to 114 steps per minute. It was discarded before any fault, and the runs were shortened.
 - The coordinators' machines were destroyed soon after a checkpoint, so only 11 and 13 payloads were copied.
   Each coordinator was therefore also emptied 47 steps after a checkpoint, which copied 51.
+
+## Fourth check on separate machines, as of commit b2df535
+
+A model that read no source repeated the third check once, after the fixes for findings 17 and 18, with the
+same prepared jobs, plans, machine sizes, checker and limits. No fault was omitted, and nothing was rerun.
+
+| Job | Steps | Median step | Fingerprints | Digest | Checks passed | Failed |
+|---|---|---|---|---|---|---|
+| `benchmark`, SGD, `wait`, 2 replicas | 1,100 | 0.44 s | 42,960 | `df57766d83b3` at 28 nodes, as before | 20 of 21 | `recovery_time` |
+| `fraud-team`, Adam, `defer`; 382 steps off schedule | 1,000 | 0.58 s | 37,988 | `234cdfacd376` at 14 nodes | 19 of 21 | `failover`, `recovery_time` |
+
+Every failure is one of timing. No step was lost or changed, no batch was partial, no fingerprint repeated, and
+the scan found no plaintext. The digests equal both servers' replays. The largest server process had 337 MB.
+**Finding 18 did not recur**: no node's output has a traceback.
+
+**Finding 17 is smaller, and still open.** The one-way partition stopped commits for 7.43 s in the first run
+(limit 8.2 s; 8.40 s before) and **9.04 s** in the second (limit 8.9 s; 9.81 s before). In the second, the two
+aborts for worker connections came 0.07 s apart, after 6.3 s. `late: bank-01` followed at 6.9 s,
+`bank-09 is disconnected` at 7.9 s, and the last attempt took 1.15 s. Steal time was then at most 6% on the
+servers' machines, 1% on the partitioned one, and 59% and 24% on two other bank machines.
+The opposite direction cost 6.97 s and 6.84 s.
+
+19. **An empty coordinator missed the 2 s limit in four of six cases**, so finding 12 is open again. Each copied
+    about 50 payloads. The other two took 1.30 s and 1.82 s, and the remaining 66 timed restarts took at most 1.80 s.
+
+| Job | Empty node | Ready to commit | Until the copy ended | Steal time: worst server machine, worst bank machine |
+|---|---|---|---|---|
+| `benchmark` | Helper | 2.22 s | 1.5 s | 23%, 9% |
+| `fraud-team` | Helper, on a replaced machine | 2.51 s | 1.2 s | 16%, 65% |
+| `fraud-team` | Orchestrator | 2.94 s | 1.7 s | 32%, 24% |
+| `fraud-team` | Helper | 2.81 s | 1.7 s | 25%, 24% |
+
+The third check measured at most 1.24 s and 1.74 s for emptied directories with such copies. No control run
+separates steal time from the shorter heartbeat tick as the cause. Each chosen machine again lost under 1% in
+the test before the runs, and 3% to 48% during them.
+
+### Review of the change to the heartbeat tests
+
+The tick went from 1 s to 0.25 s. The edited tests are as strict in seconds: 30 s of idleness, and a pause of 3 s
+at 12 phases instead of 3. Detection is now required after 6.25 s instead of 7 s. Two tests that were not
+edited had become weaker. Both are corrected, and pass:
+
+- The slow link delivered a byte every tick, so every 0.25 s instead of every second.
+- The pause of the process itself lasted 20 ticks, which no longer exceeded the timeout of 24. It now lasts three timeouts.
+
+### Idle standbys
+
+The documents require no fingerprint from a standby that never served: it computes no rows (`slow-banks.md`),
+and a silo draws a seed for each attempt (`promises.md`). Finding 16 was the checker's error. It was
+corrected after the runs above had been judged.
+
+No record names the replica that served. `completeness` therefore exempts a standby only if no step with its
+bank's rows committed during an outage of replica 0, and replica 0 kept logging a fingerprint for each such step.
+Rejected: one fingerprint per bank, which would pass a standby that served and logged none.
+
+All 28 standbys of the third and fourth checks served, some with only 4 fingerprints, and none is exempt. In a
+loopback run with one killed replica, the two idle standbys are exempt and the one that served is not.
+Two limits remain. A takeover without an outage can be missed if it lasts only a few samples of 2 s, and an idle
+standby still fails if a step commits close to a fault of replica 0. The earlier loopback runs were not
+judged again, and no second model has reviewed this change or the two corrected tests.
