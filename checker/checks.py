@@ -37,36 +37,6 @@ class Limits:
     naming_seconds: float = 3.0
 
 
-def is_idle_standby(history, node):
-    """Returns whether replica 0 of `node.party` accounts for every step with that silo's rows.
-
-    No record names the replica that served, so a standby is assumed to have served if such a
-    step committed during an outage of replica 0, or while replica 0 logged too few fingerprints.
-    """
-    if node.role != "silo" or node.name == node.party:
-        return False
-    silo_index = history.silos.index(node.party)
-    times = sorted(history.commit_times[row[0]] for row in history.log if row[3][silo_index])
-
-    def count_steps(start, end):
-        return bisect.bisect(times, end) - bisect.bisect(times, start)
-
-    outages = [outage for outage in history.outages if outage.node == node.party]
-    if any(count_steps(outage.start, outage.end) for outage in outages):
-        return False
-    entries = history.get_node_entries("fingerprints", node.party)
-    samples = [
-        (-math.inf, 0),
-        *sorted((e["time"], len(e["items"])) for e in entries),
-        (math.inf, 0),
-    ]
-    # A seed is drawn before its step commits, so it can be in the preceding sample.
-    return all(
-        count_steps(start, end) <= previous_count + count
-        for (start, previous_count), (end, count) in itertools.pairwise(samples)
-    )
-
-
 def check_completeness(history, limits):
     """Missing evidence is a failure, so that no other check passes on an empty record."""
     if len(history.log) != history.training["steps"]:
@@ -75,8 +45,6 @@ def check_completeness(history, limits):
         kinds = {"silo": ["result", "fingerprints"], "worker": ["scan"]}.get(
             node.role, ["final_log", "replay", "scan", "fingerprints"]
         )
-        if is_idle_standby(history, node):
-            kinds.remove("fingerprints")
         for kind in ["events", "files", *kinds]:
             if not history.get_node_entries(kind, name):
                 yield f"{name} has no `{kind}` entry"

@@ -196,7 +196,7 @@ tested the additions. Four passed every check.
     This occurred once.
 15. `storage.md` omitted the `type` key of `finished.v1`. Fixed.
 16. Both runs with replicas failed `completeness`, because one standby had logged no fingerprint. A standby
-    computes no rows, so this is probably the checker's error. The check was left unchanged then; see [Idle standbys](#idle-standbys).
+    computes no rows, so this is probably the checker's error. The check is unchanged; see [Idle standbys](#idle-standbys).
 
 ## Third check on separate machines, as of commit a944b08
 
@@ -289,15 +289,16 @@ edited had become weaker. Both are corrected, and pass:
 ### Idle standbys
 
 The documents require no fingerprint from a standby that never served: it computes no rows (`slow-banks.md`),
-and a silo draws a seed for each attempt (`promises.md`). Finding 16 was the checker's error. It was
-corrected after the runs above had been judged.
+and a silo draws a seed for each attempt (`promises.md`). Finding 16 was the checker's error. Commit d46d9f9
+tried a correction, after the runs above had been judged.
 
-No record names the replica that served. `completeness` therefore exempts a standby only if no step with its
+No record names the replica that served. It therefore exempted a standby only if no step with its
 bank's rows committed during an outage of replica 0, and replica 0 kept logging a fingerprint for each such step.
 Rejected: one fingerprint per bank, which would pass a standby that served and logged none.
 
-All 28 standbys of the third and fourth checks served, some with only 4 fingerprints, and none is exempt. In a
-loopback run with one killed replica, the two idle standbys are exempt and the one that served is not.
-Two limits remain. A takeover without an outage can be missed if it lasts only a few samples of 2 s, and an idle
-standby still fails if a step commits close to a fault of replica 0. The earlier loopback runs were not
-judged again, and no second model has reviewed this change or the two corrected tests.
+All 28 standbys of the third and fourth checks served, some with only 4 fingerprints, and none was exempt. In a
+loopback run with one killed replica, the two idle standbys were exempt and the one that served was not.
+Two limits remained. A takeover without an outage can be missed if it lasts only a few samples of 2 s, and an idle
+standby still fails if a step commits close to a fault of replica 0. A second review therefore found it
+less strict than the check that it replaced, and it was reverted: a false alarm is the safer error. An exact check needs each
+replica to log the attempts that it served. That review accepted the two corrected heartbeat tests.

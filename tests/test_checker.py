@@ -7,7 +7,6 @@ import shutil
 import socket
 import sqlite3
 from contextlib import ExitStack, closing
-from types import SimpleNamespace
 
 import blake3
 import msgspec
@@ -17,7 +16,7 @@ from safetensors import safe_open
 from safetensors.numpy import load_file, save_file
 
 from checker import checks, formats, leaks, product
-from checker.deployment import Node, Options, prepare_deployment
+from checker.deployment import Options, prepare_deployment
 from checker.history import History
 from checker.loopback import run_loopback
 from checker.records import RecordWriter, read_entries
@@ -339,32 +338,6 @@ def assert_damaged_files_are_detected(state_root, copy_directory):
 
 def test_every_check_has_a_corruption():
     assert {check for check, _, _ in CORRUPTIONS} == set(checks.CHECKS)
-
-
-@pytest.mark.parametrize(
-    ("logged_steps", "pause", "expected_names"),
-    [
-        (range(20), None, []),
-        (range(20), (5.6, 5.9), []),
-        (range(20), (5.4, 5.9), ["bank.1"]),
-        ([*range(5), *range(7, 20)], None, ["bank.1"]),
-        (range(18), None, ["bank.1"]),
-        (range(2, 20), None, ["bank.1"]),
-        ([], None, ["bank", "bank.1"]),
-    ],
-)
-def test_only_an_idle_standby_may_lack_fingerprints(logged_steps, pause, expected_names):
-    """Replica 0 logs a fingerprint at each time in `logged_steps`, 0.5 s before a commit."""
-    nodes = {name: Node(name, "bank", "silo", "127.0.0.1", 0, []) for name in ("bank", "bank.1")}
-    job = {"training": {"steps": 20}}
-    deployment = SimpleNamespace(job=job, table_sizes={"bank": 1}, nodes=nodes)
-    rows = [[index + 1, "", "", [1], index + 0.5] for index in range(20)]
-    entries = [create_entry("final_log", 20, node="orchestrator", rows=rows)]
-    entries += [create_entry("fingerprints", t, node="bank", items=[str(t)]) for t in logged_steps]
-    if pause:
-        add_pause(entries, "bank", *pause)
-    messages = checks.check_completeness(History(deployment, entries), LIMITS)
-    assert [text.split()[0] for text in messages if "`fingerprints`" in text] == expected_names
 
 
 def test_record_resumes_after_an_incomplete_line(tmp_path):
