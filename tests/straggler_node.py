@@ -4,7 +4,8 @@ A silo claims the file `pause-<party>` when it is announced an attempt of the ki
 and stops itself at the given point of that attempt. While the file `plan` exists, the orchestrator
 proposes the row counts in it. While `delay-<party>` exists, that silo subscribes with a delay.
 While `block-<party>` exists, that silo's main process opens no connection to the servers' workers,
-and while `block-helper-<party>` exists, none to the helper's coordinator.
+and while `block-helper-<party>` exists, none to the helper's coordinator. A node that starts while
+`no_heartbeat_timeout` exists never closes a silent connection.
 """
 
 import asyncio
@@ -18,6 +19,7 @@ from pathlib import Path
 
 import psutil
 
+from duotrain.net import heartbeats
 from duotrain.net.connection import Connection
 from duotrain.net.endpoint import Endpoint
 from duotrain.nodes import lateness, messages
@@ -98,6 +100,8 @@ def install_plan_override(directory: Path) -> None:
 
 if __name__ == "__main__":
     control_directory, role = Path(sys.argv[1]), sys.argv[4]
+    if (control_directory / "no_heartbeat_timeout").exists():
+        heartbeats.TIMEOUT_TICKS = sys.maxsize
     if role == "silo":
         identity_directory = Path(sys.argv[sys.argv.index("--identity") + 1])
         install_pause_points(control_directory, identity_directory.name)

@@ -277,6 +277,21 @@ def test_silo_is_used_while_its_old_connection_is_half_open(tmp_path):
         finish_and_verify(run)
 
 
+@pytest.mark.parametrize("direction", [(LARGEST, "helper"), ("helper", LARGEST)])
+def test_silo_with_a_one_way_partition_from_the_helper_is_deferred(tmp_path, direction):
+    """No heartbeat timeout can cause the retry, because the nodes run without one."""
+    (control_directory := tmp_path / "control").mkdir()
+    (control_directory / "no_heartbeat_timeout").touch()
+    with start_run(tmp_path, "defer", 80, has_proxy=True) as run:
+        assert run.control.directory == control_directory
+        with expect_remedy(run, LARGEST):
+            run.proxy.block_direction(*direction)
+            advance_by(run, 5)
+            assert run.workspace.read_log()[-1]["row_counts"][LARGEST] == 0
+            run.proxy.heal_partitions()
+        finish_and_verify(run)
+
+
 @pytest.mark.parametrize("is_child_only", [False, True])
 def test_wait_names_exactly_the_late_bank(tmp_path, is_child_only):
     with start_run(tmp_path, "wait", 20) as run:

@@ -10,6 +10,7 @@ from dataclasses import dataclass, field
 from random import Random
 from types import SimpleNamespace
 
+import msgspec
 import numpy as np
 import tomli_w
 
@@ -17,6 +18,7 @@ from cluster_harness import SMALL_JOB
 from duotrain.concurrency import run_first
 from duotrain.config.job import parse_job
 from duotrain.nodes import messages
+from duotrain.nodes.connection_probe import PING_AFTER_SECONDS, STALL_AFTER_SECONDS
 from duotrain.nodes.stragglers import StragglerPolicy
 from duotrain.training.run_layout import RunLayout
 from duotrain.training.schedule import Position
@@ -100,6 +102,7 @@ class Replica:
         self.connection = self
         self.applied = messages.Applied(0, 0, False)
         self.pauses = [] if replica_index else world.list_pauses(self.name)
+        self.partitions = []
         self._world = world
 
     def send(self, ping):
@@ -107,6 +110,11 @@ class Replica:
         world.outcome.ping_count += 1
         busy_seconds = world.get_answer_seconds(self)
         pong = world.outage.create_pong(self.name, world.loop.time())
+        is_stalled = any(
+            PING_AFTER_SECONDS + STALL_AFTER_SECONDS <= world.loop.time() - p.start_time < p.seconds
+            for p in self.partitions
+        )
+        pong = msgspec.structs.replace(pong, is_stalled=is_stalled)
         self._reply(busy_seconds, self.pauses, world.policy.handle_message, self, pong)
 
     def release_record(self, index):
@@ -129,6 +137,8 @@ class World:
         self.loop = SimulatedLoop()
         self.on_attempt = lambda step, plan: None
         self.outage = Outage()
+        self.silent_server = Pause("worker", math.inf)
+        """When the orchestrator considers a server process down, although its attempt goes on."""
         self.silo_work_fraction = 0.65
         self.validation_step = None
         self.validation_answer_seconds = 0.0
@@ -148,7 +158,15 @@ class World:
         silos.validation_counts = [VALIDATION_BATCH_COUNT * BATCH_SIZE // len(NAMES)] * len(NAMES)
         monitor = SimpleNamespace(record_event=lambda event, **fields: None)
         context = SimpleNamespace(silos=silos, ledger=self._ledger, monitor=monitor)
-        self.policy = StragglerPolicy(context, self.is_worker_down)
+        self.policy = StragglerPolicy(context, self.is_server_down)
+
+    def add_partition(self, partition):
+        """Replica 0 of the party answers the orchestrator, but cannot reach its workers."""
+        self._links[NAMES.index(partition.party)][0].partitions.append(partition)
+
+    def is_server_down(self):
+        silent_seconds = self.loop.time() - self.silent_server.start_time
+        return self.is_worker_down() or 0 <= silent_seconds < self.silent_server.seconds
 
     def is_worker_down(self):
         return self.outage.start_time <= self.loop.time() < self.outage.end_time
@@ -188,7 +206,7 @@ class World:
             plan = plan or self.policy.find_plan("step", position)
             layout.check_counts(step, position.debts, plan.row_counts)
             debts = layout.get_next_debts(step, position.debts, plan.row_counts)
-            next_position = Position(step, "step", step, b"", debts)
+            next_position = Position(step, "step", step, debts=debts)
             is_last = step == layout.job.training.steps
             successor = None if is_last else self.policy.find_plan("step", next_position)
             self.on_attempt(step, plan)
@@ -247,6 +265,7 @@ class World:
             fraction = self.silo_work_fraction - self.random.uniform(0.2, 0.35)
             await run_work(fraction * seconds, link.pauses)
             await run_work(0.0, worker_pauses if link.silo_index % 2 else [])
+            await run_work(0.0, link.partitions)
             await run_work(0.2 * seconds, link.pauses)
             unfinished_links.remove(link)
             self.policy.handle_message(link, messages.Done(b"", b""))

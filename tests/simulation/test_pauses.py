@@ -197,3 +197,35 @@ def test_defer_waits_once_the_debt_is_at_its_limit():
     assert 190 <= sum(counts[2] == 0 for counts in outcome.plans) <= 200
     assert list(outcome.awaited_seconds) == [NAMES[2]]
     assert outcome.final_debts == []
+
+
+def simulate_partition(remedy, network, partitions, silent_server=None):
+    world = World(remedy, *network[:2], round(30 / network[0]), [])
+    for partition in partitions:
+        world.add_partition(partition)
+    world.silent_server = silent_server or world.silent_server
+    return world.run()
+
+
+@each_network
+@each_remedy
+@pytest.mark.parametrize("offset_seconds", [0, 0.3, 0.9])
+def test_banks_of_one_partition_cause_one_early_retry(remedy, network, offset_seconds):
+    partitions = [Pause(NAMES[1], 3, 10), Pause(NAMES[2], 3 + offset_seconds, 10)]
+    outcome = simulate_partition(remedy, network, partitions)
+    assert outcome.abort_reasons == [f"late: {NAMES[1]}, {NAMES[2]}"]
+    assert outcome.longest_gap_seconds < 3.5 + offset_seconds
+
+
+@each_network
+@each_remedy
+def test_short_partition_causes_no_abort(remedy, network):
+    assert simulate_partition(remedy, network, [Pause(NAMES[1], 3, 2)]).abort_reasons == []
+
+
+@each_network
+@each_remedy
+def test_stall_that_outlasts_a_servers_outage_makes_no_bank_late(remedy, network):
+    partition, silent_server = Pause(NAMES[1], 3, 5.9), Pause("worker", 3.6, 1.4)
+    outcome = simulate_partition(remedy, network, [partition], silent_server)
+    assert (outcome.abort_reasons, outcome.awaited_seconds) == ([], {})

@@ -14,6 +14,7 @@ from duotrain.errors import DataError, StorageError
 from duotrain.net.connection import Connection
 from duotrain.net.endpoint import Endpoint
 from duotrain.nodes import messages
+from duotrain.nodes.connection_probe import ConnectionProbe
 from duotrain.nodes.failures import describe_failure
 from duotrain.nodes.lane_attempt import LaneAttempt, LaneContext
 from duotrain.nodes.lane_messages import (
@@ -53,7 +54,7 @@ class Lane:
         self._settings = settings
         self._endpoint = endpoint
         self._send_event = send_event
-        self._connections: dict[tuple[int, int], Connection] = {}
+        self._probes: dict[tuple[int, int], ConnectionProbe] = {}
         self._changes = Notifier()
         self._attempts: dict[bytes, tuple[LaneAttempt, asyncio.Task[None]]] = {}
         self._servers = get_computing_servers(settings.job)
@@ -77,16 +78,17 @@ class Lane:
             for attempt_id in list(self._attempts):
                 self._close_attempt(attempt_id)
 
-    @property
-    def is_ready(self) -> bool:
+    def check_connections(self) -> messages.Pong:
         worker_count = len(set(self._settings.worker_indexes.values()))
-        return len(self._connections) == len(self._servers) * worker_count
+        stalls = [probe.check_stall() for probe in self._probes.values()]
+        is_ready = len(stalls) == len(self._servers) * worker_count
+        return messages.Pong(is_ready, is_stalled=any(stalls))
 
     async def get_connections(self, route_index: int) -> list[Connection]:
         """Wait for the route's connection to each server."""
         keys = [(j, self._settings.worker_indexes[route_index]) for j in self._servers]
-        await self._changes.wait_until(lambda: all(key in self._connections for key in keys))
-        return [self._connections[key] for key in keys]
+        await self._changes.wait_until(lambda: all(key in self._probes for key in keys))
+        return [self._probes[key].connection for key in keys]
 
     def send_command(self, command: Command) -> None:
         match command:
@@ -133,11 +135,10 @@ class Lane:
 
         while True:
             connection = await self._endpoint.connect(address, server.name, messages.RouteHello())
-            connection.set_handler(handle_message)
-            self._connections[key] = connection
+            self._probes[key] = ConnectionProbe(connection, handle_message)
             self._changes.notify()
             await connection.wait_closed()
-            del self._connections[key]
+            del self._probes[key]
             # Even a finished attempt fails, because its last bytes may not have arrived.
             reason = f"a silo lost its connection to {server.name}/worker-{worker_index}"
             for attempt_id in list(self._attempts):

@@ -11,6 +11,7 @@ from duotrain.net.endpoint import Endpoint
 from duotrain.nodes.lane import Lane
 from duotrain.nodes.lane_messages import Command, Event, LaneMemory, LaneSettings, get_memory_bytes
 from duotrain.nodes.lane_process import LaneProcess
+from duotrain.nodes.messages import Pong
 from duotrain.nodes.monitor import Monitor
 from duotrain.resources import get_core_count
 from duotrain.training.model import SplitModel
@@ -56,7 +57,7 @@ class LaneGroup:
             monitor.set_process_ids(lane.process_id for lane in children if lane.process_id)
 
         self.first = Lane(get_settings(0), 0, model, self.memory, endpoint, send_event)
-        self._on_pong: Callable[[bool], None] | None = None
+        self._on_pong: Callable[[list[Pong]], None] | None = None
         self._children = children = [
             LaneProcess(
                 get_settings(i),
@@ -76,8 +77,8 @@ class LaneGroup:
         for lane in reversed(self.lanes):
             lane.send_command(command)
 
-    def ping_lanes(self, on_pong: Callable[[bool], None]) -> None:
-        """Once every running child has answered, call on_pong with whether all lanes are ready."""
+    def ping_lanes(self, on_pong: Callable[[list[Pong]], None]) -> None:
+        """Once every running child has answered, call on_pong with the answer of each lane."""
         self._on_pong = on_pong
         for child in self._children:
             child.send_ping()
@@ -86,4 +87,4 @@ class LaneGroup:
     def _collect_pongs(self) -> None:
         if self._on_pong and not any(child.has_ping_in_flight for child in self._children):
             on_pong, self._on_pong = self._on_pong, None
-            on_pong(all(lane.is_ready for lane in self.lanes))
+            on_pong([self.first.check_connections(), *(child.pong for child in self._children)])

@@ -35,6 +35,7 @@ from duotrain.ring.allocator import tune_allocator
 RESTART_DELAY_SECONDS = 0.1
 MAX_CRASH_COUNT = 5
 _LENGTH_BYTES = 4
+_NOT_READY = Pong(is_ready=False)
 
 
 def _write_message(writer: asyncio.StreamWriter, message: object) -> None:
@@ -70,7 +71,7 @@ class LaneProcess:
     ) -> None:
         """arguments are the lane index, the lane count and the shared memory's descriptor."""
         self.process_id: int | None = None
-        self.is_ready = False
+        self.pong = _NOT_READY
         self.has_ping_in_flight = False
         self._has_started = False
         self._crash_count = 0
@@ -98,7 +99,7 @@ class LaneProcess:
 
     def _handle_event(self, event: ChildEvent) -> None:
         if isinstance(event, Pong):
-            self._has_started, self.is_ready, self.has_ping_in_flight = True, event.is_ready, False
+            self._has_started, self.pong, self.has_ping_in_flight = True, event, False
             self._on_pong()
         else:
             if isinstance(event, SumReady):
@@ -139,7 +140,7 @@ class LaneProcess:
             return await process.wait()
         finally:
             self._writer = self.process_id = None
-            self._has_started = self.is_ready = self.has_ping_in_flight = False
+            self._has_started, self.pong, self.has_ping_in_flight = False, _NOT_READY, False
             self._on_pong()
             writer.close()
             with contextlib.suppress(ProcessLookupError):
@@ -168,7 +169,7 @@ async def _run_lane(socket_descriptor: int, lane_index: int, lane_count: int, me
 
         def handle_command(command: ChildCommand) -> None:
             if isinstance(command, Ping):
-                _write_message(writer, Pong(lane.is_ready))
+                _write_message(writer, lane.check_connections())
             else:
                 lane.send_command(command)
 

@@ -4,7 +4,8 @@ A probe of a replica lasts from a Ping until a Pong that says all of its process
 time when it has applied the newest records. A replica is late while its probe is older than its
 timeout. A silo that computes, or that waits for a slow server, still answers and is never late.
 Nor is one that answers but lacks its connections to the workers, while a server process is down
-and until it can have reconnected.
+and until it can have reconnected. A replica whose connection to another server process is stalled
+has a longer timeout, which does not expire if a server process was down during the stall.
 journal/slow-banks.md compares this with a deadline on the step.
 """
 
@@ -29,6 +30,10 @@ MIN_TIMEOUT_SECONDS = 0.08
 TIMEOUT_STEP_FRACTION = 0.6
 LATENCY_MARGIN = 1.5
 LATENCY_DECAY_PER_STEP = 0.99
+MIN_STALL_TIMEOUT_SECONDS = 1.5
+"""Exceeds the time in which the orchestrator learns that a server process is silent."""
+STALL_TIMEOUT_STEP_COUNT = 3
+"""On a slow uplink, a silo's Ping queues behind the uploads of several steps."""
 MAX_LAG_RECORD_COUNT = 1
 SERVER_RETURN_GRACE_SECONDS = 1.2
 """A connection attempt to an unreachable machine is repeated after at most 1 s."""
@@ -40,6 +45,8 @@ class _Probe:
     min_timeout_seconds: float = 0.0
     is_joining: bool = False
     has_ping_in_flight: bool = False
+    is_stalled: bool = False
+    has_overlapped_outage: bool = False
 
 
 class LatenessDetector:
@@ -99,20 +106,33 @@ class LatenessDetector:
         probe.has_ping_in_flight = False
         # Until the session's first step, every silo is starting and any answer is sufficient.
         if self._step_durations and (not pong.is_ready or self.is_behind(link)):
+            probe.is_stalled = False
             lacks_only_connections = pong.has_tables and not self.is_behind(link)
             if lacks_only_connections and self.clock_seconds < self._grace_end_seconds:
                 probe.start_time, probe.is_joining = self.clock_seconds, False
             return None
+        if self._step_durations and pong.is_stalled:
+            self._record_stall(link, probe)
+            return None
         seconds, was_late = self.get_probe_seconds(link), self.is_late(link)
         # A retry gains nothing over an answer that is this quick, so the timeout must exceed it.
         is_quick = seconds < self._get_timeout(link) + 2 * self.step_seconds
-        if is_quick and not probe.is_joining and not probe.min_timeout_seconds:
+        if is_quick and not (probe.is_joining or probe.is_stalled or probe.min_timeout_seconds):
             self._peak_latencies[link] = max(self._peak_latencies.get(link, 0.0), seconds)
         del self._probes[link]
         return seconds if was_late else None
 
+    def _record_stall(self, link: SiloLink, probe: _Probe) -> None:
+        """After a server's partition heals, TCP's backoff can prolong a stall by seconds."""
+        probe.has_overlapped_outage |= self.clock_seconds < self._grace_end_seconds
+        if probe.has_overlapped_outage:
+            probe.start_time, probe.is_joining = self.clock_seconds, False
+        probe.is_stalled |= not self.is_late(link)
+
     def _get_timeout(self, link: SiloLink) -> float:
+        stall_seconds = max(MIN_STALL_TIMEOUT_SECONDS, STALL_TIMEOUT_STEP_COUNT * self.step_seconds)
         return max(
+            stall_seconds if self.is_stalled(link) else 0.0,
             MIN_TIMEOUT_SECONDS,
             self._probes[link].min_timeout_seconds,
             TIMEOUT_STEP_FRACTION * self.step_seconds,
@@ -125,6 +145,9 @@ class LatenessDetector:
 
     def is_joining(self, link: SiloLink) -> bool:
         return link in self._probes and self._probes[link].is_joining
+
+    def is_stalled(self, link: SiloLink) -> bool:
+        return link in self._probes and self._probes[link].is_stalled
 
     def is_late(self, link: SiloLink) -> bool:
         return link in self._probes and (

@@ -103,10 +103,12 @@ class Ping(_Message, frozen=True):
 
 class Pong(_Message, frozen=True):
     """Shows that the sender's event loop runs. A silo answers once all of its processes have, and
-    is ready if they have their tables and their connections to the workers."""
+    is ready if they have their tables and their connections to the workers. It is stalled if a
+    worker or the helper has not answered the silo's own Ping."""
 
     is_ready: bool = True
     has_tables: bool = True
+    is_stalled: bool = False
 
 
 class Announce(_Message, frozen=True):

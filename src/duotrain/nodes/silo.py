@@ -18,6 +18,7 @@ from duotrain.errors import ConfigError, DataError, DuotrainError, HaltError
 from duotrain.net.connection import Connection
 from duotrain.net.endpoint import Endpoint
 from duotrain.nodes import messages
+from duotrain.nodes.connection_probe import ConnectionProbe
 from duotrain.nodes.disk_space import retry_while_disk_is_full
 from duotrain.nodes.failures import describe_failure
 from duotrain.nodes.lane import open_silo_data
@@ -102,6 +103,7 @@ class Silo:
         self._context: SiloContext | None = None
         self._has_open_tables = False
         self._connections: list[Connection] = []
+        self._probes: dict[int, ConnectionProbe] = {}  # By server index.
         self._attempts: dict[bytes, tuple[SiloAttempt, asyncio.Task[None]]] = {}
         self._result: asyncio.Future[None] = asyncio.get_running_loop().create_future()
 
@@ -167,7 +169,7 @@ class Silo:
             connection = await self._endpoint.connect(server.address, server.name, hello)
             connections.insert(index, connection)
             self._status.record_names(server.name, [])
-            connection.set_handler(handle_message)
+            self._probes[index] = ConnectionProbe(connection, handle_message)
             await connection.wait_closed()
 
         self._status.begin_session()
@@ -270,9 +272,11 @@ class Silo:
             case _:
                 refuse_message(connection, message)
 
-    def _send_pong(self, orchestrator: Connection, are_lanes_ready: bool) -> None:
+    def _send_pong(self, orchestrator: Connection, lane_pongs: list[messages.Pong]) -> None:
         has_tables = self._has_open_tables
-        orchestrator.send(messages.Pong(are_lanes_ready and has_tables, has_tables))
+        is_ready = has_tables and all(pong.is_ready for pong in lane_pongs)
+        is_stalled = self._probes[1].check_stall() or any(pong.is_stalled for pong in lane_pongs)
+        orchestrator.send(messages.Pong(is_ready, has_tables, is_stalled))
 
     def _finish(self, error: DuotrainError | None) -> None:
         if self._result.done():

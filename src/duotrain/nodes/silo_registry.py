@@ -132,6 +132,9 @@ class SiloRegistry:
         def handle_message(message: Any, payload: Words) -> None:
             if type(message) is messages.Applied:
                 link.record_applied(message)
+            elif type(message) is messages.Ping:
+                connection.send(messages.Pong())
+                return
             elif not isinstance(message, messages.Done | messages.Failure | messages.Pong):
                 refuse_message(connection, message)
                 return

@@ -170,9 +170,14 @@ class StragglerPolicy:
         }
 
     def _has_remedy(self, kind: Kind, position: Position) -> bool:
-        """Return whether a retry would need no late replica."""
-        retry = self.find_plan(kind, position)
-        return retry is not None and not any(map(self._detector.is_late, retry.links))
+        """Return whether a retry would need no late replica, and none that is about to be late.
+
+        One partition stalls several replicas, and one retry then leaves out all of them.
+        """
+        retry, detector = self.find_plan(kind, position), self._detector
+        return retry is not None and not any(
+            detector.is_late(link) or detector.is_stalled(link) for link in retry.links
+        )
 
     def _choose_links(
         self, kind: Kind, position: Position

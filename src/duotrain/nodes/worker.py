@@ -137,6 +137,8 @@ class Worker:
                     put(attempt_id, (task, 0), payload)
                 case messages.Contribution() if message.silo_index == silo_index:
                     put(message.attempt_id, (message.name, message.half_index), (message, payload))
+                case messages.Ping():
+                    connection.send(messages.Pong())
                 case _:
                     refuse_message(connection, message)
 
