@@ -2,6 +2,7 @@
 
 import asyncio
 import concurrent.futures
+import contextlib
 import sys
 import threading
 from collections.abc import Awaitable, Callable, Iterable
@@ -86,3 +87,10 @@ class Notifier:
     async def wait_until(self, condition: Callable[[], object]) -> None:
         while not condition():
             await self._event.wait()
+
+    async def wait_with_timeout(self, condition: Callable[[], object], seconds: float) -> bool:
+        """Return whether condition holds, once it does or after that many seconds."""
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(seconds):
+                await self.wait_until(condition)
+        return bool(condition())

@@ -54,17 +54,16 @@ async def test_a_skipped_or_doubled_step_is_refused(pair, indexes):
 @pytest.mark.parametrize("kind", ["validation", "export"])
 @run_with_pair
 async def test_only_a_checkpoint_replaces_skipped_steps(pair, kind):
-    setup, _, other, step, checkpoint = await commit_replay(
-        pair, "step", kind, "step", "checkpoint"
+    setup, _, other, step, checkpoint, next_step = await commit_replay(
+        pair, "step", kind, "step", "checkpoint", "step"
     )
     with closing(SiloHeadStore(get_silo_directory(pair), JOB_HASH)) as store:
         store.accept_record(setup)
         store.accept_record(other)
-        assert not store.has_current_weights
         with pytest.raises(HaltError, match="out of order"):
             store.accept_record(step)
         store.accept_record(checkpoint)
-        assert store.has_current_weights
+        store.accept_record(next_step)
 
 
 @run_with_pair

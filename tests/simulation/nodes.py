@@ -231,7 +231,7 @@ class Silo:
     def __init__(self, world, node, silo_index: int):
         self.world, self.node, self.process = world, node, node.process
         self.silo_index = silo_index
-        self.weight = self.step = self.next_index = 0
+        self.weight = self.step = self.record_step = self.next_index = 0
         self.head_hash = bytes(32)
         self.requests = {}
 
@@ -243,7 +243,7 @@ class Silo:
 
     async def connect_to_servers(self):
         while True:
-            if not self.store.has_current_weights:
+            if self.record_step != self.step:  # The replay was interrupted before a checkpoint.
                 self.next_index = 0
             has_closed = asyncio.Event()
             source_index = self.process.random.randrange(2)
@@ -284,6 +284,7 @@ class Silo:
         if record.index > self.next_index:
             self.world.count_event("silo skipped pruned records")
         self.next_index, self.head_hash = record.index + 1, compute_record_hash(record)
+        self.record_step = record.step
         if record.kind == "step":
             self.weight, self.step = update_weight(self.weight, value), self.step + 1
         elif record.kind == "setup":

@@ -133,11 +133,6 @@ class SiloHeadStore:
         self._weight_step: int | None = None
 
     @property
-    def has_current_weights(self) -> bool:
-        """False before the setup record, and from a skipped step until the next checkpoint."""
-        return self._previous is not None and self._previous.step == self._weight_step
-
-    @property
     def head(self) -> SiloHead | None:
         """The value to pass to both servers' `Ledger.check_silo_head`."""
         if self._head is None:

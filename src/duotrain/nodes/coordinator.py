@@ -38,7 +38,6 @@ from duotrain.nodes.wait_report import RECONNECTION_GRACE_SECONDS
 from duotrain.nodes.worker_pool import WorkerPool
 from duotrain.ring.types import Words
 from duotrain.training.model import SplitModel
-from duotrain.training.schedule import get_stop_step
 
 PROGRESS_INTERVAL_SECONDS = 0.5
 
@@ -47,7 +46,6 @@ async def run_coordinator(options: NodeOptions, server_index: int, monitor: Moni
     def record_recovery(action: str, detail: str) -> None:
         monitor.record_event("recovery", action=action, detail=detail)
 
-    get_stop_step(options.job, options.stop_step)
     model, job_hash = options.create_model(), get_job_hash(options.job)
     state_directory, storage_key = options.state_directory, options.identity.storage_key
     open_disk = functools.partial(ServerDisk, is_locked=True)
@@ -167,9 +165,7 @@ class Coordinator:
         def can_answer() -> bool:
             return self._silos is not None or self._shutdown.has_model(silo.hello)
 
-        grace_period = asyncio.sleep(RECONNECTION_GRACE_SECONDS)
-        await run_first(self._changes.wait_until(can_answer), grace_period)
-        if not can_answer():
+        if not await self._changes.wait_with_timeout(can_answer, RECONNECTION_GRACE_SECONDS):
             silo.send(messages.Waiting([self._other_server.name]))
             await self._changes.wait_until(can_answer)
             silo.send(messages.Waiting([]))

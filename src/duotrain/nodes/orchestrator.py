@@ -129,22 +129,23 @@ class Orchestrator:
 
         Each silo also needs the helper's Welcome, so the first subscription starts the timeout.
         """
-        silos, wait_until = self._context.silos, self._context.changes.wait_until
+        silos, changes = self._context.silos, self._context.changes
 
         def has_every_subscription() -> bool:
             return all(any(link.is_subscribed for link in links) for links in silos.links)
 
-        await wait_until(lambda: any(link.is_subscribed for link in silos.iterate_links()))
-        grace_period = asyncio.sleep(SUBSCRIPTION_GRACE_SECONDS)
-        await run_first(grace_period, wait_until(has_every_subscription))
+        await changes.wait_until(lambda: any(link.is_subscribed for link in silos.iterate_links()))
+        await changes.wait_with_timeout(has_every_subscription, SUBSCRIPTION_GRACE_SECONDS)
 
     async def _wait_for_export(self, index: int) -> None:
         """A silo that is merely writing its model file is not named as late."""
-        wait_until = self._context.changes.wait_until
-        grace_period = asyncio.sleep(EXPORT_GRACE_SECONDS)
-        await run_first(grace_period, wait_until(lambda: not self._get_names_behind(index)))
+
+        def has_every_export() -> bool:
+            return not self._get_names_behind(index)
+
+        await self._context.changes.wait_with_timeout(has_every_export, EXPORT_GRACE_SECONDS)
         self._is_export_overdue = True
-        await wait_until(lambda: not self._get_names_behind(index))
+        await self._context.changes.wait_until(has_every_export)
 
     async def _choose_next_kind(self, position: Position) -> Kind | None:
         silos = self._context.silos

@@ -9,7 +9,7 @@ from typing import Any
 from duotrain.commit.fingerprints import FingerprintLog
 from duotrain.concurrency import run_first
 from duotrain.config.job import get_job_hash
-from duotrain.errors import ConfigError, HaltError
+from duotrain.errors import HaltError
 from duotrain.net.connection import Connection
 from duotrain.net.endpoint import Endpoint
 from duotrain.nodes import messages
@@ -25,12 +25,6 @@ from duotrain.ring.types import Words
 async def run_worker(
     options: NodeOptions, server_index: int, worker_index: int, monitor: Monitor
 ) -> None:
-    worker_count = len(options.consortium.servers[server_index].workers)
-    if not 0 <= worker_index < worker_count:
-        raise ConfigError(
-            f"the worker index is {worker_index}, but the consortium file lists {worker_count} "
-            f"workers; give an index from 0 to {worker_count - 1}"
-        )
     # A worker creates no seed, and its empty log is the audit's evidence of that.
     FingerprintLog(options.state_directory).close()
     async with open_endpoint(options, monitor) as endpoint:
