@@ -119,7 +119,7 @@ def check_records(history, limits):
     """The stored records match the log, and checkpoints, validations and the export are on time."""
     last_step, debts = len(history.log), history.compute_debts()
     intervals = {
-        "checkpoint": history.training.get("checkpoint_interval", 50),
+        "checkpoint": history.deployment.get_checkpoint_interval(),
         "validation": history.deployment.job.get("validation", {}).get("interval"),
         "export": history.training.get("export_interval"),
     }

@@ -52,6 +52,23 @@ class Deployment:
         self.table_sizes = content["table_sizes"]
         self.schedule = content["schedule"]
 
+    def get_checkpoint_interval(self):
+        """The job's value, or the default of job-file.md."""
+        data, parameter_count = self.job["data"], 0
+        width = len(data.get("numeric", []))
+        for column in data.get("categorical", {}).values():
+            category_count = column.get("buckets") or len(column["values"]) + 1
+            parameter_count += category_count * column.get("embedding_dim", 0)
+            width += column.get("embedding_dim", category_count)
+        for layer in self.job["model"].get("silo", []):
+            if layer["type"] == "linear":
+                parameter_count += (width + layer.get("bias", True)) * layer["out_features"]
+            elif layer["type"] == "layer_norm":
+                parameter_count += 2 * width
+            width = layer.get("out_features", width)
+        default = min(max(2**21 // max(parameter_count, 1), 8), 50)
+        return self.job["training"].get("checkpoint_interval", default)
+
     def get_host_nodes(self, host):
         nodes = [node for node in self.nodes.values() if node.host == host]
         if not nodes:

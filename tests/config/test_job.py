@@ -186,3 +186,12 @@ def test_hash_covers_the_scale_in_effect(monkeypatch, key):
     assert get_job_hash(parse_job(f"{JOB_TEXT}\n[precision]\n{key} = {default}")) == expected
     monkeypatch.setattr(type(job), f"get_{key}", lambda job: 2 * default)
     assert get_job_hash(job) != expected
+
+
+@pytest.mark.parametrize(("buckets", "expected"), [(2, 50), (12288, 21), (2**20, 8)])
+def test_default_checkpoint_interval_bounds_the_retained_silo_sums(buckets, expected):
+    text = JOB_TEXT.replace("buckets = 4096", f"buckets = {buckets}")
+    job, restated = parse_job(text), parse_job(f"{text}checkpoint_interval = {expected}")
+    assert job.get_checkpoint_interval() == expected
+    assert get_job_hash(restated) == get_job_hash(job)
+    assert parse_job(f"{text}checkpoint_interval = 300").get_checkpoint_interval() == 300

@@ -24,6 +24,8 @@ MAX_PARAMETER_COUNT = 2**24
 MAX_BATCH_SIZE = 65536
 MAX_STEP_COUNT = 10**8
 MAX_CLASS_WEIGHT = 10_000
+RETAINED_WORD_COUNT = 2**21
+MIN_DEFAULT_INTERVAL, MAX_DEFAULT_INTERVAL = 8, 50
 
 Name = Annotated[str, Meta(min_length=1, max_length=256)]
 Width = Annotated[int, Meta(ge=1, le=MAX_WIDTH)]
@@ -260,7 +262,7 @@ class TrainingSpec(_Spec, frozen=True):
     straggler_policy: Literal["wait", "defer"] = "wait"
     max_deferred_steps: Annotated[int, Meta(ge=1, le=1000)] = 200
     min_contributing_silos: Annotated[int, Meta(ge=1, le=10_000)] = 3
-    checkpoint_interval: StepCount = 50
+    checkpoint_interval: StepCount | None = None
     export_interval: StepCount | None = None
 
     def __post_init__(self) -> None:
@@ -318,7 +320,7 @@ class Job(_Spec, frozen=True, kw_only=True):
                 "and model.silo = [] keeps every weight on shares; remove embedding_dim "
                 "to make the column one-hot",
             )
-        parameter_count = self._count_parameters()
+        parameter_count = self._count_parameters(self.model.silo + self.model.server)
         _require_true(
             parameter_count <= MAX_PARAMETER_COUNT,
             f"the model has {parameter_count} parameters and the limit is {MAX_PARAMETER_COUNT}; "
@@ -332,11 +334,17 @@ class Job(_Spec, frozen=True, kw_only=True):
                 f"not report; use {' or '.join(metrics)}",
             )
 
-    def _count_parameters(self) -> int:
+    def get_checkpoint_interval(self) -> int:
+        """The default bounds the summed silo gradients that an empty server has to copy."""
+        step_count = RETAINED_WORD_COUNT // max(1, self._count_parameters(self.model.silo))
+        default = min(max(step_count, MIN_DEFAULT_INTERVAL), MAX_DEFAULT_INTERVAL)
+        return self.training.checkpoint_interval or default
+
+    def _count_parameters(self, layers: Iterable[LayerSpec]) -> int:
         categoricals = self.data.categorical.values()
         count = sum(spec.category_count * (spec.embedding_dim or 0) for spec in categoricals)
         width = self.data.input_width
-        for layer in self.model.silo + self.model.server:
+        for layer in layers:
             if isinstance(layer, LinearSpec):
                 count += (width + layer.bias) * layer.out_features
             elif isinstance(layer, LayerNormSpec):
@@ -401,6 +409,10 @@ def get_job_hash(job: Job) -> bytes:
     """
     if job.model.warm_start is not None:
         job = _replace_warm_start(job, "set")
+    interval = job.get_checkpoint_interval()
+    job = msgspec.structs.replace(
+        job, training=msgspec.structs.replace(job.training, checkpoint_interval=interval)
+    )
     # Stored words are read at these scales, so a release with other defaults must not accept them.
     scales = PrecisionSpec(
         weight_limit=job.get_weight_limit(), gradient_scale=job.get_gradient_scale()

@@ -17,14 +17,13 @@ import msgspec
 import numpy as np
 
 from duotrain.net.errors import NetworkError, ProtocolError
-from duotrain.ring.types import Words
+from duotrain.ring.types import WORD_BYTES, Words
 
 PROTOCOL_VERSION = 3
 MAX_HEADER_BYTES = 64 * 2**20
 MAX_PAYLOAD_BYTES = 2**30
 MAX_REASON_LENGTH = 1000
 PREFIX = struct.Struct("<BBII")
-_WORD_BYTES = 8
 _TLS_RECORD_BYTES = 16384
 
 
@@ -121,10 +120,10 @@ class FrameDecoder:
             raise _create_malformed_error("unknown frame kind")
         if header_bytes > MAX_HEADER_BYTES or payload_bytes > MAX_PAYLOAD_BYTES:
             raise ProtocolError(f"oversized frame: {_describe_excess(header_bytes)}")
-        if payload_bytes % _WORD_BYTES or (payload_bytes and kind != FrameKind.MESSAGE):
+        if payload_bytes % WORD_BYTES or (payload_bytes and kind != FrameKind.MESSAGE):
             raise _create_malformed_error("invalid payload length")
         header = bytearray(header_bytes)
-        payload = np.empty(payload_bytes // _WORD_BYTES, np.int64)
+        payload = np.empty(payload_bytes // WORD_BYTES, np.int64)
         if payload_bytes:
             self._next_buffers.append(payload.data.cast("B"))
         if header_bytes:

@@ -34,9 +34,10 @@ from duotrain.preflight.measurements import (
     write_measurement,
 )
 from duotrain.preflight.prediction import SpeedModel
-from duotrain.preflight.step_cost import WORD_BYTES, measure_step_cost
+from duotrain.preflight.step_cost import measure_step_cost
 from duotrain.resources import get_core_count
 from duotrain.ring.allocator import tune_allocator
+from duotrain.ring.types import WORD_BYTES
 from duotrain.training.model import SplitModel
 from duotrain.training.silo_data import SiloData
 from duotrain.training.silo_state import SiloState
@@ -201,7 +202,7 @@ class Preflight:
         training = self._job.training
         if self._role == "silo":
             return self._prepared_bytes + 100 * training.steps
-        retained_steps = min(training.steps, 2 * training.checkpoint_interval)
+        retained_steps = min(training.steps, 2 * self._job.get_checkpoint_interval())
         payload_bytes = WORD_BYTES * self._model.silo.layout.size * retained_steps
         chain_bytes = training.steps * (500 + 4 * len(self._consortium.silos))
         return payload_bytes + 6 * self._largest_bytes + chain_bytes

@@ -18,7 +18,8 @@ from duotrain.config.consortium import Consortium, Server
 from duotrain.errors import ConfigError
 from duotrain.preflight.delays import Delay, PartyDelays, combine_parallel, combine_pipelined
 from duotrain.preflight.measurements import PartyMeasurement
-from duotrain.preflight.step_cost import WORD_BYTES, Cost, StepCost
+from duotrain.preflight.step_cost import Cost, StepCost
+from duotrain.ring.types import WORD_BYTES
 from duotrain.training.model import SplitModel
 from duotrain.training.passes import get_row_pass
 from duotrain.training.topology import assign_routes

@@ -17,7 +17,7 @@ from duotrain.mpc.plain import run_immediately
 from duotrain.mpc.server import ServerEngine
 from duotrain.mpc.tensors import DealerMasked, Masked, Secret, Shared
 from duotrain.ring.prg import Seed, Stream
-from duotrain.ring.types import Words
+from duotrain.ring.types import WORD_BYTES, Words
 from duotrain.ring.wire import FULL_RING, Ring
 from duotrain.training.model import SplitModel, Sum
 from duotrain.training.passes import get_row_pass
@@ -25,7 +25,6 @@ from duotrain.training.programs import ParameterTask, list_parameter_tasks, run_
 from duotrain.training.silo_data import Chunk
 from duotrain.training.topology import CHUNK_ROW_COUNT
 
-WORD_BYTES = 8
 _REPEAT_COUNT = 3
 
 

@@ -33,7 +33,7 @@ def get_next_kind(
         return interval is not None and step > 0 and step % interval == 0
 
     due_kinds = {
-        "checkpoint": is_due(job.training.checkpoint_interval),
+        "checkpoint": is_due(job.get_checkpoint_interval()),
         "validation": has_validation_rows and (is_last or is_due(job.validation.interval)),
         "export": is_last or is_due(job.training.export_interval),
     }
