@@ -16,6 +16,7 @@ from duotrain.commit.audit import audit_directories
 from duotrain.commit.errors import DiskFullError, SessionError
 from duotrain.commit.history import read_history
 from duotrain.commit.ledger import Ledger
+from duotrain.commit.messages import ChainPayloadRequest
 from duotrain.commit.payload_files import get_payload_path
 from duotrain.errors import HaltError, StorageError
 from ledger_pair import JOB_HASH, STORAGE_KEYS, LedgerPair, run_with_pair
@@ -266,3 +267,15 @@ async def test_a_state_directory_is_locked_against_any_process(pair):
     )
     command = [sys.executable, "-c", program, pair.directories[0]]
     assert "in use" in subprocess.run(command, capture_output=True, text=True).stderr
+
+
+@run_with_pair
+async def test_a_copy_requests_the_checkpoint_first(pair):
+    _, checkpoint, _ = await pair.commit_kinds("step", "checkpoint", "step")
+    pair.close()
+    shutil.rmtree(pair.directories[1])
+    sent = []
+    pair.should_drop = sent.append
+    await pair.restart()
+    request = next(message for message in sent if isinstance(message, ChainPayloadRequest))
+    assert request.digest == checkpoint.payload_digests["released"]

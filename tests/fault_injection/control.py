@@ -26,6 +26,8 @@ class Control:
     def __init__(self, directory: Path) -> None:
         self.directory = directory
         self.preload_path = directory / "preload.so"
+        self.checkpoint_hold_path = directory / "hold_checkpoints"
+        """While this file exists, the orchestrator does not begin to commit a checkpoint."""
         self._history_path = directory / "history.jsonl"
         self._kills_path = directory / "kills.jsonl"
         self._limit_path = directory / "step_limit"

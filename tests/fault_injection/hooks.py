@@ -175,6 +175,8 @@ class Hooks:
                 self._record_event("hold", step=record.step)
             while record.step > self._control.get_step_limit():
                 await asyncio.sleep(0.005)
+            while record.kind == "checkpoint" and self._control.checkpoint_hold_path.exists():
+                await asyncio.sleep(0.005)
             await original(ledger, record)
 
     def _hook_silo(self) -> None:

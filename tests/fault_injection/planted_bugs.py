@@ -5,6 +5,7 @@ import os
 from duotrain.commit.database import ChainDatabase
 from duotrain.commit.machine import CommitMachine
 from duotrain.commit.messages import ChainAcknowledgement
+from duotrain.nodes.silo_attempt import SiloAttempt
 from duotrain.nodes.stragglers import StragglerPolicy
 from duotrain.training.silo_state import SiloState
 from fault_injection.hooks import wrap_function
@@ -52,6 +53,14 @@ def double_step() -> None:
             original(state, released, step)
 
 
+def upload_wrong_checkpoint() -> None:
+    @wrap_function(SiloAttempt, "_get_term")
+    def get_term(original, attempt, name):
+        term = original(attempt, name)
+        term[0] += attempt.attempt.kind == "checkpoint"
+        return term
+
+
 PLANTED_BUGS = {
     plant.__name__: plant
     for plant in (
@@ -60,5 +69,6 @@ PLANTED_BUGS = {
         omit_payload_fsync,
         skip_silo,
         double_step,
+        upload_wrong_checkpoint,
     )
 }

@@ -77,7 +77,7 @@ def test_error_in_the_early_send_is_logged(tmp_path, read_logged_types):
 
     async def run_attempt():
         context.mailboxes.open().get = lambda key: asyncio.Event().wait()
-        attempt = messages.Attempt(bytes(32), "checkpoint", 1, 0, b"", [0], [], [], [])
+        attempt = messages.Attempt(bytes(32), "setup", 0, 0, [b""], [0], [], [], [])
         execution = Execution(context, attempt)
         execution._send_early("released", np.zeros(2, np.int64))
         await asyncio.sleep(0)
@@ -108,7 +108,7 @@ def test_error_of_the_helpers_second_proposal_is_logged(tmp_path, read_logged_ty
     async def run_helper():
         inbox = asyncio.Queue()
         for attempt_id in (b"1", b"2"):
-            attempt = messages.Attempt(attempt_id, "step", 1, 1, b"", [0], [], [], [])
+            attempt = messages.Attempt(attempt_id, "step", 1, 1, [b""], [0], [], [], [])
             inbox.put_nowait(messages.Propose(attempt))
         await Helper(context, inbox, mock.MagicMock()).run()
 

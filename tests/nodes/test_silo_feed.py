@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -30,7 +31,7 @@ async def start_feed(pair):
 
 
 def create_attempt(attempt_id):
-    return messages.Attempt(attempt_id, "step", 1, 1, b"", [0], [4], [], [])
+    return messages.Attempt(attempt_id, "step", 1, 1, [b""], [0], [4], [], [])
 
 
 async def receive_release(items):
@@ -75,3 +76,27 @@ async def test_silo_halts_unless_the_last_half_has_the_released_attempt_id(pair,
     }
     with pytest.raises(HaltError, match="released record 1 without its payload"):
         await receive_release([*map(halves.get, half_sources), (release, None)])
+
+
+@pytest.mark.parametrize(("applied_index", "expected_sizes"), [(0, [4, 4, 0]), (1, [0, 4, 0])])
+@run_with_pair
+async def test_only_a_silo_that_skips_steps_gets_a_checkpoints_payload(
+    pair, applied_index, expected_sizes
+):
+    await pair.commit_kinds("step", "checkpoint", "step", "checkpoint")
+    link = SiloLink(RecordingConnection(), 0, ReleaseSource(pair.ledgers[0], STORAGE_KEYS[0], 0))
+    subscription = messages.Subscribe(messages.Applied(applied_index, 0, False), 2)
+    feed = asyncio.create_task(link.feed_records(subscription))
+    await wait_until(lambda: len(link.connection.sent) == 6)
+    feed.cancel()
+    assert [len(half) for _, half in link.connection.sent[::2]] == expected_sizes
+
+
+@run_with_pair
+async def test_silos_at_the_same_record_share_one_read(pair):
+    await pair.commit_kinds("step")
+    await pair.restart()
+    ledger = mock.Mock(wraps=pair.ledgers[0])
+    source = ReleaseSource(ledger, STORAGE_KEYS[0], 0)
+    await asyncio.gather(*(source.read_release(1) for _ in range(14)))
+    assert ledger.read_payload.call_count == 1

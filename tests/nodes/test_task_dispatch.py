@@ -15,7 +15,7 @@ from duotrain.training.programs import find_tasks
 from duotrain.training.topology import assign_routes, choose_dealers
 from scale_harness import create_model, list_layers
 
-ATTEMPT = messages.Attempt(bytes(32), "step", 1, 1, b"", [0], [4], [], [])
+ATTEMPT = messages.Attempt(bytes(32), "step", 1, 1, [b""], [0], [4], [], [])
 SEED = bytes(32)
 
 

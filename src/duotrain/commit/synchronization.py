@@ -132,6 +132,8 @@ class Synchronization:
     ) -> None:
         host, store = self._host, self._store
         missing_digests = await host.call_store(store.find_missing_digests, entries_by_digest)
+        # A checkpoint is the largest payload. Requested last, it would leave connections idle.
+        missing_digests.sort(key=lambda item: entries_by_digest[item].header.kind != "checkpoint")
         unrequested_digests = iter(missing_digests)
         requested_digests: set[bytes] = set()
         for _ in missing_digests:

@@ -73,7 +73,7 @@ class ServerContext(NamedTuple):
 
 
 class Execution:
-    """Starts at once. Until its parent commits, no silo sends rows, so only the update runs."""
+    """Starts at once. No silo sends rows until the previous step commits, but the update runs."""
 
     def __init__(self, context: ServerContext, attempt: messages.Attempt) -> None:
         layout = context.silos.layout
@@ -101,7 +101,7 @@ class Execution:
             name: asyncio.get_running_loop().create_future()
             for name in PAYLOAD_NAMES.get(attempt.kind, ("released",))
         }
-        self._parent = context.executions.get(attempt.parent_attempt)
+        self._parent = context.executions.get(attempt.parent_attempts[0])
         self._state_seed: Seed
         self._halves: dict[tuple[Sum, int], asyncio.Task[Words]] = {}
         context.executions[attempt.id] = self
@@ -160,7 +160,7 @@ class Execution:
         else:
             head, record = context.ledger.head, context.ledger.get_latest("setup", "step")
             has_parent = parent is not None or (
-                head and head.attempt == self.attempt.parent_attempt
+                head and head.attempt in self.attempt.parent_attempts
             )
             if record is None or not has_parent:
                 await asyncio.Event().wait()  # The parent was aborted, so this attempt will be.
@@ -287,7 +287,7 @@ class Execution:
                     sent_bytes = 0
                     await asyncio.sleep(0)
 
-        if name == "released":
+        if name == "released" and self.attempt.kind != "checkpoint":
             self._early_sending.append(asyncio.create_task(send_to_silos()))
 
     async def _stage(self, name: PayloadName, payload: Words) -> None:

@@ -26,7 +26,10 @@ class _Message(msgspec.Struct, frozen=True, tag=True):
 
 
 class Attempt(msgspec.Struct, frozen=True):
-    """One try at the record `index`. It is valid only on top of the record of parent_attempt.
+    """One try at the record `index`. It is valid only on top of the last of parent_attempts.
+
+    It may start once the first of them has committed. There are two if its parent is a checkpoint
+    that has not committed yet, because a checkpoint changes no state.
 
     step counts the training steps up to and including this record. row_counts and debts are in
     order of silo name; debts are those before this attempt, and empty if all are zero. dealers
@@ -37,7 +40,7 @@ class Attempt(msgspec.Struct, frozen=True):
     kind: Kind
     index: int
     step: int
-    parent_attempt: bytes
+    parent_attempts: list[bytes]
     participants: list[int]
     row_counts: list[int]
     debts: list[int]
@@ -324,7 +327,8 @@ class Subscribe(_Message, frozen=True):
 
 
 class ReleasedHalf(_Message, frozen=True):
-    """Coordinator to silo, possibly before the commit. Payload: half of the masked silo sum."""
+    """Coordinator to silo, possibly before the commit. Payload: half of the masked silo sum, or
+    nothing for a checkpoint that the silo can compute."""
 
     attempt_id: bytes
 

@@ -1,7 +1,8 @@
 """The orchestrator's side of a session: it opens, retries and commits one attempt after another.
 
 While an attempt runs, its successor is announced, so that silos can send material ahead. The
-successor is dropped whenever its parent is.
+successor is dropped whenever its parent is. A checkpoint changes no state, so its successor runs
+beside it and only commits after it.
 """
 
 import asyncio
@@ -74,7 +75,8 @@ class Orchestrator:
         self._job = options.job
         self._stop_step = get_stop_step(options.job, options.stop_step)
         self._stragglers = StragglerPolicy(context, self._is_server_down)
-        self._attempts: list[OpenAttempt] = []  # The running attempt, then its successor.
+        self._attempts: list[OpenAttempt] = []  # The running attempt, then its successors.
+        self._checkpoint_seconds = 0.0  # The next step has run for this long when it begins.
         self._missing_at_helper: list[str] = []
         self._is_export_overdue = False
         self._traffic = TrafficMeter()
@@ -191,7 +193,7 @@ class Orchestrator:
             kind,
             position.record_index + 1,
             position.step + (kind == "step"),
-            position.attempt,
+            list(position.attempt_ids),
             list(row_counts),
             plan.row_counts,
             list(position.debts),
@@ -202,7 +204,20 @@ class Orchestrator:
         attempt.execution = Execution(context, accepted)
         for link in plan.links:
             link.connection.send(messages.Announce(accepted))
+        self._open_successor()
         return attempt.execution
+
+    def _open_successor(self) -> None:
+        """Keep two attempts open, not counting checkpoints."""
+        execution = self._attempts[-1].execution
+        if execution is None or sum(item.kind != "checkpoint" for item in self._attempts) >= 2:
+            return
+        spec = execution.attempt
+        if spec.kind in ("step", "checkpoint"):
+            attempt_ids = [spec.id] if spec.kind == "step" else [*spec.parent_attempts, spec.id]
+            position = Position(spec.index, spec.kind, spec.step, attempt_ids, execution.next_debts)
+            if next_kind := self._get_next_kind(position):
+                self._open_attempt(next_kind, position)
 
     async def _run_attempt(self, attempt: OpenAttempt) -> Record:
         context = self._context
@@ -213,9 +228,11 @@ class Orchestrator:
         await execution.commit_record(record)
         self._attempts.remove(attempt)
         execution.close()
+        seconds = execution.seconds_by_phase["commit"]
         if record.kind == "step":
-            self._stragglers.record_step_seconds(execution.seconds_by_phase["commit"])
+            self._stragglers.record_step_seconds(self._checkpoint_seconds + seconds)
             self._record_timing(execution)
+        self._checkpoint_seconds = seconds if record.kind == "checkpoint" else 0.0
         await context.silos.prune_if_verified()
         result: Record = record
         return result
@@ -224,11 +241,7 @@ class Orchestrator:
         context = self._context
         execution = await attempt.opening
         context.peer.send(messages.Begin(execution.attempt.id, context.ledger.head_hash))
-        if attempt.kind in ("step", "checkpoint"):
-            spec = execution.attempt
-            position = Position(spec.index, spec.kind, spec.step, spec.id, execution.next_debts)
-            if next_kind := self._get_next_kind(position):
-                self._open_attempt(next_kind, position)
+        self._open_successor()
 
         async def wait_for_silos() -> None:
             if attempt.unfinished_links:
@@ -359,4 +372,4 @@ class Orchestrator:
 def _get_position(record: Record | None) -> Position:
     if record is None:
         return Position()
-    return Position(record.index, record.kind, record.step, record.attempt, record.debts)
+    return Position(record.index, record.kind, record.step, [record.attempt], record.debts)

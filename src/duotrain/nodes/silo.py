@@ -96,7 +96,7 @@ class Silo:
         self._model = options.create_model()
         self._data = open_silo_data(settings)
         self._follower = SiloFollower(
-            self._model, heads, options.state_directory, len(options.consortium.silos)
+            self._model, heads, options.state_directory, options.consortium
         )
         self._changes = Notifier()
         self._status = SiloStatus(monitor, [server.name for server in options.consortium.servers])
@@ -291,11 +291,15 @@ class Silo:
 
         def can_prepare() -> bool:
             """Material follows the parent's activations, while the servers work on those."""
-            others = (other for other, _ in self._attempts.values())
-            return (
-                (self._has_open_tables or spec.kind == "setup")
-                and self._follower.index >= spec.index - 2
-                and all(other.has_started for other in others if other.attempt.index < spec.index)
+            record = self._follower.record
+            has_parents_started = all(
+                other.has_started
+                for other, _ in self._attempts.values()
+                if other.attempt.index < spec.index and other.attempt.kind != "checkpoint"
+            )
+            is_current = record is not None and record.step >= spec.step - 2
+            return spec.kind == "setup" or (
+                self._has_open_tables and is_current and has_parents_started
             )
 
         try:

@@ -55,7 +55,8 @@ class SiloAttempt:
             header = messages.Contribution(attempt.id, silo_index, name, 0, b"")
             sharings[name] = TermSharing(job, header, seed.derive(name), connections)
             sharings[name].send_seeds()
-        await context.changes.wait_until(lambda: context.follower.index >= attempt.index - 1)
+        start_index = attempt.index - len(attempt.parent_attempts)
+        await context.changes.wait_until(lambda: context.follower.index >= start_index)
         self._check_parent()
         if self._row_lanes:
             context.lanes.memory.weights[:] = context.follower.state.encode_weights()
@@ -101,14 +102,11 @@ class SiloAttempt:
 
     def _check_parent(self) -> None:
         attempt, parent = self.attempt, self._context.follower.record
-        expected = (
+        parent_id, *expected = (
             (b"", 0, []) if parent is None else (parent.attempt, parent.step, [*parent.debts])
         )
-        if (
-            attempt.parent_attempt,
-            attempt.step - (attempt.kind == "step"),
-            attempt.debts,
-        ) != expected:
+        actual = [attempt.step - (attempt.kind == "step"), attempt.debts]
+        if parent_id not in attempt.parent_attempts or actual != expected:
             raise HaltError(
                 f"the orchestrator's attempt at record {attempt.index} does not follow the record "
                 "before it; check the servers' state directories with `duotrain audit`"

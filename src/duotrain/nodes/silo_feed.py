@@ -28,13 +28,21 @@ class ReleaseSource:
         self._storage_key = storage_key
         self._server_index = server_index
         self._cache: dict[int, PreparedRelease] = {}
+        self._read_lock = asyncio.Lock()
 
     def get_half(self, payload: Words) -> Words:
         return payload[get_half(len(payload), self._server_index)]
 
     async def read_release(self, index: int) -> PreparedRelease:
-        if index in self._cache:
-            return self._cache[index]
+        if index not in self._cache:
+            async with self._read_lock:
+                if index not in self._cache:
+                    self._cache[index] = await self._prepare_release(index)
+                if len(self._cache) > 2 * WINDOW_RECORD_COUNT:
+                    del self._cache[next(iter(self._cache))]
+        return self._cache[index]
+
+    async def _prepare_release(self, index: int) -> PreparedRelease:
         record = state_record = self.ledger.get_record(index)
         while "state" not in state_record.payload_digests:
             state_record = self.ledger.get_record(state_record.index - 1)
@@ -42,11 +50,7 @@ class ReleaseSource:
         state_root = derive_mask_seed(self._storage_key, state_record.attempt)
         state_seed = derive_payload_seed(state_root, "state")
         half = self.get_half(await self.ledger.read_payload(record, "released"))
-        release = PreparedRelease(messages.Release(record, mask_seed.key, state_seed.key), half)
-        self._cache[index] = release
-        if len(self._cache) > 2 * WINDOW_RECORD_COUNT:
-            del self._cache[next(iter(self._cache))]
-        return release
+        return PreparedRelease(messages.Release(record, mask_seed.key, state_seed.key), half)
 
 
 class SiloLink:
@@ -89,26 +93,31 @@ class SiloLink:
         """Send the confirmed records in order, until the silo must subscribe again."""
         ledger, start_index = self._source.ledger, subscription.applied.index + 1
         try:
+            self._next_index = start_index
             if start_index < subscription.checkpoint_index:
                 for record in ledger.get_replay_records(start_index):
                     is_skipped = record.kind not in ("setup", "validation")
                     if record.index < subscription.checkpoint_index and not is_skipped:
                         await self._send_record(record.index)
-            self._next_index = max(start_index, subscription.checkpoint_index)
+                await self._send_record(subscription.checkpoint_index, is_skipping=True)
+                self._next_index = subscription.checkpoint_index + 1
             while True:
                 await self._send_record(self._next_index)
                 self._next_index += 1
         except PrunedPayloadError:
             return
 
-    async def _send_record(self, index: int) -> None:
+    async def _send_record(self, index: int, is_skipping: bool = False) -> None:
+        """A silo needs a checkpoint's payload only if it skips the steps before it."""
         ledger = self._source.ledger
         while index >= ledger.record_count or self._unacknowledged_count >= WINDOW_RECORD_COUNT:
             self._wakeup.clear()
             await self._wakeup.wait()
         release = await self._source.read_release(index)
         attempt_id = release.message.record.attempt
-        if attempt_id != self._early_attempt_id:
+        if release.message.record.kind == "checkpoint" and not is_skipping:
+            self.connection.send(messages.ReleasedHalf(attempt_id))
+        elif attempt_id != self._early_attempt_id:
             self.connection.send(messages.ReleasedHalf(attempt_id), release.half)
         self._early_attempt_id = b""
         self._unacknowledged_count += 1

@@ -7,8 +7,14 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
-from duotrain.commit.record import Record, check_mask_seeds, compute_record_hash
+from duotrain.commit.record import (
+    Record,
+    check_mask_seeds,
+    compute_payload_digest,
+    compute_record_hash,
+)
 from duotrain.commit.silo_head import SiloHeadStore
+from duotrain.config.consortium import Consortium
 from duotrain.config.job import get_job_hash
 from duotrain.errors import HaltError
 from duotrain.model_file import MODEL_FILE_NAME, RESULT_FILE_NAME
@@ -18,8 +24,8 @@ from duotrain.nodes.run_end import RunEndFile
 from duotrain.nodes.sharing import derive_payload_seed, draw_mask_sum
 from duotrain.nodes.silo_snapshots import Snapshot, SnapshotStore
 from duotrain.ring.prg import Seed
-from duotrain.ring.types import Words
-from duotrain.training.model import SplitModel
+from duotrain.ring.types import WORD_BYTES, Words
+from duotrain.training.model import SplitModel, Sum
 from duotrain.training.silo_state import SiloState
 
 VALIDATION_FILE_NAME = "validation.jsonl"
@@ -27,7 +33,7 @@ VALIDATION_FILE_NAME = "validation.jsonl"
 
 class SiloFollower:
     def __init__(
-        self, model: SplitModel, heads: SiloHeadStore, state_directory: Path, silo_count: int
+        self, model: SplitModel, heads: SiloHeadStore, state_directory: Path, consortium: Consortium
     ) -> None:
         self.state = SiloState(model)
         self.heads = heads
@@ -42,8 +48,8 @@ class SiloFollower:
         self.export_hash = self._find_final_export_hash()
         """The hash of the record whose model is in the silo's files, or empty if unknown."""
         self._setup_sum = b""
-        state_bytes = self.state.create_checkpoint().nbytes
-        self._snapshots = SnapshotStore(state_directory, state_bytes, silo_count)
+        state_bytes = WORD_BYTES * model.get_sum_sizes("checkpoint")[Sum.SILO]
+        self._snapshots = SnapshotStore(state_directory, state_bytes, consortium)
         if snapshot := self._snapshots.load_snapshot(heads.head):
             heads.resume_after(snapshot.record)
             self.record, self._setup_sum = snapshot.record, snapshot.setup_sum
@@ -86,8 +92,10 @@ class SiloFollower:
             case "step":
                 self._save_snapshot_if_due()
                 self.state.apply_step(released, record.step)
+            case "checkpoint" if record.index == self.index + 1:
+                self._verify_checkpoint(record, payload_seeds)
             case "checkpoint":
-                self._apply_checkpoint(record, released)
+                self.state.load_checkpoint(released)
             case "validation":
                 self.state.apply_validation(released, record.step)
                 self._log_validation(record, released)
@@ -110,16 +118,16 @@ class SiloFollower:
         if record.step == self._job.training.steps or self.state.has_stopped:
             self._end_file.store(messages.RunEnded(self.export_hash, record.step, is_final=True))
 
-    def _apply_checkpoint(self, record: Record, checkpoint: Words) -> None:
-        if record.index != self.index + 1:
-            self.state.load_checkpoint(checkpoint)
-        elif np.array_equal(checkpoint, self.state.create_checkpoint()):
-            self._verified_checkpoint_index = record.index
-        else:
+    def _verify_checkpoint(self, record: Record, payload_seeds: Sequence[Seed]) -> None:
+        """Compute the stored payload from this silo's state, and compare it with the record."""
+        payload = self.state.create_checkpoint()
+        payload += draw_mask_sum(self._job, payload_seeds, len(payload))
+        if compute_payload_digest(payload) != record.payload_digests["released"]:
             raise HaltError(
                 f"this silo's state differs from the checkpoint of step {record.step}; "
                 "check that all silos use the same duotrain release and warm-start file"
             )
+        self._verified_checkpoint_index = record.index
 
     def _log_validation(self, record: Record, summary: Words) -> None:
         """A replay finds its entries in the file already. A full disk only loses the entry."""

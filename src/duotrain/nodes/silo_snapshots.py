@@ -17,14 +17,15 @@ from duotrain.atomic_file import sync_path
 from duotrain.commit.files import add_checksum, read_checked_file, translate_os_errors
 from duotrain.commit.record import Record
 from duotrain.commit.silo_head import HEAD_FILE_NAME, SiloHead
+from duotrain.config.consortium import Consortium
 
 SLOT_FILE_NAMES = ("snapshot-0.v1", "snapshot-1.v1")
 MIN_STATE_BYTES = 2**16
 """A smaller state replays quickly enough."""
-MIN_INTERVAL_SECONDS = 2.0
+MIN_INTERVAL_SECONDS = 1.0
 MAX_INTERVAL_SECONDS = 30.0
-TOTAL_BYTES_PER_SECOND = 16 * 2**20
-"""The limit for all silos together, because they may share one disk with the step logs."""
+DISK_BYTES_PER_SECOND = 16 * 2**20
+"""The limit for all silos on one disk, which may also hold the step logs."""
 
 
 class Snapshot(msgspec.Struct, frozen=True, array_like=True):
@@ -35,15 +36,21 @@ class Snapshot(msgspec.Struct, frozen=True, array_like=True):
     checkpoint: bytes
 
 
+def get_snapshot_interval(state_bytes: int, consortium: Consortium) -> float:
+    """Return seconds. If the orchestrator has a loopback address, all silos share its machine."""
+    host = consortium.orchestrator.address.host
+    is_local = host in ("localhost", "::1") or host.startswith("127.")
+    writer_count = len(consortium.silos) if is_local else 1
+    return max(MIN_INTERVAL_SECONDS, writer_count * state_bytes / DISK_BYTES_PER_SECOND)
+
+
 class SnapshotStore:
     """Two files are overwritten in turn, so a torn write leaves the previous snapshot."""
 
-    def __init__(self, state_directory: Path, state_bytes: int, silo_count: int) -> None:
+    def __init__(self, state_directory: Path, state_bytes: int, consortium: Consortium) -> None:
         self._state_directory = state_directory
         self._paths = [state_directory / name for name in SLOT_FILE_NAMES]
-        self._interval_seconds = max(
-            MIN_INTERVAL_SECONDS, silo_count * state_bytes / TOTAL_BYTES_PER_SECOND
-        )
+        self._interval_seconds = get_snapshot_interval(state_bytes, consortium)
         self._is_enabled = (
             state_bytes >= MIN_STATE_BYTES and self._interval_seconds <= MAX_INTERVAL_SECONDS
         )

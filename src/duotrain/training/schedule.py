@@ -12,12 +12,15 @@ _ORDER_AFTER_STEP: tuple[Kind, ...] = ("setup", "step", "checkpoint", "validatio
 
 
 class Position(NamedTuple):
-    """The end of the chain, or where it will be if the running attempt commits."""
+    """The end of the chain, or where it will be if the open attempts commit.
+
+    attempt_ids has the last record's ID, after its parent's if it is an uncommitted checkpoint.
+    """
 
     record_index: int = -1
     kind: Kind | None = None
     step: int = 0
-    attempt: bytes = b""
+    attempt_ids: Sequence[bytes] = (b"",)
     debts: Sequence[int] = ()
 
 
