@@ -1,3 +1,5 @@
+from unittest import mock
+
 import numpy as np
 import pytest
 from hypothesis import given
@@ -107,3 +109,12 @@ def test_plans_that_single_out_a_bank_are_refused():
     deferred_counts = plan_step(stream, 1, NO_DEBTS, {3})
     with pytest.raises(HaltError, match="straggler_policy wait"):
         check_plan(create_stream(straggler_policy="wait"), 1, NO_DEBTS, deferred_counts)
+
+
+def test_neither_the_first_plan_nor_a_later_deferral_computes_many_batches():
+    stream = create_stream(steps=2000)
+    with mock.patch.object(stream, "get_stream_rows", wraps=stream.get_stream_rows) as compute_rows:
+        for step in range(700, 740):
+            plan_step(stream, step, NO_DEBTS, {0} if step == 739 else ())
+            assert compute_rows.call_count <= 34
+            compute_rows.reset_mock()

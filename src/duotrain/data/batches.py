@@ -19,6 +19,7 @@ from duotrain.ring.keyed import derive_key, permute_indexes
 from duotrain.ring.types import Words
 
 _VALIDATION_CHUNK_SIZE = 2**16
+_MAX_EXTENSION_STEP_COUNT = 16
 
 
 class BatchStream:
@@ -51,6 +52,10 @@ class BatchStream:
         """Return each silo's total of `wait_counts // 2` over these steps, inclusive."""
         totals: Words = self._totals.sum_steps(first_step, last_step)[1]
         return totals
+
+    def prepare_totals(self, first_step: int, step: int, last_step: int) -> None:
+        """Do a bounded part of the work that sums within these steps need, outward from `step`."""
+        self._totals.extend_range(first_step - 1, step, last_step)
 
     def get_rows(self, step: int, silo_index: int, debt: int, count: int) -> Words:
         """Return the global indexes of the silo's next `count` rows.
@@ -170,9 +175,20 @@ class _RunningTotals:
         self._cover_steps(first_step - 1, last_step)
         return self._totals[last_step] - self._totals[first_step - 1]
 
+    def extend_range(self, first: int, step: int, last: int) -> None:
+        if not self._first <= step <= self._last:
+            self._reset_range(step)
+        self._cover_steps(
+            max(first, self._first - _MAX_EXTENSION_STEP_COUNT),
+            min(last, self._last + _MAX_EXTENSION_STEP_COUNT),
+        )
+
+    def _reset_range(self, step: int) -> None:
+        self._totals, self._first, self._last = {step: self._zeros}, step, step
+
     def _cover_steps(self, first: int, last: int) -> None:
         if first > self._last + self._capacity // 2 or last < self._first - self._capacity // 2:
-            self._totals, self._first, self._last = {first: self._zeros}, first, first
+            self._reset_range(first)
         while self._last < last:
             self._last += 1
             self._totals[self._last] = self._totals[self._last - 1] + self._get_terms(self._last)

@@ -60,8 +60,8 @@ def _plan_repayment(stream: BatchStream, step: int, debts: Words) -> Words:
     """Return the plan for when no silo is late."""
     wait_counts = stream.get_wait_counts(step)
     if stream.job.training.straggler_policy == "defer":
-        # Keeps the stream's totals current, which would otherwise delay the retry after a pause.
-        stream.sum_wait_counts(_get_oldest_step(stream, step), _get_horizon(stream, step))
+        # Computed at once, the totals would delay the retry after a pause, or a restart.
+        stream.prepare_totals(_get_oldest_step(stream, step), step, _get_horizon(stream, step))
     if not debts.any():
         return wait_counts
     stages, _ = _get_stages(stream, step, debts)
