@@ -230,3 +230,16 @@ step has two parts. A loss scale that follows a public function of the step woul
 late. And the products probably need more than 15 bits of the server weights, which takes the plan with
 truncations or a lower `weight_limit`. Neither was built: each changes every Adam digest, so all
 fixed-point runs above would have to be repeated.
+
+### Fourth plan, committed before its runs
+
+The candidate gives weighted Adam jobs the resolution of a `gradient_scale` of 64 with the row limits
+of 1,024: see [gradient range](gradient-range.md). Other jobs keep their digests, so `adam` and
+`adam-long` are not repeated. The candidate passes if all of these hold:
+
+1. `adam-rare` passes the third plan's test on its 15 seeds.
+2. `adam-rare` passes the same test on the new seeds 31 to 45, with 2 float64 and 7 float32 runs each.
+3. `adam-long-rare` and `adam-small-rare` pass the first plan's test, with 6 fixed-point runs per seed.
+
+The first plan's test of `adam-rare` is reported too, and so are the 30 seeds together. Neither is
+judged. There is one candidate, and no seed is added afterwards.
