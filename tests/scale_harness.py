@@ -7,6 +7,7 @@ from duotrain.config.job import Job
 from duotrain.training.model import SplitModel
 
 SGD = {"type": "sgd", "lr": 0.05, "momentum": 0.9}
+HEADROOM_OPTIONS = {"optimizer": {"type": "adam"}, "loss": {"type": "bce", "pos_weight": 1000}}
 WEIGHT_PATTERNS = ("uniform", "diagonal", "first_unit", "first_input", "bias", "random")
 ROW_PATTERNS = ("uniform", "first_input", "zero", "random")
 
@@ -24,12 +25,15 @@ def create_job(
 ):
     widths = [cut_width, *(layer["out_features"] for layer in layers if "out_features" in layer)]
     column_count = 1 if has_silo_layers else cut_width
+    loss = loss or {"type": "bce"}
+    if widths[-1] > 1:
+        loss = {"type": "cross_entropy", "weight": [loss.get("pos_weight", 1)] * widths[-1]}
     content = {
         "data": {"label": "y", "numeric": [f"x{index}" for index in range(column_count)]},
         "model": {
             "silo": list_layers(cut_width) if has_silo_layers else [],
             "server": layers,
-            "loss": {"type": "cross_entropy"} if widths[-1] > 1 else loss or {"type": "bce"},
+            "loss": loss,
         },
         "training": {"batch_size": 4096, "steps": 10, "optimizer": SGD} | training_options,
         "precision": precision or {},

@@ -36,6 +36,7 @@ def create_cut(layers, index):
 DEEP_LAYERS = create_layers(12, RELU, 10, RELU, 8, RELU, 1)
 UNBIASED = {"type": "linear", "out_features": 6, "bias": False}
 THREE_CLASSES = {"server": create_layers(6, RELU, 3)}
+HEAVY_WEIGHT = {"loss": {"type": "bce", "pos_weight": 1000.0}}
 CASES = {
     **{f"cut_{index}": create_cut(DEEP_LAYERS, index) for index in range(len(DEEP_LAYERS) + 1)},
     "no_bias": create_cut(create_layers(UNBIASED, RELU, UNBIASED, RELU, 1), 2),
@@ -60,6 +61,12 @@ CASES = {
         }
     },
     "adam": {"training": {"optimizer": ADAM | {"weight_decay": 0.01}}},
+    "adam_headroom": {"model": HEAVY_WEIGHT, "training": {"optimizer": ADAM}},
+    "adam_headroom_layer_norm": {
+        "data": {"categorical": CATEGORICAL},
+        "model": HEAVY_WEIGHT | {"silo": create_layers(16, LAYER_NORM, RELU)},
+        "training": {"optimizer": ADAM},
+    },
     "adamw": {"training": {"optimizer": ADAM | {"type": "adamw", "weight_decay": 0.1}}},
     "warmup": {"training": {"schedule": {"warmup_steps": 8}}},
     "linear": {"training": {"schedule": {"type": "linear", "end_factor": 0.2}}},

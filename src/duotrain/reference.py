@@ -20,7 +20,7 @@ from duotrain.ring.types import Words
 from duotrain.training.aggregation import update_server_state
 from duotrain.training.model import SplitModel, Sum
 from duotrain.training.passes import COORDINATOR_PASSES, get_row_pass
-from duotrain.training.programs import run_parameter_program
+from duotrain.training.programs import run_parameter_program, split_update
 from duotrain.training.run_layout import RunLayout
 from duotrain.training.schedule import Kind, Position, get_next_kind, get_stop_step
 from duotrain.training.silo_data import Chunk, SiloData
@@ -58,9 +58,11 @@ class PlainAggregator:
     async def run_update(
         self, state: Words, load_gradient: Callable[[], Awaitable[Words]]
     ) -> Words:
+        row_weights = state[:1]
         if state.size:
-            state = await self._run("update", np.vstack([state, await load_gradient()]))
-        for terms in self._sum_rows(state[0]):
+            updated = await self._run("update", np.vstack([state, await load_gradient()]))
+            state, row_weights = split_update(self._model, updated)
+        for terms in self._sum_rows(row_weights.ravel()):
             for name, term in terms.items():
                 self._sums[name] += term
         return state
@@ -85,7 +87,7 @@ class CentralRun:
     """Treats the silos' files as one table, in order of silo name."""
 
     def __init__(self, job: Job, silos: Sequence[SiloData], executor: ThreadPoolExecutor) -> None:
-        self.model = SplitModel(job, allows_fusing=False)
+        self.model = SplitModel(job, prefers_fusing=False)
         self.silo_state = SiloState(self.model)
         self._stored: dict[PayloadName, Words] = {"state": self.silo_state.create_server_state()}
         self._step = 0
@@ -136,14 +138,12 @@ class CentralRun:
             chunk = self._read_chunk(silo_indexes[span], row_indexes[span])
             add_sum = functools.partial(terms.__setitem__, Sum.SILO)
             owner = row_pass.own_rows(model, weights, chunk, step, add_sum)
-            if not model.has_server_layers:
-                next(owner, None)
-                return terms
-            program = row_pass.run_rows(
-                PlainEngine(owner), model, server_weights, len(chunk.indexes)
-            )
-            if parts := run_immediately(program):
-                terms[Sum.SERVER] = np.concatenate(parts)
+            if model.has_server_layers:
+                engine = PlainEngine(owner)
+                program = row_pass.run_rows(engine, model, server_weights, len(chunk.indexes))
+                if parts := run_immediately(program):
+                    terms[Sum.SERVER] = np.concatenate(parts)
+            next(owner, None)  # Runs what the owner does after its last input.
             return terms
 
         def sum_rows(server_weights: Words) -> Iterable[dict[Sum, Words]]:

@@ -112,6 +112,16 @@ JOBS = {
         "data": {"categorical": EMBEDDED, "validation_fraction": 0.2},
         "training": {"optimizer": {"type": "adam", "lr": 0.01}, "max_grad_norm": 0.1},
     },
+    **{
+        f"{mode}_adam_headroom{'_clipping' * bool(clipping)}": {
+            "mode": mode,
+            "data": {"categorical": EMBEDDED, "validation_fraction": 0.2},
+            "model": {"loss": {"type": "bce", "pos_weight": 1000}},
+            "training": {"optimizer": {"type": "adam", "lr": 0.01}} | clipping,
+        }
+        for mode in ("secure", "plaintext")
+        for clipping in ({}, {"max_grad_norm": 1.0})
+    },
     "batch_of_one_row_without_standardization": {
         "data": {"standardize": False},
         "training": {"batch_size": 1, "optimizer": {"type": "sgd", "lr": 0.01}},

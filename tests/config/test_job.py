@@ -57,15 +57,19 @@ def test_adamw_defaults_follow_pytorch():
 @pytest.mark.parametrize(("pos_weight", "scale"), [(0.1, 1), (16, 1), (17, 2), (1000, 64)])
 def test_gradient_scale_follows_the_class_weight(pos_weight, scale):
     job = create_job(model={"loss": {"type": "bce", "pos_weight": pos_weight}})
-    assert job.get_gradient_scale() == scale
+    assert (job.get_gradient_scale(), job.get_headroom_bits()) == (scale, 0)
 
 
 @pytest.mark.parametrize("optimizer", ["adam", "adamw"])
-@pytest.mark.parametrize(("pos_weight", "scale"), [(0.1, 1), (1, 1), (17, 32), (1000, 1024)])
-def test_gradient_scale_of_adam_covers_the_whole_class_weight(optimizer, pos_weight, scale):
+@pytest.mark.parametrize(
+    ("pos_weight", "scale", "headroom_bits"),
+    [(0.1, 1, 0), (1, 1, 0), (16, 16, 0), (17, 16, 1), (256, 16, 4), (1000, 64, 4)],
+)
+def test_row_limits_of_adam_cover_the_class_weight(optimizer, pos_weight, scale, headroom_bits):
     loss = {"type": "bce", "pos_weight": pos_weight}
     job = create_job(model={"loss": loss}, training={"optimizer": {"type": optimizer}})
-    assert job.get_gradient_scale() == scale
+    assert (job.get_gradient_scale(), job.get_headroom_bits()) == (scale, headroom_bits)
+    assert scale * 2**headroom_bits >= pos_weight
 
 
 def test_either_model_part_may_be_empty():

@@ -3,13 +3,16 @@
 import numpy as np
 import pytest
 
+from duotrain.data.rows import Rows
 from duotrain.mpc.plain import PlainEngine, run_immediately
 from duotrain.ring.prg import Stream
-from duotrain.training.fused_step import train_fused_rows
+from duotrain.training.fused_step import own_fused_rows, train_fused_rows
 from duotrain.training.programs import join_outputs, list_parameter_tasks, run_parameter_program
+from duotrain.training.silo_data import Chunk
 from duotrain.training.step import train_rows
 from mpc_harness import ExtremeStream, run_on_shares
 from scale_harness import (
+    HEADROOM_OPTIONS,
     ROW_PATTERNS,
     WEIGHT_PATTERNS,
     create_activations,
@@ -27,6 +30,7 @@ MODEL_OPTIONS = [
     (30, 200, {"precision": {"weight_limit": 1, "gradient_scale": 1}, "batch_size": 64}),
     (300, 2, {"optimizer": {"type": "adam"}}),
     (200, 70, {"precision": {"gradient_scale": 64}}),
+    (200, 70, HEADROOM_OPTIONS),
 ]
 
 
@@ -74,6 +78,21 @@ def test_fused_rows_equal_the_layers_at_the_limits(model_index, weight_pattern, 
     actual_gradient = run_on_shares(fused.expand_terms, weights, terms[:-1], **sharing)
     np.testing.assert_array_equal(actual_gradient, expected_sum[:-1])
     assert ring.extend_sign(terms)[-1] == expected_sum[-1]
+
+
+def test_owner_computes_a_cut_gradient_that_exceeds_a_word(monkeypatch):
+    model, cut_gradients = create_model(2, list_layers(2, 1), **HEADROOM_OPTIONS), []
+    activations = np.array([[3000, 4000]]) << 16
+    monkeypatch.setattr(model.silo, "forward", lambda *_: (activations, None))
+    monkeypatch.setattr(model.silo, "backward", lambda _weights, _tape, gradient: gradient)
+    rows = Rows(activations, np.zeros((1, 0), np.int64), np.ones(1))
+    owner = own_fused_rows(model, None, Chunk(rows, np.arange(1)), 1, cut_gradients.append)
+    next(owner)
+    # Both derivatives are -1,024, so the fraud row is misjudged and its loss gradient is -1,000.
+    loss_gradient, _ = owner.send(np.array([[-(2**40), -(2**40), 0]]))
+    next(owner, None)
+    assert abs(loss_gradient.item()) * 2**40 > 2**64
+    np.testing.assert_allclose(cut_gradients[0], [[1_024_000] * 2], rtol=1e-6)
 
 
 def test_divided_update_equals_the_whole_update():

@@ -25,6 +25,7 @@ from duotrain.training.passes import get_row_pass
 from duotrain.training.programs import run_parameter_program
 from mpc_harness import ExtremeStream, run_on_shares
 from scale_harness import (
+    HEADROOM_OPTIONS,
     ROW_PATTERNS,
     SGD,
     WEIGHT_PATTERNS,
@@ -198,11 +199,11 @@ def draw_model(shape, generator):
     pytest.fail(f"every job with the shape {shape} is refused")
 
 
-def find_undetected_violations(shape_index, seed):
-    """Return the exceeded ranges of runs in which every guard passed. Seed 0 uses the defaults."""
+def find_undetected_violations(shape_index, seed, **job_options):
+    """Return the exceeded ranges of runs in which every guard passed. Seed 0 uses job_options."""
     generator, undetected = np.random.default_rng([shape_index, seed]), set()
     shape = SHAPES[shape_index]
-    model = draw_model(shape, generator) if seed else create_model(*shape)
+    model = draw_model(shape, generator) if seed else create_model(*shape, **job_options)
     server, batch_size = model.server, model.job.training.batch_size
     largest_weight = server.optimizer.weight_bound * 2 ** scales.get_weight_fraction_bits(model.job)
     cases = [(*patterns, batch_size) for patterns in ALIGNED_PATTERNS] + [
@@ -249,10 +250,39 @@ def test_a_value_outside_its_range_fails_a_guard(shape_index, seed):
     assert not find_undetected_violations(shape_index, seed)
 
 
+@pytest.mark.parametrize("batch_size", [7, 4096, 65536])
+@pytest.mark.parametrize("shape_index", range(1, len(SHAPES)))
+def test_a_value_outside_its_range_fails_a_guard_with_headroom(shape_index, batch_size):
+    # This gradient_scale keeps the plan without truncations at the largest batch_size too.
+    options = {"batch_size": batch_size, "precision": {"gradient_scale": 1024}}
+    assert not find_undetected_violations(shape_index, 0, **options, **HEADROOM_OPTIONS)
+
+
+def test_headroom_widens_the_row_limit_and_keeps_the_resolution():
+    plain_plan, wide_plan = (
+        create_model(
+            512, list_layers(128, 1), precision={"gradient_scale": 64}, **options
+        ).server.plan
+        for options in ({"optimizer": ADAM}, HEADROOM_OPTIONS)
+    )
+    plain_limit, wide_limit = (
+        plan.row_gradient_limit * plan.input_norm / 2**plan.loss_gradient_bits
+        for plan in (plain_plan, wide_plan)
+    )
+    assert wide_plan.loss_gradient_bits >= plain_plan.loss_gradient_bits
+    assert plain_limit < 2 * 8192 * 64
+    assert wide_limit >= 8192 * 1024
+
+
+class NarrowRelu(Relu):
+    def __init__(self, bit_count):
+        super().__init__(bit_count - 2)
+
+
 PLANTED_BUGS = {
     "gradient sum": (scales, "GRADIENT_SUM_BOUND", 1.1 * 2**61),
     "product": (scales, "PRODUCT_BOUND", 2.0**80),
-    "comparison": (scales, "Relu", lambda bit_count: Relu(bit_count - 2)),
+    "comparison": (scales, "Relu", NarrowRelu),
     "squares": (
         server_model,
         "plan_exact_norm_checks",

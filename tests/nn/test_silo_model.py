@@ -43,12 +43,17 @@ TORCH_MODELS = {
 }
 
 
-def create_job(layers, categorical="", batch_size=ROW_COUNT, gradient_scale=1):
+def create_job(layers, categorical="", batch_size=ROW_COUNT, gradient_scale=1, has_headroom=False):
+    headroom_lines = (
+        'training.optimizer.type = "adam"\nmodel.loss = { type = "bce", pos_weight = 256 }'
+    )
     return parse_job(f"""
         seed = 3
         model.silo = [{", ".join(layers)}]
         model.server = [{{ type = "linear", out_features = 1 }}]
-        training = {{ batch_size = {batch_size}, steps = 10 }}
+        training.batch_size = {batch_size}
+        training.steps = 10
+        {headroom_lines if has_headroom else ""}
         precision.gradient_scale = {gradient_scale}
         [data]
         label = "y"
@@ -73,10 +78,11 @@ def run_passes(model, weights, rows, row_indexes, cut_gradient, step=5):
     return activations, model.backward(weights, tape, cut_gradient[row_indexes])
 
 
+@pytest.mark.parametrize("has_headroom", [False, True])
 @pytest.mark.parametrize("step", [5, None])
 @pytest.mark.parametrize("name", [*MODELS, *TORCH_MODELS])
-def test_both_passes_equal_pytorch(name, step):
-    job = create_job(*(MODELS | TORCH_MODELS)[name])
+def test_both_passes_equal_pytorch(name, step, has_headroom):
+    job = create_job(*(MODELS | TORCH_MODELS)[name], has_headroom=has_headroom)
     model, rows, row_indexes = create_silo_model(job), draw_rows(job), np.arange(ROW_COUNT)
     generator = np.random.default_rng(1)
     master = model.create_initial_weights() + generator.normal(scale=0.1, size=model.layout.size)
@@ -94,13 +100,15 @@ def test_both_passes_equal_pytorch(name, step):
         expected, parameters, torch.tensor(cut_gradient), materialize_grads=True
     )
     expected_gradients = [values.detach().numpy() for values in expected_gradients]
-    assert compute_distance(gradients, dict(zip(gradients, expected_gradients, strict=True))) < 5e-5
+    distance = compute_distance(gradients, dict(zip(gradients, expected_gradients, strict=True)))
+    assert distance < (2e-4 if has_headroom else 5e-5)
 
 
 @pytest.mark.parametrize("name", MODELS)
+@pytest.mark.parametrize("has_headroom", [False, True])
 @given(owners=st.lists(st.integers(0, 3), min_size=ROW_COUNT, max_size=ROW_COUNT))
-def test_results_do_not_depend_on_the_cut(name, owners):
-    job = create_job(*MODELS[name])
+def test_results_do_not_depend_on_the_cut(name, has_headroom, owners):
+    job = create_job(*MODELS[name], has_headroom=has_headroom)
     model, rows = create_silo_model(job), draw_rows(job, scale=20.0)
     weights = model.encode_weights(model.create_initial_weights())
     cut_gradient = np.random.default_rng(2).normal(size=(ROW_COUNT, model.output_width))
@@ -151,10 +159,11 @@ def test_layer_norm_of_a_constant_row_with_a_large_mean_is_zero():
 
 
 @pytest.mark.parametrize("layers", [[LINEAR, UNBIASED, LINEAR], [LINEAR, LAYER_NORM, DROPOUT]])
+@pytest.mark.parametrize("has_headroom", [False, True])
 @given(exponents=st.tuples(st.floats(0, 9), st.floats(0, 11), st.floats(-4, 16)))
-def test_large_values_are_refused_or_correct(layers, exponents):
+def test_large_values_are_refused_or_correct(layers, has_headroom, exponents):
     weight_scale, input_scale, gradient_scale = np.exp2(exponents)
-    job = create_job(layers)
+    job = create_job(layers, has_headroom=has_headroom)
     model, rows, row_indexes = create_silo_model(job), draw_rows(job, input_scale), np.arange(48)
     master = model.create_initial_weights() * weight_scale
     cut_gradient = np.full((ROW_COUNT, 12), gradient_scale)
@@ -196,6 +205,25 @@ def test_refusal_names_the_layer_and_the_remedy(weight_scale, input_scale, gradi
         run_passes(
             model, model.encode_weights(master * weight_scale), rows, np.arange(48), cut_gradient
         )
+
+
+@pytest.mark.parametrize(("has_headroom", "limit"), [(False, 4096), (True, 65536)])
+def test_headroom_multiplies_the_limit_on_a_gradient_row(has_headroom, limit):
+    model = create_silo_model(create_job([LINEAR], batch_size=4096, has_headroom=has_headroom))
+    weights, row_indexes = model.encode_weights(model.create_initial_weights()), np.arange(1)
+    rows = Rows(np.full((1, 5), 2**16), np.zeros((1, 0), int), np.zeros(1))
+    _, gradient = run_passes(model, weights, rows, row_indexes, np.eye(1, 12) * limit)
+    assert decode_fixed(gradient, model.gradient_fraction_bits).max() == limit
+    with pytest.raises(RangeError, match=r"gradient at silo\.0"):
+        run_passes(model, weights, rows, row_indexes, np.eye(1, 12) * (limit + 1))
+
+
+def test_product_check_does_not_wrap_when_an_activation_rounds_up_to_its_limit():
+    model = create_silo_model(create_job([LINEAR], batch_size=4096, has_headroom=True))
+    rows = Rows(np.eye(1, 5, dtype=np.int64) * (2**31 - 1), np.zeros((1, 0), int), np.zeros(1))
+    weights = np.zeros(model.layout.size, np.int64)
+    with pytest.raises(RangeError, match=r"weight gradient of silo\.0"):
+        run_passes(model, weights, rows, np.arange(1), np.eye(1, 12) * 65536)
 
 
 def test_gradient_scale_removes_a_gradient_refusal():

@@ -368,21 +368,36 @@ class Job(_Spec, frozen=True, kw_only=True):
         """Return the power of two that multiplies gradient limits and divides their resolution."""
         if self.precision.gradient_scale is not None:
             return self.precision.gradient_scale
+        if isinstance(self.model.loss, MseSpec):
+            return 16
+        if isinstance(self.training.optimizer, SgdSpec):
+            return 1 << max(0, self._get_class_weight_bits() - _MAX_HEADROOM_BITS)
+        return 1 << (self._get_class_weight_bits() - self.get_headroom_bits())
+
+    def get_headroom_bits(self) -> int:
+        """Return the bits by which the limits on one row's gradient exceed `gradient_scale`.
+
+        Adam's activations keep growing, so a weighted row needs the whole class weight as range.
+        Headroom adds range without lowering the resolution. See journal/gradient-range.md.
+        """
+        if isinstance(self.training.optimizer, SgdSpec):
+            return 0
+        return min(max(0, self._get_class_weight_bits() - _SCALE_ONLY_BITS), _MAX_HEADROOM_BITS)
+
+    def _get_class_weight_bits(self) -> int:
+        """Return the least n >= 0 for which no class weight exceeds 2**n."""
         match self.model.loss:
-            case MseSpec():
-                return 16
-            case BceSpec(pos_weight=pos_weight):
-                largest_weight = pos_weight
+            case BceSpec(pos_weight=largest_weight):
+                pass
             case CrossEntropySpec(weight=weight):
                 largest_weight = max(weight or (1.0,))
             case _:
                 largest_weight = 1.0
-        # Adam's activations keep growing, so a weighted row needs the full range of an unweighted
-        # one. SGD trades 4 bits of that range for resolution. See journal/accuracy.md.
-        divisor = 16 if isinstance(self.training.optimizer, SgdSpec) else 1
-        return 1 << (math.ceil(largest_weight / divisor) - 1).bit_length()
+        return (math.ceil(largest_weight) - 1).bit_length()
 
 
+_MAX_HEADROOM_BITS = 4
+_SCALE_ONLY_BITS = 4  # Up to a gradient_scale of 16, gradients are finer than the forward pass.
 _BINARY_METRICS = ("loss", "average_precision", "roc_auc", "recall")
 _STOPPING_METRICS = {CrossEntropySpec: ("loss", "accuracy"), MseSpec: ("loss",)}
 
@@ -418,7 +433,7 @@ def get_job_hash(job: Job) -> bytes:
         weight_limit=job.get_weight_limit(), gradient_scale=job.get_gradient_scale()
     )
     job = msgspec.structs.replace(job, precision=scales)
-    return hashlib.sha256(b"duotrain job 1\n" + msgspec.json.encode(job, order="sorted")).digest()
+    return hashlib.sha256(b"duotrain job 2\n" + msgspec.json.encode(job, order="sorted")).digest()
 
 
 def _replace_warm_start(job: Job, warm_start: str) -> Job:

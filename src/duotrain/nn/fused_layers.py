@@ -6,11 +6,12 @@ gradient, let u = s @ (W * v).T and t = x.T @ (d * s). Then
     logit = x . u        cut gradient = d * u
     gradient of W = t * v        gradient of v = column sums of t * W
 
-These are the integers of the layer-by-layer pass, which the reference runs. The owner gets u and
-computes the logit and the cut gradient itself, which saves a round trip. Neither u nor t has more
-than two factors at full scale, so the rows need only `ring_bits` bits. Unless d is 0, the owner
-could compute u from the layer-by-layer pass too: it is the cut gradient divided by d, and the
-logit determines its bias element.
+These are the integers of the layer-by-layer pass, which the reference runs unless the plan requires
+fusing. The owner gets u and computes the logit and the cut gradient itself, which saves a round
+trip and lets the cut gradient exceed a word. Neither u nor t has more than two factors at full
+scale, so the rows need only `ring_bits` bits. Unless d is 0, the owner could compute u from the
+layer-by-layer pass too: it is the cut gradient divided by d, and the logit determines its bias
+element.
 """
 
 import math
@@ -89,16 +90,10 @@ class FusedLayers:
 
 
 def fuse_layers(plan: ServerPlan) -> FusedLayers | None:
-    """Return None unless the layers have this shape and the owner gets a cut gradient anyway."""
-    match plan.layers:
-        case [
-            Linear(has_bias=True, needs_input_gradient=True) as hidden,
-            Relu() as relu,
-            Linear(has_bias=True, out_features=1) as output,
-        ]:
-            weight_norm = 2.0**WEIGHT_NORM_BITS
-            u_bound = weight_norm * (get_outgoing_limit(hidden) + 2**output.unit_shift)
-            t_bound = plan.input_norm * plan.gradient_sum_limit
-            bit_counts = math.frexp(u_bound)[1] + 1, math.frexp(t_bound)[1] + 2, relu.bit_count + 1
-            return FusedLayers(hidden, relu, output, max(bit_counts))
-    return None
+    if (layers := plan.find_fusable_layers()) is None:
+        return None
+    hidden, relu, output = layers
+    u_bound = 2.0**WEIGHT_NORM_BITS * (get_outgoing_limit(hidden) + 2**output.unit_shift)
+    t_bound = plan.input_norm * plan.gradient_sum_limit
+    bit_counts = math.frexp(u_bound)[1] + 1, math.frexp(t_bound)[1] + 2, relu.bit_count + 1
+    return FusedLayers(hidden, relu, output, max(bit_counts))

@@ -33,7 +33,8 @@ LAZY_MIN_GRADIENT_BITS = 7
 TRUNCATING_INPUT_BITS = 14
 HIDDEN_NORM_LIMIT = 2.0**23
 
-# The least room for a row's loss gradient times its activation norm, at gradient_scale 1.
+# The least room for a row's loss gradient times its activation norm, at gradient_scale 1 and
+# without headroom.
 ROW_GRADIENT_ROOM = 2.0**13
 MEAN_GRADIENT_ROOM = 32.0
 
@@ -74,7 +75,8 @@ class ServerPlan:
 
     A row that its owner multiplied by `unit` gives logits times unit * 2**output_bits. A loss
     gradient times 2**loss_gradient_bits / unit gives a cut gradient with cut_gradient_bits more
-    fraction bits, and weight gradients with gradient_fraction_bits.
+    fraction bits, and weight gradients with gradient_fraction_bits. If requires_fusing is true, the
+    cut gradient may exceed a word, so only the order of fused_layers.py is valid.
     """
 
     input_norm: float
@@ -90,6 +92,18 @@ class ServerPlan:
     gradient_sum_limit: float = 0
     activation_checks: dict[Linear, NormCheck] = field(default_factory=dict)
     gradient_checks: dict[Linear, NormCheck] = field(default_factory=dict)
+    requires_fusing: bool = False
+
+    def find_fusable_layers(self) -> tuple[Linear, Relu, Linear] | None:
+        """Return None unless the layers have this shape and the owner gets a cut gradient."""
+        match self.layers:
+            case [
+                Linear(has_bias=True, needs_input_gradient=True) as hidden,
+                Relu() as relu,
+                Linear(has_bias=True, out_features=1) as output,
+            ]:
+                return hidden, relu, output
+        return None
 
 
 def get_weight_fraction_bits(job: Job) -> int:
@@ -176,6 +190,9 @@ def _plan_lazy_backward(
             element_gain = norm_gain * get_outgoing_limit(layer)
             norm_gain *= _get_matrix_norm(layer)
             row_limit = min(row_limit, PRODUCT_BOUND / element_gain)
+    if job.get_headroom_bits() and plan.find_fusable_layers():
+        # Fused layers multiply the loss gradient with a weight only after the sum over the batch.
+        plan.requires_fusing, row_limit = True, sum_limit
     _set_loss_gradient_scale(job, plan, row_limit, sum_limit, input_width)
     plan.cut_gradient_bits = plan.output_bits
     hidden_bits = plan.linears[-1].unit_shift if plan.linears else 0
@@ -209,7 +226,8 @@ def _set_loss_gradient_scale(
 ) -> None:
     """Use the finest scale at which both limits leave the room that training needs."""
     sum_room = max(MEAN_GRADIENT_ROOM, math.sqrt(2 * input_width)) * job.training.batch_size
-    steps_per_unit = min(row_limit / ROW_GRADIENT_ROOM, sum_limit / max(sum_room, 2.0**15))
+    row_room = ROW_GRADIENT_ROOM * 2 ** job.get_headroom_bits()
+    steps_per_unit = min(min(row_limit, sum_limit) / row_room, sum_limit / max(sum_room, 2.0**15))
     scale = steps_per_unit * plan.input_norm / job.get_gradient_scale()
     plan.loss_gradient_bits = math.frexp(scale)[1] - 1
     plan.gradient_sum_limit = sum_limit * GUARD_MARGIN

@@ -163,7 +163,7 @@ class ServerModel:
             )
         return words, norms.sum(keepdims=True)
 
-    def decode_cut_gradient(self, gradient: Words, unit: Words) -> Floats:
+    def decode_cut_gradient(self, gradient: Words | Floats, unit: Words) -> Floats:
         fraction_bits = self.plan.loss_gradient_bits + self.plan.cut_gradient_bits
         return np.multiply(gradient, decode_fixed(unit, fraction_bits))
 

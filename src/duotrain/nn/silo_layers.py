@@ -16,9 +16,8 @@ from duotrain.nn.silo_limits import (
     ACTIVATION_FRACTION_BITS,
     ACTIVATION_ONE,
     WEIGHT_FRACTION_BITS,
+    BackwardPlan,
     check_activations,
-    check_gradient,
-    check_gradient_products,
 )
 from duotrain.ring.fixed import decode_fixed, encode_fixed
 from duotrain.ring.kernels import get_row_maxima, round_shift
@@ -30,13 +29,14 @@ from duotrain.ring.types import Floats, Words
 class SiloTape(Tape[Words]):
     """One pass over some rows. `step` is None in evaluation.
 
-    The backward pass writes each parameter's sum over the rows into the flat `gradient`.
+    The backward pass writes each parameter's sum over the rows into the flat `gradient`. During
+    that pass, `weights` and `unit` have the scales of `plan`.
     """
 
     row_indexes: Words
     categories: Words
     step: int | None
-    batch_size: int
+    plan: BackwardPlan
     gradient: Words = field(init=False)
 
 
@@ -47,7 +47,7 @@ class SiloLayer(Protocol):
 
 @dataclass(frozen=True)
 class CheckedLinear:
-    """`Linear` with its checks. Both passes return WEIGHT_FRACTION_BITS more than they receive."""
+    """`Linear` with its checks. Both passes add the fraction bits of their weights."""
 
     linear: Linear
 
@@ -56,11 +56,12 @@ class CheckedLinear:
         return await self.linear.forward(tape, inputs)
 
     async def backward(self, tape: SiloTape, gradient: Words) -> Words:
-        linear = self.linear
-        gradient_maxima = check_gradient(linear.name, gradient)
+        linear, plan = self.linear, tape.plan
+        gradient_maxima = plan.check_gradient(linear.name, gradient)
         input_gradient = await linear.backward(tape, gradient)
-        check_gradient_products(linear.name, tape.saved.pop(), gradient_maxima, tape.batch_size)
-        parts = linear.compute_gradients(tape, tape.linear_operands.pop().inputs, gradient)
+        plan.check_products(linear.name, plan.round_operand(tape.saved.pop()), gradient_maxima)
+        inputs = plan.round_operand(tape.linear_operands.pop().inputs)
+        parts = linear.compute_gradients(tape, inputs, gradient)
         np.concatenate(parts, out=tape.gradient[linear.indexes])
         return input_gradient
 
@@ -94,7 +95,7 @@ class Dropout:
     async def backward(self, tape: SiloTape, gradient: Words) -> Words:
         if tape.step is None:
             return gradient
-        check_gradient(self.name, gradient)
+        tape.plan.check_gradient(self.name, gradient)
         return encode_fixed(gradient * tape.saved.pop(), 0)
 
 
@@ -134,17 +135,17 @@ class LayerNorm:
 
     async def backward(self, tape: SiloTape, gradient: Words) -> Words:
         normalized, inverse_stds = tape.saved.pop()
-        normalized_words = encode_fixed(normalized, ACTIVATION_FRACTION_BITS)
-        gradient_maxima = check_gradient(self.name, gradient)
-        input_maxima = get_row_maxima(normalized_words)
-        check_gradient_products(self.name, input_maxima, gradient_maxima, tape.batch_size)
+        plan = tape.plan
+        normalized_words = encode_fixed(normalized, plan.activation_bits)
+        gradient_maxima = plan.check_gradient(self.name, gradient)
+        plan.check_products(self.name, get_row_maxima(normalized_words), gradient_maxima)
         tape.gradient[self.weight_indexes] = np.einsum("ij,ij->j", gradient, normalized_words)
-        tape.gradient[self.bias_indexes] = gradient.sum(axis=0) * ACTIVATION_ONE
+        tape.gradient[self.bias_indexes] = gradient.sum(axis=0) * plan.activation_one
 
-        scaled = round_shift(gradient * tape.weights[self.weight_indexes], WEIGHT_FRACTION_BITS)
-        check_gradient(self.name, scaled)
+        scaled = round_shift(gradient * tape.weights[self.weight_indexes], plan.weight_bits)
+        plan.check_gradient(self.name, scaled)
         width = scaled.shape[1]
-        projections = _sum_row_products(scaled, normalized_words) / (width * ACTIVATION_ONE)
+        projections = _sum_row_products(scaled, normalized_words) / (width * plan.activation_one)
         input_gradient = scaled - scaled.sum(axis=1, keepdims=True) / width
         input_gradient -= normalized * projections
         input_gradient *= inverse_stds

@@ -2,9 +2,10 @@
 
 Each value is checked before it enters a product. In integer units:
 
-- An activation row has an L2 norm below 2**31, and a gradient row at most 2**32.
+- An activation row has an L2 norm below 2**31, and a gradient row at most 2**32 without
+  headroom.
 - Each row and each column of a weight matrix has an L2 norm of at most 2**30. By Cauchy-Schwarz,
-  a forward or backward product is then at most 2**62.
+  a forward or backward product is then at most 2**62, plus the rounding of `BackwardPlan`.
 - A row adds at most 2**61 / batch_size to any element of the parameter gradient.
 
 Every check reads one row, or the weights that all silos have in common. Whether a step is refused
@@ -18,7 +19,7 @@ import numpy as np
 from duotrain.config.job import Job
 from duotrain.data.rows import FEATURE_FRACTION_BITS
 from duotrain.errors import RangeError
-from duotrain.ring.kernels import get_row_maxima, get_row_norms
+from duotrain.ring.kernels import get_row_maxima, get_row_norms, round_shift
 from duotrain.ring.types import Words
 
 ACTIVATION_FRACTION_BITS = FEATURE_FRACTION_BITS
@@ -30,12 +31,6 @@ GRADIENT_REMEDY = "raise precision.gradient_scale, lower lr or apply log1p to he
 _ACTIVATION_NORM_LIMIT = 2**31 - 1
 _GRADIENT_NORM_LIMIT = 2**32
 _GRADIENT_SUM_LIMIT = 2**61
-
-
-def get_row_gradient_bits(job: Job) -> int:
-    """Return the fraction bits of the gradient rows that flow backward through the silo layers."""
-    batch_bits = (job.training.batch_size - 1).bit_length()
-    return min(24, 32 - batch_bits) - (job.get_gradient_scale().bit_length() - 1)
 
 
 def check_weights(name: str, weights: Words) -> None:
@@ -59,26 +54,48 @@ def check_activations(name: str, activations: Words) -> Words:
     return maxima
 
 
-def check_gradient(name: str, gradient: Words) -> Words:
-    """Limit the norm of each row's gradient at the layer `name`, and return the row maxima."""
-    maxima = get_row_maxima(gradient)
-    if _exceeds_norm(gradient, maxima, _GRADIENT_NORM_LIMIT):
-        raise RangeError(f"a row's gradient at {name} exceeds its limit; {GRADIENT_REMEDY}")
-    return maxima
+class BackwardPlan:
+    """The scales and the checks of the backward pass.
+
+    Its products take activations and weights with `headroom_bits` fewer fraction bits than the
+    forward pass, so a gradient row may have that many more.
+    """
+
+    def __init__(self, job: Job) -> None:
+        self._batch_size = job.training.batch_size
+        self._headroom_bits = job.get_headroom_bits()
+        batch_bits = (self._batch_size - 1).bit_length()
+        self.row_bits = min(24, 32 - batch_bits) - (job.get_gradient_scale().bit_length() - 1)
+        self.activation_bits = ACTIVATION_FRACTION_BITS - self._headroom_bits
+        self.weight_bits = WEIGHT_FRACTION_BITS - self._headroom_bits
+        self.sum_bits = self.row_bits + self.activation_bits
+        self.activation_one: int = 2**self.activation_bits
+
+    def round_operand(self, values: Words) -> Words:
+        """Convert activations or weights from the scale of the forward pass."""
+        return round_shift(values, self._headroom_bits) if self._headroom_bits else values
+
+    def check_gradient(self, name: str, gradient: Words) -> Words:
+        """Limit the norm of each row's gradient at the layer `name`, and return the row maxima."""
+        maxima = get_row_maxima(gradient)
+        if _exceeds_norm(gradient, maxima, _GRADIENT_NORM_LIMIT << self._headroom_bits):
+            raise RangeError(f"a row's gradient at {name} exceeds its limit; {GRADIENT_REMEDY}")
+        return maxima
+
+    def check_products(self, name: str, input_maxima: Words | int, gradient_maxima: Words) -> None:
+        """Limit each row's term of the gradient of a weight, and of a bias, whose input is 1.0."""
+        factors = np.maximum(input_maxima, self.activation_one)
+        if (gradient_maxima > _GRADIENT_SUM_LIMIT // self._batch_size // factors).any():
+            raise _create_sum_error(name)
+
+    def check_sum(self, name: str, magnitude: float, row_count: int) -> None:
+        """Limit a sum over `row_count` rows to their part of the batch's limit. NaN fails too."""
+        if not magnitude <= _GRADIENT_SUM_LIMIT // self._batch_size * row_count:
+            raise _create_sum_error(name)
 
 
-def check_gradient_products(
-    name: str, input_maxima: Words | int, gradient_maxima: Words, batch_size: int
-) -> None:
-    """Limit each row's term of the gradient of a weight, and of a bias, whose input is 1.0."""
-    products = np.maximum(input_maxima, ACTIVATION_ONE) * gradient_maxima
-    check_gradient_sum(name, products.max(initial=0), 1, batch_size)
-
-
-def check_gradient_sum(name: str, magnitude: float, row_count: int, batch_size: int) -> None:
-    """Limit a sum over `row_count` rows to their part of the batch's limit. NaN fails too."""
-    if not magnitude <= _GRADIENT_SUM_LIMIT // batch_size * row_count:
-        raise RangeError(f"the weight gradient of {name} exceeds its limit; {GRADIENT_REMEDY}")
+def _create_sum_error(name: str) -> RangeError:
+    return RangeError(f"the weight gradient of {name} exceeds its limit; {GRADIENT_REMEDY}")
 
 
 def _exceeds_norm(matrix: Words, row_maxima: Words, limit: int) -> bool:

@@ -29,11 +29,9 @@ from duotrain.nn.silo_limits import (
     ACTIVATION_ONE,
     WEIGHT_FRACTION_BITS,
     WEIGHT_NORM_LIMIT,
+    BackwardPlan,
     check_activations,
-    check_gradient,
-    check_gradient_products,
     check_weights,
-    get_row_gradient_bits,
 )
 from duotrain.nn.torch_model import TorchLayer, TorchModule
 from duotrain.ring.fixed import encode_fixed
@@ -49,8 +47,8 @@ class SiloModel:
 
     def __init__(self, job: Job) -> None:
         self._job = job
-        self._row_gradient_bits = get_row_gradient_bits(job)
-        self.gradient_fraction_bits = self._row_gradient_bits + ACTIVATION_FRACTION_BITS
+        self._plan = BackwardPlan(job)
+        self.gradient_fraction_bits = self._plan.sum_bits
         self.layout = ParameterLayout()
         self._encoder = InputEncoder(job.data, self.layout)
         self.output_width = self._encoder.width
@@ -63,12 +61,12 @@ class SiloModel:
             if isinstance(spec, ReluSpec):
                 self._layers.append(Relu())
                 continue
-            shift = WEIGHT_FRACTION_BITS if isinstance(spec, LinearSpec) else 0
-            self._layers.append(Rescale(pending_shift, shift))
+            is_linear = isinstance(spec, LinearSpec)
+            self._layers.append(Rescale(pending_shift, self._plan.weight_bits if is_linear else 0))
             if not self.layout.size:
                 self._first_backward_index = len(self._layers)
             self._layers.append(self._create_layer(f"silo.{index}", spec))
-            pending_shift = shift
+            pending_shift = WEIGHT_FRACTION_BITS if is_linear else 0
         self._layers.append(Rescale(pending_shift, 0))
 
     def _create_layer(
@@ -89,8 +87,7 @@ class SiloModel:
                 return LayerNorm(name, eps, *add_layer_norm_parameters(self.layout, name, width))
             case TorchSpec(out_features=out_features):
                 self.output_width = out_features
-                module = TorchModule(name, spec, width, self._job.seed, self.layout)
-                return TorchLayer(module, self._row_gradient_bits)
+                return TorchLayer(TorchModule(name, spec, width, self._job.seed, self.layout))
 
     def create_initial_weights(self) -> Floats:
         """Return the weights that the job's seed determines. A warm start replaces them."""
@@ -121,7 +118,7 @@ class SiloModel:
             row_indexes=row_indexes,
             categories=rows.categories,
             step=step,
-            batch_size=self._job.training.batch_size,
+            plan=self._plan,
         )
         return run_immediately(self._forward_layers(tape, self._encode_rows(weights, rows))), tape
 
@@ -130,15 +127,16 @@ class SiloModel:
 
         The result has `gradient_fraction_bits`. Over `batch_size` rows it is at most 2**61.
         """
-        tape.weights = weights
+        plan = self._plan
+        tape.weights, tape.unit = plan.round_operand(weights), plan.round_operand(tape.unit)
         tape.gradient = np.empty(self.layout.size, dtype=np.int64)
         if self.layout.size:
-            gradient = encode_fixed(cut_gradient, self._row_gradient_bits)
+            gradient = encode_fixed(cut_gradient, plan.row_bits)
             gradient = run_immediately(self._backward_layers(tape, gradient))
             if self._encoder.has_embeddings:
-                maxima = check_gradient("embeddings", gradient)
-                check_gradient_products("embeddings", ACTIVATION_ONE, maxima, tape.batch_size)
-                terms = gradient * ACTIVATION_ONE
+                maxima = plan.check_gradient("embeddings", gradient)
+                plan.check_products("embeddings", plan.activation_one, maxima)
+                terms = gradient * plan.activation_one
                 self._encoder.write_gradient(tape.gradient, tape.categories, terms)
         return tape.gradient
 

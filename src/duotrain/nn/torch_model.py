@@ -19,11 +19,7 @@ from duotrain.config.job import MAX_PARAMETER_COUNT, TorchSpec
 from duotrain.errors import ConfigError
 from duotrain.nn.parameters import Initializer, ParameterLayout
 from duotrain.nn.silo_layers import SiloTape
-from duotrain.nn.silo_limits import (
-    ACTIVATION_FRACTION_BITS,
-    WEIGHT_FRACTION_BITS,
-    check_gradient_sum,
-)
+from duotrain.nn.silo_limits import ACTIVATION_FRACTION_BITS, WEIGHT_FRACTION_BITS
 from duotrain.ring.fixed import decode_fixed, encode_fixed
 from duotrain.ring.keyed import derive_key, draw_row_uniforms
 from duotrain.ring.types import Floats, Words
@@ -88,7 +84,6 @@ class TorchLayer:
     """Converts between the silo model's words and the module's floats."""
 
     module: TorchModule
-    row_gradient_bits: int
 
     async def forward(self, tape: SiloTape, inputs: Words) -> Words:
         outputs, backward = self.module.forward(
@@ -101,12 +96,12 @@ class TorchLayer:
 
     async def backward(self, tape: SiloTape, gradient: Words) -> Words:
         backward: Backward = tape.saved.pop()
-        input_gradient, weight_gradient = backward(decode_fixed(gradient, self.row_gradient_bits))
-        scaled = np.ldexp(weight_gradient, self.row_gradient_bits + ACTIVATION_FRACTION_BITS)
+        input_gradient, weight_gradient = backward(decode_fixed(gradient, tape.plan.row_bits))
+        scaled = np.ldexp(weight_gradient, tape.plan.sum_bits)
         magnitude = np.abs(scaled).max(initial=0.0)
-        check_gradient_sum(self.module.name, magnitude, len(gradient), tape.batch_size)
+        tape.plan.check_sum(self.module.name, magnitude, len(gradient))
         tape.gradient[self.module.indexes] = encode_fixed(scaled, 0)
-        return encode_fixed(input_gradient, self.row_gradient_bits)
+        return encode_fixed(input_gradient, tape.plan.row_bits)
 
 
 def _create_initializer(values: Floats) -> Initializer:

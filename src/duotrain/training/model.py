@@ -23,11 +23,11 @@ class Sum(enum.IntEnum):
 class SplitModel:
     """Neither option changes a result.
 
-    worker_count sets how parameter programs divide into tasks. Without allows_fusing, the server
-    layers always run one by one, as in the reference.
+    worker_count sets how parameter programs divide into tasks. Without prefers_fusing, the
+    server layers run one by one if their plan allows it, as in the reference.
     """
 
-    def __init__(self, job: Job, worker_count: int = 1, allows_fusing: bool = True) -> None:
+    def __init__(self, job: Job, worker_count: int = 1, prefers_fusing: bool = True) -> None:
         self.worker_count = worker_count
         self.job = job
         self.silo = create_silo_model(job)
@@ -35,9 +35,8 @@ class SplitModel:
         self.server = ServerModel(job, self.silo.output_width, self.silo.layout.size > 0)
         self.has_server_layers = bool(job.model.server)
         self.server_state_shape = (self.server.optimizer.slot_count, self.server.layout.size)
-        self.fused = (
-            fuse_layers(self.server.plan) if allows_fusing and job.mode == "secure" else None
-        )
+        uses_fusing = self.server.plan.requires_fusing or (prefers_fusing and job.mode == "secure")
+        self.fused = fuse_layers(self.server.plan) if uses_fusing else None
         self.row_weight_count = self.server.layout.size * (1 if self.fused is None else 2)
         self.clipper = None
         if job.training.max_grad_norm is not None:
@@ -45,8 +44,8 @@ class SplitModel:
 
     def get_ring(self, kind: str, name: Sum = Sum.SERVER) -> Ring:
         """Return the ring of a sum. The row tasks and their weights use that of the server sum."""
-        is_fused = kind == "step" and name is Sum.SERVER
-        return Ring(self.fused.ring_bits) if is_fused and self.fused is not None else FULL_RING
+        is_narrow = kind == "step" and name is Sum.SERVER and self.job.mode == "secure"
+        return Ring(self.fused.ring_bits) if is_narrow and self.fused is not None else FULL_RING
 
     def get_row_guards(self, kind: str) -> list[Guard]:
         """Return the guards whose values end the server sum of an attempt of this kind."""
