@@ -110,6 +110,16 @@ def test_training_follows_pytorch(name, run_type, data_directory, tmp_path):
     assert compute_distance(tensors, expected) < tolerance * trained_distance
 
 
+def test_weighted_adam_with_every_layer_on_shares_follows_pytorch(data_directory, tmp_path):
+    """Some gradients are below this plan's resolution of 5e-7, and Adam normalizes them too."""
+    model = HEAVY_WEIGHT | {"silo": [], "server": DEEP_LAYERS}
+    job = create_job(tmp_path, {"model": model, "training": {"optimizer": ADAM}})
+    expected = OracleRun(job, OracleData(job, data_directory)).train_until(job.training.steps)
+    tensors, _ = train_model(CentralRun, job, data_directory, tmp_path)
+    trained_distance = compute_distance(TorchModel(job).get_tensors(), expected)
+    assert compute_distance(tensors, expected) < 2e-2 * trained_distance
+
+
 @pytest.mark.parametrize("run_type", [CentralRun, FloatRun])
 def test_warm_start_and_validation_follow_pytorch(run_type, data_directory, tmp_path):
     overrides = {"data": {"validation_fraction": 0.4, "categorical": CATEGORICAL}}

@@ -122,6 +122,15 @@ JOBS = {
         for mode in ("secure", "plaintext")
         for clipping in ({}, {"max_grad_norm": 1.0})
     },
+    "no_silo_layers_adam_headroom": {
+        "data": {"validation_fraction": 0.2},
+        "model": {
+            "silo": [],
+            "server": [create_linear(8), RELU, create_linear(4), RELU, create_linear(1)],
+            "loss": {"type": "bce", "pos_weight": 1000},
+        },
+        "training": {"optimizer": {"type": "adam", "lr": 0.01}},
+    },
     "batch_of_one_row_without_standardization": {
         "data": {"standardize": False},
         "training": {"batch_size": 1, "optimizer": {"type": "sgd", "lr": 0.01}},

@@ -156,9 +156,12 @@ class Batch(NamedTuple):
         if not (parts := run_immediately(program)):
             return True
         sums, guard_values = np.split(np.concatenate(parts) * self.copy_count, [len(weights)])
+        if model.get_sum_guards("step"):
+            guard_values = np.append(guard_values, run_program("measure_gradient_sum", sums))
         if is_unbounded:
             sums = sums if model.fused is None else run_program("expand_gradient", weights, sums)
             engine.check_range("gradient sum", sums, GRADIENT_SUM_LIMIT)
+            engine.check_range("optimizer bound", sums, int(server.plan.gradient_bound))
             guard_values = engine.check_range("guard sum", guard_values)
         values = np.concatenate([run_program("measure_weights", weights), guard_values])
         return not run_program("compare_guards", values).any()
@@ -256,6 +259,18 @@ def test_a_value_outside_its_range_fails_a_guard_with_headroom(shape_index, batc
     # This gradient_scale keeps the plan without truncations at the largest batch_size too.
     options = {"batch_size": batch_size, "precision": {"gradient_scale": 1024}}
     assert not find_undetected_violations(shape_index, 0, **options, **HEADROOM_OPTIONS)
+
+
+def test_search_detects_a_missing_guard_on_the_gradient_sum(monkeypatch):
+    monkeypatch.setattr(SplitModel, "get_sum_guards", lambda _model, _kind: [])
+    shape_index = SHAPES.index((32, list_layers(32, 32, 1)))
+    assert "optimizer bound" in find_undetected_violations(shape_index, 0, **HEADROOM_OPTIONS)
+
+
+@pytest.mark.parametrize("widths", [(128, 1), (128, 2), (512, 128, 1)])
+def test_adam_resolves_gradients_of_1e_7_with_a_class_weight_of_1000(widths):
+    server = create_model(256, list_layers(*widths), **HEADROOM_OPTIONS).server
+    assert server.optimizer.fixed_rule.resolution < 1e-7
 
 
 def test_headroom_widens_the_row_limit_and_keeps_the_resolution():

@@ -132,7 +132,7 @@ def _group_masked_messages(capture: Capture, server_name: str) -> dict[bytes | N
     groups = capture.group_by_attempt(server_name)
     for attempt_id, messages in groups.items():
         kind, _ = capture.attempts.get(attempt_id, ("unknown", 0))
-        guard_count = len(model.server.weight_guards + model.get_row_guards(kind))
+        guard_count = len(model.get_guards(kind))
         for index, message in enumerate(messages):
             is_from_coordinator = message.node == server_name and message.sender in SERVER_NAMES
             has_verdict = kind in ("step", "validation") and is_from_coordinator

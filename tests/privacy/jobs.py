@@ -33,6 +33,10 @@ JOBS: dict[str, dict[str, Any]] = {
         "model": {"silo": []},
         "training": {"optimizer": ADAM, "max_grad_norm": 0.1},
     },
+    "two_hidden_layers_weighted_adam": {
+        "model": {"server": list_layers(5, 3, 1), "loss": {"type": "bce", "pos_weight": 1000}},
+        "training": {"optimizer": ADAM},
+    },
     "no_server_layers": {
         "model": {"silo": list_layers(8, 1), "server": []},
         "training": {"max_grad_norm": 0.1},

@@ -147,7 +147,10 @@ def test_row_programs_pad_every_word(tmp_path, job_name, kind, indexes):
 
 
 @pytest.mark.parametrize("indexes", RECEIVER_AND_PRIMARY_INDEXES, ids=str)
-@pytest.mark.parametrize("job_name", ["one_hidden_layer", "no_silo_layers_adam", "clipped_sgd"])
+@pytest.mark.parametrize(
+    "job_name",
+    ["one_hidden_layer", "no_silo_layers_adam", "clipped_sgd", "two_hidden_layers_weighted_adam"],
+)
 def test_parameter_programs_pad_every_word(tmp_path, job_name, indexes):
     model = create_model(tmp_path, job_name)
     for task in list_parameter_tasks(model, "step"):

@@ -6,6 +6,7 @@ All bounds are in integer units. They follow from limits that each step checks b
 - The weights of each unit, and those that leave each input, have a limited L2 norm.
 - The L2 norms of the rows' loss gradients are limited, one by one and in their sum.
 - In a truncating plan, each hidden activation row and each hidden gradient has a limited norm.
+  With headroom, so has the gradient of all weights.
 
 A check is sound only if the checked value has not wrapped, so each one is planned from the bound
 that the earlier checks give. If all of them pass, then by induction no value has wrapped.
@@ -32,6 +33,7 @@ LAZY_INPUT_BITS = 15
 LAZY_MIN_GRADIENT_BITS = 7
 TRUNCATING_INPUT_BITS = 14
 HIDDEN_NORM_LIMIT = 2.0**23
+GRADIENT_NORM_LIMIT = 0.98 * 2.0**53  # Adam keeps the 42 bits below its bound on the gradient.
 
 # The least room for a row's loss gradient times its activation norm, at gradient_scale 1 and
 # without headroom.
@@ -75,8 +77,9 @@ class ServerPlan:
 
     A row that its owner multiplied by `unit` gives logits times unit * 2**output_bits. A loss
     gradient times 2**loss_gradient_bits / unit gives a cut gradient with cut_gradient_bits more
-    fraction bits, and weight gradients with gradient_fraction_bits. If requires_fusing is true, the
-    cut gradient may exceed a word, so only the order of fused_layers.py is valid.
+    fraction bits, and weight gradients with gradient_fraction_bits. The checks limit their batch
+    sums to gradient_bound. If requires_fusing is true, the cut gradient may exceed a word, so only
+    the order of fused_layers.py is valid.
     """
 
     input_norm: float
@@ -92,6 +95,8 @@ class ServerPlan:
     gradient_sum_limit: float = 0
     activation_checks: dict[Linear, NormCheck] = field(default_factory=dict)
     gradient_checks: dict[Linear, NormCheck] = field(default_factory=dict)
+    sum_check: NormCheck | None = None
+    gradient_bound: float = GRADIENT_SUM_BOUND * GUARD_MARGIN
     requires_fusing: bool = False
 
     def find_fusable_layers(self) -> tuple[Linear, Relu, Linear] | None:
@@ -219,6 +224,12 @@ def _plan_truncating_backward(
         batch_norm = limit
     plan.cut_gradient_bits = weight_bits
     plan.gradient_fraction_bits = plan.loss_gradient_bits
+    # The bound above would leave Adam too few fraction bits. Clipping has a lower one of its own.
+    if job.get_headroom_bits() and job.training.max_grad_norm is None:
+        # It also bounds each layer's gradient norm. The factor of 2 covers the bias input.
+        prior_bound = 2 * GRADIENT_SUM_BOUND * math.sqrt(len(plan.linears))
+        plan.sum_check = plan_norm_check(GRADIENT_NORM_LIMIT, prior_bound, plan.layout.size)
+        plan.gradient_bound = GRADIENT_NORM_LIMIT
 
 
 def _set_loss_gradient_scale(

@@ -16,8 +16,6 @@ from duotrain.mpc.engine import Engine, T
 from duotrain.nn.layers import Linear, Tape, drop_bits
 from duotrain.nn.optimizers.server import ServerOptimizer
 from duotrain.nn.scales import (
-    GRADIENT_SUM_BOUND,
-    GUARD_MARGIN,
     WEIGHT_NORM_BITS,
     NormCheck,
     get_outgoing_limit,
@@ -40,7 +38,7 @@ class Guard(NamedTuple):
 
 
 class ServerModel:
-    """Guard values are ordered as `guards`: weights, activations, then gradients."""
+    """Guard values are in this order: weights, activations, row gradients, the gradient sum."""
 
     def __init__(self, job: Job, input_width: int, needs_cut_gradient: bool) -> None:
         self.input_width = input_width
@@ -54,7 +52,7 @@ class ServerModel:
             plan.gradient_fraction_bits,
             weight_bits,
             largest_limit / 2**weight_bits,
-            GRADIENT_SUM_BOUND * GUARD_MARGIN,
+            plan.gradient_bound,
         )
         weight_bound = self.optimizer.weight_bound * 2**weight_bits + 1
         self._weight_limit = weight_limit
@@ -81,6 +79,10 @@ class ServerModel:
                 for layer, check in plan.gradient_checks.items()
             ),
         ]
+        self.sum_guards = []
+        if plan.sum_check is not None:
+            message = f"the server layers' gradient exceeds its norm limit; {GRADIENT_REMEDY}"
+            self.sum_guards.append(Guard(plan.sum_check.limit, message))
 
     def create_state(self, weights: Floats) -> Words:
         """Return the initial state. The weight guards are sound only for bounded weights."""
@@ -124,6 +126,12 @@ class ServerModel:
             for layer, check in self.plan.gradient_checks.items()
         ]
         return await tape.engine.gather(*branches)
+
+    async def measure_gradient_sum(self, engine: Engine[T], gradient_sum: T) -> T:
+        """Return the term of the sum guard for a row of elements of the gradient's batch sum."""
+        if self.plan.sum_check is None:
+            raise ValueError("measure_gradient_sum needs a plan with a sum_check")
+        return await _sum_row_squares(engine, gradient_sum, self.plan.sum_check)
 
     def get_exported_rows(self, state: Words) -> Words:
         """Return the master weights' rows. The optimizer's other rows would reveal gradients."""

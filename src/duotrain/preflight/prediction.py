@@ -244,7 +244,8 @@ class SpeedModel:
             sum_download=sum_download,
             clipping=sum(map(estimate_program, _CLIPPING_PROGRAM_NAMES), Delay()),
             opening=estimate_rounds(1) + server.estimate_download(half_sum_bytes),
-            range_checks=estimate_program("compare_guards", extra_round_count=1),
+            range_checks=estimate_program("measure_gradient_sum")
+            + estimate_program("compare_guards", extra_round_count=1),
             commit=estimate_rounds(2) + server.estimate_fsyncs(COMMIT_FSYNC_COUNT),
             release=release,
             load=combine_parallel(

@@ -76,12 +76,15 @@ async def check_ranges(
     """Raise RangeError unless the weights' and the batch's guard values are within their limits."""
     if not model.server.layout.size:
         return
-    row_guards = model.get_row_guards(kind)
-    server_sum = await aggregator.get_sum(Sum.SERVER)
-    row_values = server_sum[None, len(server_sum) - len(row_guards) :]
-    bits = await aggregator.run_program("compare_guards", np.hstack([weight_values, row_values]))
+    server_sum = (await aggregator.get_sum(Sum.SERVER))[None]
+    gradient_size = server_sum.size - len(model.get_row_guards(kind))
+    values = [weight_values, server_sum[:, gradient_size:]]
+    if model.get_sum_guards(kind):
+        terms = await aggregator.run_program("measure_gradient_sum", server_sum[:, :gradient_size])
+        values.append(terms.sum(1, keepdims=True))
+    bits = await aggregator.run_program("compare_guards", np.hstack(values))
     verdict = await aggregator.open_verdict(bits[0])
-    for guard, has_failed in zip(model.server.weight_guards + row_guards, verdict, strict=True):
+    for guard, has_failed in zip(model.get_guards(kind), verdict, strict=True):
         if has_failed:
             raise RangeError(guard.message)
 

@@ -53,6 +53,13 @@ class SplitModel:
             return []
         return self.server.forward_guards + (self.server.backward_guards if kind == "step" else [])
 
+    def get_sum_guards(self, kind: str) -> list[Guard]:
+        """Return the guards whose values are computed from the server sum's gradient."""
+        return self.server.sum_guards if kind == "step" else []
+
+    def get_guards(self, kind: str) -> list[Guard]:
+        return self.server.weight_guards + self.get_row_guards(kind) + self.get_sum_guards(kind)
+
     def get_sum_sizes(self, kind: str) -> dict[Sum, int]:
         """Return the word count of each sum that is not empty."""
         slot_count, parameter_count = self.server_state_shape

@@ -78,9 +78,10 @@ def list_parameter_tasks(model: SplitModel, kind: str) -> list[ParameterTask]:
         if model.fused is not None:
             add_divided_program("expand_gradient", 2, parameter_count, True)
     if kind in ("step", "validation"):
-        guard_count = len(model.server.weight_guards + model.get_row_guards(kind))
         add_whole_program("measure_weights", 1, parameter_count)
-        add_whole_program("compare_guards", 1, guard_count)
+        if model.get_sum_guards(kind):
+            add_divided_program("measure_gradient_sum", 1, parameter_count, False)
+        add_whole_program("compare_guards", 1, len(model.get_guards(kind)))
     return tasks
 
 
@@ -93,9 +94,11 @@ async def run_parameter_program(
         result = await _update_state(engine, model, step - (kind == "step"), operands)
     elif name == "measure_weights":
         result = (await server.measure_weights(engine, operands[0])).reshape((1, -1))
+    elif name == "measure_gradient_sum":
+        result = (await server.measure_gradient_sum(engine, operands)).reshape((1, 1))
     elif name == "compare_guards":
-        guards = server.weight_guards + model.get_row_guards(kind)
-        excesses = engine.add_constant(operands, -np.array([guard.limit for guard in guards]))
+        limits = np.array([guard.limit for guard in model.get_guards(kind)])
+        excesses = engine.add_constant(operands, -limits)
         result = await engine.is_positive(excesses, model.get_ring(kind).bit_count - 1)
     elif name == "expand_gradient" and model.fused is not None:
         gradient = await model.fused.expand_terms(engine, operands[0], operands[1])

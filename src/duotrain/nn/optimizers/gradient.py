@@ -73,8 +73,6 @@ class GradientPlan:
         # Rounding the gradient and the decay coefficient adds less than the slack.
         slack = 2**factor_bits + weight_bound
         shift = get_excess_bits(real_bound / unit, GRADIENT_LIMIT - slack)
-        if not self._is_clipped:
-            shift = max(shift, 0)
         self.unit = math.ldexp(unit, shift)
         self.bound = real_bound / self.unit + slack
         self._shift = shift + factor_bits
