@@ -60,12 +60,12 @@ The large values are single rows, so only the limits on a row need the whole cla
   gradient `d * u` had to fit a word. With fused layers the owner forms that product itself, and float64
   holds it. A row may now use the whole sum limit, which gives 5 bits: the resolution is 2**-3. The row
   limit is half of that at scale 1,024, of which 10% had been used, and the sum limit is a thirty-second.
-  The reference must fuse for these jobs. Other shapes take the plan with truncations from a class weight
-  of 64.
+  The reference must fuse for these jobs. Other shapes take the plan with truncations for a class weight
+  above 32.
 - **Silo layers.** The backward pass is linear in the activations and weights, so it can round them 4
   bits more coarsely without changing a ReLU. The gradients get those bits, and every limit stays.
 - **Plans with truncations** gained nothing at first: 16.5% against 17.5% below. Their static bound on
-  the gradient is about 2**17 times too large, and Adam keeps 42 bits below the bound, so `eps` was
+  the gradient allows a mean of 2**26, and Adam keeps 42 bits below the bound, so `eps` was
   raised to 1.5e-5. `max_grad_norm` = 1,000 gave 2.9%, which showed the cause. A norm check on the
   gradient's batch sum now lowers the bound by 8 bits. The first try gave 12%, because the optimizer
   never shifted a gradient to the left.
