@@ -60,8 +60,8 @@ The large values are single rows, so only the limits on a row need the whole cla
   gradient `d * u` had to fit a word. With fused layers the owner forms that product itself, and float64
   holds it. A row may now use the whole sum limit, which gives 5 bits: the resolution is 2**-3. The row
   limit is half of that at scale 1,024, of which 10% had been used, and the sum limit is a thirty-second.
-  The reference must fuse for these jobs. Other shapes take the plan with truncations for a class weight
-  above 32.
+  The reference must fuse for these jobs. Two layers with several outputs take the plan with
+  truncations for a class weight above 32, and fusable ones for batches above 16,384 rows.
 - **Silo layers.** The backward pass is linear in the activations and weights, so it can round them 4
   bits more coarsely without changing a ReLU. The gradients get those bits, and every limit stays.
 - **Plans with truncations** gained nothing at first: 16.5% against 17.5% below. Their static bound on

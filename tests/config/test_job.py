@@ -192,6 +192,13 @@ def test_hash_covers_the_scale_in_effect(monkeypatch, key):
     assert get_job_hash(job) != expected
 
 
+def test_hash_covers_the_headroom(monkeypatch):
+    job = parse_job(f"{JOB_TEXT}\n[precision]\ngradient_scale = 64")
+    expected, headroom_bits = get_job_hash(job), job.get_headroom_bits()
+    monkeypatch.setattr(type(job), "get_headroom_bits", lambda job: headroom_bits + 1)
+    assert get_job_hash(job) != expected
+
+
 @pytest.mark.parametrize(("buckets", "expected"), [(2, 50), (12288, 21), (2**20, 8)])
 def test_default_checkpoint_interval_bounds_the_retained_silo_sums(buckets, expected):
     text = JOB_TEXT.replace("buckets = 4096", f"buckets = {buckets}")

@@ -253,12 +253,18 @@ def test_a_value_outside_its_range_fails_a_guard(shape_index, seed):
     assert not find_undetected_violations(shape_index, seed)
 
 
-@pytest.mark.parametrize("batch_size", [7, 4096, 65536])
+@pytest.mark.parametrize("batch_size", [7, 4096, 16384, 65536])
 @pytest.mark.parametrize("shape_index", range(1, len(SHAPES)))
 def test_a_value_outside_its_range_fails_a_guard_with_headroom(shape_index, batch_size):
-    # This gradient_scale keeps the plan without truncations at the largest batch_size too.
-    options = {"batch_size": batch_size, "precision": {"gradient_scale": 1024}}
-    assert not find_undetected_violations(shape_index, 0, **options, **HEADROOM_OPTIONS)
+    assert not find_undetected_violations(shape_index, 0, batch_size=batch_size, **HEADROOM_OPTIONS)
+
+
+@pytest.mark.parametrize("batch_size", [2**exponent for exponent in range(17)])
+def test_the_sum_of_the_largest_row_norms_fits_the_ring(batch_size):
+    model = create_model(64, list_layers(16, 1), batch_size=batch_size, **HEADROOM_OPTIONS)
+    largest_sum = model.server.plan.row_gradient_limit * batch_size
+    assert model.server.plan.requires_fusing == (batch_size <= 16384)
+    assert largest_sum < 2 ** (model.get_ring("step").bit_count - 1)
 
 
 def test_search_detects_a_missing_guard_on_the_gradient_sum(monkeypatch):

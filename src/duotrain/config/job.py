@@ -371,7 +371,7 @@ class Job(_Spec, frozen=True, kw_only=True):
         if isinstance(self.model.loss, MseSpec):
             return 16
         if isinstance(self.training.optimizer, SgdSpec):
-            return 1 << max(0, self._get_class_weight_bits() - _MAX_HEADROOM_BITS)
+            return 1 << max(0, self._get_class_weight_bits() - _SGD_RESOLUTION_BITS)
         return 1 << (self._get_class_weight_bits() - self.get_headroom_bits())
 
     def get_headroom_bits(self) -> int:
@@ -396,6 +396,7 @@ class Job(_Spec, frozen=True, kw_only=True):
         return (math.ceil(largest_weight) - 1).bit_length()
 
 
+_SGD_RESOLUTION_BITS = 4  # SGD trades this much of the class weight's range for resolution.
 _MAX_HEADROOM_BITS = 4
 _SCALE_ONLY_BITS = 4  # Up to a gradient_scale of 16, gradients are finer than the forward pass.
 _BINARY_METRICS = ("loss", "average_precision", "roc_auc", "recall")
@@ -433,7 +434,8 @@ def get_job_hash(job: Job) -> bytes:
         weight_limit=job.get_weight_limit(), gradient_scale=job.get_gradient_scale()
     )
     job = msgspec.structs.replace(job, precision=scales)
-    return hashlib.sha256(b"duotrain job 2\n" + msgspec.json.encode(job, order="sorted")).digest()
+    content = msgspec.json.encode([job, job.get_headroom_bits()], order="sorted")
+    return hashlib.sha256(b"duotrain job 2\n" + content).digest()
 
 
 def _replace_warm_start(job: Job, warm_start: str) -> Job:

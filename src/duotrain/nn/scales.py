@@ -224,9 +224,9 @@ def _plan_truncating_backward(
         batch_norm = limit
     plan.cut_gradient_bits = weight_bits
     plan.gradient_fraction_bits = plan.loss_gradient_bits
-    # The bound above would leave Adam too few fraction bits. Clipping has a lower one of its own.
+    # GRADIENT_SUM_BOUND would leave Adam too few fraction bits. Clipping has a lower bound.
     if job.get_headroom_bits() and job.training.max_grad_norm is None:
-        # It also bounds each layer's gradient norm. The factor of 2 covers the bias input.
+        # GRADIENT_SUM_BOUND also holds for each layer's norm. The 2 covers the bias input.
         prior_bound = 2 * GRADIENT_SUM_BOUND * math.sqrt(len(plan.linears))
         plan.sum_check = plan_norm_check(GRADIENT_NORM_LIMIT, prior_bound, plan.layout.size)
         plan.gradient_bound = GRADIENT_NORM_LIMIT

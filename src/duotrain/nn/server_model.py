@@ -1,7 +1,7 @@
 """The server layers: their passes and range checks on any engine, and the owner's encoding.
 
 Linear and ReLU layers commute with a positive factor on a row, if its bias input takes the factor
-too. So the owner scales each row to the same norm, and a heavy tail costs no headroom.
+too. So the owner scales each row to the same norm, and a heavy tail costs no range.
 """
 
 import itertools
