@@ -19,7 +19,7 @@ import numpy as np
 from duotrain.commit.record import compute_seed_hash
 from ledger_pair import STORAGE_KEYS, LedgerPair
 
-# The "state" and "released" payload sizes and the checkpoint interval of the benchmark job.
+# The "state" and "released" payload sizes of the benchmark job.
 WORD_COUNTS = (200_000, 150_000)
 CHECKPOINT_INTERVAL = 50
 

@@ -26,8 +26,7 @@ from fault_injection.proxy import Proxy
 from fault_injection.runner import FaultRun
 
 FAULTS = ("helper-disk", "orchestrator-disk", "helper", "worker", "banks")
-CHECKPOINT_INTERVAL = 50
-FAULT_STEP_OFFSET = 46
+STEPS_PER_FAULT = 50
 SERVER_DELAY_SECONDS, SILO_DELAY_SECONDS = 0.0025, 0.01
 CONNECTION_BYTES_PER_SECOND, COORDINATOR_BYTES_PER_SECOND = 0.6e9 / 8, 1.2e9 / 8
 
@@ -121,8 +120,10 @@ def run_faults(arguments, run):
     run.start_nodes(*run.nodes)
     for name in run.silo_names if arguments.has_replicas else ():
         run.start_copy(name, replica=1)
-    for index, fault in enumerate(arguments.faults):
-        wait_for_step(run, index * CHECKPOINT_INTERVAL + FAULT_STEP_OFFSET)
+    interval = run.job.get_checkpoint_interval()
+    for number, fault in enumerate(arguments.faults, 1):
+        # The servers retain the most payloads at a checkpoint's step.
+        wait_for_step(run, number * STEPS_PER_FAULT // interval * interval)
         print(fault, json.dumps(measure_fault(run, fault)), flush=True)
     digest = run.finish()["model_digest"]
     check_digest(digest, run.workspace.compute_reference_digest(replay=True))
@@ -141,7 +142,7 @@ def main():
     for name, default in {"silos": 6, "rows": 100_000, "workers": 2, "seed": 7}.items():
         parser.add_argument(f"--{name}", type=int, default=default)
     arguments = parser.parse_args()
-    arguments.largest_share, arguments.steps = 0, CHECKPOINT_INTERVAL * len(arguments.faults) + 15
+    arguments.largest_share, arguments.steps = 0, STEPS_PER_FAULT * len(arguments.faults) + 15
     arguments.replace = [
         (f"steps = {PROFILES[arguments.profile].steps}\n", f"steps = {arguments.steps}\n"),
         ('"wait"', f'"{arguments.policy}"'),

@@ -7,13 +7,13 @@ from unittest import mock
 
 import pytest
 
-from duotrain.concurrency import run_all, run_first
+from duotrain.concurrency import Notifier, run_all, run_first
 from duotrain.net.endpoint import Endpoint
 from duotrain.net.errors import NetworkError, PeerRefused
 from duotrain.nodes import messages
 from duotrain.nodes.links import PING_TIMEOUT_SECONDS, ExclusiveLink
 from duotrain.nodes.silo_feed import ReleaseSource, SiloLink
-from duotrain.nodes.silo_registry import SiloRegistry
+from duotrain.nodes.silo_registry import MAX_FEED_DELAY_SECONDS, SiloRegistry
 from duotrain.nodes.standby_delay import MAX_DELAY_SECONDS
 from duotrain.nodes.stragglers import StragglerPolicy
 from node_harness import RecordingConnection, create_options
@@ -147,3 +147,21 @@ def test_standby_is_welcomed_at_a_commit_or_the_first_replicas_loss(tmp_path, en
 def test_helper_delays_no_replica(tmp_path):
     options = create_options(tmp_path, "helper")
     assert measure_welcome_times(options, [(0, 0, 9), (0, 1, 9)]) == [0, 0]
+
+
+@pytest.mark.parametrize("opening_time", [0.05, 5])
+def test_replay_starts_once_an_attempt_opens_or_after_a_timeout(tmp_path, opening_time):
+    async def measure_feed_time():
+        loop, ledger = asyncio.get_running_loop(), mock.Mock(record_count=0)
+        ledger.check_silo_head, ledger.get_latest = mock.AsyncMock(), lambda kind: None
+        options, source = create_options(tmp_path, "helper"), ReleaseSource(ledger, b"", 1)
+        registry, connection = SiloRegistry(options, source, Notifier()), create_replica(0)
+        subscription = messages.Subscribe(messages.Applied(-1, 0, False), 0)
+        connection.receive = mock.AsyncMock(return_value=(subscription, None))
+        loop.call_at(opening_time, registry.allow_feeds)
+        with mock.patch.object(SiloLink, "feed_records", mock.AsyncMock()):
+            await registry.serve_silo(connection)
+        return loop.time()
+
+    expected_time = min(opening_time, MAX_FEED_DELAY_SECONDS)
+    assert run_simulated(measure_feed_time()) == pytest.approx(expected_time, abs=0.01)

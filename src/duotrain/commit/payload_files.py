@@ -17,7 +17,7 @@ from duotrain.commit.record import HASH_SIZE_BYTES
 from duotrain.ring.types import Words
 
 PAYLOAD_DIRECTORY_NAME = "payloads"
-# Enough for the files that one prune frees at the default checkpoint_interval of 50.
+# Enough for the files that one prune frees at the largest default checkpoint_interval, 50.
 MAX_SPARE_COUNT = 64
 
 

@@ -105,6 +105,7 @@ class Execution:
         self._state_seed: Seed
         self._halves: dict[tuple[Sum, int], asyncio.Task[Words]] = {}
         context.executions[attempt.id] = self
+        context.silos.allow_feeds()
         if context.server_index in get_computing_servers(context.model.job):
             self._work = assign_work(context.model, layout, attempt, context.workers)
             for key in itertools.product(Sum, range(2)):

@@ -291,16 +291,12 @@ class Silo:
 
         def can_prepare() -> bool:
             """Material follows the parent's activations, while the servers work on those."""
-            record = self._follower.record
             has_parents_started = all(
                 other.has_started
                 for other, _ in self._attempts.values()
                 if other.attempt.index < spec.index and other.attempt.kind != "checkpoint"
             )
-            is_current = record is not None and record.step >= spec.step - 2
-            return spec.kind == "setup" or (
-                self._has_open_tables and is_current and has_parents_started
-            )
+            return has_parents_started and (self._has_open_tables or spec.kind == "setup")
 
         try:
             await self._changes.wait_until(can_prepare)

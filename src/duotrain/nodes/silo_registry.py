@@ -19,6 +19,8 @@ from duotrain.nodes.standby_delay import delay_standby
 from duotrain.ring.types import Words
 from duotrain.training.run_layout import RunLayout
 
+MAX_FEED_DELAY_SECONDS = 0.2
+
 
 class SiloRegistry:
     """Nothing commits until every silo's head has been checked. No silo is welcomed before that,
@@ -39,6 +41,7 @@ class SiloRegistry:
         self._changes = changes
         self._is_complete = asyncio.Event()
         self._may_welcome = asyncio.Event()
+        self._may_feed = False
         self._table_sizes: list[int] = []
         self._largest_first: list[int] = []
         self._setup_roster: tuple[RosterEntry, ...] = ()
@@ -54,6 +57,12 @@ class SiloRegistry:
         """Serve the committed records to a silo without waiting for the others."""
         self._table_sizes = list(self._ledger.get_record(0).row_counts)
         self._may_welcome.set()
+
+    def allow_feeds(self) -> None:
+        """Call when an attempt opens. Behind a replay, its announcement would delay the dealers."""
+        if not self._may_feed:
+            self._may_feed = True
+            self._changes.notify()
 
     def get_unseen_names(self) -> list[str]:
         if self._is_complete.is_set():
@@ -157,4 +166,5 @@ class SiloRegistry:
         connection.set_handler(handle_message)
         self.on_message(link, subscription)
         self._changes.notify()
+        await self._changes.wait_with_timeout(lambda: self._may_feed, MAX_FEED_DELAY_SECONDS)
         await link.feed_records(subscription)
