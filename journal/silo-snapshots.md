@@ -25,3 +25,9 @@ parent hash then ties it to the chain, and the next checkpoint is compared with 
 The separate-machine run was not repeated, and the effect on steps per minute was not measured. The
 tests show only that a restarted silo replays from its snapshot and reaches the reference's digest.
 [recovery-time.md](recovery-time.md) covers the order in which replicas catch up.
+
+## Every second on separate machines
+
+With [more frequent checkpoints](recovery-time.md#a-shorter-copy), a snapshot that is 5 s old usually precedes the newest
+checkpoint, and the silo must download that too. The limit of 16 MiB/s was divided among all silos even where each has its own
+disk. It is now divided only if the orchestrator has a loopback address, and the shortest interval is 1 s instead of 2 s.

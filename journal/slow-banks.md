@@ -207,3 +207,38 @@ With a remedy, the longest gap is up to about 3.4 step times. It exceeded 0.5 s 
 These runs had a minimum timeout of 0.12 s; in simulation, 0.08 s shortens such a gap by about 0.03 s.
 Each pause caused one retry, and the slow bank and the fault-free periods none. On one host, the standby
 replicas share the cores with the other nodes.
+
+## A bank that reaches only the orchestrator
+
+Such a bank answers every probe, so only the 6 s heartbeat timeouts found it. They do not expire together:
+in a one-way partition an idle connection still delivers one heartbeat, up to 2 s later. Each timeout aborted
+an attempt, and the fourth check measured 9.04 s against a limit of 8.9 s. A finer heartbeat tick had not been enough.
+
+| Option | Outcome |
+|---|---|
+| Give up every affected bank at the first timeout | Not built. It leaves 6.3 s plus a retry of up to 1.15 s, and nothing says which other banks are affected |
+| A shorter heartbeat timeout | Rejected: a server's pause of 3 s would close every connection |
+| Report the heartbeat monitor's silence in the Pong | Not built. The threshold must exceed the 2 s interval, and that last heartbeat restarts it: 3 to 5 s by estimate |
+| The kernel's count of unacknowledged bytes | Not built. A proxy hides it, and a bank that awaits an answer has nothing in flight |
+| **Chosen:** a probed silo pings its idle connections, and reports one without an answer as stalled | One retry, after 2.4 to 3.2 s |
+
+A paused server stalls the same connections, and that must defer no bank. So the timeout for a stall, at least 1.5 s,
+exceeds the 0.7 s in which the orchestrator learns of a silent server process. A stall that overlapped a server's
+outage never expires, because TCP's backoff can prolong it by seconds after a short partition heals. The timeout is
+also at least 3 steps, since on a slow uplink the ping queues behind uploads. No slow link was measured.
+
+Gaps between commits on the loaded machines of [recovery-time.md](recovery-time.md#a-shorter-copy), where one machine
+with two banks was cut off for 10 s. Each figure is one partition.
+
+| Job | Lost direction | Before | Retries | After | Retries |
+|---|---|---|---|---|---|
+| `benchmark`, replicas | Bank to helper | 7.88 s | 3 | 3.00 s | 1 |
+| | Helper to bank | 6.96 s | 3 | 3.19 s | 1 |
+| `fraud-team`, `defer` | Bank to helper | 8.73 s | 3 | 4.06 s | 1 |
+| | Helper to bank | 7.60 s | 4 | 4.36 s | 1 |
+
+An earlier loaded run of the new code gave 3.24, 3.13, 4.89 and 5.01 s, in that order. Its events were lost in a power loss.
+Without the load, `fraud-team` gave 3.46 and 3.41 s. In steady state the cost is at most one ping per idle connection
+and 0.5 s. It was not timed by itself.
+
+A partition before a session's first step, or during a server's outage, still takes the heartbeat timeouts.
