@@ -33,6 +33,13 @@ def test_next_step_is_computed_but_not_stored_before_the_checkpoint(tmp_path, ki
         run.finish_and_verify()
 
 
+def test_servers_prune_before_the_next_step_commits(tmp_path):
+    with start_run(create_workspace(tmp_path, (300, 100), create_job())) as run:
+        run.advance_to(INTERVAL)
+        for directory in map(run.get_state_directory, ("orchestrator", "helper")):
+            run.wait_until(lambda: read_chain(directory).prune_index, "pruning")  # noqa: B023
+
+
 def test_checkpoint_after_every_step_is_verified_and_prunes(tmp_path):
     with start_run(create_workspace(tmp_path, (300, 100), create_job(interval=1))) as run:
         run.finish_and_verify()

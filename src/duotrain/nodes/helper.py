@@ -108,7 +108,6 @@ class Helper:
         finally:
             execution.close()
         self._proposals.pop(attempt.id, None)
-        await context.silos.prune_if_verified()
 
     def _is_allowed(self, attempt: messages.Attempt) -> bool:
         """The helper withholds its share of a model that the job does not release at this step."""

@@ -220,7 +220,6 @@ class Orchestrator:
                 self._open_attempt(next_kind, position)
 
     async def _run_attempt(self, attempt: OpenAttempt) -> Record:
-        context = self._context
         outcome = await run_first(attempt.failure, self._compute_record(attempt))
         if isinstance(outcome, messages.Failure):
             raise (RangeError if outcome.is_final else AttemptFailedError)(outcome.reason)
@@ -233,7 +232,6 @@ class Orchestrator:
             self._stragglers.record_step_seconds(self._checkpoint_seconds + seconds)
             self._record_timing(execution)
         self._checkpoint_seconds = seconds if record.kind == "checkpoint" else 0.0
-        await context.silos.prune_if_verified()
         result: Record = record
         return result
 

@@ -41,6 +41,7 @@ class SiloRegistry:
         self._changes = changes
         self._is_complete = asyncio.Event()
         self._may_welcome = asyncio.Event()
+        self._has_verification = asyncio.Event()
         self._may_feed = False
         self._table_sizes: list[int] = []
         self._largest_first: list[int] = []
@@ -77,7 +78,14 @@ class SiloRegistry:
         for silo_index in self._largest_first or range(len(self.names)):
             yield from self.links[silo_index]
 
-    async def prune_if_verified(self) -> None:
+    async def prune_checkpoints(self) -> None:
+        """Run until cancelled. Each delay lengthens the time in which two intervals are kept."""
+        while True:
+            await self._has_verification.wait()
+            self._has_verification.clear()
+            await self._prune_if_verified()
+
+    async def _prune_if_verified(self) -> None:
         """Prune up to the newest checkpoint that two silos have compared with their own state."""
         verified = sorted(
             max((link.applied.verified_checkpoint_index for link in links), default=0)
@@ -141,6 +149,8 @@ class SiloRegistry:
         def handle_message(message: Any, payload: Words) -> None:
             if type(message) is messages.Applied:
                 link.record_applied(message)
+                if message.verified_checkpoint_index > self._ledger.prune_index:
+                    self._has_verification.set()
             elif type(message) is messages.Ping:
                 connection.send(messages.Pong())
                 return
