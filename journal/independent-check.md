@@ -277,6 +277,10 @@ The third check measured at most 1.24 s and 1.74 s for emptied directories with 
 separates steal time from the shorter heartbeat tick as the cause. Each chosen machine again lost under 1% in
 the test before the runs, and 3% to 48% during them.
 
+Findings 17 and 19 led to the changes in [slow-banks.md](slow-banks.md#a-bank-that-reaches-only-the-orchestrator) and
+[recovery-time.md](recovery-time.md#a-shorter-copy). The default `checkpoint_interval` now depends on the job, so `records`
+computes it from the documented rule instead of assuming 50. The author of the product change wrote that, and it awaits a review.
+
 ### Review of the change to the heartbeat tests
 
 The tick went from 1 s to 0.25 s. The edited tests are as strict in seconds: 30 s of idleness, and a pause of 3 s

@@ -69,3 +69,70 @@ An empty orchestrator took 1.32 s in one run.
 - The overlapping failure was not reproduced. A second fault 1.2 s after the first recovery costs a detection
   and another step, so the limit holds only if the first step commits before it. The shorter backoff makes that
   more likely, and does not ensure it.
+
+## A shorter copy
+
+The fourth [promise check](independent-check.md) measured 2.2 to 2.9 s for an empty coordinator. The figures below are from
+the checker's deployment: 12 virtual machines of 4 cores per job, with round trips of 5 and 20 ms. *Loaded* means that a
+real-time process took 25% of every core in bursts of 5 ms, beside up to 13% of real steal time on the coordinators' machines.
+That gives the old code 2.20 to 2.87 s for `fraud-team`, like the check.
+
+A trace of an unloaded copy of 96 MB showed 0.86 s on the network, with the store busy for 30% of that time. Plain TCP needed
+0.33 to 0.58 s for 26 MB on the loaded machines, with 1, 2 or 4 connections. A fixed receive buffer and a minimum
+retransmission timeout of 50 ms changed nothing. So the link is the limit, and only fewer bytes help.
+
+| Option | Outcome |
+|---|---|
+| Omit the server state of older records | Already so. The bytes are the summed silo gradients |
+| Overlap the copy with its hashes and fsyncs | Already so |
+| Compute the first attempt during the copy | Rejected again: the server would welcome silos and accept an attempt before it has caught up. It would hide about 0.3 s, by estimate |
+| A shorter interval, with checkpoints as they were | Rejected by estimate: each cost 0.26 to 0.53 s in `fraud-team`, so 5% to 13% at an interval of 8 |
+| **A checkpoint runs beside the next step, and silos verify it by digest** | A checkpoint adds about 0.07 s to `fraud-team` and 0.03 s to `benchmark`, against 0.3 and 0.25 s (rough medians). The two changes were not timed separately |
+| **A default interval that keeps 16 MiB of sums**: 14 steps for `benchmark`, 8 for `fraud-team` | The loaded copy ends after 0.4 to 0.8 s, and once 1.08 s, instead of 1.2 to 1.5 s |
+| An interval of 4 for `fraud-team` | Rejected: 1.55 to 1.95 s against 1.65 to 2.01 s, in six restarts each. The 6 MB checkpoint stays, and more restarts begin with one |
+| No prefetch for the second step until the first has its rows | Wrong guess. Medians of 1.03 s with it and 1.005 s without, in 50 alternating restarts, and the second step took 0.77 s instead of 0.61 s |
+| Two update tasks per worker for Adam | Not kept: 1.21 against 1.25 s, as medians of 10 restarts. Its median step was 0.71 against 0.79 s in that one pair of runs, which may be noise |
+
+Traces of the first step showed smaller delays:
+
+| Cause | Change | Gain by itself |
+|---|---|---|
+| Each of 14 silos caused its own read of one payload, ahead of the update's state | One read | 0.12 s of reads in the traces. None visible in the total |
+| The checkpoint was copied last, on one connection | It goes first | 0.08 to 0.15 s of tail in the traces. Not timed |
+| The first plan under `defer` computed the row counts of 600 steps | At most 32 steps per plan, unless there are debts | 0.04 to 0.07 s in the traces |
+| A snapshot could be 5 s old | [Every second](silo-snapshots.md#every-second-on-separate-machines) | With the first two rows, a power loss of all machines took 1.48 to 1.71 s unloaded, against 1.51 to 2.02 s |
+| The first announcement queued behind the replay, and dealers waited until they had nearly caught up | Replays wait up to 0.2 s for the first attempt, and material needs no record | A power loss of all machines took 1.55 to 1.79 s loaded, against 1.74 to 2.00 s |
+| Pruning waited for the next commit | It follows the second silo's verification at once | Restarts just after a checkpoint copied 4 payloads instead of 13 in 2 of 4 cases for `fraud-team`, and in 0 of 4 for `benchmark`. The worst case is the same |
+
+### Results
+
+Seconds from ready to commit. The old code was emptied 46 steps after a checkpoint, and the new code at the end of an
+interval, where its copy is largest. The new ranges include the last few intermediate versions.
+
+| Restart | `benchmark`, before | After | `fraud-team`, before | After |
+|---|---|---|---|---|
+| Empty coordinator | Not measured | 0.56 to 1.10 (8) | 1.79, 2.01 | 1.26 to 1.73 (8) |
+| The same, loaded | 1.44 to 1.61 (4) | 0.87 to 1.35 (24) | 2.20, 2.39, 2.87 | 1.35 to **2.21** (26), median 1.69 |
+| All machines, loaded | 1.30 to 1.39 (3) | 0.82 to 1.34 (6) | 1.84 to 1.93 (3) | 1.55 to 1.79 (6) |
+
+**The aim of 1.3 s is missed for `fraud-team`, and 3 of its 26 loaded restarts exceed 2 s**: 2.03, 2.06 and 2.21 s. A restart
+that copies nothing takes 1.07 to 1.35 s there, with a median step of 0.72 to 0.79 s. About half of that is Adam's update with
+its 31 MB of material, so the next gain must come from a cheaper update.
+
+Steps per minute, old and new code alternately, without the load:
+
+| Job | Set-up | Before | After |
+|---|---|---|---|
+| `benchmark` | `main_job.py local`, 8 cores, 250 steps | 376, 394, 292, 311 | 375, 418, 308, 318 |
+| `fraud-team` | The same, 100 steps | 188, 190, 190, 175 | 181, 189, 184, 190 |
+| `benchmark` | Separate machines, 53 s | 152, 195, 165 | 155, 186, 168 |
+| `fraud-team` | The same | 111, 66, 86 | 106, 73, 88 |
+
+The differences are within the noise, which would hide a cost of about 3%. The digests of the `main_job.py` runs were correct,
+and the others stopped before a model existed. Earlier pairs on 10 cores of a host at a load average of 29 favoured the old
+code: 382, 375 and 308 against 378, 366 and 217 for `benchmark`, and 200 and 173 against 164 and 162 for `fraud-team`.
+
+The author of these changes also ran the checker once per job, with 760 and 420 steps and 22 faults, before the change to pruning. Both runs passed all 21
+checks. The worst restarts took 0.81 and 1.66 s, and the worst failovers in a one-way partition 3.23 and 4.87 s. A server
+machine's healed partition took up to 1.65 and 2.17 s to resume, which no check limits. In the fourth check, about 0.9 s of such a
+time passed before the coordinators reconnected. That is unchanged.
