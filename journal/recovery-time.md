@@ -137,5 +137,7 @@ checks. The worst restarts took 0.81 and 1.66 s, and the worst failovers in a on
 machine's healed partition took up to 1.65 and 2.17 s to resume, which no check limits. In the fourth check, about 0.9 s of such a
 time passed before the coordinators reconnected. That is unchanged.
 
-One run of the cluster tests exposed an unrelated race, which is open. A helper that was killed while it closed its database left
+One run of the cluster tests exposed an unrelated race. A helper that was killed while it closed its database left
 `chain.sqlite-journal`, and the read-only `read_history` then failed with SQLite's "attempt to write a readonly database".
+Changing `journal_mode` is a transaction with a rollback journal, at both open and close, and only a writer can roll one back. The
+reader now rolls back a temporary copy. No record was at risk.

@@ -196,6 +196,23 @@ async def test_a_wrong_key_with_an_empty_disk_stops_only_that_server(pair):
     assert read_history(pair.directories[1]).entries == []
 
 
+@run_with_pair
+async def test_history_is_readable_after_a_kill_that_leaves_a_rollback_journal(pair):
+    await pair.commit_kinds("step", "step")
+    pair.close()
+    directory, killed_directory = pair.directories[0], pair.directories[0].with_name("killed")
+    expected = read_history(directory)
+    with closing(sqlite3.connect(directory / "chain.sqlite")) as connection:
+        # The small cache makes SQLite write to the database before the transaction commits.
+        connection.execute("PRAGMA cache_size = 1")
+        connection.execute("UPDATE records SET record = zeroblob(100000)")
+        shutil.copytree(directory, killed_directory)
+    contents = {path: path.read_bytes() for path in killed_directory.glob("chain.sqlite*")}
+    assert killed_directory / "chain.sqlite-journal" in contents
+    assert read_history(killed_directory) == expected
+    assert {path: path.read_bytes() for path in killed_directory.glob("chain.sqlite*")} == contents
+
+
 @pytest.mark.parametrize("step_count", [0, 2])
 @run_with_pair
 async def test_another_runs_directory_halts_without_loss(pair, step_count):

@@ -1,6 +1,8 @@
 """The chain on disk: an SQLite database in write-ahead-log mode with synchronous=FULL."""
 
+import shutil
 import sqlite3
+import tempfile
 from collections.abc import Iterator, Sequence
 from contextlib import closing, contextmanager, suppress
 from pathlib import Path
@@ -93,11 +95,22 @@ def read_chain(state_directory: Path) -> StoredChain:
             f"{state_directory} has no {DATABASE_FILE_NAME}; "
             "name the state directory of the orchestrator or the helper."
         )
-    uri = f"{path.resolve().as_uri()}?mode=ro"
-    with (
-        _translate_errors(path),
-        closing(sqlite3.connect(uri, uri=True, isolation_level=None)) as connection,
-    ):
+    with _translate_errors(path):
+        try:
+            return _read_file(path, "ro")
+        except sqlite3.OperationalError as error:
+            if error.sqlite_errorcode != sqlite3.SQLITE_READONLY_ROLLBACK:
+                raise
+        # A kill during a change of journal_mode leaves a journal that only a writer can roll back.
+        with tempfile.TemporaryDirectory() as directory:
+            for suffix in ("", "-journal"):
+                shutil.copyfile(f"{path}{suffix}", Path(directory, f"{path.name}{suffix}"))
+            return _read_file(Path(directory, path.name), "rw")
+
+
+def _read_file(path: Path, mode: str) -> StoredChain:
+    uri = f"{path.resolve().as_uri()}?mode={mode}"
+    with closing(sqlite3.connect(uri, uri=True, isolation_level=None)) as connection:
         return _select_chain(connection) if _has_schema(connection, path) else StoredChain([], 0, 0)
 
 
