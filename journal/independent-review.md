@@ -186,3 +186,68 @@ None is weaker. The one raised limit is the size of `finished.v1`, by the 32 byt
 
 `tests/net/fuzz_decoders.py` at 2e446b5, with atheris 3.0 on one core: 937,894 inputs in 181 s from
 48 seed frames, with no failure. No frame or message changed after that commit.
+
+## Third review: headroom, concurrent checkpoints and stalled connections
+
+A model that wrote none of the code read every change from 9acdb40 to e427469, in `src/`, the tests,
+the checker and the docs. It did not check the Adam results or any measured time, and it ran no test
+that needs PyTorch. It found no wrong result, lost step, partial batch, reused mask or leak to a server.
+
+### Findings
+
+| Finding | Fix |
+|---|---|
+| Commit efe9fad tracked a `.venv` link, because `.venv/` ignores only directories. Checking it out replaced an existing environment | Removed, and links are ignored (9eacd75) |
+| The job hash omitted the headroom. With an explicit `gradient_scale`, another default kept the hash and moved the silo sum from 26 to 27 fraction bits | The hash covers it (c98ad2b) |
+| The overflow search claimed to fuse at batch 65,536, where the plan truncates. The largest fused batch, 16,384, was not searched | It is searched, and a test bounds the guard's sum (c98ad2b) |
+| The threat model omitted that a server and the dealer of the new norm check learn a slice of an aborted attempt's gradient | Added (c98ad2b) |
+| The documented limit on the gradient's norm was 8 times too high at `weight_limit` 4,096 | It is now stated as an upper bound (c98ad2b) |
+| One lock covers all of a coordinator's reads for silos, so the newest release waits for another silo's replay. Shown with a blocked read, and not timed | One lock per record |
+| An aborted checkpoint discards a final range failure of the step beside it, so that step is retried. Nothing out of range commits. From reading, not reproduced | A final failure also ends the checkpoint |
+| The threat model does not say that the orchestrator learns whether a bank's other connections are stalled | Added |
+
+### Found sound
+
+- **Digests.** 50 small jobs without headroom have the same reference digest at 9acdb40 and 8aa0ccf.
+  They cover three optimizers, five models and clipping. All 10 with headroom differ. A run directory
+  of 9acdb40 is refused.
+- **Silo layers.** Rounded weights raise a backward product above 2^62 by at most a factor of
+  1 + 2^-21, which the word and its rounding hold. Rounding and checks stay per row or per weight, so
+  the division into silos cannot matter. The `torch` layer still checks a chunk's sum.
+- **The narrow ring.** In 2,916 plans, the guard's sum stays 2 bits below the ring's limit: at most
+  2^40 against 2^42. The margin was 8 bits without headroom.
+- **The norm check.** Cauchy-Schwarz bounds each layer's gradient norm by sqrt(2) * 2^61, within the
+  check's prior bound. Without clipping, the optimizer shifts left only in plans that have this check.
+- **The narrower sum limit.** The accuracy runs with class weights have only 0.02% fraud, so three
+  reference runs with Adam used more. None was refused. The last two were stopped for time.
+
+  | Server layers | Fraud | `pos_weight` | Batch | Steps | Largest part of the limit used |
+  |---|---|---|---|---|---|
+  | 32-16-1 | 0.2% | 500 | 4,096 | 30,000 | 0.5% |
+  | 512-128-1 | 0.2% | 500 | 4,096 | 6,000 | 0.6% |
+  | 512-128-1 | 1% | 100 | 1,024 | 21,500 | 1.0% |
+
+- **Checkpoints.** The next step commits only on the checkpoint's hash, and is dropped with it. Each
+  server computes a payload's digest when it stores it, so a matching digest verifies the stored
+  bytes. Pruning still needs two silos. A silo that skips steps always gets the payload.
+- **Faults.** Six runs of real processes with weighted Adam gave the reference's result and a clean
+  audit. Four had a checkpoint every 1 or 2 steps and 14 random faults each: kills, pauses and emptied
+  silos. Two killed every node five times and emptied one silo or server each time.
+- **New fields.** `parent_attempts` and `is_stalled` hold no protected value, and the protocol version
+  is 3. No stored format changed.
+
+### Changes to tests
+
+None is weaker. The commit simulation does not model a step beside a checkpoint, so only tests with
+real processes cover it.
+
+| Change | Verdict |
+|---|---|
+| Privacy checks: the verdict's size includes the new guard | As strict: equal for the earlier jobs |
+| Overflow search: a bound for the optimizer, and the planted ReLU is a subclass | Stricter, and as strict |
+| Silo layers: a tolerance of 2e-4 with headroom | An addition. The earlier cases keep 5e-5 |
+| Simulation and silo head: `has_current_weights` is gone | As strict: the model tracks the step, and the test applies the next record |
+| Pause simulation: partitions and a silent server | Additions. Without them, the model is unchanged |
+| Stragglers: no heartbeat timeout. Hooks: a held checkpoint | Only the new tests enable them |
+| Early send: the attempt is a setup | As strict: a checkpoint is no longer sent early |
+| Checker: the default checkpoint interval | As strict. Its own formula gives the product's value for the three synthetic profiles |

@@ -21,7 +21,7 @@ def test_connection_is_stalled_from_an_unanswered_ping_until_any_message(answer)
 
         async def check_after(seconds):
             await asyncio.sleep(seconds)
-            return probe.check_stall(), len(connection.sent)
+            return probe.poll_stall(), len(connection.sent)
 
         assert await check_after(PING_AFTER_SECONDS - MARGIN_SECONDS) == (False, 0)
         assert await check_after(60) == (False, 1)  # An idle connection is not stalled.

@@ -7,6 +7,7 @@ from unittest import mock
 import numpy as np
 import pytest
 
+from duotrain.concurrency import run_first
 from duotrain.errors import HaltError
 from duotrain.nodes import messages
 from duotrain.nodes.mailbox import Mailbox
@@ -100,3 +101,18 @@ async def test_silos_at_the_same_record_share_one_read(pair):
     source = ReleaseSource(ledger, STORAGE_KEYS[0], 0)
     await asyncio.gather(*(source.read_release(1) for _ in range(14)))
     assert ledger.read_payload.call_count == 1
+
+
+@run_with_pair
+async def test_newest_release_does_not_wait_for_a_replay(pair):
+    await pair.commit_kinds("step", "step")
+
+    async def read_payload(record, name):
+        if record.index == 1:
+            await asyncio.Event().wait()
+        return await pair.ledgers[0].read_payload(record, name)
+
+    ledger = mock.Mock(wraps=pair.ledgers[0], read_payload=read_payload)
+    source = ReleaseSource(ledger, STORAGE_KEYS[0], 0)
+    release = await run_first(source.read_release(1), source.read_release(2))
+    assert release.message.record.index == 2

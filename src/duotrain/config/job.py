@@ -24,8 +24,8 @@ MAX_PARAMETER_COUNT = 2**24
 MAX_BATCH_SIZE = 65536
 MAX_STEP_COUNT = 10**8
 MAX_CLASS_WEIGHT = 10_000
-RETAINED_WORD_COUNT = 2**21
-MIN_DEFAULT_INTERVAL, MAX_DEFAULT_INTERVAL = 8, 50
+CHECKPOINT_RETAINED_WORD_COUNT = 2**21
+MIN_DEFAULT_CHECKPOINT_INTERVAL, MAX_DEFAULT_CHECKPOINT_INTERVAL = 8, 50
 
 Name = Annotated[str, Meta(min_length=1, max_length=256)]
 Width = Annotated[int, Meta(ge=1, le=MAX_WIDTH)]
@@ -336,8 +336,12 @@ class Job(_Spec, frozen=True, kw_only=True):
 
     def get_checkpoint_interval(self) -> int:
         """The default bounds the summed silo gradients that an empty server has to copy."""
-        step_count = RETAINED_WORD_COUNT // max(1, self._count_parameters(self.model.silo))
-        default = min(max(step_count, MIN_DEFAULT_INTERVAL), MAX_DEFAULT_INTERVAL)
+        step_count = CHECKPOINT_RETAINED_WORD_COUNT // max(
+            1, self._count_parameters(self.model.silo)
+        )
+        default = min(
+            max(step_count, MIN_DEFAULT_CHECKPOINT_INTERVAL), MAX_DEFAULT_CHECKPOINT_INTERVAL
+        )
         return self.training.checkpoint_interval or default
 
     def _count_parameters(self, layers: Iterable[LayerSpec]) -> int:

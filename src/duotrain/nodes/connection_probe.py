@@ -25,7 +25,7 @@ class ConnectionProbe:
         self._ping_time: float | None = None
         connection.set_handler(self._handle_message)
 
-    def check_stall(self) -> bool:
+    def poll_stall(self) -> bool:
         """Ping an idle connection. Return whether no message has followed an earlier Ping."""
         now = self._get_time()
         if self._ping_time is None and now - self._message_time >= PING_AFTER_SECONDS:

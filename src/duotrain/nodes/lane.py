@@ -78,9 +78,9 @@ class Lane:
             for attempt_id in list(self._attempts):
                 self._close_attempt(attempt_id)
 
-    def check_connections(self) -> messages.Pong:
+    def probe_connections(self) -> messages.Pong:
         worker_count = len(set(self._settings.worker_indexes.values()))
-        stalls = [probe.check_stall() for probe in self._probes.values()]
+        stalls = [probe.poll_stall() for probe in self._probes.values()]
         is_ready = len(stalls) == len(self._servers) * worker_count
         return messages.Pong(is_ready, is_stalled=any(stalls))
 

@@ -87,4 +87,4 @@ class LaneGroup:
     def _collect_pongs(self) -> None:
         if self._on_pong and not any(child.has_ping_in_flight for child in self._children):
             on_pong, self._on_pong = self._on_pong, None
-            on_pong([self.first.check_connections(), *(child.pong for child in self._children)])
+            on_pong([self.first.probe_connections(), *(child.pong for child in self._children)])

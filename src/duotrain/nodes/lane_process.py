@@ -169,7 +169,7 @@ async def _run_lane(socket_descriptor: int, lane_index: int, lane_count: int, me
 
         def handle_command(command: ChildCommand) -> None:
             if isinstance(command, Ping):
-                _write_message(writer, lane.check_connections())
+                _write_message(writer, lane.probe_connections())
             else:
                 lane.send_command(command)
 

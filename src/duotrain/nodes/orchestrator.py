@@ -276,6 +276,9 @@ class Orchestrator:
     def _handle_failure(self, failure: messages.Failure) -> None:
         for attempt in self._find_attempts(failure.attempt_id):
             attempt.fail(failure)
+            # Aborting a checkpoint would drop the step beside it, and so retry a final failure.
+            if failure.is_final and self._attempts[0].kind == "checkpoint":
+                self._attempts[0].fail(failure)
 
     def _handle_disconnection(self, link: SiloLink) -> None:
         self._stragglers.remove_link(link)

@@ -275,7 +275,7 @@ class Silo:
     def _send_pong(self, orchestrator: Connection, lane_pongs: list[messages.Pong]) -> None:
         has_tables = self._has_open_tables
         is_ready = has_tables and all(pong.is_ready for pong in lane_pongs)
-        is_stalled = self._probes[1].check_stall() or any(pong.is_stalled for pong in lane_pongs)
+        is_stalled = self._probes[1].poll_stall() or any(pong.is_stalled for pong in lane_pongs)
         orchestrator.send(messages.Pong(is_ready, has_tables, is_stalled))
 
     def _finish(self, error: DuotrainError | None) -> None:

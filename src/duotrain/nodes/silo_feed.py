@@ -2,6 +2,7 @@
 
 import asyncio
 from typing import NamedTuple
+from weakref import WeakValueDictionary
 
 from duotrain.commit.errors import PrunedPayloadError
 from duotrain.commit.ledger import Ledger
@@ -28,14 +29,15 @@ class ReleaseSource:
         self._storage_key = storage_key
         self._server_index = server_index
         self._cache: dict[int, PreparedRelease] = {}
-        self._read_lock = asyncio.Lock()
+        # One lock per index, so that a replay never delays the newest record.
+        self._read_locks: WeakValueDictionary[int, asyncio.Lock] = WeakValueDictionary()
 
     def get_half(self, payload: Words) -> Words:
         return payload[get_half(len(payload), self._server_index)]
 
     async def read_release(self, index: int) -> PreparedRelease:
         if index not in self._cache:
-            async with self._read_lock:
+            async with self._read_locks.setdefault(index, asyncio.Lock()):
                 if index not in self._cache:
                     self._cache[index] = await self._prepare_release(index)
                 if len(self._cache) > 2 * WINDOW_RECORD_COUNT:

@@ -1,0 +1,33 @@
+"""Which open attempts a failure ends."""
+
+import asyncio
+from unittest import mock
+
+import pytest
+
+from duotrain.nodes import messages
+from duotrain.nodes.orchestrator import OpenAttempt, Orchestrator
+from duotrain.training.schedule import Position
+from scale_harness import create_job, list_layers
+
+
+@pytest.mark.parametrize(
+    ("first_kind", "is_final", "ends_first_attempt"),
+    [("checkpoint", True, True), ("checkpoint", False, False), ("step", True, False)],
+)
+def test_only_a_final_failure_ends_the_checkpoint_beside_it(
+    first_kind, is_final, ends_first_attempt
+):
+    async def fail_successor():
+        options = mock.Mock(job=create_job(2, list_layers(1)), stop_step=None)
+        with mock.patch("duotrain.nodes.orchestrator.StragglerPolicy"):
+            orchestrator = Orchestrator(mock.Mock(), asyncio.Queue(), options, mock.Mock())
+        attempts = [OpenAttempt(kind, Position()) for kind in (first_kind, "step")]
+        for attempt in attempts:
+            attempt.plan = mock.Mock()
+        orchestrator._attempts = attempts
+        failure = messages.Failure(attempts[1].proposal_id, "range", is_final)
+        orchestrator._handle_failure(failure)
+        return [attempt.failure.done() for attempt in attempts]
+
+    assert asyncio.run(fail_successor()) == [ends_first_attempt, True]
