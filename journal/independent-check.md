@@ -279,7 +279,7 @@ the test before the runs, and 3% to 48% during them.
 
 Findings 17 and 19 led to the changes in [slow-banks.md](slow-banks.md#a-bank-that-reaches-only-the-orchestrator) and
 [recovery-time.md](recovery-time.md#a-shorter-copy). The default `checkpoint_interval` now depends on the job, so `records`
-computes it from the documented rule instead of assuming 50. The author of the product change wrote that, and it awaits a review.
+computes it from the documented rule instead of assuming 50. The author of the product change wrote that; the fifth check [reviewed it](#review-of-the-change-to-records).
 
 ### Review of the change to the heartbeat tests
 
@@ -306,3 +306,65 @@ Two limits remained. A takeover without an outage can be missed if it lasts only
 standby still fails if a step commits close to a fault of replica 0. A second review therefore found it
 less strict than the check that it replaced, and it was reverted: a false alarm is the safer error. An exact check needs each
 replica to log the attempts that it served. That review accepted the two corrected heartbeat tests.
+
+## Fifth check on separate machines, as of commit 319963e
+
+A model that read no source repeated the fourth check once, with the same jobs, data, plans, machine sizes and
+limits. Each run had 26 power losses, 9 partitions (4 one-way), 9 pauses, 5 kills, 2 emptied bank directories and
+2 destroyed and replaced machines. Each coordinator was also emptied where its copy is largest, at a checkpoint's
+step or one before: once in the first run, and twice in the second. Nothing was rerun.
+
+| Job | Steps | Median step | Fingerprints | Digest | Checks passed |
+|---|---|---|---|---|---|
+| `benchmark`, SGD, `wait`, 2 replicas | 1,100 | 0.31 s | 42,683 | `df57766d83b3` at 28 nodes, as before | 21 of 21 |
+| `fraud-team`, Adam, `defer`; 484 steps off schedule | 1,000 | 0.45 s | 38,152 | `98ce45c7b056` at 14 nodes | 21 of 21 |
+
+No step was lost or changed, no batch was partial, no fingerprint repeated, and the scan found no plaintext. The
+digests equal both servers' replays. The largest server process had 341 MB. No node's output has a traceback.
+**Findings 17 and 19 did not recur.**
+
+| Seconds | `benchmark` | Limit | `fraud-team` | Limit |
+|---|---|---|---|---|
+| Ready to commit, worst of 37 restarts | 0.95 | 2 | 1.35 | 2 |
+| The same, for a coordinator emptied at the end of an interval | 0.73, 0.85 | 2 | 0.83 to 1.06 | 2 |
+| The same, for a coordinator on a replaced machine | 0.91 | 2 | 1.19 | 2 |
+| Worst failover from a bank machine that is down, paused or isolated | 0.92 | 2 | 1.52 | 2.26 |
+| Failover when a bank machine cannot send to the helper | 2.86 | 8 | 3.14 | 8.26 |
+| The opposite direction | 3.60 | None: another outage had ended within 10 s | 3.48 | 8.26 |
+| From a healed partition to a commit, worst | 1.49 | None | 1.91 | None |
+
+The emptied coordinators copied 17 or 18 payloads in the first run and 11 or 12 in the second, within 0.33 s of being ready.
+
+| Steal time, % of busy time | Orchestrator's machines | Helper's machines | Bank machines |
+|---|---|---|---|
+| `benchmark` | 2, 1 | 2, 6 | 1, 2, 6, 15, 18, 2, 10, 5 |
+| `fraud-team` | 1, 1 | 2, 6 | 9, 7, 1, 7, 2, 13, 16, 1 |
+
+During the worst restarts, one bank machine lost 47% in the first run and up to 40% in the second. The servers' machines
+lost less than in the fourth check, whose misses coincided with 16% to 32% there. So this pass does not outdate the
+[misses on loaded machines](recovery-time.md#results-1).
+
+20. **The orchestrator printed an internal error once in the second run**, and continued:
+    `internal AttemptFailedError at orchestrator.py:258 _compute_record; report this as a bug`. The line has no
+    timestamp. The only abort in its interval of 13 s was `bank-07 is disconnected`, at step 530, after a power
+    loss of that bank's machine. Three aborts for a helper worker machine preceded the interval by under 2 s. A
+    search of the output found this; no check does. The third and fourth checks' output has no such line. Open.
+
+`bank-11` had no fault and was deferred for steps 948 and 949, while its machine had 22% steal time. No server had an
+outage then, so the documents allow it.
+
+### The new promises
+
+| Promise | Record |
+|---|---|
+| A bank with stalled connections is late after about 2.5 to 3 s, and one partition costs one retry | Each of the four partitions caused one abort that named both banks, after 2.62 to 2.93 s. `failover` would still accept the 6 s timeout |
+| A stall at a paused or cut-off server defers no bank | `healthy_deferrals` passed |
+| A step that runs beside a checkpoint commits after it | `records` and `order` passed, with 78 and 125 checkpoints |
+| A checkpoint adds about a tenth of a step | The next step's median was 0.32 s against 0.30 s, and 0.49 s against 0.42 s |
+| Snapshots every second | The record does not show the interval. Every silo node ended with two snapshots of mode 0600, and a power loss of all banks took 0.95 s and 1.20 s |
+
+### Review of the change to `records`
+
+It is as strict as before: the list of checkpoint steps must still equal the expected list. The expected interval follows
+`job-file.md` and uses only the job file, not a value that the product reports. It is 14 and 8 for these jobs. In both
+records, removing, doubling or shifting one checkpoint fails the check, and so do the fourth check's records, whose interval is 50.
