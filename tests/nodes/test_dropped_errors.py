@@ -16,7 +16,7 @@ from duotrain.nodes.execution import Execution
 from duotrain.nodes.failures import describe_failure
 from duotrain.nodes.helper import Helper
 from duotrain.nodes.links import open_endpoint
-from duotrain.nodes.orchestrator import Orchestrator
+from duotrain.nodes.orchestrator import AttemptFailedError, Orchestrator
 from duotrain.training.schedule import Position
 from net.harness import ALL_ROLES, ANY_PORT, Hello, Network
 from node_harness import create_options, wait_until
@@ -52,7 +52,11 @@ def create_context(tmp_path):
 
 @pytest.mark.parametrize(
     ("second_error", "expected_types"),
-    [(ValueError(SECRET), ["ValueError"]), (SessionError("expected"), [])],
+    [
+        (ValueError(SECRET), ["ValueError"]),
+        (SessionError("expected"), []),
+        (AttemptFailedError("expected"), []),
+    ],
 )
 @pytest.mark.parametrize("combine", [run_first, lambda *awaitables: run_all(awaitables)])
 def test_second_error_is_logged_unless_it_is_expected(

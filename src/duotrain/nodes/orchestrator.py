@@ -14,7 +14,7 @@ import msgspec
 
 from duotrain.commit.record import Record
 from duotrain.concurrency import discard_futures, run_all, run_first
-from duotrain.errors import ConfigError, RangeError
+from duotrain.errors import ConfigError, DuotrainError, RangeError
 from duotrain.nodes import messages
 from duotrain.nodes.execution import Execution, ServerContext
 from duotrain.nodes.failures import UNEXPECTED_PREFIX, RunHalted
@@ -35,7 +35,7 @@ MAX_RETRY_DELAY_SECONDS = 0.5
 MAX_RETRY_COUNT = 12  # For unexpected errors. A missing party is awaited without limit.
 
 
-class AttemptFailedError(Exception):
+class AttemptFailedError(DuotrainError):
     """The attempt was dropped before its commit. A retry is a new attempt."""
 
 
