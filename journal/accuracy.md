@@ -243,3 +243,31 @@ of 1,024: see [gradient range](gradient-range.md). Other jobs keep their digests
 
 The first plan's test of `adam-rare` is reported too, and so are the 30 seeds together. Neither is
 judged. There is one candidate, and no seed is added afterwards.
+
+### Results of the fourth plan
+
+All three conditions hold. The earlier fixed-point runs at scale 1,024 are in `fixed-scale-1024.jsonl`.
+
+| `adam-rare` | Inside: average precision, ROC AUC, loss | Expected | Smallest p of the counts | Of the rank tests |
+|---|---|---|---|---|
+| The third plan's seeds, at scale 1,024 | 9, 7, 7 | 12.7 | **0.0006** | 0.032 |
+| The same with headroom | 9, 11, 13 | 12.7 | 0.018 | 0.15 |
+| Seeds 31 to 45 | 10, 9, 12 | 12.0 | 0.061 | 0.79 |
+| All 30, not judged | 19, 20, 25 | 24.7 | 0.010 | 0.42 |
+
+| Setting | Refused | Medians outside | Average precision | Smallest p |
+|---|---|---|---|---|
+| `adam-long-rare` | 0 of 24 | 0 of 12 | -0.008 ± 0.012 | 0.40 |
+| `adam-small-rare` | 0 of 18 | 0 of 9 | +0.012 ± 0.020 | 0.13 |
+| `adam-rare`, first plan, not judged | 0 of 30 | **1 of 15** | +0.0005 ± 0.0026 | 0.056 |
+
+The bias in the loss is gone. The one median outside is a ROC AUC of 0.97875 against a range that ends at
+0.97874.
+
+**The pass does not show that the two arithmetics are exchangeable.** Together the 30 seeds come close to the
+threshold of 0.0083, and the emulation in [gradient range](gradient-range.md) predicts a distance about 1.2
+times float32's for any 16-bit forward pass. More seeds would probably detect that. Removing it needs wider words.
+
+The fixed-point runs were started twice. The first start ran nothing, because a committed link to the virtual
+environment had replaced that environment. Seed 7 of `adam-long-rare` was already running, on the commit before the
+norm check, which fused layers do not use.

@@ -83,6 +83,19 @@ with 0.02% fraud. Seeds 7 and 8:
 Class weights up to 16 get no headroom: their gradients are at the floor already, and a narrower sum
 limit could refuse data with many positives. SGD gets none, since its activations do not keep growing.
 
+## Cost
+
+Steps per minute on an idle 32-core Zen 3 machine, alternately, with correct digests. The new code also has
+[shorter checkpoint intervals](recovery-time.md#a-shorter-copy).
+
+| Job | 9acdb40 | 319963e |
+|---|---|---|
+| `fraud-team` with `pos_weight` 1,000 | 426, 392, 399 | 399, 408, 424 |
+| `fraud-team` | 417, 405, 396 | 406, 411, 413 |
+| `benchmark` | 537, 534, 547 | 537, 562, 541 |
+
+The norm check and the move of weighted multi-class jobs to the plan with truncations were not timed.
+
 ## Two faults on the way
 
 - The first fused reference run was 85% off. The owner runs its backward pass after its last input, and

@@ -89,3 +89,22 @@ the difference was not traced. It is kept as `experiments/prefetch-after-acknowl
    server's input. The goal of 150 needs both.
 3. For `distant` (44 against 80): 2-bit comparison leaves, and material paced behind the activations
    of all of a bank's connections. Neither profile was tuned.
+
+## With shorter checkpoint intervals
+
+Commit 5cb3d21 ran in turn with 9acdb40 and `baseline` on one set of machines, with no selection. The hypervisor took
+10% to 50% of the processor time of three to eight of the 22 machines in a run.
+
+| Profile | 5cb3d21 | 9acdb40 | `baseline` |
+|---|---|---|---|
+| `regional` | 242, 205, 247 | 235, 231, 242 | 157, 149, 149 |
+| `regional`, Adam | 145, 142, 133 | 116, 122 | |
+
+The same 9acdb40 had given 279 to 307 and 143 to 202 on other machines, so the machines explain the drop. The guess that
+replacing the four worst would restore it was wrong: Adam then gave 132, and after a fifth replacement 126, 134 and 152,
+because the steal time moved to other machines. Adam's 25 rounds each wait for the slowest of 24 workers. The next step is
+fewer rounds and less material in its update; see [update latency](update-latency.md).
+
+`constrained` gave 81, 83 and 81, against 94 to 99 before, and `distant` 47, 48 and 47 against 44 to 47. Neither ran in turn
+with the older code. On `constrained`, the mean step is 2% to 7% longer than the median, which bounds the direct cost of
+the two checkpoints in its 40 steps. The rest of that drop is unexplained.
