@@ -93,7 +93,7 @@ the difference was not traced. It is kept as `experiments/prefetch-after-acknowl
 ## With shorter checkpoint intervals
 
 Commit 5cb3d21 ran in turn with 9acdb40 and `baseline` on one set of machines, with no selection. The hypervisor took
-10% to 50% of the processor time of three to eight of the 22 machines in a run.
+10% to 50% of the processor time of three to six of the 22 machines in a run.
 
 | Profile | 5cb3d21 | 9acdb40 | `baseline` |
 |---|---|---|---|
@@ -106,5 +106,5 @@ because the steal time moved to other machines. Adam's 25 rounds each wait for t
 fewer rounds and less material in its update; see [update latency](update-latency.md).
 
 `constrained` gave 81, 83 and 81, against 94 to 99 before, and `distant` 47, 48 and 47 against 44 to 47. Neither ran in turn
-with the older code. On `constrained`, the mean step is 2% to 7% longer than the median, which bounds the direct cost of
+with the older code. On `constrained`, the mean step is 3% to 7% longer than the median, which bounds the direct cost of
 the two checkpoints in its 40 steps. The rest of that drop is unexplained.
