@@ -94,7 +94,8 @@ Steps per minute on an idle 32-core Zen 3 machine, alternately, with correct dig
 | `fraud-team` | 417, 405, 396 | 406, 411, 413 |
 | `benchmark` | 537, 534, 547 | 537, 562, 541 |
 
-The norm check and the move of weighted multi-class jobs to the plan with truncations were not timed.
+With the norm check, server layers 512-128-64-32-1 and `pos_weight` 1,000 made 361, 377 and 398 on a Zen 5 machine,
+against 386, 382 and 402 in turn. The move of weighted multi-class jobs to the plan with truncations was not timed.
 
 ## Two faults on the way
 

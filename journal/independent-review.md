@@ -251,3 +251,5 @@ real processes cover it.
 | Stragglers: no heartbeat timeout. Hooks: a held checkpoint | Only the new tests enable them |
 | Early send: the attempt is a setup | As strict: a checkpoint is no longer sent early |
 | Checker: the default checkpoint interval | As strict. Its own formula gives the product's value for the three synthetic profiles |
+
+After the last change to the messages, the frame and message decoders were fuzzed for 60 s: 400,986 inputs, and no failure.
