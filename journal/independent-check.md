@@ -348,7 +348,10 @@ lost less than in the fourth check, whose misses coincided with 16% to 32% there
     `internal AttemptFailedError at orchestrator.py:258 _compute_record; report this as a bug`. The line has no
     timestamp. The only abort in its interval of 13 s was `bank-07 is disconnected`, at step 530, after a power
     loss of that bank's machine. Three aborts for a helper worker machine preceded the interval by under 2 s. A
-    search of the output found this; no check does. The third and fourth checks' output has no such line. Open.
+    search of the output found this; no check does. The third and fourth checks' output has no such line.
+    An attempt's failure message and its lateness remedy ended in the same event loop iteration. The second, an expected
+    abort, was logged as internal because its type was not among the expected errors. This cause is inferred from the
+    logged frame; a unit test reproduces the line, and passes with 5cb3d21.
 
 `bank-11` had no fault and was deferred for steps 948 and 949, while its machine had 22% steal time. No server had an
 outage then, so the documents allow it.
@@ -368,3 +371,41 @@ outage then, so the documents allow it.
 It is as strict as before: the list of checkpoint steps must still equal the expected list. The expected interval follows
 `job-file.md` and uses only the job file, not a value that the product reports. It is 14 and 8 for these jobs. In both
 records, removing, doubling or shifting one checkpoint fails the check, and so do the fourth check's records, whose interval is 50.
+
+## Sixth check on separate machines, as of commit 5cb3d21
+
+A model that read no source repeated the fifth check once, with the same jobs, data, plans, destroyed machines, emptied
+coordinators and limits. Nothing was rerun. The first run was faster than before, so its last 4 pauses and its last
+power loss came after its last step.
+
+| Job | Steps | Median step | Fingerprints | Digest | Checks passed | Failed |
+|---|---|---|---|---|---|---|
+| `benchmark`, SGD, `wait`, 2 replicas | 1,100 | 0.28 s | 41,960 | `df57766d83b3` at 28 nodes, as before | 21 of 21 | |
+| `fraud-team`, Adam, `defer`; 412 steps off schedule | 1,000 | 0.50 s | 38,520 | `36181f8eabea` at 14 nodes | 20 of 21 | `recovery_time` |
+
+No step was lost or changed, no batch was partial, no fingerprint repeated, and the scan found no plaintext. The digests
+equal both servers' replays. **Finding 20 did not recur**: no node's output has a traceback or an internal error. It had
+occurred only once, so the unit test is the stronger evidence of its fix.
+
+| Seconds | `benchmark` | Limit | `fraud-team` | Limit |
+|---|---|---|---|---|
+| Ready to commit, worst of 34 and 36 restarts | 0.95 | 2 | **3.20**, then 1.59 | 2 |
+| The same, for a coordinator emptied at the end of an interval | 0.64, 0.65 | 2 | 1.03 to 1.22 | 2 |
+| The same, for a coordinator on a replaced machine | 0.95 | 2 | 1.59 | 2 |
+| Worst failover from a bank machine that is down, paused or isolated | 0.97 | 2 | 1.85 | 2.48 |
+| Worst failover in a one-way partition between a bank machine and the helper | 3.00 | 8 | 3.94 | 8.48 |
+| From a healed partition to a commit, worst | 1.46 | None | 2.28 | None |
+
+| Steal time, % of busy time | Orchestrator's machines | Helper's machines | Bank machines |
+|---|---|---|---|
+| `benchmark` | 3, 2 | 2, 6 | 1, 14, 0, 3, 2, 1, 2, 8 |
+| `fraud-team` | 9, 7 | 3, 9 | 4, 7, 2, 8, 16, 7, 2, 20 |
+
+21. **After a power loss of both coordinators' machines, the second run committed 3.20 s after they were ready** (limit 2 s).
+    The coordinators had recovered after 0.3 s, the banks reconnected after 1.2 to 1.4 s, and the first step took another
+    1.8 s. No attempt was aborted. The orchestrator's machine had 43% steal time then. That began before the fault: the
+    neighbouring steps took 0.83 to 1.27 s. The same fault took 1.32 s earlier in the run, and at most 0.70 s in the first
+    run. No control run separates steal time from the product as the cause. Open.
+
+The power loss after the first run's end left a finished worker with an empty `status.json`, for which `duotrain status`
+reports that there is no status file. That file is documented as never fsynced, and `finished.v1` was intact.
