@@ -103,7 +103,8 @@ Commit 5cb3d21 ran in turn with 9acdb40 and `baseline` on one set of machines, w
 The same 9acdb40 had given 279 to 307 and 143 to 202 on other machines, so the machines explain the drop. The guess that
 replacing the four worst would restore it was wrong: Adam then gave 132, and after a fifth replacement 126, 134 and 152,
 because the steal time moved to other machines. Adam's 25 rounds each wait for the slowest of 24 workers. The next step is
-fewer rounds and less material in its update; see [update latency](update-latency.md).
+fewer rounds and less material in its update; see [update latency](update-latency.md). A rough roofline is 325 steps per
+minute: SGD's chain of 122 ms, plus 25 rounds of 2.5 ms. It omits Adam's larger sums and material.
 
 `constrained` gave 81, 83 and 81, against 94 to 99 before, and `distant` 47, 48 and 47 against 44 to 47. Neither ran in turn
 with the older code. On `constrained`, the mean step is 3% to 7% longer than the median, which bounds the direct cost of
