@@ -15,8 +15,9 @@ from duotrain.net.errors import NetworkError
 
 # Above the bandwidth-delay product of 1 Gbit/s at 80 ms, which is 10 MB.
 SOCKET_BUFFER_BYTES = 16 * 2**20
-# Allows one retransmitted SYN. A new attempt is faster than TCP's exponential backoff.
 CONNECT_TIMEOUT_SECONDS = 1.5
+# TCP repeats a lost SYN only after 1 s (RFC 6298), which is half of the time for a recovery.
+CONNECT_INTERVAL_SECONDS = 0.15
 LISTEN_BACKLOG = 4096
 
 
@@ -36,22 +37,11 @@ def configure_socket(sock: socket.socket, peer_host: str) -> None:
 
 async def connect_socket(address: Address) -> socket.socket:
     """Connect to the first IP address of `address` that answers."""
-    loop = asyncio.get_running_loop()
     problem = "no IP address"
     for family, socket_address in await _resolve_address(address):
         try:
-            with contextlib.ExitStack() as cleanup:
-                sock = cleanup.enter_context(socket.socket(family, socket.SOCK_STREAM))
-                # Lets a node on this machine bind its port even if this socket was assigned it.
-                sock.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-                configure_socket(sock, socket_address[0])
-                async with asyncio.timeout(CONNECT_TIMEOUT_SECONDS):
-                    await loop.sock_connect(sock, socket_address)
-                if sock.getsockname() == sock.getpeername():
-                    # TCP simultaneous open: no listener, and the kernel chose the same port.
-                    raise OSError(errno.ECONNREFUSED, "")
-                cleanup.pop_all()
-                return sock
+            async with asyncio.timeout(CONNECT_TIMEOUT_SECONDS):
+                return await _race_connections(family, socket_address)
         except TimeoutError:
             problem = f"no answer within {CONNECT_TIMEOUT_SECONDS} s"
         except OSError as error:
@@ -80,6 +70,38 @@ async def bind_socket(address: Address) -> socket.socket:
 def describe_os_error(error: OSError) -> str:
     """Return the system's text for `error`, without the arguments that wrappers append."""
     return os.strerror(error.errno).lower() if error.errno else str(error)
+
+
+async def _race_connections(family: int, socket_address: tuple[str, int]) -> socket.socket:
+    """Add an attempt every CONNECT_INTERVAL_SECONDS. The first to end gives the result."""
+    attempts: set[asyncio.Task[socket.socket]] = set()
+    try:
+        while True:
+            attempts.add(asyncio.create_task(_open_socket(family, socket_address)))
+            finished, _ = await asyncio.wait(
+                attempts, timeout=CONNECT_INTERVAL_SECONDS, return_when=asyncio.FIRST_COMPLETED
+            )
+            if finished:
+                attempts.remove(first := finished.pop())
+                return first.result()
+    finally:
+        for attempt in attempts:
+            if not attempt.cancel() and not attempt.cancelled() and attempt.exception() is None:
+                attempt.result().close()
+
+
+async def _open_socket(family: int, socket_address: tuple[str, int]) -> socket.socket:
+    with contextlib.ExitStack() as cleanup:
+        sock = cleanup.enter_context(socket.socket(family, socket.SOCK_STREAM))
+        # Lets a node on this machine bind its port even if this socket was assigned it.
+        sock.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        configure_socket(sock, socket_address[0])
+        await asyncio.get_running_loop().sock_connect(sock, socket_address)
+        if sock.getsockname() == sock.getpeername():
+            # TCP simultaneous open: no listener, and the kernel chose the same port.
+            raise OSError(errno.ECONNREFUSED, "")
+        cleanup.pop_all()
+        return sock
 
 
 async def _resolve_address(address: Address) -> list[tuple[int, tuple[str, int]]]:

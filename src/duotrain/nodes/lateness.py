@@ -36,7 +36,7 @@ STALL_TIMEOUT_STEP_COUNT = 3
 """On a slow uplink, a silo's Ping queues behind the uploads of several steps."""
 MAX_LAG_RECORD_COUNT = 1
 SERVER_RETURN_GRACE_SECONDS = 1.2
-"""A connection attempt to an unreachable machine is repeated after at most 1 s."""
+"""Covers a reconnection, also if TCP has to repeat a part of its handshake."""
 
 
 @dataclasses.dataclass
