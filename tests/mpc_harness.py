@@ -58,7 +58,10 @@ class MemoryLink:
     def put_material(self, phase, arrays):
         words = np.concatenate([np.empty(0, np.int64), *(array.ravel() for array in arrays)])
         self.traffic.dealt_words += words.size
-        self.material[phase].put_nowait(words)
+        # Some messages are empty, and most end inside a tensor.
+        boundaries = np.random.default_rng(words.size).integers(0, words.size + 1, 3)
+        for part in np.split(words, np.sort(boundaries)):
+            self.material[phase].put_nowait(part)
 
 
 def run_on_shares(

@@ -19,6 +19,7 @@ from duotrain.commit.ledger import Ledger
 from duotrain.commit.messages import LEDGER_MESSAGE_TYPES
 from duotrain.commit.record import SERVER_NAMES
 from duotrain.net.connection import Connection
+from duotrain.nodes import lane_attempt
 from duotrain.ring.prg import Seed, Stream
 from fault_injection.hooks import wrap_function
 
@@ -73,6 +74,7 @@ def install_hooks(arguments: list[str]) -> None:
         state_directory = Path(arguments[arguments.index("--state-dir") + 1])
         os.environ[NODE_VARIABLE] = str(state_directory.relative_to(settings.run_directory))
     recorder = Recorder(settings, os.environ[NODE_VARIABLE], is_child)
+    lane_attempt.MATERIAL_MESSAGE_BYTES = 2**12  # The small jobs also divide their material.
     for name in settings.modifications:
         MODIFICATIONS[name](recorder)
     _record_randomness(recorder)

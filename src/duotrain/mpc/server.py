@@ -40,7 +40,8 @@ class ServerLink(Protocol):
     def send_to_peer(self, words: Words) -> None: ...
     async def receive_from_peer(self) -> Words: ...
     def send_to_owner(self, words: Words) -> None: ...
-    async def receive_material(self, phase: int) -> Words: ...
+    async def receive_material(self, phase: int) -> Words:
+        """Return the next words of a phase's material. Phase 0 may have several messages."""
 
 
 class ServerEngine:
@@ -219,11 +220,10 @@ class ServerEngine:
     async def _take_dealt(self, shape: Shape, phase: int) -> Words:
         if not self._is_primary:
             return self._stream.draw_words(shape)
-        if phase not in self._material:
-            self._material[phase] = await self._lockstep.wait_for(
-                lambda: self._link.receive_material(phase)
-            )
-        count, material = math.prod(shape), self._material[phase]
+        count, material = math.prod(shape), self._material.get(phase, np.empty(0, np.int64))
+        while len(material) < count:
+            words = await self._lockstep.wait_for(lambda: self._link.receive_material(phase))
+            material = np.concatenate([material, words]) if len(material) else words
         self._material[phase] = material[count:]
         return material[:count].reshape(shape)
 

@@ -32,6 +32,9 @@ from duotrain.training.programs import list_parameter_tasks, run_parameter_progr
 from duotrain.training.silo_data import SiloData
 from duotrain.training.topology import CHUNK_WINDOW, split_chunks
 
+MATERIAL_MESSAGE_BYTES = 2**19
+"""A task starts with its first message, so its rounds overlap with the upload of the others."""
+
 
 class LaneContext(NamedTuple):
     settings: LaneSettings
@@ -164,9 +167,12 @@ class LaneAttempt:
         seeds = [self._root_seed.derive(route_label, task.index, index) for index in range(2)]
         dealer = DealerEngine([Stream(seed) for seed in seeds], task.primary_index, ring)
         run_program(dealer)
+        first_group, *groups = _group_material(dealer.take_independent_material())
         for index, (seed, connection) in enumerate(zip(seeds, connections, strict=True)):
-            material = dealer.take_independent_material() if index == task.primary_index else []
+            material = first_group if index == task.primary_index else []
             connection.send(messages.TaskSeed(self.id, task, seed.key), *material)
+        for group in groups:
+            connections[task.primary_index].send(messages.Material(self.id, task, 0), *group)
         return dealer
 
     def _add_offsets(self, parts: list[Secret]) -> None:
@@ -185,3 +191,16 @@ class LaneAttempt:
         self._missing_chunk_counts[name] -= 1
         if not self._missing_chunk_counts[name]:
             self._context.send_event(SumReady(self.id, name))
+
+
+def _group_material(arrays: list[Words]) -> list[list[Words]]:
+    """Return at least one group. Each ends once it has MATERIAL_MESSAGE_BYTES."""
+    groups: list[list[Words]] = [[]]
+    group_bytes = 0
+    for array in arrays:
+        if group_bytes >= MATERIAL_MESSAGE_BYTES:
+            groups.append([])
+            group_bytes = 0
+        groups[-1].append(array)
+        group_bytes += array.nbytes
+    return groups

@@ -267,7 +267,7 @@ class Traffic(_Message, frozen=True):
 
 
 class TaskSeed(_Message, frozen=True):
-    """Silo to each worker: its seed for a task. Payload for the primary: phase 0's material."""
+    """Silo to each worker: its seed for a task. Payload for the primary: phase 0's first words."""
 
     attempt_id: bytes
     task: TaskId
@@ -275,7 +275,7 @@ class TaskSeed(_Message, frozen=True):
 
 
 class Material(_Message, frozen=True):
-    """Silo to the primary worker. Payload: a phase's material."""
+    """Silo to the primary worker. Payload: the next words of a phase's material."""
 
     attempt_id: bytes
     task: TaskId
