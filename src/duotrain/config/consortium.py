@@ -1,6 +1,7 @@
 """The consortium file: the parties, their roles, their pinned certificates and their addresses."""
 
 import base64
+import ipaddress
 import json
 import re
 import tomllib
@@ -36,6 +37,14 @@ class Address(NamedTuple):
 
     def __str__(self) -> str:
         return f"[{self.host}]:{self.port}" if ":" in self.host else f"{self.host}:{self.port}"
+
+
+def is_loopback_host(host: str) -> bool:
+    """Return whether host is `localhost` or a loopback IP address. No name is resolved."""
+    try:
+        return ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        return host == "localhost"
 
 
 class Server(msgspec.Struct, frozen=True):

@@ -4,13 +4,12 @@ import asyncio
 import contextlib
 import errno
 import functools
-import ipaddress
 import os
 import resource
 import socket
 from pathlib import Path
 
-from duotrain.config.consortium import Address
+from duotrain.config.consortium import Address, is_loopback_host
 from duotrain.net.errors import NetworkError
 
 # Above the bandwidth-delay product of 1 Gbit/s at 80 ms, which is 10 MB.
@@ -28,7 +27,7 @@ def configure_socket(sock: socket.socket, peer_host: str) -> None:
     for option, direction in ((socket.SO_SNDBUF, "wmem"), (socket.SO_RCVBUF, "rmem")):
         if _exceeds_autotuning_limit(direction):
             sock.setsockopt(socket.SOL_SOCKET, option, SOCKET_BUFFER_BYTES)
-    if hasattr(socket, "TCP_CONGESTION") and ipaddress.ip_address(peer_host).is_loopback:
+    if hasattr(socket, "TCP_CONGESTION") and is_loopback_host(peer_host):
         # Loopback has no congestion, and BBR's pacing timers cost CPU (journal/transport.md).
         # Other links keep the system's algorithm.
         with contextlib.suppress(OSError):

@@ -33,7 +33,7 @@ LAZY_INPUT_BITS = 15
 LAZY_MIN_GRADIENT_BITS = 7
 TRUNCATING_INPUT_BITS = 14
 HIDDEN_NORM_LIMIT = 2.0**23
-GRADIENT_NORM_LIMIT = 0.98 * 2.0**53  # Adam keeps the 42 bits below its bound on the gradient.
+GRADIENT_NORM_LIMIT = GUARD_MARGIN * 2.0**53  # Adam keeps the 42 bits below its gradient bound.
 
 # The least room for a row's loss gradient times its activation norm, at gradient_scale 1 and
 # without headroom.

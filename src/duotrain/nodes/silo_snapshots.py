@@ -17,7 +17,7 @@ from duotrain.atomic_file import sync_path
 from duotrain.commit.files import add_checksum, read_checked_file, translate_os_errors
 from duotrain.commit.record import Record
 from duotrain.commit.silo_head import HEAD_FILE_NAME, SiloHead
-from duotrain.config.consortium import Consortium
+from duotrain.config.consortium import Consortium, is_loopback_host
 
 SLOT_FILE_NAMES = ("snapshot-0.v1", "snapshot-1.v1")
 MIN_STATE_BYTES = 2**16
@@ -38,8 +38,7 @@ class Snapshot(msgspec.Struct, frozen=True, array_like=True):
 
 def get_snapshot_interval(state_bytes: int, consortium: Consortium) -> float:
     """Return seconds. If the orchestrator has a loopback address, all silos share its machine."""
-    host = consortium.orchestrator.address.host
-    is_local = host in ("localhost", "::1") or host.startswith("127.")
+    is_local = is_loopback_host(consortium.orchestrator.address.host)
     writer_count = len(consortium.silos) if is_local else 1
     return max(MIN_INTERVAL_SECONDS, writer_count * state_bytes / DISK_BYTES_PER_SECOND)
 
