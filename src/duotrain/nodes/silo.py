@@ -103,7 +103,7 @@ class Silo:
         self._context: SiloContext | None = None
         self._has_open_tables = False
         self._connections: list[Connection] = []
-        self._probes: dict[int, ConnectionProbe] = {}  # By server index.
+        self._helper_probe: ConnectionProbe
         self._attempts: dict[bytes, tuple[SiloAttempt, asyncio.Task[None]]] = {}
         self._result: asyncio.Future[None] = asyncio.get_running_loop().create_future()
 
@@ -169,7 +169,10 @@ class Silo:
             connection = await self._endpoint.connect(server.address, server.name, hello)
             connections.insert(index, connection)
             self._status.record_names(server.name, [])
-            self._probes[index] = ConnectionProbe(connection, handle_message)
+            if connection.peer_role == "helper":
+                self._helper_probe = ConnectionProbe(connection, handle_message)
+            else:
+                connection.set_handler(handle_message)
             await connection.wait_closed()
 
         self._status.begin_session()
@@ -275,7 +278,7 @@ class Silo:
     def _send_pong(self, orchestrator: Connection, lane_pongs: list[messages.Pong]) -> None:
         has_tables = self._has_open_tables
         is_ready = has_tables and all(pong.is_ready for pong in lane_pongs)
-        is_stalled = self._probes[1].poll_stall() or any(pong.is_stalled for pong in lane_pongs)
+        is_stalled = self._helper_probe.poll_stall() or any(pong.is_stalled for pong in lane_pongs)
         orchestrator.send(messages.Pong(is_ready, has_tables, is_stalled))
 
     def _finish(self, error: DuotrainError | None) -> None:
