@@ -20,7 +20,8 @@ import pyarrow as pa
 import pyarrow.parquet
 import torch
 
-from duotrain.config.job import Job, load_job
+from duotrain.config.job import Job
+from duotrain.config.job_file import load_job
 from duotrain.data.synthetic import write_synthetic
 from duotrain.errors import RangeError
 from duotrain.model_file import MODEL_FILE_NAME, read_model

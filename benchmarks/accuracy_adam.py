@@ -27,7 +27,8 @@ import torch
 from sklearn.metrics import average_precision_score, roc_auc_score
 from threadpoolctl import threadpool_limits
 
-from duotrain.config.job import Job, load_job
+from duotrain.config.job import Job
+from duotrain.config.job_file import load_job
 from duotrain.data.synthetic import write_synthetic
 from duotrain.errors import RangeError
 from duotrain.model_file import MODEL_FILE_NAME, read_model, write_outputs

@@ -17,7 +17,8 @@ import pyarrow.csv
 import pyarrow.parquet
 from msgspec.structs import replace
 
-from duotrain.config.job import Job, load_job
+from duotrain.config.job import Job
+from duotrain.config.job_file import load_job
 from duotrain.data.batches import BatchStream
 from duotrain.data.deferral import check_plan, plan_step
 from duotrain.data.files import find_silo_files

@@ -14,7 +14,7 @@ from pathlib import Path
 
 import numpy as np
 
-from duotrain.config.job import parse_job
+from duotrain.config.job_file import parse_job
 from duotrain.data.batches import BatchStream
 from duotrain.data.deferral import plan_step
 from duotrain.data.synthetic import divide_rows, write_synthetic

@@ -21,7 +21,7 @@ from sklearn.metrics import average_precision_score
 from threadpoolctl import threadpool_limits
 
 from duotrain import api
-from duotrain.config.job import load_job
+from duotrain.config.job_file import load_job
 from duotrain.data.files import find_silo_files
 from duotrain.data.rows import Rows
 from duotrain.data.synthetic import write_synthetic

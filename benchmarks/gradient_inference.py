@@ -18,7 +18,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from duotrain.config.job import load_job
+from duotrain.config.job_file import load_job
 from duotrain.data.files import find_silo_files
 from duotrain.data.rows import Rows
 from duotrain.data.synthetic import write_synthetic

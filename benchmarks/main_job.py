@@ -32,7 +32,7 @@ from pyarrow import parquet
 
 from duotrain.commit.history import read_history
 from duotrain.config.consortium import Address, Consortium, Server, Silo, write_consortium
-from duotrain.config.job import load_job
+from duotrain.config.job_file import load_job
 from duotrain.data.files import find_silo_files
 from duotrain.data.synthetic import write_synthetic
 from duotrain.launcher.local import Launcher, LocalOptions

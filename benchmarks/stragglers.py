@@ -34,7 +34,7 @@ from main_job import check_digest, compute_expected_digest, create_data, create_
 
 from duotrain import api
 from duotrain.commit.history import read_history
-from duotrain.config.job import load_job
+from duotrain.config.job_file import load_job
 from duotrain.data.batches import BatchStream
 from duotrain.data.synthetic_profiles import PROFILES
 from duotrain.inspection.status import get_party_status

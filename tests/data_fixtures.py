@@ -6,7 +6,8 @@ from typing import Any
 import numpy as np
 import tomli_w
 
-from duotrain.config.job import Job, parse_job
+from duotrain.config.job import Job
+from duotrain.config.job_file import parse_job
 from duotrain.data.rows import Rows
 from duotrain.data.statistics import compute_statistics
 from duotrain.data.table import open_table, scan_table

@@ -3,7 +3,7 @@
 import numpy as np
 import torch
 
-from duotrain.config.job import parse_job
+from duotrain.config.job_file import parse_job
 from duotrain.mpc.plain import PlainEngine
 from duotrain.nn.optimizers.server import ServerOptimizer
 from torch_oracle import _create_optimizer, _create_scheduler

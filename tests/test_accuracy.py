@@ -6,7 +6,7 @@ import pytest
 from sklearn.metrics import roc_auc_score
 
 from cluster_harness import create_table, write_job, write_silos
-from duotrain.config.job import load_job
+from duotrain.config.job_file import load_job
 from duotrain.data.synthetic import write_synthetic
 from duotrain.errors import RangeError
 from duotrain.float_reference import FloatRun

@@ -14,7 +14,7 @@ import safetensors.numpy
 import safetensors.torch
 import torch
 
-from duotrain.config.job import parse_job
+from duotrain.config.job_file import parse_job
 from duotrain.data.categories import CategoryEncoder
 from duotrain.data.statistics import Statistics
 from duotrain.errors import ConfigError, DataError, StorageError

@@ -18,7 +18,7 @@ from cluster_harness import (
     write_silos,
 )
 from duotrain import api
-from duotrain.config.job import parse_job
+from duotrain.config.job_file import parse_job
 from duotrain.data.synthetic_profiles import PROFILES, format_job
 from duotrain.errors import ConfigError, DataError, StorageError
 from duotrain.launcher.local import choose_worker_count

@@ -13,7 +13,7 @@ from typing import Any, Literal
 
 import numpy as np
 
-from duotrain.config.job import load_job
+from duotrain.config.job_file import load_job
 from duotrain.data.batches import BatchStream
 from duotrain.data.files import find_silo_files
 from duotrain.data.table import scan_table

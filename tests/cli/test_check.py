@@ -7,7 +7,7 @@ import pytest
 
 from cluster_harness import create_workspace, write_job
 from duotrain.config.consortium import load_consortium
-from duotrain.config.job import load_job
+from duotrain.config.job_file import load_job
 from duotrain.launcher.ports import reserve_addresses
 from duotrain.net.probe import LinkMeasurement
 from duotrain.preflight import checks

@@ -11,7 +11,7 @@ import pytest
 from cluster_harness import create_table, create_workspace, write_job
 from duotrain import api
 from duotrain.config.consortium import Silo, write_consortium
-from duotrain.config.job import get_job_hash
+from duotrain.config.job_file import get_job_hash
 from duotrain.net import frames
 from duotrain.net.endpoint import Endpoint
 from duotrain.net.identity import generate_identity, load_identity, rotate_certificate

@@ -4,14 +4,8 @@ from pathlib import Path
 import pytest
 
 from data_fixtures import create_job
-from duotrain.config.job import (
-    AdamWSpec,
-    SgdSpec,
-    get_job_hash,
-    load_job,
-    normalize_category,
-    parse_job,
-)
+from duotrain.config.job import AdamWSpec, SgdSpec, normalize_category
+from duotrain.config.job_file import get_job_hash, load_job, parse_job
 from duotrain.errors import ConfigError
 
 JOB_TEXT = """\

@@ -3,7 +3,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from data_fixtures import load_rows
-from duotrain.config.job import load_job
+from duotrain.config.job_file import load_job
 from duotrain.data.files import find_silo_files
 from duotrain.data.synthetic import divide_rows, write_synthetic
 from duotrain.data.synthetic_profiles import PROFILES

@@ -25,7 +25,7 @@ from duotrain.commit.audit import audit_directories
 from duotrain.commit.history import History, read_history
 from duotrain.commit.record import SERVER_NAMES
 from duotrain.config.consortium import Address, Consortium, Server, Silo, write_consortium
-from duotrain.config.job import load_job
+from duotrain.config.job_file import load_job
 from duotrain.data.files import find_silo_files, find_validation_file
 from duotrain.launcher.ports import reserve_addresses
 from duotrain.net.identity import generate_identity

@@ -9,7 +9,7 @@ from hypothesis import strategies as st
 from scipy.special import expit, softmax
 from sklearn import metrics as sklearn_metrics
 
-from duotrain.config.job import parse_job
+from duotrain.config.job_file import parse_job
 from duotrain.nn.early_stopping import create_early_stopping_state, update_early_stopping
 from duotrain.nn.metrics import compute_metrics, get_curve, get_summary_size, summarize_scores
 

@@ -9,7 +9,7 @@ import torch
 from hypothesis import given
 from hypothesis import strategies as st
 
-from duotrain.config.job import parse_job
+from duotrain.config.job_file import parse_job
 from duotrain.data.rows import Rows
 from duotrain.errors import ConfigError, RangeError
 from duotrain.nn.silo_model import create_silo_model

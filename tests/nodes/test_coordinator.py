@@ -6,7 +6,7 @@ import contextlib
 from duotrain.commit.ledger import Ledger
 from duotrain.commit.messages import ChainSummary
 from duotrain.concurrency import run_first
-from duotrain.config.job import get_job_hash
+from duotrain.config.job_file import get_job_hash
 from duotrain.nodes.coordinator import Coordinator
 from duotrain.nodes.monitor import Monitor
 from node_harness import RecordingConnection, create_options, wait_until

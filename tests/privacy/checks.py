@@ -8,7 +8,7 @@ import numpy as np
 
 from duotrain.commit.payload_files import PAYLOAD_DIRECTORY_NAME
 from duotrain.commit.record import SERVER_NAMES
-from duotrain.config.job import load_job
+from duotrain.config.job_file import load_job
 from duotrain.net.identity import load_identity
 from duotrain.ring.types import Words
 from duotrain.training.model import SplitModel

@@ -15,7 +15,7 @@ import numpy as np
 import pytest
 
 import mpc_harness
-from duotrain.config.job import load_job
+from duotrain.config.job_file import load_job
 from duotrain.data.rows import Rows
 from duotrain.mpc.server import ServerEngine
 from duotrain.ring.fixed import encode_fixed

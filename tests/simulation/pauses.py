@@ -16,7 +16,7 @@ import tomli_w
 
 from cluster_harness import SMALL_JOB
 from duotrain.concurrency import run_first
-from duotrain.config.job import parse_job
+from duotrain.config.job_file import parse_job
 from duotrain.nodes import messages
 from duotrain.nodes.connection_probe import PING_AFTER_SECONDS, STALL_AFTER_SECONDS
 from duotrain.nodes.stragglers import StragglerPolicy

@@ -21,7 +21,7 @@ from duotrain.cli.parameters import (
     ValidationOption,
 )
 from duotrain.config.consortium import Address, Role, load_consortium, parse_address
-from duotrain.config.job import load_job
+from duotrain.config.job_file import load_job
 from duotrain.errors import ConfigError, DuotrainError
 from duotrain.internal_errors import get_first_error, install_error_handlers
 from duotrain.net.identity import load_identity

@@ -17,7 +17,7 @@ from duotrain.config.consortium import (
     parse_address,
     write_consortium,
 )
-from duotrain.config.job import get_job_hash, load_job
+from duotrain.config.job_file import get_job_hash, load_job
 from duotrain.errors import ConfigError
 from duotrain.net.certificates import inspect_certificate
 from duotrain.net.identity import (

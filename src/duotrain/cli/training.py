@@ -16,7 +16,7 @@ from duotrain.cli.parameters import (
     StepsOption,
 )
 from duotrain.config.consortium import MAX_REPLICA_COUNT
-from duotrain.config.job import load_job
+from duotrain.config.job_file import load_job
 from duotrain.errors import HaltError
 from duotrain.inspection.formatting import format_metric
 from duotrain.launcher.local import Launcher, LocalOptions

@@ -13,7 +13,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 from numpy.typing import NDArray
 
-from duotrain.config.job import parse_job
+from duotrain.config.job_file import parse_job
 from duotrain.data.synthetic_profiles import CHANNELS, PROFILES, Profile, format_job
 from duotrain.errors import ConfigError, StorageError
 from duotrain.resources import get_core_count

@@ -5,7 +5,8 @@ from pathlib import Path
 from typing import Any
 
 from duotrain.commit.history import History, read_history
-from duotrain.config.job import Job, get_job_hash
+from duotrain.config.job import Job
+from duotrain.config.job_file import get_job_hash
 from duotrain.errors import ConfigError
 from duotrain.inspection.formatting import format_names
 

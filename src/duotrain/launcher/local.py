@@ -18,7 +18,8 @@ from duotrain.config.consortium import (
     check_party_name,
     write_consortium,
 )
-from duotrain.config.job import Job, LinearSpec, load_job
+from duotrain.config.job import Job, LinearSpec
+from duotrain.config.job_file import load_job
 from duotrain.data.files import find_silo_files, find_validation_file
 from duotrain.errors import ConfigError, DuotrainError, StorageError
 from duotrain.inspection.status import RunStatus

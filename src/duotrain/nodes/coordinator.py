@@ -16,7 +16,7 @@ from duotrain.commit.fingerprints import FingerprintLog
 from duotrain.commit.ledger import Ledger
 from duotrain.commit.messages import LEDGER_MESSAGE_TYPES, LedgerMessage
 from duotrain.concurrency import Notifier, run_first
-from duotrain.config.job import get_job_hash
+from duotrain.config.job_file import get_job_hash
 from duotrain.errors import ConfigError, DataError, HaltError, RangeError
 from duotrain.net.connection import Connection
 from duotrain.net.endpoint import Endpoint

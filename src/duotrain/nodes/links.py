@@ -6,7 +6,7 @@ from collections import Counter
 from collections.abc import AsyncIterator, Collection
 from typing import Any
 
-from duotrain.config.job import get_job_hash
+from duotrain.config.job_file import get_job_hash
 from duotrain.internal_errors import install_error_handlers
 from duotrain.net.connection import Connection, MessageHandler
 from duotrain.net.endpoint import Endpoint

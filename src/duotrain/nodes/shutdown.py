@@ -11,7 +11,7 @@ from typing import Any
 
 from duotrain.commit.ledger import Ledger
 from duotrain.concurrency import Notifier, run_first
-from duotrain.config.job import get_job_hash
+from duotrain.config.job_file import get_job_hash
 from duotrain.net.connection import Connection
 from duotrain.nodes import messages
 from duotrain.nodes.links import ExclusiveLink

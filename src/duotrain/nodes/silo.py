@@ -13,7 +13,7 @@ from typing import Any
 from duotrain.commit.fingerprints import FingerprintLog
 from duotrain.commit.silo_head import SiloDisk, SiloHeadStore
 from duotrain.concurrency import Notifier, run_all, run_first, run_in_daemon_thread
-from duotrain.config.job import get_job_hash
+from duotrain.config.job_file import get_job_hash
 from duotrain.errors import ConfigError, DataError, DuotrainError, HaltError
 from duotrain.net.connection import Connection
 from duotrain.net.endpoint import Endpoint

@@ -15,7 +15,7 @@ from duotrain.commit.record import (
 )
 from duotrain.commit.silo_head import SiloHeadStore
 from duotrain.config.consortium import Consortium
-from duotrain.config.job import get_job_hash
+from duotrain.config.job_file import get_job_hash
 from duotrain.errors import HaltError
 from duotrain.model_file import MODEL_FILE_NAME, RESULT_FILE_NAME
 from duotrain.nn.metrics import compute_metrics, get_curve

@@ -8,7 +8,7 @@ from typing import Any
 
 from duotrain.commit.fingerprints import FingerprintLog
 from duotrain.concurrency import run_first
-from duotrain.config.job import get_job_hash
+from duotrain.config.job_file import get_job_hash
 from duotrain.errors import HaltError
 from duotrain.net.connection import Connection
 from duotrain.net.endpoint import Endpoint

@@ -16,7 +16,7 @@ import msgspec
 import uvloop
 
 from duotrain.config.consortium import Address, Server, load_consortium
-from duotrain.config.job import get_job_hash, load_job
+from duotrain.config.job_file import get_job_hash, load_job
 from duotrain.errors import ConfigError, DuotrainError, StorageError
 from duotrain.inspection.formatting import format_duration
 from duotrain.net.certificates import inspect_certificate
