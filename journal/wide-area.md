@@ -109,3 +109,33 @@ minute: SGD's chain of 122 ms, plus 25 rounds of 2.5 ms. It omits Adam's larger 
 `constrained` gave 81, 83 and 81, against 94 to 99 before, and `distant` 47, 48 and 47 against 44 to 47. Neither ran in turn
 with the older code. On `constrained`, the mean step is 3% to 7% longer than the median, which bounds the direct cost of
 the two checkpoints in its 40 steps. The rest of that drop is unexplained.
+
+Later, the two ran in turn on `constrained`, with one machine of 4 cores and 4 workers per server: 90, 86 and 81 for 9acdb40, and 91,
+95 and 91 for the code of f28120e. So the drop was not in the code. These runs lasted 30 s, and no digest was compared.
+
+## A trace of `distant`
+
+The largest bank's 4.3 MB of activations need 350 ms, and arrived over 720 ms. Two causes showed:
+
+- The next step's 3.5 MB of material share the uplink with them.
+- Its ten chunks use ten connections, which share the link equally. So the first chunk arrives late, and the 280 ms of downloads
+  hardly overlap with the uploads.
+
+One run each of 30 to 42 s, with 2 machines of 4 cores and 4 workers per server, and no digest compared:
+
+| Variant | Steps per minute |
+|---|---|
+| Unchanged | 48 |
+| Material only after the sums have left the kernel (`experiments/prefetch-after-sums.patch`) | 41, beside a bank machine with 77% steal time |
+| One route per bank, with a window of 16 chunks (`experiments/one-route-per-silo.patch`) | 53 |
+| Both | 54 |
+| Two routes per bank | 50 |
+
+With one route, the best steps take 0.92 s, as calculated for an uplink that sends in order. But 8 of 26 steps took 1.4 to 1.6 s,
+and only 2 of those had a checkpoint. The cause of the others was not traced. Both patches apply to 80cf1d2.
+
+Neither was kept. One route leaves the largest bank one process on fast links, so it would have to be an option that both servers
+learn, and it still misses the goal of 56. On `constrained`, material after the sums gave 88, 87 and 90 against 91, 95 and 91.
+
+On `constrained`, the trace shows the update's 12 rounds ending 175 ms after the commit, and the range check ending 110 ms after the
+last sum. Each of those rounds queues behind bulk messages on the server's one link.
