@@ -253,3 +253,39 @@ real processes cover it.
 | Checker: the default checkpoint interval | As strict. Its own formula gives the product's value for the three synthetic profiles |
 
 After the last change to the messages, the frame and message decoders were fuzzed for 60 s: 400,986 inputs, and no failure.
+
+## Fourth review: overlapping connection attempts and divided material
+
+A model that wrote none of the code read the changes from 96a53ec to 3013cb7 in `src/`, the tests, the
+docs and the journal. It did not check any measured time or the two patches in `experiments/`, and it
+used only loopback. It found no defect in the product.
+
+### Findings
+
+| Finding | Fix |
+|---|---|
+| No fault test killed a silo between two messages of phase 0, because the small jobs' material fits in one | A new test kills it before and after such a message. The run gives the reference's result |
+| No test had attempts that fail together. Removing the cleanup's check for an exception passed all six socket tests | A new test, which that mutation fails |
+| `docs/architecture.md` says "about 0.5 MB", but a message never divides an array. With a hidden layer of 1,024 and a chunk of 141 rows, messages reach 1.6 MB | Open, in the text only |
+| [The count](first-step.md) of 7 SYNs per second omits TCP's retransmissions. By calculation it is about 9, and per connection: a silo has up to 34 | Open, in the text only |
+
+### Found sound
+
+- **Socket ownership.** In the source of uvloop 0.24, cancelling `sock_connect` removes its writer
+  before the socket closes. With an interval of 0, 5,000 calls in groups of 1,000 were cancelled at
+  random loop iterations, on uvloop and again on asyncio. None of the 13,608 sockets stayed open, and
+  the loop reported no error.
+- **Surplus connections.** They end before the TLS handshake, so they reach neither `ExclusiveLink`
+  nor a replica limit. The listener of that experiment reported no refusal. A silo's process holds at
+  most about 340 pending sockets, which is below the usual limit of 1,024.
+- **Order and aborts.** A task's messages go to one connection without a suspension between them. An
+  attempt is announced to one replica per bank, and a lost connection fails it, so two dealings cannot
+  mix. No other branch runs while one waits for material. Closing an attempt frees its queues.
+- **Privacy.** The words are the same as before. The boundaries between messages depend only on
+  shapes, which follow from the job and the plan.
+- **Refactorings.** The job's loading and hash moved without a changed line, and `GUARD_MARGIN` is the
+  same 0.98. The removed probe never sent a ping. `is_loopback_host` changes only the snapshot interval,
+  for hosts such as `127.north.example`.
+- **Tests.** None is weaker. The privacy runs do divide their material, and five tests with planted
+  leaks still detect them. Four other mutations of `net/` and one of `mpc/server.py` each failed a
+  test. The socket tests passed 12 of 12 runs on 2 cores beside 6 busy processes.

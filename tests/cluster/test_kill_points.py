@@ -94,6 +94,21 @@ def test_kill_at_every_point(tmp_path, node_name, verb, timing):
     assert points >= {f"{timing} {verb} {name}" for name in EXPECTED_OPERATIONS[node_name, verb]}
 
 
+def test_kill_between_the_messages_of_one_phase(tmp_path):
+    """An update task's material exceeds MATERIAL_MESSAGE_BYTES, which that of JOB does not."""
+    layers = [{"type": "linear", "out_features": count} for count in (1024, 1)]
+    job = {
+        "model": {"server": [layers[0], {"type": "relu"}, layers[1]]},
+        "training": {"steps": 12, "optimizer": {"type": "adam", "lr": 0.001}},
+    }
+    with start_run(create_workspace(tmp_path, ROW_COUNTS, job)) as run:
+        run.advance_to(1)
+        run.control.add_kill("bank-000", "* send Material phase 0")
+        run.finish_and_verify()
+    points = {event["point"] for event in run.control.find_events(event="kill")}
+    assert points == {f"{timing} send Material phase 0" for timing in ("before", "after")}
+
+
 @pytest.mark.timeout(900)
 def test_orchestrator_commits_step_9001_while_the_helper_crashes(tmp_path):
     job = {

@@ -42,6 +42,8 @@ def describe_message(message: Any) -> str:
             return f"{name} {message.name.name.lower()} seed"
         case messages.Contribution() | messages.PartialSum():
             return f"{name} {message.name.name.lower()} half {message.half_index}"
+        case messages.Material(phase=0):
+            return f"{name} phase 0"
         case messages.TaskInput():
             return f"{name} {'gradient' if message.first_row else 'first rows'}"
         case messages.Opening():

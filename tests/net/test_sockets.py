@@ -2,6 +2,8 @@
 
 import asyncio
 import contextlib
+import errno
+import gc
 import socket
 
 import pytest
@@ -75,6 +77,26 @@ async def test_attempts_that_succeed_together_leave_one_socket(
     may_return.set()
     with await task as sock:
         await wait_until(lambda: list_open_sockets(created_sockets) == [sock])
+
+
+@run_on_network
+async def test_attempts_that_fail_together_give_one_error(network, monkeypatch):
+    may_fail, tasks = asyncio.Event(), []
+
+    async def delay_refusal(*arguments):
+        tasks.append(asyncio.current_task())
+        if len(tasks) == 3:
+            may_fail.set()
+        await may_fail.wait()
+        raise OSError(errno.ECONNREFUSED, "")
+
+    monkeypatch.setattr(sockets, "_open_socket", delay_refusal)
+    monkeypatch.setattr(sockets, "CONNECT_TIMEOUT_SECONDS", 3600)
+    with pytest.raises(NetworkError, match="connection refused"):
+        await sockets.connect_socket(await network.listen())
+    # A task reports an exception that nobody has retrieved to the event loop when it is collected.
+    tasks.clear()
+    gc.collect()
 
 
 @run_on_network
