@@ -20,7 +20,8 @@ refusal, so any loss that lasts longer than that holds all of them. No packet ca
 | **A further attempt every 0.15 s, while the earlier ones continue** | Kept. RFC 8305 staggers attempts to several addresses in this way |
 
 On a link with a round trip above 0.15 s, a listener may see a surplus connection that closes before its handshake. It reports
-nothing for that. An unreachable address gets 7 SYNs per second from each client, and a refusing one up to 40 already.
+nothing for that. An unreachable address gets about 9 SYNs per second and connection, with TCP's retransmissions, and a refusing
+one up to 40 already. A silo has up to 34 connections.
 
 The old and the new function ran side by side on 14 bank machines, through 6 partitions of 2.1 to 3.4 s. Seconds from the end of a
 partition to a connection, over all 84 cases:

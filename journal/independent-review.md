@@ -266,8 +266,8 @@ used only loopback. It found no defect in the product.
 |---|---|
 | No fault test killed a silo between two messages of phase 0, because the small jobs' material fits in one | A new test kills it before and after such a message. The run gives the reference's result |
 | No test had attempts that fail together. Removing the cleanup's check for an exception passed all six socket tests | A new test, which that mutation fails |
-| `docs/architecture.md` says "about 0.5 MB", but a message never divides an array. With a hidden layer of 1,024 and a chunk of 141 rows, messages reach 1.6 MB | Open, in the text only |
-| [The count](first-step.md) of 7 SYNs per second omits TCP's retransmissions. By calculation it is about 9, and per connection: a silo has up to 34 | Open, in the text only |
+| `docs/architecture.md` says "about 0.5 MB", but a message never divides an array. With a hidden layer of 1,024 and a chunk of 141 rows, messages reach 1.6 MB | The page gives 0.5 MB as the lower bound |
+| [The count](first-step.md) of 7 SYNs per second omits TCP's retransmissions. By calculation it is about 9, and per connection: a silo has up to 34 | Corrected |
 
 ### Found sound
 
