@@ -409,3 +409,94 @@ occurred only once, so the unit test is the stronger evidence of its fix.
 
 The power loss after the first run's end left a finished worker with an empty `status.json`, for which `duotrain status`
 reports that there is no status file. That file is documented as never fsynced, and `finished.v1` was intact.
+
+## Seventh check on separate machines, as of commit 80cf1d2
+
+A model that read no source repeated the sixth check once, with the same machine sizes, round trips and limits. The earlier
+plans and scripts were lost, so it rebuilt [the plan](#the-fault-plan) from this journal and fixed it before the runs. Each run
+had 34 power losses, 10 partitions (4 one-way), 9 pauses, 5 kills, 2 emptied bank directories, 4 emptied coordinators and
+2 destroyed and replaced machines. The jobs were lengthened to outlast the plan, so no earlier digest applies. The last
+fault ended near steps 1,355 and 886. No start was discarded, and nothing was rerun.
+
+| Job | Steps | Median step | Fingerprints | Digest | Checks passed |
+|---|---|---|---|---|---|
+| `benchmark`, SGD, `wait`, 2 replicas | 2,000 | 0.32 s | 75,287 | `eaf0b7552417` at 28 nodes | 21 of 21 |
+| `fraud-team`, Adam, `defer`; 729 steps off schedule | 1,300 | 0.51 s | 49,066 | `b4836b1551b3` at 14 nodes | 21 of 21 |
+
+No step was lost or changed, no batch was partial, no fingerprint repeated, and the scan found no plaintext. The digests
+equal both servers' replays. All 14 standbys served, each with at least 38 fingerprints. The largest server process had
+390 MB. No node's output has a traceback or an internal error.
+
+| Seconds | `benchmark` | Limit | `fraud-team` | Limit |
+|---|---|---|---|---|
+| Ready to commit, worst of 57 and 48 restarts | 1.39 | 2 | 1.42 | 2 |
+| The same, for a coordinator emptied at the end of an interval | 0.72 to 0.84 | 2 | 1.09 to 1.42 | 2 |
+| The same, for a coordinator on a replaced machine | 1.39 | 2 | 1.33 | 2 |
+| The same, for workers on a replaced machine | 0.71 | 2 | 0.83 | 2 |
+| The same, after a power loss of both coordinators' machines (4 each) | 0.63 to 1.04 | 2 | 0.82 to 0.97 | 2 |
+| The same, of one server machine | 0.48 to 0.79 | 2 | 0.77 to 1.28 | 2 |
+| The same, of all bank machines | 0.27, 0.70 | 2 | 0.78, 0.84 | 2 |
+| The same, of all machines | 0.89, 0.95 | 2 | 1.28, 1.31 | 2 |
+| The same, for a killed server process | 0.59 to 0.78 | 2 | 0.83 to 1.08 | 2 |
+| Worst failover from a bank machine that is down, paused or isolated | 1.08 | 2 | 1.94 | 2.57 |
+| Failover when a bank machine cannot send to the helper | 3.40 | 8 | 3.21 | 8.57 |
+| The opposite direction | 2.83 | 8 | 2.97 | 8.57 |
+| From a healed partition of server machines to a commit (7 each) | 0.74 to 1.04 | None | 0.94 to 1.08 | None |
+| From the end of a pause to a commit, worst | 0.60 | None | 1.36 | None |
+
+A healed partition is timed from the start of the command that ends it, which took 0.2 to 0.3 s. The sixth check's worst
+times were 1.46 s and 2.28 s, before connection attempts overlapped. Its partitions' durations are unknown and its machines
+were others, so that is not a controlled comparison. Each one-way partition of a bank machine caused one abort that named
+both of its banks. The emptied coordinators copied 17 or 18 payloads in the first run, and 11 or 12 in the second.
+
+| Steal time, % of busy time | Orchestrator's machines | Helper's machines | Bank machines |
+|---|---|---|---|
+| `benchmark` | 7, 5; their replacements 8, 18 | 6, 9 | 6, 2, 18, 7, 6, 12, 4, 1 |
+| `fraud-team` | 3, 8 | 2, 11; their replacements 43, 12 | 20, 9, 4, 3, 6, 2, 12, 4 |
+
+The second run's median step was 0.44 s before the replacements and 0.83 s after them. Its worst failover came after them.
+
+**Finding 21 did not recur, and stays open.** The orchestrator's machine had at most 11% steal time during those eight
+restarts, and 2% in the second run, against 43% in the finding. So its conditions were not repeated.
+
+22. **The second run committed nothing for 4.19 s without an injected fault**, 190 s after the last one. No check failed,
+    because `failover` judges only the gaps during a recorded outage. The next longest such gap was 1.55 s.
+
+    | Seconds after step 1,118 | Event |
+    |---|---|
+    | 0.43 | The only abort, `late: bank-01` |
+    | 1.7 | `bank-09`, on the same machine, has step 1,118. `bank-01` has logged no fingerprint for 2 s |
+    | 3.42 | `caught_up` for `bank-01` |
+    | 4.19 | Step 1,119 commits with `bank-01` deferred, and with rows of `bank-09`. So does step 1,120, 0.95 s later |
+
+    So the retry did not need the late bank's rows, but committed only about one step time after that bank had caught up.
+    Both coordinators reported `training` and an empty `waiting_for` throughout. That machine's recorder kept its
+    heartbeat, and both worker machines were almost idle. Steal time was 41% on the helper's machine and about 30% on the
+    bank's. One possible cause is a network stall that also delayed `bank-09`; no packet or connection data was recorded
+    to test that. Open.
+
+### The fault plan
+
+Both jobs came from `checker prepare` with `--silos 14 --rows 500000 --workers 4`, and got each fault at the same time. O1 and H1
+are the coordinators' machines, which also hold workers 1 and 3. O2 and H2 hold workers 0 and 2. B0 to B7 are the
+`--silo-hosts` in order. `X>Y` drops only what X sends to Y. A number in parentheses is a duration in seconds, and a gap
+runs from a fault's end to the next fault. The plan starts at step 20 and takes 15.5 minutes. Phases 2 and 7, and each
+fault of phase 6, first wait for 8 commits.
+
+| Phase | Faults, in order | Duration | Gap |
+|---|---|---|---|
+| 1. Power losses | O1, B0, H1, B2, O1+H1, B4, O2, B6, H2, all banks, O1 and 0.5 s later H1, all, O1+H1, B1, H1, B3, O1, B5, H2, B7, O2, B0, O1+H1, B3, all banks, all | 3 s until `checker run` starts | 8 s; 4 s after one bank machine; 11 s after all banks or all |
+| 2. Partitions | H1, B1>H1+H2, O1, H1+H2>B1, O2, B0, H2, O1+O2>H1+H2, H1+H2>O1+O2 | 10 s; 12 s with B1 | 6 s; 4 s after B0 or B1 |
+| 3. Pauses of a node or a machine | `orchestrator` (5), `bank-00` (4), `helper` (8), B2 (8), `helper-worker-0` (5), `bank-05` (4), `orchestrator-worker-1` (8), B7 (4), H1 (5) | As listed | 5 s; 3 s after a bank |
+| 4. Kills | `orchestrator`, `bank-01`, `helper`, `bank-03` emptied, `orchestrator-worker-2`, `bank-00` emptied, `helper-worker-3` | 4 s; 3 s for a bank | 7 s; 4 s after a bank |
+| 5. Emptied coordinators | `orchestrator` and then `helper` when `/health` shows the step before a checkpoint's, then each at a checkpoint's step | 0 s | One trigger starts every 13 s, and first waits for 2 commits |
+| 6. Destroyed machines | O1 and then O2 in the first run; H1 and then H2 in the second | 100 to 110 s, for the replacement | |
+| 7. Random faults | H2 isolated (8); power losses of H1 (7), O1 (6), O1 (7), O2 (8), B0 (4), B6 (4), B2 (3), B1 (7) | As listed | 3, 3, 6, 6, 8, 3, 7, 7 s |
+
+Phase 7 is 100 s of draws from Python's `random.Random(7)`. For each fault, `choice` draws the kind from (power loss, power
+loss, isolation, pause), the group from (O1, O2, H1, H2) and (B0 to B7), and the machine. `randint(3, 8)` then draws the
+duration and the gap. Each isolated or destroyed machine got a `note --isolated`. A one-way partition got a plain `note`
+for B1 alone, or for the four server machines.
+
+Some faults overlapped a recovery. In phase 7, O1 lost power within 1 s of the restarted helper being ready, so that
+restart is not timed. Each emptied bank was ready about when the next worker was killed.
