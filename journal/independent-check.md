@@ -471,7 +471,7 @@ restarts, and 2% in the second run, against 43% in the finding. So its condition
 
     So the retry did not need the late bank's rows, but committed only about one step time after that bank had caught up.
     Both coordinators reported `training` and an empty `waiting_for` throughout. That machine's recorder kept its
-    heartbeat, and both worker machines were almost idle. Steal time was 41% on the helper's machine and about 30% on the
+    heartbeat, and both worker machines were almost idle. Steal time was 42% on the helper's machine and 25% on the
     bank's. One possible cause is a network stall that also delayed `bank-09`; no packet or connection data was recorded
     to test that. Open.
 
