@@ -16,6 +16,7 @@ import pytest
 from cluster_harness import create_table, create_workspace, run_cli, write_silos
 from duotrain.commit.history import read_history
 from duotrain.nodes.orchestrator import SUBSCRIPTION_GRACE_SECONDS
+from duotrain.nodes.silo_feed import WINDOW_RECORD_COUNT
 from duotrain.nodes.status_files import EVENTS_FILE, read_json_lines, read_node_status
 from fault_injection.runner import create_run
 
@@ -277,15 +278,23 @@ def test_silo_is_used_while_its_old_connection_is_half_open(tmp_path):
         finish_and_verify(run)
 
 
-@pytest.mark.parametrize("direction", [(LARGEST, "helper"), ("helper", LARGEST)])
-def test_silo_with_a_one_way_partition_from_the_helper_is_deferred(tmp_path, direction):
-    """No heartbeat timeout can cause the retry, because the nodes run without one."""
+@pytest.mark.parametrize("is_upload", [True, False])
+@pytest.mark.parametrize("scope", ["server", "coordinator", "worker"])
+@pytest.mark.parametrize("server_name", ["orchestrator", "helper"])
+def test_silo_with_a_one_way_partition_is_deferred(tmp_path, server_name, scope, is_upload):
+    """The nodes have no heartbeat timeout, so none causes the retry or unblocks a later step."""
     (control_directory := tmp_path / "control").mkdir()
     (control_directory / "no_heartbeat_timeout").touch()
     with start_run(tmp_path, "defer", 80, has_proxy=True) as run:
         assert run.control.directory == control_directory
+        server = getattr(run.consortium, server_name)
+        target = {"server": None, "coordinator": server.address, "worker": server.workers[0]}[scope]
+        direction = (LARGEST, server_name) if is_upload else (server_name, LARGEST)
         with expect_remedy(run, LARGEST):
-            run.proxy.block_direction(*direction)
+            run.proxy.block_direction(*direction, target)
+            if is_upload and target == run.consortium.helper.address:
+                # Only acknowledgements are blocked, so the silo works until its window is full.
+                advance_by(run, WINDOW_RECORD_COUNT)
             advance_by(run, 5)
             assert run.workspace.read_log()[-1]["row_counts"][LARGEST] == 0
             run.proxy.heal_partitions()

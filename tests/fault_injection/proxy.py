@@ -14,6 +14,7 @@ from duotrain.launcher.ports import LOOPBACK_HOST
 
 @dataclass(eq=False)
 class _Link:
+    target: Address
     writers_by_party: list[tuple[str, asyncio.StreamWriter]]
     is_half_open: bool = False
 
@@ -22,7 +23,7 @@ class Proxy:
     """Runs in its own thread. A blocked direction delays bytes, as TCP does in a partition."""
 
     def __init__(self) -> None:
-        self._blocked_directions: set[tuple[str, str]] = set()
+        self._blocked_directions: set[tuple[str, str, Address | None]] = set()
         self._corrupted_directions: set[tuple[str, str]] = set()
         self._links: set[_Link] = set()
         self._servers: list[asyncio.Server] = []
@@ -50,8 +51,11 @@ class Proxy:
         self._servers.append(self._run(asyncio.start_server(serve, LOOPBACK_HOST, 0)))
         return Address(*self._servers[-1].sockets[0].getsockname())
 
-    def block_direction(self, sender_name: str, receiver_name: str) -> None:
-        self._blocked_directions.add((sender_name, receiver_name))
+    def block_direction(
+        self, sender_name: str, receiver_name: str, target: Address | None = None
+    ) -> None:
+        """With a target, only the connections to that server process are blocked."""
+        self._blocked_directions.add((sender_name, receiver_name, target))
 
     def corrupt_next_segment(self, sender_name: str, receiver_name: str) -> None:
         self._corrupted_directions.add((sender_name, receiver_name))
@@ -74,7 +78,7 @@ class Proxy:
         return asyncio.run_coroutine_threadsafe(coroutine, self._loop).result()
 
     async def _serve_client(self, client_name, server_name, target, reader, writer) -> None:
-        link = _Link([(client_name, writer)])
+        link = _Link(target, [(client_name, writer)])
         try:
             with contextlib.suppress(OSError, asyncio.CancelledError):
                 server_reader, server_writer = await asyncio.open_connection(*target)
@@ -94,7 +98,7 @@ class Proxy:
             content = b""
             with contextlib.suppress(OSError):
                 content = await reader.read(1 << 16)
-            while direction in self._blocked_directions:
+            while self._blocked_directions & {(*direction, None), (*direction, link.target)}:
                 await asyncio.sleep(0.01)
             if not content:
                 break
