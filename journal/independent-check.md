@@ -405,7 +405,8 @@ occurred only once, so the unit test is the stronger evidence of its fix.
     The coordinators had recovered after 0.3 s, the banks reconnected after 1.2 to 1.4 s, and the first step took another
     1.8 s. No attempt was aborted. The orchestrator's machine had 43% steal time then. That began before the fault: the
     neighbouring steps took 0.83 to 1.27 s. The same fault took 1.32 s earlier in the run, and at most 0.70 s in the first
-    run. No control run separates steal time from the product as the cause. Open.
+    run. No control run separates steal time from the product as the cause. [The reconnection is fixed](first-step.md), but
+    a first step on so slow a machine can still miss the limit.
 
 The power loss after the first run's end left a finished worker with an empty `status.json`, for which `duotrain status`
 reports that there is no status file. That file is documented as never fsynced, and `finished.v1` was intact.
@@ -473,7 +474,29 @@ restarts, and 2% in the second run, against 43% in the finding. So its condition
     Both coordinators reported `training` and an empty `waiting_for` throughout. That machine's recorder kept its
     heartbeat, and both worker machines were almost idle. Steal time was 42% on the helper's machine and 25% on the
     bank's. One possible cause is a network stall that also delayed `bank-09`; no packet or connection data was recorded
-    to test that. Open.
+    to test that.
+
+### A reproduction of finding 22
+
+This part is by the product's author. The suspicion was that a retry waits for the late bank. No node awaits a write to a
+silo, and a retry's dealers come from its own plan. But no test had stalled a single one of a bank's connections, so a proxy
+did that for 2 s on loopback, with 4 banks under `defer`, three runs each:
+
+| Stalled for 2 s | Aborts | `caught_up` for A | Longest gap | `waiting_for` after 1.8 s |
+|---|---|---|---|---|
+| The orchestrator's coordinator to bank A | `late: A` | 2.04 to 2.06 s | 0.53 to 0.55 s | Empty |
+| That, and one worker to bank B | `late: A` | 2.00 to 2.01 s | 2.02 to 2.04 s | Empty |
+
+All six gave the replay's digest. The retry does not wait for the late bank. The second row has every feature of the finding,
+including a commit with B's rows and without A's just after A's return. With steps of 0.83 s, a stalled bank is late only after
+about 3.5 to 4 s, so a stall of `bank-09` would have ended first. `bank-01`'s 3.45 s also fits four doublings of TCP's
+retransmission timeout from 0.23 s. Packet loss at that machine therefore explains the record, although nothing proves it. A
+shorter timeout was not tried: [it must exceed](slow-banks.md#a-bank-that-reaches-only-the-orchestrator) a slow uplink's queue.
+
+The test of one-way partitions now covers each direction to either server, its coordinator alone and one worker alone: 12 cases
+in place of 2. One new case failed at first through a wrong expectation. A bank sends the helper's coordinator only
+acknowledgements, so it rightly contributes until the window of 8 records is full. That case now runs 8 more steps before the
+same assertions.
 
 ### The fault plan
 

@@ -43,6 +43,23 @@ workers 436 to 477.
 Large chunks with late material would bring back the baseline's rate here. They lost 2% to 6% each
 on real links, which are the main job, so they were not taken, and there is no switch for loopback.
 
+## A drop that was the machine
+
+Commit 5cb3d21 had given 767 to 898, and 164 to 167 with 1,000 silos. On another Zen 5 machine, commit 80cf1d2 gave 594, 557 and
+624, and 122 to 130. Wrong guess: another job on 4 of its cores. Without that job it gave 568 to 596. Controls, in turn:
+
+| Machine and job | Commit 80cf1d2 | Control |
+|---|---|---|
+| That machine, with the other job | 594, 557, 624 | `baseline` 589, 580, 554; SPU 51, 57, 55 |
+| That machine, idle | 596, 568, 583 | `baseline` 580, 553, 555; SPU 46, 48, 47 |
+| That machine, 1,000 silos | 101, 118, 113 | Commit 5cb3d21: 97, 109, 115 |
+| Zen 3 | 550, 563, 546 | `baseline` 518, 524, 528; SPU 51, 51, 50 |
+| Zen 3, 1,000 silos | 133, 140, 142 | Commit 5cb3d21: 132, 129, 139 |
+
+`baseline` and SPU fell by as much, from 811 to 854 and from 64 to 67. The machine had 7% steal time, and the matrix product of
+20-bit words reached about 30 GMAC/s on one core with the others idle. So the code did not regress, but the required 600, and
+the goal of 150 with 1,000 silos, hold only on a Zen 5 machine whose host is not busy.
+
 ## Next steps toward 1,200
 
 The roofline is about 1,900. Half of the cores wait because silos and workers take turns, so the step
