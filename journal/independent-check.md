@@ -489,14 +489,15 @@ did that for 2 s on loopback, with 4 banks under `defer`, three runs each:
 
 All six gave the replay's digest. The retry does not wait for the late bank. The second row has every feature of the finding,
 including a commit with B's rows and without A's just after A's return. With steps of 0.83 s, a stalled bank is late only after
-about 3.5 to 4 s, so a stall of `bank-09` would have ended first. `bank-01`'s 3.45 s also fits four doublings of TCP's
-retransmission timeout from 0.23 s. Packet loss at that machine therefore explains the record, although nothing proves it. A
+about 3.5 to 4 s, so a stall of `bank-09` would have ended first. `bank-01`'s 3.45 s also fits four TCP retransmission
+timeouts that double from 0.23 s. Packet loss at that machine therefore explains the record, although nothing proves it. A
 shorter timeout was not tried: [it must exceed](slow-banks.md#a-bank-that-reaches-only-the-orchestrator) a slow uplink's queue.
 
 The test of one-way partitions now covers each direction to either server, its coordinator alone and one worker alone: 12 cases
 in place of 2. One new case failed at first through a wrong expectation. A bank sends the helper's coordinator only
-acknowledgements, so it rightly contributes until the window of 8 records is full. That case now runs 8 more steps before the
-same assertions.
+acknowledgements and pings, so it rightly contributes until the window of 8 records is full. That case now runs 8 more steps before the
+same assertions. A model that did not write the change reviewed it: the two earlier cases are as strict, the bank contributed
+for exactly the window's length, and removing the probe of that connection fails the case. No case has several workers.
 
 ### The fault plan
 

@@ -293,7 +293,7 @@ def test_silo_with_a_one_way_partition_is_deferred(tmp_path, server_name, scope,
         with expect_remedy(run, LARGEST):
             run.proxy.block_direction(*direction, target)
             if is_upload and target == run.consortium.helper.address:
-                # Only acknowledgements are blocked, so the silo works until its window is full.
+                # Only Applied and Ping are blocked, so the silo works until the window is full.
                 advance_by(run, WINDOW_RECORD_COUNT)
             advance_by(run, 5)
             assert run.workspace.read_log()[-1]["row_counts"][LARGEST] == 0
