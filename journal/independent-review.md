@@ -289,3 +289,5 @@ used only loopback. It found no defect in the product.
 - **Tests.** None is weaker. The privacy runs do divide their material, and five tests with planted
   leaks still detect them. Four other mutations of `net/` and one of `mpc/server.py` each failed a
   test. The socket tests passed 12 of 12 runs on 2 cores beside 6 busy processes.
+
+At 80cf1d2, the frame and message decoders were fuzzed twice for 60 s: 654,570 inputs, and no failure.
