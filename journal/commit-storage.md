@@ -45,7 +45,7 @@ Writing the record on the event loop would save hand-offs, but a slow disk would
 - **Records stay encoded in memory.** As tuples, 14,649 records of 1,000 counts would need 117 MB of pointers. Encoded they take 20 MB on disk,
   and start-up decodes only a header type that skips the per-silo fields.
 - **So a coordinator's memory is not flat.** One epoch showed the largest server process within 1 MB from step 1,477, and that was reported as flat.
-  The sample is a maximum over processes, which hid the growth. Another epoch stayed at 156 MB until step 6,844, and then rose to 185 MB, by 1.8 KB
+  The sample is a maximum over processes, which probably hid the growth. Another epoch stayed at 156 MB until step 6,844, and then rose to 185 MB, by 1.8 KB
   per step for most of that time. In a small job with 14 silos, sampled by process from step 2,150 to 3,832, each coordinator grew by 3.3 MB and each
   worker by under 0.1 MB. Not built: keeping only the records since the newest verified checkpoint, and reading older ones from the database.
 - **The silo head is fsynced only for records other than steps.** Accepting a record takes 12 µs without the fsync and 870 µs with it. 1,000 silos on

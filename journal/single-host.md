@@ -56,7 +56,7 @@ Commit 5cb3d21 had given 767 to 898, and 164 to 167 with 1,000 silos. On another
 | Zen 3 | 550, 563, 546 | `baseline` 518, 524, 528; SPU 51, 51, 50 |
 | Zen 3, 1,000 silos | 133, 140, 142 | Commit 5cb3d21: 132, 129, 139 |
 
-`baseline` and SPU fell by as much, from 811 to 854 and from 64 to 67. The machine had 7% steal time, and the matrix product of
+`baseline` and SPU fell by as much, from 811 to 854 and from 64 to 67. The machine had 7% to 8% steal time, and the matrix product of
 20-bit words reached about 30 GMAC/s on one core with the others idle. So the code did not regress, but the required 600, and
 the goal of 150 with 1,000 silos, hold only on a Zen 5 machine whose host is not busy.
 
