@@ -21,7 +21,7 @@ from main_job import check_digest, create_job
 from cluster_harness import Workspace
 from duotrain.data.synthetic_profiles import PROFILES
 from duotrain.launcher.ports import reserve_addresses
-from duotrain.nodes.status_files import read_node_status
+from duotrain.monitoring.status_files import read_node_status
 from fault_injection.proxy import Proxy
 from fault_injection.runner import FaultRun
 

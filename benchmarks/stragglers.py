@@ -40,7 +40,7 @@ from duotrain.data.synthetic_profiles import PROFILES
 from duotrain.inspection.status import get_party_status
 from duotrain.launcher.local import Launcher, LocalOptions
 from duotrain.launcher.results import summarize_commit_times
-from duotrain.nodes.status_files import EVENTS_FILE, read_json_lines, read_node_status
+from duotrain.monitoring.status_files import EVENTS_FILE, read_json_lines, read_node_status
 
 REMEDIES = ("wait", "replica", "defer")
 FAULTS = ("none", "random", "largest", "child", "slow")

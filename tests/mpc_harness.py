@@ -7,7 +7,7 @@ from dataclasses import dataclass, field
 import numpy as np
 
 from duotrain.mpc.dealer import DealerEngine
-from duotrain.mpc.deferred import Deferred, evaluate_part
+from duotrain.mpc.lazy_array import LazyArray, evaluate_part
 from duotrain.mpc.plain import run_immediately
 from duotrain.mpc.server import ServerEngine
 from duotrain.mpc.tensors import Shared
@@ -82,7 +82,7 @@ def run_on_shares(
     pads = [sharing.draw_words(value.shape) for value in inputs]
     shares = [[value - pad for value, pad in zip(inputs, pads, strict=True)], pads]
     dealer = DealerEngine([stream_type(seed) for seed in seeds], primary_index, ring)
-    placeholders = [Shared(Deferred.from_zeros(value.shape)) for value in inputs]
+    placeholders = [Shared(LazyArray.from_zeros(value.shape)) for value in inputs]
     dealer_result = run_immediately(program(dealer, *placeholders))
 
     async def run_owner(link):

@@ -9,7 +9,7 @@ import tomli_w
 from cluster_harness import SMALL_JOB
 from duotrain.config.job_file import parse_job
 from duotrain.net.identity import generate_identity
-from duotrain.nodes.options import NodeOptions
+from duotrain.runtime.options import NodeOptions
 from net.harness import create_consortium
 
 TIMEOUT_SECONDS = 5

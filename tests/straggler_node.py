@@ -19,11 +19,12 @@ from pathlib import Path
 
 import psutil
 
+from duotrain.coordinator import failure_detector as lateness
+from duotrain.coordinator.planner import StragglerPolicy
 from duotrain.net import heartbeats
 from duotrain.net.connection import Connection
 from duotrain.net.endpoint import Endpoint
-from duotrain.nodes import lateness, messages
-from duotrain.nodes.stragglers import StragglerPolicy
+from duotrain.protocol import messages
 from fault_injection.hooks import wrap_function
 from fault_injection.node import run_node
 

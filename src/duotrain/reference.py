@@ -22,7 +22,7 @@ from duotrain.training.model import SplitModel, Sum
 from duotrain.training.passes import COORDINATOR_PASSES, get_row_pass
 from duotrain.training.programs import run_parameter_program, split_update
 from duotrain.training.run_layout import RunLayout
-from duotrain.training.schedule import Kind, Position, get_next_kind, get_stop_step
+from duotrain.training.schedule import ChainHead, Kind, get_next_kind, get_stop_step
 from duotrain.training.silo_data import Chunk, SiloData
 from duotrain.training.silo_state import SiloState
 from duotrain.training.topology import split_chunks
@@ -210,7 +210,7 @@ async def _follow_schedule(
     plans: Sequence[Sequence[int]] | None,
     on_step: Callable[[int], None] | None,
 ) -> int:
-    position, layout = Position(kind="setup"), run.layout
+    position, layout = ChainHead(kind="setup"), run.layout
     while kind := get_next_kind(layout.job, position, stop_step, run.has_validation_rows):
         step, debts = position.step, position.debts
         if kind == "step":
@@ -223,5 +223,5 @@ async def _follow_schedule(
         elif kind == "validation":
             await run.validate(step)
             stop_step = step if run.silo_state.has_stopped else stop_step
-        position = Position(kind=kind, step=step, debts=debts)
+        position = ChainHead(kind=kind, step=step, debts=debts)
     return position.step

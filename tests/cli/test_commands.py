@@ -153,7 +153,7 @@ def test_node_refuses_wrong_arguments(
 
 
 def test_silo_command_imports_no_large_library():
-    modules = "duotrain.cli.main, duotrain.cli.nodes, duotrain.nodes.silo"
+    modules = "duotrain.cli.main, duotrain.cli.nodes, duotrain.silo.process"
     script = f"import sys, {modules}; print(*sys.modules)"
     loaded = subprocess.check_output([sys.executable, "-c", script], text=True).split()
     assert not {"pyarrow", "rich", "torch", "onnx", "prometheus_client", "psutil"} & set(loaded)

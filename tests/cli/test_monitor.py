@@ -16,10 +16,15 @@ from duotrain.errors import ConfigError, RangeError
 from duotrain.inspection.status import get_party_status
 from duotrain.inspection.timing import get_step_timing
 from duotrain.launcher.ports import reserve_addresses
-from duotrain.nodes import metrics_server, status_files
-from duotrain.nodes import monitor as monitor_module
-from duotrain.nodes.monitor import Monitor
-from duotrain.nodes.status_files import EVENTS_FILE, STATUS_FILE, read_json_lines, read_node_status
+from duotrain.monitoring import metrics_server, status_files
+from duotrain.monitoring import monitor as monitor_module
+from duotrain.monitoring.monitor import Monitor
+from duotrain.monitoring.status_files import (
+    EVENTS_FILE,
+    STATUS_FILE,
+    read_json_lines,
+    read_node_status,
+)
 
 
 def run_with_monitor(directory, function, metrics_address=None):

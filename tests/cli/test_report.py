@@ -11,7 +11,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from duotrain.inspection.timing import get_step_timing
-from duotrain.nodes.monitor import Monitor
+from duotrain.monitoring.monitor import Monitor
 from duotrain.report.charts import compute_ticks
 
 MARKUP = "<img src=x onerror=alert(1)>&amp;\"'</style><script>"

@@ -11,7 +11,7 @@ import pytest
 
 from cluster_harness import create_workspace, run_cli
 from duotrain.commit.database import read_chain
-from duotrain.nodes.status_files import read_node_status
+from duotrain.monitoring.status_files import read_node_status
 from fault_injection.runner import create_run, start_run
 
 pytestmark = pytest.mark.cluster

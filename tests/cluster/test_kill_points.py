@@ -78,7 +78,7 @@ EXPECTED_OPERATIONS = {
         "Done",
         "Applied",
     ],
-    ("bank-000", "receive"): ["Welcome", "Announce", "TaskWords", "Release"],
+    ("bank-000", "receive"): ["SessionConfig", "Announce", "TaskWords", "Release"],
 }
 
 

@@ -8,8 +8,8 @@ import psutil
 import pytest
 
 from cluster_harness import create_workspace, run_cli
+from duotrain.coordinator.silo_registry import MAX_REPLICA_COUNT
 from duotrain.launcher.ports import reserve_addresses
-from duotrain.nodes.silo_registry import MAX_REPLICA_COUNT
 from fault_injection.runner import create_run, start_run
 
 pytestmark = pytest.mark.cluster

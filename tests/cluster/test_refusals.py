@@ -15,7 +15,7 @@ from duotrain.config.job_file import get_job_hash
 from duotrain.net import frames
 from duotrain.net.endpoint import Endpoint
 from duotrain.net.identity import generate_identity, load_identity, rotate_certificate
-from duotrain.nodes import messages
+from duotrain.protocol import messages
 from fault_injection.runner import create_run, start_run
 
 pytestmark = pytest.mark.cluster

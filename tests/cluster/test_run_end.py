@@ -6,7 +6,7 @@ import shutil
 import pytest
 
 from cluster_harness import create_workspace, run_cli
-from duotrain.nodes.status_files import read_node_status
+from duotrain.monitoring.status_files import read_node_status
 from fault_injection import runner
 from fault_injection.runner import start_run
 

@@ -9,7 +9,7 @@ import pytest
 
 from cluster_harness import create_workspace
 from duotrain.commit.rewind import approve_rewind
-from duotrain.nodes.silo_snapshots import MIN_INTERVAL_SECONDS, SLOT_FILE_NAMES
+from duotrain.silo.snapshots import MIN_INTERVAL_SECONDS, SLOT_FILE_NAMES
 from fault_injection.runner import start_run
 
 pytestmark = pytest.mark.cluster

@@ -5,7 +5,7 @@ import signal
 import pytest
 
 from cluster_harness import create_workspace
-from duotrain.nodes.status_files import read_node_status
+from duotrain.monitoring.status_files import read_node_status
 from fault_injection.runner import create_run, start_run
 
 pytestmark = pytest.mark.cluster

@@ -89,7 +89,7 @@ async def test_random_corruption_of_the_database_is_repaired_or_refused(pair):
 
 
 @run_with_pair
-async def test_a_corrupt_database_is_set_aside_unchanged(pair):
+async def test_a_corrupt_database_is_quarantined_unchanged(pair):
     pair.close()
     DAMAGES["not a database"](pair.directories[1])
     await pair.restart()

@@ -15,9 +15,9 @@ from collections.abc import Callable, Iterator
 from typing import Any
 
 from duotrain.commit.record import compute_record_hash
+from duotrain.monitoring.monitor import Monitor
 from duotrain.net.connection import Connection
-from duotrain.nodes import messages
-from duotrain.nodes.monitor import Monitor
+from duotrain.protocol import messages
 from fault_injection.control import Control
 
 # The fields that the history keeps of a sent message. Other types are only kill points.

@@ -5,8 +5,8 @@ import os
 from duotrain.commit.database import ChainDatabase
 from duotrain.commit.machine import CommitMachine
 from duotrain.commit.messages import ChainAcknowledgement
-from duotrain.nodes.silo_attempt import SiloAttempt
-from duotrain.nodes.stragglers import StragglerPolicy
+from duotrain.coordinator.planner import StragglerPolicy
+from duotrain.silo.attempt import SiloAttempt
 from duotrain.training.silo_state import SiloState
 from fault_injection.hooks import wrap_function
 

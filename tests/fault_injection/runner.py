@@ -28,9 +28,9 @@ from duotrain.config.consortium import Address, Consortium, Server, Silo, write_
 from duotrain.config.job_file import load_job
 from duotrain.data.files import find_silo_files, find_validation_file
 from duotrain.launcher.ports import reserve_addresses
+from duotrain.monitoring.status_files import read_events, read_node_status
 from duotrain.net.identity import generate_identity
-from duotrain.nodes.failures import UNEXPECTED_PREFIX
-from duotrain.nodes.status_files import read_events, read_node_status
+from duotrain.protocol.failures import UNEXPECTED_PREFIX
 from fault_injection.control import Control
 from fault_injection.promises import find_violations
 from fault_injection.proxy import Proxy

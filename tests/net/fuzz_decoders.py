@@ -20,7 +20,7 @@ with atheris.instrument_imports(include=["duotrain.net.frames"]):
 
 from duotrain.net.control import CONTROL_DECODER, Greeting, Probe
 from duotrain.net.errors import ProtocolError
-from duotrain.nodes.messages import Message
+from duotrain.protocol.messages import Message
 
 DECODERS = CONTROL_DECODER, msgspec.msgpack.Decoder(Message)
 SCALARS = {

@@ -5,7 +5,7 @@ import os
 import pytest
 
 from cluster_harness import create_workspace
-from duotrain.nodes.status_files import EVENTS_FILE, read_json_lines
+from duotrain.monitoring.status_files import EVENTS_FILE, read_json_lines
 
 pytestmark = pytest.mark.cluster
 

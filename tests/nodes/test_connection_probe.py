@@ -4,8 +4,8 @@ import asyncio
 
 import pytest
 
-from duotrain.nodes import messages
-from duotrain.nodes.connection_probe import PING_AFTER_SECONDS, STALL_AFTER_SECONDS, ConnectionProbe
+from duotrain.protocol import messages
+from duotrain.silo.connection_probe import PING_AFTER_SECONDS, STALL_AFTER_SECONDS, ConnectionProbe
 from node_harness import RecordingConnection
 from simulation.runtime import SimulatedLoop
 

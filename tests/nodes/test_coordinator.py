@@ -7,8 +7,8 @@ from duotrain.commit.ledger import Ledger
 from duotrain.commit.messages import ChainSummary
 from duotrain.concurrency import run_first
 from duotrain.config.job_file import get_job_hash
-from duotrain.nodes.coordinator import Coordinator
-from duotrain.nodes.monitor import Monitor
+from duotrain.coordinator.process import Coordinator
+from duotrain.monitoring.monitor import Monitor
 from node_harness import RecordingConnection, create_options, wait_until
 
 

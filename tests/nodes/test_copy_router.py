@@ -14,7 +14,7 @@ from duotrain.commit.history import read_history
 from duotrain.commit.messages import ChainPayload, ChainPayloadRequest
 from duotrain.commit.synchronization import PAYLOAD_WINDOW_COUNT
 from duotrain.concurrency import discard_futures
-from duotrain.nodes.copy_router import (
+from duotrain.coordinator.copy_router import (
     ADDITIONAL_CONNECTION_COUNT,
     REQUESTS_PER_CONNECTION,
     CopyRouter,

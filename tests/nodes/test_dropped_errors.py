@@ -11,13 +11,13 @@ import pytest
 
 from duotrain.commit.errors import SessionError
 from duotrain.concurrency import run_all, run_first
-from duotrain.nodes import messages
-from duotrain.nodes.execution import Execution
-from duotrain.nodes.failures import describe_failure
-from duotrain.nodes.helper import Helper
-from duotrain.nodes.links import open_endpoint
-from duotrain.nodes.orchestrator import AttemptFailedError, Orchestrator
-from duotrain.training.schedule import Position
+from duotrain.coordinator.attempt import CoordinatorAttempt
+from duotrain.coordinator.helper import Helper
+from duotrain.coordinator.orchestrator import AttemptFailedError, Orchestrator
+from duotrain.protocol import messages
+from duotrain.protocol.failures import describe_failure
+from duotrain.runtime.links import open_endpoint
+from duotrain.training.schedule import ChainHead
 from net.harness import ALL_ROLES, ANY_PORT, Hello, Network
 from node_harness import create_options, wait_until
 
@@ -82,7 +82,7 @@ def test_error_in_the_early_send_is_logged(tmp_path, read_logged_types):
     async def run_attempt():
         context.mailboxes.open().get = lambda key: asyncio.Event().wait()
         attempt = messages.Attempt(bytes(32), "setup", 0, 0, [b""], [0], [], [], [])
-        execution = Execution(context, attempt)
+        execution = CoordinatorAttempt(context, attempt)
         execution._send_early("released", np.zeros(2, np.int64))
         await asyncio.sleep(0)
         execution.close()
@@ -97,7 +97,7 @@ def test_error_in_the_opening_of_a_dropped_successor_is_logged(tmp_path, read_lo
 
     async def drop_successor():
         orchestrator = Orchestrator(context, asyncio.Queue(), options, mock.MagicMock())
-        orchestrator._open_attempt("step", Position())
+        orchestrator._open_attempt("step", ChainHead())
         await asyncio.sleep(0)
         orchestrator._drop_attempts()
 

@@ -5,9 +5,9 @@ from unittest import mock
 
 import pytest
 
-from duotrain.nodes import messages
-from duotrain.nodes.orchestrator import OpenAttempt, Orchestrator
-from duotrain.training.schedule import Position
+from duotrain.coordinator.orchestrator import OpenAttempt, Orchestrator
+from duotrain.protocol import messages
+from duotrain.training.schedule import ChainHead
 from scale_harness import create_job, list_layers
 
 
@@ -20,9 +20,9 @@ def test_only_a_final_failure_ends_the_checkpoint_beside_it(
 ):
     async def fail_successor():
         options = mock.Mock(job=create_job(2, list_layers(1)), stop_step=None)
-        with mock.patch("duotrain.nodes.orchestrator.StragglerPolicy"):
+        with mock.patch("duotrain.coordinator.orchestrator.StragglerPolicy"):
             orchestrator = Orchestrator(mock.Mock(), asyncio.Queue(), options, mock.Mock())
-        attempts = [OpenAttempt(kind, Position()) for kind in (first_kind, "step")]
+        attempts = [OpenAttempt(kind, ChainHead()) for kind in (first_kind, "step")]
         for attempt in attempts:
             attempt.plan = mock.Mock()
         orchestrator._attempts = attempts

@@ -8,14 +8,14 @@ from unittest import mock
 import pytest
 
 from duotrain.concurrency import Notifier, run_all, run_first
+from duotrain.coordinator.planner import StragglerPolicy
+from duotrain.coordinator.record_stream import ReleaseSource, SiloLink
+from duotrain.coordinator.silo_registry import MAX_FEED_DELAY_SECONDS, SiloRegistry
+from duotrain.coordinator.standby_delay import MAX_DELAY_SECONDS
 from duotrain.net.endpoint import Endpoint
 from duotrain.net.errors import NetworkError, PeerRefused
-from duotrain.nodes import messages
-from duotrain.nodes.links import PING_TIMEOUT_SECONDS, ExclusiveLink
-from duotrain.nodes.silo_feed import ReleaseSource, SiloLink
-from duotrain.nodes.silo_registry import MAX_FEED_DELAY_SECONDS, SiloRegistry
-from duotrain.nodes.standby_delay import MAX_DELAY_SECONDS
-from duotrain.nodes.stragglers import StragglerPolicy
+from duotrain.protocol import messages
+from duotrain.runtime.links import PING_TIMEOUT_SECONDS, ExclusiveLink
 from node_harness import RecordingConnection, create_options
 from simulation.runtime import SimulatedLoop
 

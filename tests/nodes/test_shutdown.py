@@ -7,12 +7,12 @@ import numpy as np
 import pytest
 
 from duotrain.concurrency import Notifier
-from duotrain.nodes import messages
-from duotrain.nodes.execution import ServerContext
-from duotrain.nodes.helper import Helper
-from duotrain.nodes.orchestrator import Orchestrator
-from duotrain.nodes.run_end import RUN_END_FILE_NAME, RunEndFile
-from duotrain.nodes.shutdown import Shutdown
+from duotrain.coordinator.attempt import ServerContext
+from duotrain.coordinator.helper import Helper
+from duotrain.coordinator.orchestrator import Orchestrator
+from duotrain.coordinator.shutdown import Shutdown
+from duotrain.protocol import messages
+from duotrain.runtime.run_end import RUN_END_FILE_NAME, RunEndFile
 from node_harness import create_options
 
 HEAD_HASH = bytes(32)

@@ -8,11 +8,11 @@ import numpy as np
 import pytest
 
 from duotrain.concurrency import run_first
+from duotrain.coordinator.record_stream import ReleaseSource, SiloLink
 from duotrain.errors import HaltError
-from duotrain.nodes import messages
-from duotrain.nodes.mailbox import Mailbox
-from duotrain.nodes.silo import _receive_release
-from duotrain.nodes.silo_feed import ReleaseSource, SiloLink
+from duotrain.protocol import messages
+from duotrain.runtime.mailbox import Mailbox
+from duotrain.silo.process import _receive_release
 from ledger_pair import STORAGE_KEYS, run_with_pair
 from node_harness import RecordingConnection, wait_until
 

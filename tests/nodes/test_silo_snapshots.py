@@ -5,7 +5,7 @@ from types import SimpleNamespace
 import pytest
 
 from duotrain.config.consortium import Address
-from duotrain.nodes.silo_snapshots import get_snapshot_interval
+from duotrain.silo.snapshots import get_snapshot_interval
 
 
 @pytest.mark.parametrize(

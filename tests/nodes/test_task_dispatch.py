@@ -6,13 +6,13 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
-from duotrain.nodes import messages
-from duotrain.nodes.mailbox import Mailbox
-from duotrain.nodes.task_dispatch import TaskDispatcher
-from duotrain.nodes.worker_attempt import WorkerAttempt, WorkerContext
+from duotrain.coordinator.task_dispatch import TaskDispatcher
+from duotrain.protocol import messages
+from duotrain.runtime.mailbox import Mailbox
 from duotrain.training.model import SplitModel
 from duotrain.training.programs import find_tasks
 from duotrain.training.topology import assign_routes, choose_dealers
+from duotrain.worker.attempt import WorkerAttempt, WorkerContext
 from scale_harness import create_model, list_layers
 
 ATTEMPT = messages.Attempt(bytes(32), "step", 1, 1, [b""], [0], [4], [], [])

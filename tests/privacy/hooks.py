@@ -19,8 +19,8 @@ from duotrain.commit.ledger import Ledger
 from duotrain.commit.messages import LEDGER_MESSAGE_TYPES
 from duotrain.commit.record import SERVER_NAMES
 from duotrain.net.connection import Connection
-from duotrain.nodes import lane_attempt
 from duotrain.ring.prg import Seed, Stream
+from duotrain.silo.executor import attempt as executor_attempt
 from fault_injection.hooks import wrap_function
 
 SETTINGS_VARIABLE = "PRIVACY_SETTINGS"
@@ -74,7 +74,7 @@ def install_hooks(arguments: list[str]) -> None:
         state_directory = Path(arguments[arguments.index("--state-dir") + 1])
         os.environ[NODE_VARIABLE] = str(state_directory.relative_to(settings.run_directory))
     recorder = Recorder(settings, os.environ[NODE_VARIABLE], is_child)
-    lane_attempt.MATERIAL_MESSAGE_BYTES = 2**12  # The small jobs also divide their material.
+    executor_attempt.MATERIAL_MESSAGE_BYTES = 2**12  # The small jobs also divide their material.
     for name in settings.modifications:
         MODIFICATIONS[name](recorder)
     _record_randomness(recorder)
@@ -202,7 +202,7 @@ def _repeat_root_seed(recorder: Recorder) -> None:
 
 def _raise_exceptions(recorder: Recorder) -> None:
     """Fail some calls that handle words, once each per node, with the words in the message."""
-    from duotrain.nodes import orchestrator
+    from duotrain.coordinator import orchestrator
 
     orchestrator.MAX_RETRY_COUNT = sys.maxsize  # Many of the failures fall into the first step.
     call_counts = {name: itertools.count(1) for name in ("draw", "send", "handle")}

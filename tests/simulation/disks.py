@@ -109,10 +109,10 @@ class SimulatedDisk:
         if self._process.is_alive:
             self._checker.observe_durable_chain(self._node)
 
-    def set_aside_chain(self):
+    def quarantine_chain(self):
         image = self._image
         image.payloads, image.unsynced_digests = {}, []
-        self._process.reach_point("during set_aside_chain")
+        self._process.reach_point("during quarantine_chain")
         image.chains, image.is_chain_corrupt = [EMPTY_CHAIN], False
 
     def load_digests(self):
@@ -139,7 +139,7 @@ class SimulatedDisk:
         self._mark_unsynced(digest)
         self._process.reach_point("after remove_payload")
 
-    def set_aside_payload(self, digest):
+    def quarantine_payload(self, digest):
         del self._image.payloads[digest]
 
     def read_slots(self):

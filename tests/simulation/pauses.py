@@ -17,11 +17,11 @@ import tomli_w
 from cluster_harness import SMALL_JOB
 from duotrain.concurrency import run_first
 from duotrain.config.job_file import parse_job
-from duotrain.nodes import messages
-from duotrain.nodes.connection_probe import PING_AFTER_SECONDS, STALL_AFTER_SECONDS
-from duotrain.nodes.stragglers import StragglerPolicy
+from duotrain.coordinator.planner import StragglerPolicy
+from duotrain.protocol import messages
+from duotrain.silo.connection_probe import PING_AFTER_SECONDS, STALL_AFTER_SECONDS
 from duotrain.training.run_layout import RunLayout
-from duotrain.training.schedule import Position
+from duotrain.training.schedule import ChainHead
 from simulation.runtime import SimulatedLoop
 
 TABLE_SIZES = [6000 // rank for rank in range(1, 7)]
@@ -197,7 +197,7 @@ class World:
 
     async def _run_steps(self):
         """As in the orchestrator, the successor is planned when its parent begins."""
-        layout, outcome, position, plan = self._layout, self.outcome, Position(), None
+        layout, outcome, position, plan = self._layout, self.outcome, ChainHead(), None
         while (step := position.step + 1) <= layout.job.training.steps:
             if self.is_worker_down():
                 await self._wait_for_worker()
@@ -206,7 +206,7 @@ class World:
             plan = plan or self.policy.find_plan("step", position)
             layout.check_counts(step, position.debts, plan.row_counts)
             debts = layout.get_next_debts(step, position.debts, plan.row_counts)
-            next_position = Position(step, "step", step, debts=debts)
+            next_position = ChainHead(step, "step", step, debts=debts)
             is_last = step == layout.job.training.steps
             successor = None if is_last else self.policy.find_plan("step", next_position)
             self.on_attempt(step, plan)

@@ -7,7 +7,7 @@ from hypothesis import strategies as st
 
 from duotrain.config.job import ValidationSpec
 from duotrain.errors import ConfigError
-from duotrain.training.schedule import Position, get_next_kind, get_stop_step
+from duotrain.training.schedule import ChainHead, get_next_kind, get_stop_step
 from scale_harness import create_job, list_layers
 
 intervals = st.integers(1, 7)
@@ -29,7 +29,7 @@ jobs = st.builds(create_scheduled_job, intervals, st.none() | intervals, st.none
 
 def extend_chain(chain, job, stop_step, has_validation_rows):
     while kind := get_next_kind(job, chain[-1], stop_step, has_validation_rows):
-        chain.append(Position(len(chain) - 1, kind, chain[-1].step + (kind == "step")))
+        chain.append(ChainHead(len(chain) - 1, kind, chain[-1].step + (kind == "step")))
         assert len(chain) <= 4 * (stop_step + 1)
     return chain
 
@@ -44,7 +44,7 @@ def list_multiples(interval, stop_step):
 
 @given(jobs, st.integers(0, 30), st.booleans())
 def test_each_kind_occurs_exactly_at_its_steps(job, stop_step, has_validation_rows):
-    chain = extend_chain([Position()], job, stop_step, has_validation_rows)
+    chain = extend_chain([ChainHead()], job, stop_step, has_validation_rows)
     assert (chain[1].kind, chain[-1].kind) == ("setup", "export")
     assert list_steps(chain, "setup") == [0]
     assert list_steps(chain, "step") == list_multiples(1, stop_step)
@@ -61,8 +61,8 @@ def test_a_pause_only_adds_a_validation_and_an_export(job, pause_step):
     def list_records(chain):
         return [(position.kind, position.step) for position in chain]
 
-    expected = list_records(extend_chain([Position()], job, 30, True))
-    paused_chain = extend_chain([Position()], job, pause_step, True)
+    expected = list_records(extend_chain([ChainHead()], job, 30, True))
+    paused_chain = extend_chain([ChainHead()], job, pause_step, True)
     actual = list_records(extend_chain(paused_chain, job, 30, True))
     assert [record for record in actual if record in expected] == expected
     assert set(actual) - set(expected) <= {("validation", pause_step), ("export", pause_step)}

@@ -24,10 +24,10 @@ from duotrain.config.consortium import Address, Role, load_consortium, parse_add
 from duotrain.config.job_file import load_job
 from duotrain.errors import ConfigError, DuotrainError
 from duotrain.internal_errors import get_first_error, install_error_handlers
+from duotrain.monitoring.monitor import Monitor
 from duotrain.net.identity import load_identity
-from duotrain.nodes.monitor import Monitor
-from duotrain.nodes.options import DEFAULT_LINGER_SECONDS, NodeOptions
 from duotrain.ring.allocator import tune_allocator
+from duotrain.runtime.options import DEFAULT_LINGER_SECONDS, NodeOptions
 from duotrain.training.schedule import get_stop_step
 
 SERVER_ROLES: tuple[Role, Role] = ("orchestrator", "helper")
@@ -75,7 +75,7 @@ def start_orchestrator(
     metrics: MetricsOption = None,
 ) -> None:
     """Run the coordinator of the orchestrator, the server that sequences steps."""
-    from duotrain.nodes.coordinator import run_coordinator
+    from duotrain.coordinator.process import run_coordinator
 
     options = _load_options(
         job, consortium, identity, state_directory, bind, metrics, steps, linger
@@ -95,7 +95,7 @@ def start_helper(
     metrics: MetricsOption = None,
 ) -> None:
     """Run the coordinator of the helper, the second server."""
-    from duotrain.nodes.coordinator import run_coordinator
+    from duotrain.coordinator.process import run_coordinator
 
     options = _load_options(job, consortium, identity, state_directory, bind, metrics, None, linger)
     _check_role(options, "helper")
@@ -115,7 +115,7 @@ def start_worker(
     metrics: MetricsOption = None,
 ) -> None:
     """Run one worker of the server that the identity belongs to."""
-    from duotrain.nodes.worker import run_worker
+    from duotrain.worker.process import run_worker
 
     options = _load_options(job, consortium, identity, state_directory, bind, metrics)
     server_index = SERVER_ROLES.index(_check_role(options, *SERVER_ROLES))
@@ -146,7 +146,7 @@ def start_silo(
     metrics: MetricsOption = None,
 ) -> None:
     """Run a data owner's node. It only makes outbound connections."""
-    from duotrain.nodes.silo import run_silo
+    from duotrain.silo.process import run_silo
 
     options = _load_options(job, consortium, identity, state_directory, None, metrics)
     _check_role(options, "silo")

@@ -21,7 +21,7 @@ from duotrain.inspection.formatting import format_duration
 from duotrain.inspection.status import RunStatus, get_party_status
 from duotrain.inspection.timing import StepTiming, get_step_timing
 from duotrain.launcher.status import get_run_status
-from duotrain.nodes.status_files import TIMING_FILE
+from duotrain.monitoring.status_files import TIMING_FILE
 
 WATCH_INTERVAL_SECONDS = 0.5
 MAX_TIMING_NODES = 40

@@ -3,7 +3,7 @@
 from pathlib import Path
 
 from duotrain.commit.database import ChainDatabase
-from duotrain.commit.files import DirectoryLock, set_aside, translate_os_errors
+from duotrain.commit.files import DirectoryLock, quarantine_files, translate_os_errors
 from duotrain.commit.payload_files import PayloadFiles
 from duotrain.commit.rewind import read_rewind_hash
 
@@ -20,11 +20,11 @@ class ServerDisk:
     def read_rewind_hash(self) -> bytes | None:
         return read_rewind_hash(self.state_directory)
 
-    def set_aside_chain(self) -> None:
+    def quarantine_chain(self) -> None:
         """Move the closed database and its payloads to damaged/, leaving an empty directory."""
         with translate_os_errors(self.state_directory):
             # The payloads go first: without the database they would count as unreferenced.
-            set_aside(self.state_directory, [self.payloads.directory, *self.database.paths])
+            quarantine_files(self.state_directory, [self.payloads.directory, *self.database.paths])
 
     def unlock(self) -> None:
         if self._lock is not None:

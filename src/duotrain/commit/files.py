@@ -54,7 +54,7 @@ def create_directory(directory: Path) -> None:
         sync_path(directory.parent)
 
 
-def set_aside(state_directory: Path, paths: Iterable[Path]) -> None:
+def quarantine_files(state_directory: Path, paths: Iterable[Path]) -> None:
     """Move the existing `paths` into a new numbered subdirectory of damaged/."""
     candidates = (state_directory / DAMAGED_DIRECTORY_NAME / str(number) for number in count(1))
     destination = next(candidate for candidate in candidates if not candidate.exists())

@@ -12,7 +12,7 @@ from uuid import uuid4
 import numpy as np
 
 from duotrain.atomic_file import sync_path
-from duotrain.commit.files import create_directory, set_aside, translate_os_errors
+from duotrain.commit.files import create_directory, quarantine_files, translate_os_errors
 from duotrain.commit.record import HASH_SIZE_BYTES
 from duotrain.ring.types import Words
 
@@ -87,10 +87,10 @@ class PayloadFiles:
             if len(self._spare_sizes) > MAX_SPARE_COUNT:
                 self._remove_spare(next(iter(self._spare_sizes)))
 
-    def set_aside_payload(self, digest: bytes) -> None:
+    def quarantine_payload(self, digest: bytes) -> None:
         path = get_payload_path(self._state_directory, digest)
         with translate_os_errors(path):
-            set_aside(self._state_directory, [path])
+            quarantine_files(self._state_directory, [path])
 
     def remove_spares(self) -> None:
         with translate_os_errors(self.directory):

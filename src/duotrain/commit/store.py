@@ -113,7 +113,7 @@ class Store:
         self._intact_digests.discard(digest)
         self._stored_digests.discard(digest)
         if payload is not None:
-            self._disk.payloads.set_aside_payload(digest)
+            self._disk.payloads.quarantine_payload(digest)
             self._on_recovery("set_aside_payload", f"payload {digest.hex()} is corrupt")
         return None
 
@@ -191,7 +191,7 @@ class Store:
         try:
             return self._disk.database.load_chain()
         except InvalidChainError as error:
-            self._disk.set_aside_chain()
+            self._disk.quarantine_chain()
             self._on_recovery("set_aside_chain", str(error))
             return self._disk.database.load_chain()
 

@@ -7,8 +7,8 @@ import msgspec
 import psutil
 
 from duotrain.errors import ConfigError
-from duotrain.nodes.monitor import HEARTBEAT_INTERVAL_SECONDS
-from duotrain.nodes.status_files import NodeStatus, read_node_status
+from duotrain.monitoring.monitor import HEARTBEAT_INTERVAL_SECONDS
+from duotrain.monitoring.status_files import NodeStatus, read_node_status
 
 UNRESPONSIVE_AFTER_SECONDS = 4 * HEARTBEAT_INTERVAL_SECONDS
 _START_TIME_TOLERANCE_SECONDS = 60.0

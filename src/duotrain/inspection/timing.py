@@ -5,7 +5,7 @@ from pathlib import Path
 
 import msgspec
 
-from duotrain.nodes.status_files import TIMING_FILE, read_json_lines
+from duotrain.monitoring.status_files import TIMING_FILE, read_json_lines
 
 TIMING_WINDOW_STEPS = 100
 

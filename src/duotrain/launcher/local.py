@@ -35,8 +35,8 @@ from duotrain.launcher.run_directory import (
 from duotrain.launcher.status import get_run_status
 from duotrain.launcher.supervisor import Node, Supervisor
 from duotrain.net.identity import generate_identity, has_identity, load_identity
-from duotrain.nodes.options import CACHE_DIRECTORY_NAME
 from duotrain.resources import get_core_count
+from duotrain.runtime.options import CACHE_DIRECTORY_NAME
 from duotrain.training.model import SplitModel
 from duotrain.training.schedule import get_stop_step
 from duotrain.training.silo_data import SiloData

@@ -5,7 +5,7 @@ from pathlib import Path
 from duotrain.errors import ConfigError
 from duotrain.inspection.status import RunStatus, get_effective_state, interpret_status
 from duotrain.launcher.run_directory import HELPER, ORCHESTRATOR, RunDirectory
-from duotrain.nodes.status_files import read_node_status
+from duotrain.monitoring.status_files import read_node_status
 
 
 def get_run_status(run_directory: Path) -> RunStatus:

@@ -14,7 +14,7 @@ import msgspec
 
 from duotrain.errors import DuotrainError
 from duotrain.exit_status import ERROR_PREFIX, EXIT_FINAL_FAILURE
-from duotrain.nodes.status_files import read_node_status, write_atomically
+from duotrain.monitoring.status_files import read_node_status, write_atomically
 
 LOG_FILE = "node.log"
 STOP_TIMEOUT_SECONDS = 5.0

@@ -16,9 +16,9 @@ from typing import Any
 import numpy as np
 
 from duotrain.mpc.comparison import deal_comparison
-from duotrain.mpc.deferred import Deferred, Part, evaluate_part, remove_axis
 from duotrain.mpc.engine import Branch, MantissaTable, Shape
 from duotrain.mpc.gates import DealerGates
+from duotrain.mpc.lazy_array import LazyArray, Part, evaluate_part, remove_axis
 from duotrain.mpc.lockstep import Lockstep
 from duotrain.mpc.lookup import look_up_on_shares
 from duotrain.mpc.plain import sum_products
@@ -89,7 +89,7 @@ class DealerEngine:
     async def mask_for_owner(self, value: Secret) -> Secret:
         offset = value.to_shared().part
         first, second = await self._draw_round(value.shape)
-        return DealerMasked(Deferred(value.shape, lambda: first + second - evaluate_part(offset)))
+        return DealerMasked(LazyArray(value.shape, lambda: first + second - evaluate_part(offset)))
 
     async def extend(self, value: Secret, bit_count: int) -> Secret:
         self._require_full_ring()
@@ -122,13 +122,13 @@ class DealerEngine:
         (bit_mask,) = await self._draw_opening_masks(1, value.shape)
         bit_mask ^= (mask >> bit_count) & 1
         self._deal_words(bit_mask)
-        return Bits(Deferred.from_zeros(value.shape), bit_mask)
+        return Bits(LazyArray.from_zeros(value.shape), bit_mask)
 
     async def select(self, bits: Secret, value: Secret) -> Secret:
         if not isinstance(bits, Bits):
             raise TypeError(f"select needs the result of is_positive, not {bits!r}")
         self._deal_words(bits.xor_term * evaluate_part((await self._mask(value)).part))
-        return Shared(Deferred.from_zeros(value.shape))
+        return Shared(LazyArray.from_zeros(value.shape))
 
     async def look_up(
         self, views: Secret, exponent_table: Words, mantissa_tables: Sequence[MantissaTable]
@@ -150,14 +150,14 @@ class DealerEngine:
                 self._deal_later(shared.part)
             else:
                 self._deal_words(evaluate_part(shared.part))
-        return Shared(Deferred.from_zeros(value.shape))
+        return Shared(LazyArray.from_zeros(value.shape))
 
     async def receive_inputs(self, *shapes: Shape) -> list[Secret]:
         phase_index, inputs = len(self._pending_phases), self._inputs
         self._pending_phases.append([])
 
         def receive_input(index: int, shape: Shape) -> Owned:
-            value = Deferred(shape, lambda: inputs[phase_index][index].reshape(shape))
+            value = LazyArray(shape, lambda: inputs[phase_index][index].reshape(shape))
             self._deal_later(value)
             return Owned(value)
 
@@ -171,7 +171,7 @@ class DealerEngine:
             return value
         await self.absorb_offset(value)
         first, second = await self._draw_round(value.shape)
-        return DealerMasked(Deferred.from_words(np.add(first, second, out=first)))
+        return DealerMasked(LazyArray.from_words(np.add(first, second, out=first)))
 
     async def _draw_round(self, shape: Shape) -> list[Words]:
         """Return each server's mask for one message, and stop where the servers exchange it."""
@@ -187,7 +187,7 @@ class DealerEngine:
 
     def _deal_sign_mask(self, sign_mask: Words, shift: int) -> Shared:
         self._deal_words(sign_mask, Ring(shift + 1))
-        return Shared(Deferred.from_zeros(sign_mask.shape))
+        return Shared(LazyArray.from_zeros(sign_mask.shape))
 
     def _require_full_ring(self) -> None:
         if self._ring != FULL_RING:
@@ -218,4 +218,4 @@ def _compute_offset(
         offset = product(evaluate_part(left.part), evaluate_part(right.part))
         return np.negative(offset, out=offset) if len(forms) == 2 else offset
 
-    return Shared(Deferred(shape, compute), has_offset=True)
+    return Shared(LazyArray(shape, compute), has_offset=True)

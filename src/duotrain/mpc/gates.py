@@ -10,7 +10,7 @@ from typing import Any, Protocol
 import numpy as np
 
 from duotrain.mpc.comparison import BitDealer, BitServer, deal_leaves, take_leaves
-from duotrain.mpc.deferred import Deferred
+from duotrain.mpc.lazy_array import LazyArray
 from duotrain.mpc.tensors import Shared
 from duotrain.ring import kernels
 from duotrain.ring.types import Words
@@ -89,7 +89,7 @@ class DealerGates:
         return self._deal(one_hot)
 
     def sum_table_rows(self, one_hot: Words, table: Words, count: int) -> Shared:
-        return Shared(Deferred.from_zeros((table.shape[1], count)))
+        return Shared(LazyArray.from_zeros((table.shape[1], count)))
 
     def _deal(self, planes: Words) -> Words:
         self._dealer.deal_bits(planes)

@@ -13,9 +13,9 @@ from typing import Any, Protocol
 import numpy as np
 
 from duotrain.mpc.comparison import evaluate_comparison
-from duotrain.mpc.deferred import evaluate_part, remove_axis
 from duotrain.mpc.engine import Branch, MantissaTable, Shape
 from duotrain.mpc.gates import ServerGates
+from duotrain.mpc.lazy_array import evaluate_part, remove_axis
 from duotrain.mpc.lockstep import Lockstep
 from duotrain.mpc.lookup import look_up_on_shares
 from duotrain.mpc.plain import sum_products

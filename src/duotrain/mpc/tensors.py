@@ -10,8 +10,8 @@ from typing import Any
 
 import numpy as np
 
-from duotrain.mpc.deferred import Deferred, Part, apply_function, apply_view, remove_axis
 from duotrain.mpc.engine import Shape
+from duotrain.mpc.lazy_array import LazyArray, Part, apply_function, apply_view, remove_axis
 from duotrain.ring.types import Words
 
 View = Callable[[Words], Words]
@@ -98,8 +98,8 @@ class Owned(Secret):
         self.part = part
 
     def to_shared(self) -> Shared:
-        is_dealer = isinstance(self.part, Deferred)
-        return Shared(Deferred.from_zeros(self.shape) if is_dealer else self.part)
+        is_dealer = isinstance(self.part, LazyArray)
+        return Shared(LazyArray.from_zeros(self.shape) if is_dealer else self.part)
 
     def apply_view(self, view: View) -> "Owned":
         return Owned(apply_view(view, self.part))
@@ -114,7 +114,7 @@ class DealerMasked(Secret):
         self.part = mask
 
     def to_shared(self) -> Shared:
-        return Shared(Deferred.from_zeros(self.shape))
+        return Shared(LazyArray.from_zeros(self.shape))
 
     def apply_view(self, view: View) -> "DealerMasked":
         return DealerMasked(apply_view(view, self.part))

@@ -37,7 +37,7 @@ GRADIENT_NORM_LIMIT = GUARD_MARGIN * 2.0**53  # Adam keeps the 42 bits below its
 
 # The least room for a row's loss gradient times its activation norm, at gradient_scale 1 and
 # without headroom.
-ROW_GRADIENT_ROOM = 2.0**13
+ROW_GRADIENT_MARGIN = 2.0**13
 MEAN_GRADIENT_ROOM = 32.0
 
 
@@ -237,7 +237,7 @@ def _set_loss_gradient_scale(
 ) -> None:
     """Use the finest scale at which both limits leave the room that training needs."""
     sum_room = max(MEAN_GRADIENT_ROOM, math.sqrt(2 * input_width)) * job.training.batch_size
-    row_room = ROW_GRADIENT_ROOM * 2 ** job.get_headroom_bits()
+    row_room = ROW_GRADIENT_MARGIN * 2 ** job.get_headroom_bits()
     steps_per_unit = min(min(row_limit, sum_limit) / row_room, sum_limit / max(sum_room, 2.0**15))
     scale = steps_per_unit * plan.input_norm / job.get_gradient_scale()
     plan.loss_gradient_bits = math.frexp(scale)[1] - 1

@@ -30,7 +30,7 @@ from duotrain.ring.kernels import get_row_norms, round_shift
 from duotrain.ring.types import Floats, Words
 
 
-class Guard(NamedTuple):
+class RangeCheck(NamedTuple):
     """A sum over the batch that must not exceed limit, and the error message if it does."""
 
     limit: int
@@ -58,7 +58,7 @@ class ServerModel:
         self._weight_limit = weight_limit
         self._weight_checks = [_plan_weight_checks(layer, weight_bound) for layer in plan.linears]
         self.weight_guards = [
-            Guard(
+            RangeCheck(
                 0,
                 f"the weights of {layer.name} exceed the norm limit {weight_limit}; "
                 "lower lr, add weight_decay or raise precision.weight_limit",
@@ -66,23 +66,27 @@ class ServerModel:
             for layer in plan.linears
         ]
         self.forward_guards = [
-            Guard(0, f"the inputs of {layer.name} exceed their limit; lower lr or add weight_decay")
+            RangeCheck(
+                0, f"the inputs of {layer.name} exceed their limit; lower lr or add weight_decay"
+            )
             for layer in plan.activation_checks
         ]
         self.backward_guards = [
-            Guard(
+            RangeCheck(
                 math.floor(plan.gradient_sum_limit),
                 f"the batch's loss gradients exceed the server layers' limit; {GRADIENT_REMEDY}",
             ),
             *(
-                Guard(check.limit, f"the gradient of {layer.name} is too large; {GRADIENT_REMEDY}")
+                RangeCheck(
+                    check.limit, f"the gradient of {layer.name} is too large; {GRADIENT_REMEDY}"
+                )
                 for layer, check in plan.gradient_checks.items()
             ),
         ]
         self.sum_guards = []
         if plan.sum_check is not None:
             message = f"the server layers' gradient exceeds its norm limit; {GRADIENT_REMEDY}"
-            self.sum_guards.append(Guard(plan.sum_check.limit, message))
+            self.sum_guards.append(RangeCheck(plan.sum_check.limit, message))
 
     def create_state(self, weights: Floats) -> Words:
         """Return the initial state. The weight guards are sound only for bounded weights."""

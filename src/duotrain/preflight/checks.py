@@ -25,8 +25,6 @@ from duotrain.net.errors import NetworkError, PeerRefused
 from duotrain.net.frames import MAX_PAYLOAD_BYTES
 from duotrain.net.identity import load_identity
 from duotrain.net.probe import LinkMeasurement
-from duotrain.nodes.messages import Message
-from duotrain.nodes.options import CACHE_DIRECTORY_NAME
 from duotrain.preflight.measurements import (
     PartyMeasurement,
     measure_product_rate,
@@ -35,9 +33,11 @@ from duotrain.preflight.measurements import (
 )
 from duotrain.preflight.prediction import SpeedModel
 from duotrain.preflight.step_cost import measure_step_cost
+from duotrain.protocol.messages import Message
 from duotrain.resources import get_core_count
 from duotrain.ring.allocator import tune_allocator
 from duotrain.ring.types import WORD_BYTES
+from duotrain.runtime.options import CACHE_DIRECTORY_NAME
 from duotrain.training.model import SplitModel
 from duotrain.training.silo_data import SiloData
 from duotrain.training.silo_state import SiloState

@@ -12,7 +12,7 @@ import numpy as np
 
 from duotrain.data.rows import Rows
 from duotrain.mpc.dealer import DealerEngine
-from duotrain.mpc.deferred import Deferred, evaluate_part
+from duotrain.mpc.lazy_array import LazyArray, evaluate_part
 from duotrain.mpc.plain import run_immediately
 from duotrain.mpc.server import ServerEngine
 from duotrain.mpc.tensors import DealerMasked, Masked, Secret, Shared
@@ -119,7 +119,7 @@ def _measure_chunk(model: SplitModel, row_count: int) -> Cost:
     inputs = next(owner, ())
     if model.has_server_layers:
         dealer, server = _create_engines(cost, ring)
-        mask: Secret = DealerMasked(Deferred.from_words(zeros))
+        mask: Secret = DealerMasked(LazyArray.from_words(zeros))
         dealer_start_time = time.thread_time()
         offsets = run_immediately(program(dealer, model, mask, row_count))
         cost.early_upload_bytes = _count_bytes(dealer.take_independent_material())
@@ -154,7 +154,7 @@ def _add_parameter_task(cost: Cost, model: SplitModel, task: ParameterTask) -> N
 
     dealer, server = _create_engines(cost)
     cost.task_count += 1
-    cost.early_silo_seconds += time_program(dealer, Shared(Deferred.from_zeros(task.shape)))
+    cost.early_silo_seconds += time_program(dealer, Shared(LazyArray.from_zeros(task.shape)))
     cost.early_upload_bytes += _count_bytes(dealer.take_independent_material())
     cost.server_seconds += time_program(server, Shared(np.zeros(task.shape, np.int64)))
     cost.round_count = max(cost.round_count, server.round_count)

@@ -16,11 +16,11 @@ from duotrain.inspection.formatting import describe_audit_evidence, format_metri
 from duotrain.inspection.status import RunStatus, get_party_status
 from duotrain.launcher.run_directory import RunDirectory
 from duotrain.model_file import MODEL_FILE_NAME, compute_model_digest, read_model
-from duotrain.nodes.silo_follower import VALIDATION_FILE_NAME
-from duotrain.nodes.status_files import PROGRESS_FILE, read_events, read_json_lines
+from duotrain.monitoring.status_files import PROGRESS_FILE, read_events, read_json_lines
 from duotrain.output_file import replace_file
 from duotrain.report.charts import Points, create_line_chart
 from duotrain.report.markup import create_element, create_note, create_table
+from duotrain.silo.follower import VALIDATION_FILE_NAME
 
 MAX_TABLE_ROWS = 40
 

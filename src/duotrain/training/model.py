@@ -8,7 +8,7 @@ from duotrain.nn.fused_layers import fuse_layers
 from duotrain.nn.metrics import get_summary_size
 from duotrain.nn.optimizers.clipping import GradientClipper
 from duotrain.nn.optimizers.silo import SiloOptimizer
-from duotrain.nn.server_model import Guard, ServerModel
+from duotrain.nn.server_model import RangeCheck, ServerModel
 from duotrain.nn.silo_model import create_silo_model
 from duotrain.ring.wire import FULL_RING, Ring
 
@@ -47,17 +47,17 @@ class SplitModel:
         is_narrow = kind == "step" and name is Sum.SERVER and self.job.mode == "secure"
         return Ring(self.fused.ring_bits) if is_narrow and self.fused is not None else FULL_RING
 
-    def get_row_guards(self, kind: str) -> list[Guard]:
+    def get_row_guards(self, kind: str) -> list[RangeCheck]:
         """Return the guards whose values end the server sum of an attempt of this kind."""
         if not self.server.layout.size:
             return []
         return self.server.forward_guards + (self.server.backward_guards if kind == "step" else [])
 
-    def get_sum_guards(self, kind: str) -> list[Guard]:
+    def get_sum_guards(self, kind: str) -> list[RangeCheck]:
         """Return the guards whose values are computed from the server sum's gradient."""
         return self.server.sum_guards if kind == "step" else []
 
-    def get_guards(self, kind: str) -> list[Guard]:
+    def get_guards(self, kind: str) -> list[RangeCheck]:
         return self.server.weight_guards + self.get_row_guards(kind) + self.get_sum_guards(kind)
 
     def get_sum_sizes(self, kind: str) -> dict[Sum, int]:

@@ -11,7 +11,7 @@ Kind = Literal["setup", "step", "checkpoint", "validation", "export"]
 _ORDER_AFTER_STEP: tuple[Kind, ...] = ("setup", "step", "checkpoint", "validation", "export")
 
 
-class Position(NamedTuple):
+class ChainHead(NamedTuple):
     """The end of the chain, or where it will be if the open attempts commit.
 
     attempt_ids has the last record's ID, after its parent's if it is an uncommitted checkpoint.
@@ -25,7 +25,7 @@ class Position(NamedTuple):
 
 
 def get_next_kind(
-    job: Job, position: Position, stop_step: int, has_validation_rows: bool
+    job: Job, position: ChainHead, stop_step: int, has_validation_rows: bool
 ) -> Kind | None:
     """Return the kind of the next record, or None when the model of stop_step is released."""
     if position.kind is None:

@@ -1,0 +1,1 @@
+"""A server's coordinator process, at the orchestrator or the helper."""

@@ -1,0 +1,378 @@
+"""The orchestrator's side of a session: it opens, retries and commits one attempt after another.
+
+While an attempt runs, its successor is announced, so that silos can send material ahead. The
+successor is dropped whenever its parent is. A checkpoint changes no state, so its successor runs
+beside it and only commits after it.
+"""
+
+import asyncio
+import secrets
+from collections import Counter
+from typing import Any, cast
+
+import msgspec
+
+from duotrain.commit.record import Record
+from duotrain.concurrency import discard_futures, run_all, run_first
+from duotrain.coordinator.attempt import CoordinatorAttempt, ServerContext
+from duotrain.coordinator.planner import Plan, StragglerPolicy
+from duotrain.coordinator.record_stream import SiloLink
+from duotrain.errors import ConfigError, DuotrainError, RangeError
+from duotrain.monitoring.wait_report import WaitFilter, WaitForwarder
+from duotrain.protocol import messages
+from duotrain.protocol.failures import UNEXPECTED_PREFIX, RunHalted
+from duotrain.runtime.links import ExclusiveLink, TrafficMeter
+from duotrain.runtime.options import NodeOptions
+from duotrain.training.programs import list_parameter_tasks
+from duotrain.training.schedule import ChainHead, Kind, get_next_kind, get_stop_step
+from duotrain.training.topology import choose_dealers
+
+STATUS_INTERVAL_SECONDS = 0.1
+SUBSCRIPTION_GRACE_SECONDS = 1.2
+EXPORT_GRACE_SECONDS = 1.0
+MAX_STATUS_MESSAGES_PER_SECOND = 2000
+MAX_RETRY_DELAY_SECONDS = 0.5
+MAX_RETRY_COUNT = 12  # For unexpected errors. A missing party is awaited without limit.
+
+
+class AttemptFailedError(DuotrainError):
+    """The attempt was dropped before its commit. A retry is a new attempt."""
+
+
+class OpenAttempt:
+    """An attempt from its planning to its end."""
+
+    def __init__(self, kind: Kind, position: ChainHead) -> None:
+        loop = asyncio.get_running_loop()
+        self.kind = kind
+        self.position = position
+        self.proposal_id = secrets.token_bytes(messages.NONCE_BYTES)
+        self.plan: Plan | None = None
+        self.execution: CoordinatorAttempt | None = None
+        self.opening: asyncio.Task[CoordinatorAttempt]
+        self.helper_nonce: asyncio.Future[bytes] = loop.create_future()
+        self.failure: asyncio.Future[messages.Failure] = loop.create_future()
+        self.unfinished_links: set[SiloLink] = set()
+        self.all_finished = asyncio.Event()
+        self.state_digests: set[bytes] = set()
+
+    def fail(self, failure: messages.Failure) -> None:
+        if self.plan is not None and not self.failure.done():
+            self.failure.set_result(failure)
+
+
+class Orchestrator:
+    def __init__(
+        self,
+        context: ServerContext,
+        inbox: asyncio.Queue[Any],
+        options: NodeOptions,
+        peer_link: ExclusiveLink,
+    ) -> None:
+        self._peer_link = peer_link
+        self._context = context
+        self._inbox = inbox
+        self._job = options.job
+        self._stop_step = get_stop_step(options.job, options.stop_step)
+        self._stragglers = StragglerPolicy(context, self._is_server_down)
+        self._attempts: list[OpenAttempt] = []  # The running attempt, then its successors.
+        self._checkpoint_seconds = 0.0  # The next step has run for this long when it begins.
+        self._missing_at_helper: list[str] = []
+        self._is_export_overdue = False
+        self._traffic = TrafficMeter()
+        context.workers.on_failure = self._handle_failure
+        context.silos.on_message = self._handle_silo_message
+        context.silos.on_disconnection = self._handle_disconnection
+
+    async def run(self) -> messages.RunEnded:
+        """Return once every silo has the export of the stop step."""
+        try:
+            await run_first(
+                self._run_attempts(),
+                self._follow_helper(),
+                self._report_status(),
+                self._stragglers.run(),
+            )
+        finally:
+            self._drop_attempts()
+        context = self._context
+        is_final = self._stop_step == self._job.training.steps or any(
+            link.applied.has_stopped for link in context.silos.iterate_links()
+        )
+        return messages.RunEnded(context.ledger.head_hash, self._stop_step, is_final)
+
+    async def _run_attempts(self) -> None:
+        context, failure_count = self._context, 0
+        await context.changes.wait_until(lambda: not context.silos.get_unseen_names())
+        await self._wait_for_subscriptions()
+        position = _get_position(context.ledger.head)
+        if position.step > self._stop_step:
+            raise ConfigError(
+                f"--steps is {self._stop_step}, but the run has committed {position.step} steps; "
+                "give at least that many, or start a new run"
+            )
+        while kind := await self._choose_next_kind(position):
+            if not self._attempts:
+                self._open_attempt(kind, position)
+            try:
+                position = _get_position(await self._run_attempt(self._attempts[0]))
+                failure_count = 0
+            except AttemptFailedError as error:
+                context.monitor.record_event("abort", step=position.step + 1, reason=str(error))
+                self._drop_attempts()
+                if failure_count >= MAX_RETRY_COUNT and str(error).startswith(UNEXPECTED_PREFIX):
+                    raise RunHalted(f"every attempt fails: {error}; report this as a bug") from None
+                await asyncio.sleep(min(MAX_RETRY_DELAY_SECONDS, 0.005 * failure_count**2))
+                failure_count += 1
+        await self._wait_for_export(position.record_index)
+
+    async def _wait_for_subscriptions(self) -> None:
+        """A plan treats a silo as late until it subscribes, a round trip after its SessionConfig.
+
+        A silo also needs the helper to answer, so the first subscription starts the timeout.
+        """
+        silos, changes = self._context.silos, self._context.changes
+
+        def has_every_subscription() -> bool:
+            return all(any(link.is_subscribed for link in links) for links in silos.links)
+
+        await changes.wait_until(lambda: any(link.is_subscribed for link in silos.iterate_links()))
+        await changes.wait_with_timeout(has_every_subscription, SUBSCRIPTION_GRACE_SECONDS)
+
+    async def _wait_for_export(self, index: int) -> None:
+        """A silo that is merely writing its model file is not named as late."""
+
+        def has_every_export() -> bool:
+            return not self._get_names_behind(index)
+
+        await self._context.changes.wait_with_timeout(has_every_export, EXPORT_GRACE_SECONDS)
+        self._is_export_overdue = True
+        await self._context.changes.wait_until(has_every_export)
+
+    async def _choose_next_kind(self, position: ChainHead) -> Kind | None:
+        silos = self._context.silos
+        if self._job.validation.early_stopping and position.kind in ("validation", "export"):
+            # Only the silos see the metrics, so the decision is theirs.
+            def list_decisions() -> list[bool]:
+                reports = [link.applied for link in silos.iterate_links()]
+                return [
+                    report.has_stopped
+                    for report in reports
+                    if report.index == position.record_index
+                ]
+
+            await self._context.changes.wait_until(list_decisions)
+            if any(list_decisions()):
+                self._stop_step = position.step
+        return self._get_next_kind(position)
+
+    def _get_next_kind(self, position: ChainHead) -> Kind | None:
+        has_validation_rows = any(self._context.silos.validation_counts)
+        return get_next_kind(self._job, position, self._stop_step, has_validation_rows)
+
+    def _open_attempt(self, kind: Kind, position: ChainHead) -> None:
+        self._attempts.append(attempt := OpenAttempt(kind, position))
+        attempt.opening = asyncio.create_task(self._announce(attempt))
+
+    async def _announce(self, attempt: OpenAttempt) -> CoordinatorAttempt:
+        context, kind, position = self._context, attempt.kind, attempt.position
+
+        def find_plan() -> Plan | None:
+            if not context.workers.get_missing_names():
+                attempt.plan = self._stragglers.find_plan(kind, position)
+            return attempt.plan
+
+        while (plan := find_plan()) is None:
+            await context.changes.wait_for_change()
+        attempt.unfinished_links = set(plan.links)
+        task_count = len(list_parameter_tasks(context.model, kind))
+        counts = plan.row_counts or [0] * len(context.silos.names)
+        row_counts = {link.silo_index: counts[link.silo_index] for link in plan.links}
+        proposal = messages.Attempt(
+            attempt.proposal_id,
+            kind,
+            position.record_index + 1,
+            position.step + (kind == "step"),
+            list(position.attempt_ids),
+            list(row_counts),
+            plan.row_counts,
+            list(position.debts),
+            choose_dealers(context.silos.layout.routes, row_counts, task_count),
+        )
+        context.peer.send(messages.Propose(proposal))
+        accepted = msgspec.structs.replace(proposal, id=proposal.id + await attempt.helper_nonce)
+        attempt.execution = CoordinatorAttempt(context, accepted)
+        for link in plan.links:
+            link.connection.send(messages.Announce(accepted))
+        self._open_successor()
+        return attempt.execution
+
+    def _open_successor(self) -> None:
+        """Keep two attempts open, not counting checkpoints."""
+        execution = self._attempts[-1].execution
+        if execution is None or sum(item.kind != "checkpoint" for item in self._attempts) >= 2:
+            return
+        spec = execution.attempt
+        if spec.kind in ("step", "checkpoint"):
+            attempt_ids = [spec.id] if spec.kind == "step" else [*spec.parent_attempts, spec.id]
+            position = ChainHead(
+                spec.index, spec.kind, spec.step, attempt_ids, execution.next_debts
+            )
+            if next_kind := self._get_next_kind(position):
+                self._open_attempt(next_kind, position)
+
+    async def _run_attempt(self, attempt: OpenAttempt) -> Record:
+        outcome = await run_first(attempt.failure, self._compute_record(attempt))
+        if isinstance(outcome, messages.Failure):
+            raise (RangeError if outcome.is_final else AttemptFailedError)(outcome.reason)
+        execution, record = outcome
+        await execution.commit_record(record)
+        self._attempts.remove(attempt)
+        execution.close()
+        seconds = execution.seconds_by_phase["commit"]
+        if record.kind == "step":
+            self._stragglers.record_step_seconds(self._checkpoint_seconds + seconds)
+            self._record_timing(execution)
+        self._checkpoint_seconds = seconds if record.kind == "checkpoint" else 0.0
+        result: Record = record
+        return result
+
+    async def _compute_record(self, attempt: OpenAttempt) -> tuple[CoordinatorAttempt, Record]:
+        context = self._context
+        execution = await attempt.opening
+        context.peer.send(messages.Begin(execution.attempt.id, context.ledger.head_hash))
+        self._open_successor()
+
+        async def wait_for_silos() -> None:
+            if attempt.unfinished_links:
+                await attempt.all_finished.wait()
+            if len(attempt.state_digests) > 1:
+                raise RunHalted(
+                    f"the silos' weights differ at step {attempt.position.step}; check that all "
+                    "use the same duotrain release and warm-start file, then start a new run"
+                )
+
+        remedy = self._stragglers.wait_for_remedy(
+            attempt.kind, attempt.position, cast("Plan", attempt.plan), attempt.unfinished_links
+        )
+        outcome = await run_first(run_all([execution.compute_record(), wait_for_silos()]), remedy)
+        if isinstance(outcome, str):
+            raise AttemptFailedError(outcome)
+        return execution, outcome[0]
+
+    def _drop_attempts(self) -> None:
+        for attempt in self._attempts:
+            discard_futures([attempt.opening])
+            self._context.peer.send(messages.Close(attempt.proposal_id))
+            if attempt.execution is not None and attempt.plan is not None:
+                attempt.execution.close()
+                for link in attempt.plan.links:
+                    link.connection.send(messages.Close(attempt.execution.attempt.id))
+        self._attempts.clear()
+
+    def _find_attempts(self, attempt_id: bytes) -> list[OpenAttempt]:
+        """An empty ID matches every attempt."""
+        prefix = attempt_id[: messages.NONCE_BYTES]
+        return [attempt for attempt in self._attempts if attempt.proposal_id.startswith(prefix)]
+
+    def _handle_failure(self, failure: messages.Failure) -> None:
+        for attempt in self._find_attempts(failure.attempt_id):
+            attempt.fail(failure)
+            # Aborting a checkpoint would drop the step beside it, and so retry a final failure.
+            if failure.is_final and self._attempts[0].kind == "checkpoint":
+                self._attempts[0].fail(failure)
+
+    def _handle_disconnection(self, link: SiloLink) -> None:
+        self._stragglers.remove_link(link)
+        for attempt in self._attempts:
+            if attempt.plan is not None and link in attempt.plan.links:
+                attempt.fail(messages.Failure(b"", f"{link.name} is disconnected"))
+
+    def _handle_silo_message(self, link: SiloLink, message: Any) -> None:
+        self._stragglers.handle_message(link, message)
+        if isinstance(message, messages.Done):
+            for attempt in self._find_attempts(message.attempt_id):
+                attempt.unfinished_links.discard(link)
+                attempt.state_digests.add(message.state_digest)
+                if not attempt.unfinished_links:
+                    attempt.all_finished.set()
+        elif isinstance(message, messages.Failure):
+            self._handle_failure(message)
+        elif not self._attempts or self._attempts[-1].plan is None:
+            self._context.changes.notify()
+
+    async def _follow_helper(self) -> None:
+        while True:
+            match message := await self._inbox.get():
+                case messages.Accept(proposal_id, nonce):
+                    for attempt in self._find_attempts(proposal_id):
+                        attempt.helper_nonce.set_result(nonce)
+                case messages.Waiting(names):
+                    self._missing_at_helper = names
+                case messages.Failure():
+                    self._handle_failure(message)
+
+    def _get_names_behind(self, index: int) -> list[str]:
+        silos = self._context.silos
+        return [
+            name
+            for name, links in zip(silos.names, silos.links, strict=True)
+            if all(link.applied.index < index for link in links)
+        ]
+
+    def _get_down_server_names(self) -> list[str]:
+        """A silent helper's last report may be out of date."""
+        names = self._context.workers.get_down_names()
+        if self._peer_link.is_silent:
+            return [*names, self._context.peer.peer_name]
+        return names + [name for name in self._missing_at_helper if "/" in name]
+
+    def _is_server_down(self) -> bool:
+        return bool(self._context.workers.get_missing_names() or self._get_down_server_names())
+
+    def _get_awaited_names(self) -> list[str]:
+        context = self._context
+        unpaired_names = context.workers.get_missing_names()
+        twin_names = [f"{context.peer.peer_name}/{name.split('/')[1]}" for name in unpaired_names]
+        unseen_names = context.silos.get_unseen_names() + self._missing_at_helper
+        if names := unpaired_names + twin_names + unseen_names:
+            return names
+        if self._is_export_overdue:
+            return self._get_names_behind(context.ledger.record_count - 1)
+        if self._attempts and (attempt := self._attempts[0]).plan is None:
+            return self._stragglers.get_absent_names(attempt.kind, attempt.position)
+        return list(self._stragglers.awaited_seconds)
+
+    async def _report_status(self) -> None:
+        """Name who is awaited, in the status of both coordinators and of every silo."""
+        context = self._context
+        wait_filter, forwarder = WaitFilter(), WaitForwarder()
+        while True:
+            down_names, other_names = self._get_down_server_names(), self._get_awaited_names()
+            state, names = wait_filter.choose_names(down_names, other_names)
+            context.report_state(state, names, self._stragglers.awaited_seconds)
+            if names or forwarder.sent_names:
+                connections = [link.connection for link in context.silos.iterate_links()]
+                forwarder.send_names(names, [context.peer, *connections])
+            rate_limit_seconds = len(forwarder.sent_names) / MAX_STATUS_MESSAGES_PER_SECOND
+            await asyncio.sleep(max(STATUS_INTERVAL_SECONDS, rate_limit_seconds))
+
+    def _record_timing(self, execution: CoordinatorAttempt) -> None:
+        workers, peer = self._context.workers, self._context.peer
+        connections = [link.connection for link in self._context.silos.iterate_links()]
+        bytes_by_link = workers.bytes_by_link + Counter(
+            self._traffic.count_new_bytes(connections, peer)
+        )
+        self._context.monitor.record_timing(
+            execution.attempt.step,
+            execution.seconds_by_phase,
+            bytes_by_link,
+            sum(workers.round_counts),
+        )
+        workers.bytes_by_link.clear()
+
+
+def _get_position(record: Record | None) -> ChainHead:
+    if record is None:
+        return ChainHead()
+    return ChainHead(record.index, record.kind, record.step, [record.attempt], record.debts)

@@ -1,0 +1,237 @@
+"""The orchestrator's choice of who serves an attempt, and when to retry without a late silo."""
+
+import asyncio
+import statistics
+from collections import defaultdict, deque
+from collections.abc import Callable, Collection
+from typing import Any, NamedTuple
+
+from duotrain.coordinator.attempt import ServerContext
+from duotrain.coordinator.failure_detector import TICK_SECONDS, LatenessDetector
+from duotrain.coordinator.record_stream import SiloLink
+from duotrain.data.deferral import plan_step
+from duotrain.protocol import messages
+from duotrain.training.schedule import ChainHead, Kind
+
+# Times within an attempt, as multiples of the median step time.
+EARLY_PROBE_STEPS = 0.75
+OVERDUE_STEPS = 1.25
+PROBE_INTERVAL_STEPS = 0.25
+
+MAX_EARLY_PROBE_LINK_COUNT = 64
+"""Early probes cost two messages per link in nearly every step, to find a pause sooner."""
+
+MIN_PROBE_INTERVAL_SECONDS = 0.03
+MAX_PROBE_INTERVAL_SECONDS = 0.5
+MIN_REPORTED_SECONDS = 0.5
+
+MIN_VALIDATION_TIMEOUT_SECONDS = 0.25
+MAX_VALIDATION_TIMEOUT_SECONDS = 2.0
+VALIDATION_TIMEOUT_FRACTION = 0.25
+
+SLOWNESS_WINDOW_STEPS = 5
+MIN_SLOWNESS = 2.0
+
+
+class Plan(NamedTuple):
+    """A row count for every silo, and the connection of each participant."""
+
+    row_counts: list[int]
+    links: list[SiloLink]
+
+
+class StragglerPolicy:
+    def __init__(self, context: ServerContext, is_server_down: Callable[[], object]) -> None:
+        self.awaited_seconds: dict[str, float] = {}
+        """The late silos that block the running attempt, and for how long they have done so."""
+        self._context = context
+        self._silos = context.silos
+        self._detector = LatenessDetector(context.ledger, is_server_down)
+        self._start_time = 0.0
+        self._retry_counts: dict[int, int] = {}  # For the running attempt's parent index only.
+        self._done_seconds: dict[SiloLink, float] = {}
+        self._done_ratios: defaultdict[SiloLink, deque[float]] = defaultdict(
+            lambda: deque([0.0], maxlen=SLOWNESS_WINDOW_STEPS)
+        )
+
+    async def run(self) -> None:
+        await self._detector.run()
+
+    def record_step_seconds(self, seconds: float) -> None:
+        self._detector.record_step(seconds)
+        if median_seconds := statistics.median_low(self._done_seconds.values() or [0.0]):
+            for link, done_seconds in self._done_seconds.items():
+                if len(self._silos.links[link.silo_index]) > 1:
+                    self._done_ratios[link].append(done_seconds / median_seconds)
+
+    def handle_message(self, link: SiloLink, message: Any) -> None:
+        if isinstance(message, messages.Done):
+            self._done_seconds[link] = asyncio.get_running_loop().time() - self._start_time
+        elif isinstance(message, messages.Subscribe):
+            self._detector.add_link(link)
+            # If the replica has restarted, a Ping makes its half-open connection fail at once.
+            self._detector.probe_links(
+                other
+                for other in self._silos.links[link.silo_index]
+                if other is not link
+                and other.is_subscribed
+                and other.hello.replica_index == link.hello.replica_index
+            )
+        elif isinstance(message, messages.Pong) and (
+            seconds := self._detector.handle_pong(link, message)
+        ):
+            self._context.monitor.record_event(
+                "caught_up",
+                party=link.name,
+                replica=link.hello.replica_index,
+                seconds=round(seconds, 3),
+            )
+
+    def remove_link(self, link: SiloLink) -> None:
+        self._detector.remove_link(link)
+        self._done_seconds.pop(link, None)
+        self._done_ratios.pop(link, None)
+
+    def find_plan(self, kind: Kind, position: ChainHead) -> Plan | None:
+        """Return None while a silo that the attempt needs has no connection."""
+        row_counts, links = self._choose_links(kind, position)
+        connected = [link for link in links.values() if link is not None]
+        return Plan(row_counts, connected) if len(connected) == len(links) else None
+
+    def get_absent_names(self, kind: Kind, position: ChainHead) -> list[str]:
+        _, links = self._choose_links(kind, position)
+        return [self._silos.names[index] for index, link in links.items() if link is None]
+
+    async def wait_for_remedy(
+        self, kind: Kind, position: ChainHead, plan: Plan, unfinished_links: Collection[SiloLink]
+    ) -> str:
+        """Watch an attempt from its start. Return the reason for a retry, once one would help.
+
+        A participant that has reported Done is watched too: its last upload, or the material that
+        one of its child processes deals, may not have left its process. Each retry of a record
+        doubles the time before the next, so work that blocks every replica still completes.
+        """
+        detector, step_seconds = self._detector, self._detector.step_seconds
+        self._start_time, start_clock = asyncio.get_running_loop().time(), detector.clock_seconds
+        self._done_seconds.clear()
+        retry_count = self._retry_counts.get(position.record_index, 0)
+        next_probe_seconds = self._get_first_probe_seconds(plan)
+        try:
+            while True:
+                elapsed_seconds = detector.clock_seconds - start_clock
+                if elapsed_seconds >= next_probe_seconds:
+                    self._probe_replicas(kind, plan)
+                    interval = PROBE_INTERVAL_STEPS * max(step_seconds, elapsed_seconds / 2)
+                    interval = max(MIN_PROBE_INTERVAL_SECONDS, interval)
+                    next_probe_seconds = elapsed_seconds + min(MAX_PROBE_INTERVAL_SECONDS, interval)
+                is_overdue = elapsed_seconds >= OVERDUE_STEPS * step_seconds
+                candidates = plan.links if is_overdue else unfinished_links
+                late_links = [link for link in candidates if detector.is_late(link)]
+                self._report_links(late_links, elapsed_seconds)
+                may_retry = elapsed_seconds >= (2**retry_count - 1) * step_seconds
+                if late_links and may_retry and self._has_remedy(kind, position):
+                    self._retry_counts = {position.record_index: retry_count + 1}
+                    return f"late: {', '.join(sorted(link.name for link in late_links))}"
+                await asyncio.sleep(max(TICK_SECONDS, step_seconds / 50))
+        finally:
+            self.awaited_seconds = {}
+
+    def _get_first_probe_seconds(self, plan: Plan) -> float:
+        """A Ping also reveals a half-open connection, so an early one has an absolute limit."""
+        step_seconds = self._detector.step_seconds
+        link_count = sum(len(self._silos.links[link.silo_index]) for link in plan.links)
+        can_defer = self._silos.layout.job.training.straggler_policy == "defer"
+        can_retry = can_defer or link_count > len(plan.links)
+        if can_retry and link_count <= MAX_EARLY_PROBE_LINK_COUNT:
+            return min(EARLY_PROBE_STEPS * step_seconds, MAX_PROBE_INTERVAL_SECONDS)
+        return OVERDUE_STEPS * step_seconds
+
+    def _probe_replicas(self, kind: Kind, plan: Plan) -> None:
+        """Standby replicas are probed too, so that a retry does not go to another paused one."""
+        replicas = (link for active in plan.links for link in self._silos.links[active.silo_index])
+        self._detector.probe_links(
+            (link for link in replicas if link.is_subscribed),
+            self._get_validation_timeout(plan) if kind == "validation" else 0.0,
+        )
+
+    def _get_validation_timeout(self, plan: Plan) -> float:
+        """A long pass saturates a silo's cores and uplink, and its retry discards all its work."""
+        batch_count = sum(plan.row_counts) / self._silos.layout.job.training.batch_size
+        seconds = self._detector.step_seconds * max(1, VALIDATION_TIMEOUT_FRACTION * batch_count)
+        return min(MAX_VALIDATION_TIMEOUT_SECONDS, max(MIN_VALIDATION_TIMEOUT_SECONDS, seconds))
+
+    def _report_links(self, late_links: list[SiloLink], elapsed_seconds: float) -> None:
+        detector = self._detector
+        self.awaited_seconds = {
+            link.name: min(seconds, elapsed_seconds)
+            for link in late_links
+            if (seconds := detector.get_probe_seconds(link)) >= MIN_REPORTED_SECONDS
+            or detector.is_joining(link)
+        }
+
+    def _has_remedy(self, kind: Kind, position: ChainHead) -> bool:
+        """Return whether a retry would need no late replica, and none that is about to be late.
+
+        One partition stalls several replicas, and one retry then leaves out all of them.
+        """
+        retry, detector = self.find_plan(kind, position), self._detector
+        return retry is not None and not any(
+            detector.is_late(link) or detector.is_stalled(link) for link in retry.links
+        )
+
+    def _choose_links(
+        self, kind: Kind, position: ChainHead
+    ) -> tuple[list[int], dict[int, SiloLink | None]]:
+        silos = self._silos
+        best_links = [self._choose_replica(links) for links in silos.links]
+        late_silos = {
+            index
+            for index, link in enumerate(best_links)
+            if link is None or self._detector.is_late(link)
+        }
+        if kind == "step":
+            row_counts = self._plan_step(position, late_silos)
+        elif kind == "validation":
+            row_counts = silos.validation_counts
+        elif kind == "setup":
+            row_counts = silos.layout.table_sizes
+        else:
+            row_counts = []
+        participants = [index for index, count in enumerate(row_counts) if count]
+        if kind in ("checkpoint", "export"):  # One silo shares its state, or deals for the update.
+            sizes = silos.layout.table_sizes
+            participants = [
+                min(range(len(sizes)), key=lambda i: (not best_links[i], i in late_silos, sizes[i]))
+            ]
+        return row_counts, {index: best_links[index] for index in participants}
+
+    def _plan_step(self, position: ChainHead, late_silos: set[int]) -> list[int]:
+        layout, step = self._silos.layout, position.step + 1
+        counts = None
+        if layout.job.training.straggler_policy == "defer":
+            debts = layout.expand_debts(position.debts)
+            counts = plan_step(layout.stream, step, debts, late_silos)
+            if counts is None:
+                counts = plan_step(layout.stream, step, debts, ())
+        if counts is None:
+            counts = layout.stream.get_wait_counts(step)
+        row_counts: list[int] = counts.tolist()
+        return row_counts
+
+    def _choose_replica(self, links: list[SiloLink]) -> SiloLink | None:
+        """Among equal replicas, prefer the lowest replica index and then the newest connection."""
+        subscribed = [link for link in reversed(links) if link.is_subscribed]
+        if len(subscribed) == 1:
+            return subscribed[0]
+        return min(subscribed, key=self._rank_replica, default=None)
+
+    def _rank_replica(self, link: SiloLink) -> tuple[bool, bool, float, int]:
+        """slowness is the replica's time to Done over the median participant's, in each of the
+        last steps that it served. A change of replica between steps needs no abort."""
+        slowness = min(self._done_ratios[link])
+        return (
+            self._detector.is_late(link),
+            self._detector.is_behind(link),
+            slowness if slowness >= MIN_SLOWNESS else 0.0,
+            link.hello.replica_index,
+        )

@@ -1,0 +1,280 @@
+"""A server's coordinator process: its connections, and its sessions with the other server.
+
+A session lasts as long as one connection between the coordinators. It starts by making the two
+chains equal. When it ends, its attempts are dropped and the silos are disconnected, so that they
+present their heads again.
+"""
+
+import asyncio
+import contextlib
+import functools
+from typing import Any, cast
+
+from duotrain.commit.disk import ServerDisk
+from duotrain.commit.errors import DiskFullError, SessionError
+from duotrain.commit.fingerprints import FingerprintLog
+from duotrain.commit.ledger import Ledger
+from duotrain.commit.messages import LEDGER_MESSAGE_TYPES, LedgerMessage
+from duotrain.concurrency import Notifier, run_first
+from duotrain.config.job_file import get_job_hash
+from duotrain.coordinator.attempt import ServerContext
+from duotrain.coordinator.copy_router import CopyRouter
+from duotrain.coordinator.helper import Helper
+from duotrain.coordinator.orchestrator import Orchestrator
+from duotrain.coordinator.record_stream import ReleaseSource
+from duotrain.coordinator.shutdown import Shutdown
+from duotrain.coordinator.silo_registry import SiloRegistry
+from duotrain.coordinator.worker_pool import WorkerPool
+from duotrain.errors import ConfigError, DataError, HaltError, RangeError
+from duotrain.monitoring.monitor import Monitor
+from duotrain.monitoring.wait_report import RECONNECTION_GRACE_SECONDS
+from duotrain.net.connection import Connection
+from duotrain.net.endpoint import Endpoint
+from duotrain.protocol import messages
+from duotrain.protocol.failures import RunHalted
+from duotrain.ring.types import Words
+from duotrain.runtime.disk_space import retry_while_disk_is_full, wait_for_disk_space
+from duotrain.runtime.links import SILENCE_TICK_SECONDS, ExclusiveLink, open_endpoint
+from duotrain.runtime.mailbox import Mailboxes
+from duotrain.runtime.options import NodeOptions
+from duotrain.training.model import SplitModel
+
+PROGRESS_INTERVAL_SECONDS = 0.5
+
+
+async def run_coordinator(options: NodeOptions, server_index: int, monitor: Monitor) -> None:
+    def record_recovery(action: str, detail: str) -> None:
+        monitor.record_event("recovery", action=action, detail=detail)
+
+    model, job_hash = options.create_model(), get_job_hash(options.job)
+    state_directory, storage_key = options.state_directory, options.identity.storage_key
+    open_disk = functools.partial(ServerDisk, is_locked=True)
+    ledger = await retry_while_disk_is_full(
+        monitor,
+        lambda: Ledger(
+            state_directory, job_hash, storage_key, server_index, record_recovery, open_disk
+        ),
+    )
+    with contextlib.closing(ledger):
+        async with open_endpoint(options, monitor) as endpoint:
+            await Coordinator(options, model, server_index, ledger, endpoint, monitor).run()
+
+
+class Coordinator:
+    def __init__(
+        self,
+        options: NodeOptions,
+        model: SplitModel,
+        server_index: int,
+        ledger: Ledger,
+        endpoint: Endpoint,
+        monitor: Monitor,
+    ) -> None:
+        self._options = options
+        self._model = model
+        self._server_index = server_index
+        self._ledger = ledger
+        self._endpoint = endpoint
+        self._monitor = monitor
+        self._server = options.consortium.servers[server_index]
+        self._other_server = options.consortium.servers[1 - server_index]
+        self._changes = Notifier()
+        self._mailboxes = Mailboxes()
+        self._fingerprints = FingerprintLog(options.state_directory)
+        self._peer = ExclusiveLink(self._other_server.name)
+        worker_count = len(self._server.workers)
+        self._workers = WorkerPool(self._server.name, worker_count, self._mailboxes, self._changes)
+        self._shutdown = Shutdown(
+            options, server_index, ledger, self._peer, self._workers, self._changes, monitor
+        )
+        self._silos: SiloRegistry | None = None
+        self._copy_router: CopyRouter | None = None
+        self._silo_connections: set[Connection] = set()
+        self._fatal_error: asyncio.Future[None] = asyncio.get_running_loop().create_future()
+
+    async def run(self) -> None:
+        roles = (
+            ["silo", "orchestrator", "helper"] if self._server_index else ["silo", "orchestrator"]
+        )
+        await self._endpoint.listen(self._options.bind or self._server.address, roles, self._accept)
+        try:
+            loops = self._run_sessions(), self._check_links(), self._report_progress()
+            await run_first(self._fatal_error, self._shutdown.run(), *loops)
+        except (RangeError, RunHalted) as error:
+            self._broadcast(messages.Finish(str(error)))
+            raise
+
+    async def _check_links(self) -> None:
+        while True:
+            await asyncio.sleep(SILENCE_TICK_SECONDS)
+            for link in self._peer, *self._workers.links:
+                link.check_silence()
+
+    async def _report_progress(self) -> None:
+        while True:
+            await asyncio.sleep(PROGRESS_INTERVAL_SECONDS)
+            if self._silos is not None and not self._shutdown.has_ended:
+                self._workers.report_progress(self._monitor.committed_step)
+
+    def _broadcast(self, message: messages.Finish) -> None:
+        self._peer.send(message)
+        self._workers.broadcast(message)
+        for connection in self._silo_connections:
+            connection.send(message)
+
+    async def _accept(self, connection: Connection) -> None:
+        match connection.hello:
+            case messages.SiloHello() if connection.peer_role == "silo":
+                await self._serve_silo(connection)
+            case messages.WorkerHello(index) if connection.peer_name == self._server.name:
+                await self._workers.serve_worker(connection, index)
+            case messages.PeerHello() if connection.peer_name == self._other_server.name:
+                await self._peer.claim(connection)
+                self._changes.notify()
+            case messages.CopyHello() if connection.peer_name == self._other_server.name:
+                if self._copy_router is not None:
+                    await self._copy_router.serve_connection(connection)
+                connection.close()
+            case _:
+                connection.refuse(
+                    f"wrong role: this is the coordinator of {self._server.name}; "
+                    "check the identity and the addresses in the consortium file"
+                )
+
+    async def _serve_silo(self, connection: Connection) -> None:
+        self._silo_connections.add(connection)
+        self._shutdown.add_replica(connection)
+        try:
+            await run_first(self._wait_for_session(connection), connection.wait_closed())
+            if self._shutdown.has_model(connection.hello):
+                self._shutdown.finish_replica(connection)
+            elif self._silos is not None and not connection.is_closed:
+                await self._silos.serve_silo(connection)
+        except SessionError:
+            connection.close()
+        except (HaltError, DataError, ConfigError) as error:
+            if not self._fatal_error.done():
+                self._fatal_error.set_exception(RunHalted(str(error)))
+            await asyncio.shield(connection.wait_closed())  # Stay listed for the broadcast.
+        finally:
+            self._silo_connections.discard(connection)
+
+    async def _wait_for_session(self, silo: Connection) -> None:
+        """Meanwhile, tell the silo that this server waits for the other."""
+
+        def can_answer() -> bool:
+            return self._silos is not None or self._shutdown.has_model(silo.hello)
+
+        if not await self._changes.wait_with_timeout(can_answer, RECONNECTION_GRACE_SECONDS):
+            silo.send(messages.Waiting([self._other_server.name]))
+            await self._changes.wait_until(can_answer)
+            silo.send(messages.Waiting([]))
+
+    async def _run_sessions(self) -> None:
+        while True:
+            if not self._shutdown.has_ended:
+                self._monitor.set_state("connecting", [self._other_server.name])
+            connection = await self._get_peer_connection()
+            try:
+                await self._run_session(connection)
+            except SessionError as error:
+                self._monitor.record_event("abort", reason=str(error))
+            except DiskFullError as error:
+                self._end_session(connection)
+                await wait_for_disk_space(self._monitor, error)
+            self._end_session(connection)
+
+    def _end_session(self, connection: Connection) -> None:
+        connection.close()
+        if self._silos is not None:
+            self._silos = None
+            for silo_connection in self._silo_connections:
+                silo_connection.close()
+
+    async def _get_peer_connection(self) -> Connection:
+        if self._server_index == 0:
+            helper = self._other_server
+            hello = messages.PeerHello()
+            self._peer.connection = await self._endpoint.connect(helper.address, helper.name, hello)
+            # If it has closed already, its session ends at once and the next one reconnects.
+            return self._peer.connection
+        while self._peer.connection is None or self._peer.connection.is_closed:
+            await self._changes.wait_for_change()
+        return self._peer.connection
+
+    async def _run_session(self, connection: Connection) -> None:
+        self._shutdown.begin_session()
+        self._copy_router = router = CopyRouter(connection)
+        session = self._ledger.open_session(router.send)
+        router.on_message = session.handle_message
+        inbox: asyncio.Queue[Any] = asyncio.Queue()
+        halt: asyncio.Future[None] = asyncio.get_running_loop().create_future()
+
+        def handle_message(message: Any, payload: Words) -> None:
+            if isinstance(message, LEDGER_MESSAGE_TYPES):
+                router.handle_message(connection, cast("LedgerMessage", message), payload)
+            elif isinstance(message, messages.Opening):
+                key = "opening", message.name, message.part_index
+                self._mailboxes.put(message.attempt_id, key, (message.seed_hash, payload))
+            elif not isinstance(message, messages.Finish | messages.RunEnded):
+                inbox.put_nowait(message)
+            elif isinstance(message, messages.RunEnded) or message.reason is None:
+                self._shutdown.handle_peer_message(message)
+            elif not halt.done():
+                halt.set_exception(RunHalted(message.reason))
+
+        self._peer.set_handler(connection, handle_message)
+        try:
+            work = self._run_attempts(connection, inbox, router)
+            await run_first(halt, work, session.wait_for_failure(), connection.wait_closed())
+        finally:
+            session.close()
+
+    async def _synchronize_chains(self, router: CopyRouter) -> None:
+        peer, hello = self._other_server, messages.CopyHello()
+        connect = functools.partial(self._endpoint.connect, peer.address, peer.name, hello)
+        openings = [] if self._server_index else [router.open_connections(connect)]
+        try:
+            await run_first(self._ledger.synchronize(), *openings)
+        finally:
+            router.close_additional_connections()
+
+    async def _run_attempts(
+        self, connection: Connection, inbox: asyncio.Queue[Any], router: CopyRouter
+    ) -> None:
+        self._monitor.set_state("recovering", [self._other_server.name])
+        await self._synchronize_chains(router)
+        self._shutdown.record_synchronization()
+        if (head := self._ledger.head) is not None:
+            self._monitor.record_commit(head.step)
+        storage_key = self._options.identity.storage_key
+        source = ReleaseSource(self._ledger, storage_key, self._server_index)
+        self._silos = silos = SiloRegistry(self._options, source, self._changes)
+        if head and head.kind == "export" and head.step == self._options.job.training.steps:
+            silos.allow_early_welcome()
+        self._changes.notify()
+        context = ServerContext(
+            self._model,
+            self._server_index,
+            storage_key,
+            self._ledger,
+            connection,
+            self._workers,
+            self._silos,
+            self._mailboxes,
+            self._changes,
+            self._fingerprints,
+            self._monitor,
+            {},
+        )
+        if not self._shutdown.has_ended:
+            has_ended = self._changes.wait_until(lambda: self._shutdown.has_ended)
+            await run_first(self._run_role(context, inbox), silos.prune_checkpoints(), has_ended)
+        await self._shutdown.serve_session(silos)
+
+    async def _run_role(self, context: ServerContext, inbox: asyncio.Queue[Any]) -> None:
+        if self._server_index == 0:
+            orchestrator = Orchestrator(context, inbox, self._options, self._peer)
+            self._shutdown.record_end(await orchestrator.run())
+        else:
+            await Helper(context, inbox, self._peer).run()

@@ -1,0 +1,174 @@
+"""A coordinator's part in ending a run, once every silo has the export of the stop step.
+
+The orchestrator stores the end and tells the helper, and each coordinator tells its workers. They
+store it and acknowledge. The process that committed the export waits for these acknowledgements
+without limit, as a step would. Any other wait ends after linger_seconds without progress, because
+the awaited node may have exited before a restart, or may be a replica that is gone for good.
+"""
+
+import asyncio
+from typing import Any
+
+from duotrain.commit.ledger import Ledger
+from duotrain.concurrency import Notifier, run_first
+from duotrain.config.job_file import get_job_hash
+from duotrain.coordinator.record_stream import SiloLink
+from duotrain.coordinator.silo_registry import SiloRegistry
+from duotrain.coordinator.worker_pool import WorkerPool
+from duotrain.monitoring.monitor import Monitor
+from duotrain.net.connection import Connection
+from duotrain.protocol import messages
+from duotrain.ring.types import Words
+from duotrain.runtime.links import ExclusiveLink
+from duotrain.runtime.options import NodeOptions
+from duotrain.runtime.run_end import POLL_SECONDS, RunEndFile, wait_until_idle
+from duotrain.training.schedule import get_stop_step
+
+MIN_REPORTED_SECONDS = 0.5
+
+
+class Shutdown:
+    def __init__(
+        self,
+        options: NodeOptions,
+        server_index: int,
+        ledger: Ledger,
+        peer: ExclusiveLink,
+        workers: WorkerPool,
+        changes: Notifier,
+        monitor: Monitor,
+    ) -> None:
+        self._options = options
+        self._is_orchestrator = server_index == 0
+        self._ledger = ledger
+        self._peer = peer
+        self._workers = workers
+        self._changes = changes
+        self._monitor = monitor
+        self._file = RunEndFile(options.state_directory, get_job_hash(options.job))
+        self._run_end = self._file.run_end
+        stop_step = get_stop_step(options.job, options.stop_step)
+        if self._run_end and not self._run_end.is_final and self._run_end.step != stop_step:
+            self._file.remove()
+            self._run_end = None
+        self._initial_head_hash: bytes | None = None
+        self._has_peer_message = False
+        self._has_progressed = False
+        self._seen_replicas: set[tuple[str, int]] = set()
+        self._finished_replicas: set[tuple[str, int]] = set()
+
+    @property
+    def has_ended(self) -> bool:
+        return self._run_end is not None and self._run_end.record_hash == self._ledger.head_hash
+
+    def record_end(self, run_end: messages.RunEnded) -> None:
+        """Only the orchestrator can tell from its arguments whether a stopped run resumes."""
+        if run_end.is_final or self._is_orchestrator:
+            self._file.store(run_end)
+        self._run_end = run_end
+        self._changes.notify()
+
+    def begin_session(self) -> None:
+        if not self._is_orchestrator:
+            self._run_end, self._has_peer_message = self._file.run_end, False
+
+    def record_synchronization(self) -> None:
+        """Records that this process only loaded or copied do not count as committed by it."""
+        self._initial_head_hash = self._initial_head_hash or self._ledger.head_hash
+
+    def handle_peer_message(self, message: messages.RunEnded | messages.Finish) -> None:
+        """The orchestrator expects RunEnded as an acknowledgement, and the helper Finish."""
+        if isinstance(message, messages.RunEnded):
+            self.record_end(message)
+        if self._is_orchestrator or isinstance(message, messages.Finish):
+            self._has_peer_message = True
+            self._changes.notify()
+
+    def add_replica(self, connection: Connection) -> None:
+        self._seen_replicas.add(_get_replica_key(connection))
+
+    def has_model(self, hello: messages.SiloHello) -> bool:
+        """Such a silo is told to finish without a session, since the helper may have exited."""
+        return (
+            self._is_orchestrator and self.has_ended and hello.export_hash == self._ledger.head_hash
+        )
+
+    def finish_replica(self, connection: Connection) -> None:
+        """A replica that loses Finish with its connection gets it again when it reconnects."""
+
+        def handle_message(message: Any, payload: Words) -> None:
+            if isinstance(message, messages.Finished):
+                self._finished_replicas.add(_get_replica_key(connection))
+                self._changes.notify()
+
+        connection.send(messages.Finish())
+        connection.set_handler(handle_message)
+        self._record_progress(connection)
+
+    async def serve_session(self, silos: SiloRegistry) -> None:
+        """Serve the log to each silo that connects, until the session ends."""
+
+        def handle_message(link: SiloLink, message: Any) -> None:
+            self._record_progress(link.connection)
+            if self._is_orchestrator and link.applied.index == self._ledger.record_count - 1:
+                self.finish_replica(link.connection)
+
+        self._peer.send(self._run_end)
+        silos.on_message = handle_message
+        silos.allow_early_welcome()
+        for link in silos.iterate_links():
+            handle_message(link, None)
+        await asyncio.Event().wait()
+
+    async def run(self) -> None:
+        """Return when the coordinator may exit."""
+
+        def is_complete() -> bool:
+            self._workers.set_run_end(self._run_end if self.has_ended else None)
+            return self.has_ended and not self._get_awaited_names()
+
+        await self._changes.wait_until(lambda: self.has_ended)
+        await run_first(
+            self._changes.wait_until(is_complete),
+            wait_until_idle(self._is_active, self._options.linger_seconds),
+            self._report_status(),
+        )
+        if self._is_orchestrator:
+            self._peer.send(messages.Finish())
+
+    def _record_progress(self, connection: Connection) -> None:
+        """A finished replica that keeps being restarted does not prolong the wait for others."""
+        if _get_replica_key(connection) not in self._finished_replicas:
+            self._has_progressed = True
+
+    def _is_active(self) -> bool:
+        has_progressed, self._has_progressed = self._has_progressed, False
+        if has_progressed or not self.has_ended:
+            return True
+        if not self._is_orchestrator and self._peer.is_connected and not self._has_peer_message:
+            return True
+        is_unacknowledged = bool(self._workers.get_unfinished_names()) or (
+            self._is_orchestrator and not self._has_peer_message
+        )
+        return is_unacknowledged and self._initial_head_hash not in (None, self._ledger.head_hash)
+
+    def _get_awaited_names(self) -> list[str]:
+        consortium, names = self._options.consortium, self._workers.get_unfinished_names()
+        if not self._has_peer_message:
+            names.append(consortium.servers[self._is_orchestrator].name)
+        if self._is_orchestrator:
+            finished_names = {name for name, _ in self._finished_replicas}
+            finished_names -= {name for name, _ in self._seen_replicas - self._finished_replicas}
+            names += [silo.name for silo in consortium.silos if silo.name not in finished_names]
+        return names
+
+    async def _report_status(self) -> None:
+        await asyncio.sleep(MIN_REPORTED_SECONDS)
+        while True:
+            if self.has_ended:
+                self._monitor.set_state("finishing", self._get_awaited_names())
+            await asyncio.sleep(POLL_SECONDS)
+
+
+def _get_replica_key(connection: Connection) -> tuple[str, int]:
+    return connection.peer_name, connection.hello.replica_index

@@ -1,0 +1,180 @@
+"""The silos that are connected to a coordinator during one session with the other server."""
+
+import asyncio
+from collections.abc import Callable, Iterator
+from typing import Any
+
+import numpy as np
+
+from duotrain.commit.record import RosterEntry
+from duotrain.concurrency import Notifier, run_first
+from duotrain.config.consortium import MAX_REPLICA_COUNT
+from duotrain.coordinator.record_stream import ReleaseSource, SiloLink
+from duotrain.coordinator.standby_delay import delay_standby
+from duotrain.errors import HaltError
+from duotrain.net.connection import Connection
+from duotrain.protocol import messages
+from duotrain.ring.types import Words
+from duotrain.runtime.links import refuse_message
+from duotrain.runtime.options import NodeOptions
+from duotrain.training.run_layout import RunLayout
+
+MAX_FEED_DELAY_SECONDS = 0.2
+
+
+class SiloRegistry:
+    """Nothing commits until every silo's head has been checked. No silo is welcomed before that,
+    unless the run has reached its end."""
+
+    def __init__(self, options: NodeOptions, source: ReleaseSource, changes: Notifier) -> None:
+        self.names = names = [silo.name for silo in options.consortium.silos]
+        self.layout: RunLayout
+        self.validation_counts: list[int] = []
+        self._options = options
+        self.links: list[list[SiloLink]] = [[] for _ in names]
+        self.hellos: dict[int, messages.SiloHello] = {}
+        self.on_message: Callable[[SiloLink, Any], None] = lambda link, message: None
+        self.on_disconnection: Callable[[SiloLink], None] = lambda link: None
+        self._indexes = {name: index for index, name in enumerate(names)}
+        self._source = source
+        self._ledger = source.ledger
+        self._changes = changes
+        self._is_complete = asyncio.Event()
+        self._may_welcome = asyncio.Event()
+        self._has_verification = asyncio.Event()
+        self._may_feed = False
+        self._table_sizes: list[int] = []
+        self._largest_first: list[int] = []
+        self._setup_roster: tuple[RosterEntry, ...] = ()
+        if self._ledger.record_count:
+            self._setup_roster = self._ledger.get_record(0).roster
+            if [entry.name for entry in self._setup_roster] != names:
+                raise HaltError(
+                    "the consortium file lists other silos than this run began with; restore it, "
+                    "or export the model and warm-start a new run"
+                )
+
+    def allow_early_welcome(self) -> None:
+        """Serve the committed records to a silo without waiting for the others."""
+        self._table_sizes = list(self._ledger.get_record(0).row_counts)
+        self._may_welcome.set()
+
+    def allow_feeds(self) -> None:
+        """Call when an attempt opens. Behind a replay, its announcement would delay the dealers."""
+        if not self._may_feed:
+            self._may_feed = True
+            self._changes.notify()
+
+    def get_unseen_names(self) -> list[str]:
+        if self._is_complete.is_set():
+            return []
+        return [name for index, name in enumerate(self.names) if index not in self.hellos]
+
+    def get_roster(self) -> list[RosterEntry]:
+        return [RosterEntry(name, self.hellos[i].table_digest) for i, name in enumerate(self.names)]
+
+    def iterate_links(self) -> Iterator[SiloLink]:
+        """Yield the largest silos first, because a step waits longest for them."""
+        for silo_index in self._largest_first or range(len(self.names)):
+            yield from self.links[silo_index]
+
+    async def prune_checkpoints(self) -> None:
+        """Run until cancelled. Each delay lengthens the time in which two intervals are kept."""
+        while True:
+            await self._has_verification.wait()
+            self._has_verification.clear()
+            await self._prune_if_verified()
+
+    async def _prune_if_verified(self) -> None:
+        """Prune up to the newest checkpoint that two silos have compared with their own state."""
+        verified = sorted(
+            max((link.applied.verified_checkpoint_index for link in links), default=0)
+            for links in self.links
+        )
+        index = verified[-2:][0]
+        if self._ledger.prune_index < index < self._ledger.record_count:
+            await self._ledger.prune(index)
+
+    async def serve_silo(self, connection: Connection) -> None:
+        link = SiloLink(connection, self._indexes[connection.peer_name], self._source)
+        await self._ledger.check_silo_head(link.hello.head, link.name)
+        if self._has_changed_data(link):
+            reason = (
+                f"the data of {link.name} differs from the data that this run began with; "
+                "restore its data files, warm-start file and identity, or start a new run"
+            )
+            connection.send(messages.Finish(reason))  # After a refusal alone, it would retry.
+            connection.refuse(reason)
+            return
+        if len(self.links[link.silo_index]) >= MAX_REPLICA_COUNT:
+            # Half-open connections count until they time out, so a retry can succeed.
+            connection.refuse(f"{link.name} already has {MAX_REPLICA_COUNT} replicas; stop one")
+            return
+        self._add_link(link)
+        try:
+            await run_first(self._serve_link(link), connection.wait_closed())
+        finally:
+            connection.close()
+            self.links[link.silo_index].remove(link)
+            if not self.links[link.silo_index] and not self._is_complete.is_set():
+                del self.hellos[link.silo_index]
+            self.on_disconnection(link)
+            self._changes.notify()
+
+    def _has_changed_data(self, link: SiloLink) -> bool:
+        index, digest = link.silo_index, link.hello.table_digest
+        if self._setup_roster:
+            return digest != self._setup_roster[index].table_digest
+        return digest != self.hellos.get(index, link.hello).table_digest
+
+    def _add_link(self, link: SiloLink) -> None:
+        self.links[link.silo_index].append(link)
+        self.hellos[link.silo_index] = link.hello
+        if len(self.hellos) == len(self.names) and not self._is_complete.is_set():
+            hellos = [self.hellos[index] for index in range(len(self.names))]
+            self._table_sizes = sizes = [hello.row_count for hello in hellos]
+            worker_count = len(self._options.consortium.helper.workers)
+            self.layout = RunLayout(self._options.job, sizes, worker_count)
+            file_counts = [hello.validation_row_count for hello in hellos]
+            held_out_counts = self.layout.stream.get_validation_counts()
+            self.validation_counts = np.add(held_out_counts, file_counts).tolist()
+            self._largest_first = sorted(range(len(sizes)), key=sizes.__getitem__, reverse=True)
+            self._is_complete.set()
+            self._may_welcome.set()
+        self._changes.notify()
+
+    async def _serve_link(self, link: SiloLink) -> None:
+        connection = link.connection
+
+        def handle_message(message: Any, payload: Words) -> None:
+            if type(message) is messages.Applied:
+                link.record_applied(message)
+                if message.verified_checkpoint_index > self._ledger.prune_index:
+                    self._has_verification.set()
+            elif type(message) is messages.Ping:
+                connection.send(messages.Pong())
+                return
+            elif not isinstance(message, messages.Done | messages.Failure | messages.Pong):
+                refuse_message(connection, message)
+                return
+            self.on_message(link, message)
+
+        await self._may_welcome.wait()
+        if self._options.identity.name == self._options.consortium.orchestrator.name:
+            await delay_standby(link, self.links[link.silo_index], self._ledger)
+        link.welcome_time = asyncio.get_running_loop().time()
+        checkpoint = self._ledger.get_latest("checkpoint")
+        checkpoint_index = checkpoint.index if checkpoint else 0
+        worker_count = len(self._options.consortium.helper.workers)
+        connection.send(messages.SessionConfig(self._table_sizes, worker_count, checkpoint_index))
+        subscription, _ = await connection.receive()
+        if not isinstance(subscription, messages.Subscribe):
+            refuse_message(connection, subscription)
+            return
+        link.applied = subscription.applied
+        link.is_subscribed = True
+        connection.set_handler(handle_message)
+        self.on_message(link, subscription)
+        self._changes.notify()
+        await self._changes.wait_with_timeout(lambda: self._may_feed, MAX_FEED_DELAY_SECONDS)
+        await link.feed_records(subscription)

@@ -1,0 +1,112 @@
+"""A coordinator's connections to its workers."""
+
+from collections import Counter
+from collections.abc import Callable
+from typing import Any
+
+from duotrain.concurrency import Notifier
+from duotrain.net.connection import Connection
+from duotrain.protocol import messages
+from duotrain.ring.types import Words
+from duotrain.runtime.links import ExclusiveLink, refuse_message
+from duotrain.runtime.mailbox import Mailboxes
+
+
+class WorkerPool:
+    """on_failure gets an attempt's Failure; one with an empty attempt ID concerns all attempts."""
+
+    def __init__(
+        self, server_name: str, worker_count: int, mailboxes: Mailboxes, changes: Notifier
+    ) -> None:
+        self.links = [ExclusiveLink(f"worker {index}") for index in range(worker_count)]
+        self.on_failure: Callable[[messages.Failure], None] = lambda failure: None
+        self.bytes_by_link: Counter[str] = Counter()
+        self.round_counts = [0, 0]
+        self._server_name = server_name
+        self._mailboxes = mailboxes
+        self._changes = changes
+        self._is_ready = [False] * worker_count
+        self._has_finished = [False] * worker_count
+        self._reported_steps: list[int | None] = [None] * worker_count
+        self._run_end: messages.RunEnded | None = None
+
+    def get_missing_names(self) -> list[str]:
+        return [self.get_name(index) for index, ready in enumerate(self._is_ready) if not ready]
+
+    def get_down_names(self) -> list[str]:
+        """Unlike get_missing_names, this omits a worker that only lacks its twin."""
+        return [
+            self.get_name(index)
+            for index, link in enumerate(self.links)
+            if link.is_silent or not link.is_connected
+        ]
+
+    def get_unfinished_names(self) -> list[str]:
+        return [self.get_name(index) for index, done in enumerate(self._has_finished) if not done]
+
+    def set_run_end(self, run_end: messages.RunEnded | None) -> None:
+        """Send run_end to each worker, now or when it connects."""
+        if run_end != self._run_end:
+            self._run_end, self._has_finished = run_end, [False] * len(self.links)
+            if run_end is not None:
+                self.broadcast(run_end)
+
+    def report_progress(self, committed_step: int) -> None:
+        for index, link in enumerate(self.links):
+            if self._reported_steps[index] != committed_step:
+                self._reported_steps[index] = committed_step
+                link.send(messages.Progress(committed_step))
+
+    def get_name(self, index: int) -> str:
+        return f"{self._server_name}/worker-{index}"
+
+    def broadcast(self, message: Any) -> None:
+        for link in self.links:
+            link.send(message)
+
+    async def serve_worker(self, connection: Connection, index: int) -> None:
+        if not 0 <= index < len(self.links):
+            connection.refuse(f"there is no worker {index}; compare the consortium files")
+            return
+        link = self.links[index]
+        if not await link.claim(connection):
+            return
+        self._set_ready(index, False)
+        link.set_handler(connection, lambda *arguments: self._handle(connection, index, *arguments))
+        self._reported_steps[index] = None
+        if self._run_end is not None:
+            link.send(self._run_end)
+        try:
+            await connection.wait_closed()
+        finally:
+            if link.connection is connection:
+                self._set_ready(index, False)
+
+    def _handle(self, connection: Connection, index: int, message: Any, payload: Words) -> None:
+        match message:
+            case messages.PartialSum(attempt_id, name, half_index):
+                self._mailboxes.put(attempt_id, (name, half_index), (index, payload))
+            case messages.Weights(attempt_id):
+                self._mailboxes.put(attempt_id, "weights", (message, payload))
+            case messages.TaskOutput(attempt_id, task_index, row_count):
+                output = payload.reshape(row_count, -1)
+                self._mailboxes.put(attempt_id, ("task", task_index), output)
+            case messages.Traffic(bytes_by_link, row_round_count, parameter_round_count):
+                self.bytes_by_link.update(bytes_by_link)
+                new_counts = row_round_count, parameter_round_count
+                self.round_counts = list(map(max, self.round_counts, new_counts))
+            case messages.WorkerState(is_paired):
+                self._set_ready(index, is_paired)
+            case messages.RunEnded():
+                self._has_finished[index] = True
+                self._changes.notify()
+            case messages.Failure():
+                self.on_failure(message)
+            case _:
+                refuse_message(connection, message)
+
+    def _set_ready(self, index: int, is_ready: bool) -> None:
+        was_ready, self._is_ready[index] = self._is_ready[index], is_ready
+        if was_ready and not is_ready:
+            self.on_failure(messages.Failure(b"", f"{self.get_name(index)} is disconnected"))
+        self._changes.notify()

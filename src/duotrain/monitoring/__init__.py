@@ -1,0 +1,1 @@
+"""A node's status files, events and metrics."""

@@ -1,0 +1,298 @@
+"""Publishes a node's state, events and timing for `status`, `report` and Prometheus.
+
+The event loop only updates fields in memory. A thread does all file I/O, so a slow or full disk
+never delays a step.
+"""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+import os
+import sys
+import threading
+import time
+from collections import Counter, deque
+from collections.abc import Iterable, Mapping, Sequence
+from pathlib import Path
+from types import TracebackType
+from typing import TYPE_CHECKING, Any, Self
+
+import msgspec
+
+from duotrain.atomic_file import sync_path
+from duotrain.commit.files import DirectoryLock, translate_os_errors
+from duotrain.errors import DuotrainError
+from duotrain.monitoring.status_files import (
+    EVENTS_FILE,
+    PROGRESS_FILE,
+    STATUS_FILE,
+    TIMING_FILE,
+    NodeStatus,
+    State,
+    append_json_lines,
+    read_node_status,
+    write_atomically,
+)
+
+if TYPE_CHECKING:
+    from duotrain.config.consortium import Address
+
+HEARTBEAT_INTERVAL_SECONDS = 5.0
+RATE_WINDOW_STEPS = 100
+FIRST_WAIT_EVENT_SECONDS = 2.0
+MIN_STALL_SECONDS = 0.05
+MAX_QUEUED_ENTRIES = 4096
+MAX_NAMES_PER_EVENT = 20
+_STEADY_STATES = ("training", "waiting")
+
+
+class Monitor:
+    """The observable state of one node process.
+
+    `async with monitor:` locks the state directory for the whole node, and publishes the state.
+    """
+
+    def __init__(
+        self,
+        party_name: str,
+        role: str,
+        state_directory: Path,
+        total_steps: int,
+        metrics_address: Address | None = None,
+        write_interval_seconds: float = 0.1,
+    ) -> None:
+        self.party_name = party_name
+        self.role = role
+        self.state_directory = state_directory
+        self.total_steps = total_steps
+        self.event_counts: Counter[str] = Counter()
+        self.seconds_by_phase: dict[str, float] = {}
+        self.bytes_by_link: dict[str, int] = {}
+        self.round_count = 0
+        self._metrics_address = metrics_address
+        self._write_interval_seconds = write_interval_seconds
+        self._started_at = time.time()
+        self._state: State = "starting"
+        self._detail = ""
+        self._waiting_since: dict[str, float] = {}
+        self._next_wait_event_seconds = FIRST_WAIT_EVENT_SECONDS
+        self.committed_step = 0
+        self._commit_times: deque[tuple[float, int]] = deque(maxlen=RATE_WINDOW_STEPS + 1)
+        self._has_trained = False
+        self._child_process_ids: list[int] = []
+        self._queues: dict[str, deque[dict[str, Any]]] = {
+            name: deque(maxlen=MAX_QUEUED_ENTRIES)
+            for name in (EVENTS_FILE, PROGRESS_FILE, TIMING_FILE)
+        }
+        self._next_progress_time = 0.0
+        self._status_written_at = 0.0
+        self._has_changed = True
+        self._is_closing = False
+        self._wakeup = threading.Event()
+        self._resources = contextlib.ExitStack()
+
+    async def __aenter__(self) -> Self:
+        with contextlib.ExitStack() as resources:
+            with translate_os_errors(self.state_directory):
+                self.state_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+                sync_path(self.state_directory.parent)
+            resources.callback(DirectoryLock(self.state_directory).release)
+            if previous_status := read_node_status(self.state_directory):
+                self.committed_step = previous_status.committed_step
+            if self._metrics_address is not None:
+                from duotrain.monitoring.metrics_server import serve_metrics
+
+                resources.enter_context(serve_metrics(self, self._metrics_address))
+            self.record_event("start", process_id=os.getpid())
+            writer = threading.Thread(target=self._run_writer, name="monitor", daemon=True)
+            writer.start()
+            resources.callback(writer.join, HEARTBEAT_INTERVAL_SECONDS)
+            self._resources = resources.pop_all()
+        return self
+
+    async def __aexit__(
+        self,
+        error_type: type[BaseException] | None,
+        error: BaseException | None,
+        traceback: TracebackType | None,
+    ) -> None:
+        if error is None:
+            self.set_state("finished")
+        elif isinstance(error, asyncio.CancelledError):
+            self.set_state("finished" if self._state == "finished" else "stopped")
+        elif isinstance(error, DuotrainError):
+            self.set_state("failed", detail=str(error))
+        else:
+            # The message of an unexpected exception may quote a protected value.
+            self.set_state("failed", detail=f"internal error ({type(error).__name__})")
+        self._next_progress_time = 0.0
+        self._record_progress()
+        self._is_closing = True
+        self._wakeup.set()
+        self._resources.close()
+
+    def set_state(
+        self,
+        state: State,
+        waiting_for: Sequence[str] = (),
+        detail: str = "",
+        waited_seconds: Mapping[str, float] | None = None,
+    ) -> None:
+        """Set the state. A party that stays in `waiting_for` keeps its waiting time.
+
+        `waited_seconds` backdates the wait for a party that is new in `waiting_for`.
+
+        Once a step has committed while this process was training, and so after its start-up, a
+        party that leaves `waiting_for` is logged as a stall.
+        """
+        now = time.time()
+        previous_state, self._state, self._detail = self._state, state, detail
+        previous_waits = self._waiting_since
+        self._waiting_since = {
+            name: previous_waits.get(name, now - (waited_seconds or {}).get(name, 0.0))
+            for name in waiting_for
+        }
+        for name, since in previous_waits.items() if self._has_trained else ():
+            if name not in self._waiting_since and now - since >= MIN_STALL_SECONDS:
+                self.record_event("stall", party=name, seconds=round(now - since, 3))
+        if not waiting_for:
+            self._next_wait_event_seconds = FIRST_WAIT_EVENT_SECONDS
+        self._has_changed = True
+        is_steady = state in _STEADY_STATES and previous_state in _STEADY_STATES
+        if state != previous_state and not is_steady:
+            self.record_event("state", state=state, step=self.committed_step, detail=detail)
+            if state in ("finished", "failed"):
+                self._wakeup.set()
+
+    def record_commit(self, step: int) -> None:
+        """Report that both servers hold `step`.
+
+        After a jump, the rate starts a new window, except at a worker, which only gets samples.
+        """
+        if step == self.committed_step:
+            return
+        is_sample = self.role == "worker" and step > self.committed_step
+        if step != self.committed_step + 1 and not is_sample:
+            self._commit_times.clear()
+        self._commit_times.append((time.monotonic(), step))
+        self._has_trained = self._has_trained or self._state in _STEADY_STATES
+        self.committed_step = step
+        self._has_changed = True
+        self._record_progress()
+
+    def record_event(self, event: str, **fields: object) -> None:
+        """Append an entry to events.jsonl. `fields` must not hold a protected value."""
+        self.event_counts[event] += 1
+        self._queues[EVENTS_FILE].append({"time": time.time(), "event": event, **fields})
+
+    def record_timing(
+        self,
+        step: int,
+        seconds_by_phase: Mapping[str, float],
+        bytes_by_link: Mapping[str, int],
+        round_count: int,
+    ) -> None:
+        """Append the cost of one step to timing.jsonl and add it to the totals."""
+        for phase, seconds in seconds_by_phase.items():
+            self.seconds_by_phase[phase] = self.seconds_by_phase.get(phase, 0.0) + seconds
+        for link, size_bytes in bytes_by_link.items():
+            self.bytes_by_link[link] = self.bytes_by_link.get(link, 0) + size_bytes
+        self.round_count += round_count
+        self._queues[TIMING_FILE].append(
+            {
+                "step": step,
+                "seconds_by_phase": dict(seconds_by_phase),
+                "bytes_by_link": dict(bytes_by_link),
+                "round_count": round_count,
+            }
+        )
+
+    def set_process_ids(self, process_ids: Iterable[int]) -> None:
+        """Publish the IDs of this node's child processes."""
+        self._child_process_ids = [pid for pid in process_ids if pid != os.getpid()]
+        self._has_changed = True
+        self._wakeup.set()
+
+    def get_status(self) -> NodeStatus:
+        """Return a snapshot of the current state. Any thread may call this."""
+        return NodeStatus(
+            party=self.party_name,
+            role=self.role,
+            state=self._state,
+            detail=self._detail,
+            committed_step=self.committed_step,
+            total_steps=self.total_steps,
+            steps_per_minute=self._compute_steps_per_minute(),
+            waiting_since=self._waiting_since,
+            process_id=os.getpid(),
+            child_process_ids=self._child_process_ids,
+            started_at=self._started_at,
+            updated_at=time.time(),
+        )
+
+    def _compute_steps_per_minute(self) -> float:
+        """Return the rate over the window. It decays while the next commit is overdue."""
+        times = self._commit_times.copy()
+        if len(times) < 2 or times[-1][0] <= times[0][0]:
+            return 0.0
+        (first_time, first_step), (last_time, last_step) = times[0], times[-1]
+        seconds = last_time - first_time
+        if self._state not in ("finishing", "finished", "stopped"):
+            seconds = max(seconds, time.monotonic() - first_time - seconds / (len(times) - 1))
+        return 60 * (last_step - first_step) / seconds
+
+    def _record_progress(self) -> None:
+        """Sample the step for throughput plots, at intervals that grow from 0.5 s to 60 s."""
+        now = time.time()
+        if now >= self._next_progress_time:
+            self._queues[PROGRESS_FILE].append({"time": now, "step": self.committed_step})
+            self._next_progress_time = now + min(60.0, max(0.5, (now - self._started_at) / 50))
+
+    def _record_long_wait(self) -> None:
+        """Log the late parties each time that the longest wait has doubled."""
+        waiting_since = self._waiting_since
+        seconds = time.time() - min(waiting_since.values(), default=time.time())
+        if seconds >= self._next_wait_event_seconds:
+            self._next_wait_event_seconds = 2 * seconds
+            self.record_event(
+                "waiting",
+                parties=sorted(waiting_since)[:MAX_NAMES_PER_EVENT],
+                party_count=len(waiting_since),
+                seconds=round(seconds, 1),
+            )
+
+    def _run_writer(self) -> None:
+        while not self._is_closing:
+            self._record_long_wait()
+            self._write_files()
+            self._wakeup.wait(self._write_interval_seconds)
+            self._wakeup.clear()
+        self._write_files()
+
+    def _write_files(self) -> None:
+        """Write what has changed. On a full disk, entries are dropped and the node continues."""
+        now = time.monotonic()
+        if self._has_changed or now - self._status_written_at >= HEARTBEAT_INTERVAL_SECONDS:
+            self._has_changed, self._status_written_at = False, now
+            with contextlib.suppress(OSError):
+                content = msgspec.json.encode(self.get_status())
+                write_atomically(self.state_directory / STATUS_FILE, content)
+        for file_name, queue in self._queues.items():
+            if entries := [queue.popleft() for _ in range(len(queue))]:
+                with contextlib.suppress(OSError):
+                    append_json_lines(self.state_directory / file_name, entries)
+                if file_name == EVENTS_FILE:
+                    with contextlib.suppress(OSError):
+                        _print_events(self.party_name, entries)
+
+
+def _print_events(party_name: str, entries: list[dict[str, Any]]) -> None:
+    """Copy the events that an operator may have to act on to standard error."""
+    for entry in entries:
+        if entry["event"] in ("refusal", "waiting", "stall", "recovery"):
+            timestamp = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(entry["time"]))
+            fields = " ".join(
+                f"{key}={value}" for key, value in entry.items() if key not in ("time", "event")
+            )
+            print(f"{timestamp} {party_name} {entry['event']}: {fields}", file=sys.stderr)

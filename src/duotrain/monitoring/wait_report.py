@@ -1,0 +1,100 @@
+"""Decides which parties a node's status names as the cause of a wait."""
+
+import asyncio
+from collections.abc import Sequence
+
+from duotrain.monitoring.monitor import Monitor
+from duotrain.monitoring.status_files import State
+from duotrain.net.connection import Connection
+from duotrain.protocol import messages
+
+RECONNECTION_GRACE_SECONDS = 0.5
+"""A running node reconnects within this time: twice the endpoint's longest backoff."""
+
+MAX_FORWARDED_NAME_COUNT = 20
+
+
+class WaitFilter:
+    """A server's failure also disconnects working parties, which are not named for that."""
+
+    def __init__(self) -> None:
+        self._grace_end = asyncio.get_running_loop().time() + RECONNECTION_GRACE_SECONDS
+        self._other_count = 0
+
+    def choose_names(
+        self, server_names: list[str], other_names: list[str]
+    ) -> tuple[State, list[str]]:
+        """other_names count once no server process is down and their reconnections have ceased."""
+        now = asyncio.get_running_loop().time()
+        is_reconnecting = now < self._grace_end and len(other_names) < self._other_count
+        self._other_count = len(other_names)
+        if server_names or is_reconnecting:
+            self._grace_end = now + RECONNECTION_GRACE_SECONDS
+        if not server_names and other_names and now < self._grace_end:
+            return "recovering", []
+        names = list(dict.fromkeys(server_names or other_names))
+        return "waiting" if names else "training", names
+
+
+class WaitForwarder:
+    """Sends the awaited names to each connection that has not had them."""
+
+    def __init__(self) -> None:
+        self.sent_names: dict[Connection, list[str]] = {}
+
+    def send_names(self, names: list[str], connections: Sequence[Connection]) -> None:
+        names = names[:MAX_FORWARDED_NAME_COUNT]
+        for connection in connections:
+            if self.sent_names.get(connection, []) != names:
+                connection.send(messages.Waiting(names))
+        self.sent_names = dict.fromkeys(connections, names) if names else {}
+
+
+class SiloStatus:
+    """Names a server that the silo cannot reach, or else the parties that the servers name."""
+
+    def __init__(self, monitor: Monitor, server_names: Sequence[str]) -> None:
+        self._monitor = monitor
+        self._server_names = server_names
+        self._names_by_server: dict[str, list[str]] = {}
+        self._is_subscribed = False
+        self._grace_timer: asyncio.TimerHandle | None = None
+
+    def begin_session(self) -> None:
+        """Losing one server closes both connections, so no further party is named at first."""
+        self._names_by_server, self._is_subscribed = {}, False
+        self._monitor.set_state("connecting", list(self._monitor.get_status().waiting_since))
+        if self._grace_timer is None:
+            loop = asyncio.get_running_loop()
+            self._grace_timer = loop.call_later(RECONNECTION_GRACE_SECONDS, self._end_grace_period)
+
+    def cancel_timer(self) -> None:
+        if self._grace_timer is not None:
+            self._grace_timer.cancel()
+            self._grace_timer = None
+
+    def record_names(self, server_name: str, names: list[str]) -> None:
+        """server_name is connected, and waits for names."""
+        self._names_by_server[server_name] = names
+        if self._grace_timer is None:
+            self._publish_state()
+
+    def record_subscription(self) -> None:
+        self._is_subscribed = True
+        self._end_grace_period()
+
+    def _end_grace_period(self) -> None:
+        self.cancel_timer()
+        self._publish_state()
+
+    def _publish_state(self) -> None:
+        if names := [name for name in self._server_names if name not in self._names_by_server]:
+            self._monitor.set_state("connecting", names)
+            return
+        names = [name for reported in self._names_by_server.values() for name in reported]
+        names = [name for name in self._server_names if name in names] or names
+        if self._is_subscribed:
+            self._monitor.set_state("waiting" if names else "training", names)
+        else:
+            names = [name for name in names if name != self._monitor.party_name]
+            self._monitor.set_state("waiting" if names else "connecting", names)

@@ -1,1 +1,0 @@
-"""The processes of a run: server coordinators, server workers and silos."""

@@ -1,0 +1,1 @@
+"""The messages between nodes, and the rules that every party applies to them."""

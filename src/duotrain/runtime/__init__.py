@@ -1,0 +1,1 @@
+"""What the coordinator, worker and silo processes all use."""

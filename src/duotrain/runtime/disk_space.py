@@ -1,0 +1,34 @@
+"""Waiting for free disk space, which an operator can provide without a restart."""
+
+import asyncio
+from collections.abc import Callable
+from typing import TypeVar
+
+from duotrain.commit.errors import DiskFullError
+from duotrain.monitoring.monitor import Monitor
+
+DISK_RETRY_SECONDS = 1.0
+
+Result = TypeVar("Result")
+
+
+async def wait_for_disk_space(monitor: Monitor, error: DiskFullError) -> None:
+    """The status file is on the full disk, so the cause also goes to standard error as an event."""
+    monitor.record_event("recovery", action="wait_for_disk_space", detail=str(error))
+    monitor.set_state("waiting", [monitor.party_name], str(error))
+    await asyncio.sleep(DISK_RETRY_SECONDS)
+
+
+async def retry_while_disk_is_full(monitor: Monitor, function: Callable[[], Result]) -> Result:
+    """Call `function` until it raises no DiskFullError, and then restore the monitor's state."""
+    state = None
+    while True:
+        try:
+            result = function()
+        except DiskFullError as error:
+            state = state or monitor.get_status().state
+            await wait_for_disk_space(monitor, error)
+        else:
+            if state is not None:
+                monitor.set_state(state)
+            return result

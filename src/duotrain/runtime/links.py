@@ -1,0 +1,143 @@
+"""What all nodes share in handling connections."""
+
+import asyncio
+import contextlib
+from collections import Counter
+from collections.abc import AsyncIterator, Collection
+from typing import Any
+
+from duotrain.config.job_file import get_job_hash
+from duotrain.internal_errors import install_error_handlers
+from duotrain.monitoring.monitor import Monitor
+from duotrain.net.connection import Connection, MessageHandler
+from duotrain.net.endpoint import Endpoint
+from duotrain.protocol.messages import Message, Ping, Pong
+from duotrain.ring.types import Words
+from duotrain.runtime.options import NodeOptions
+
+PING_TIMEOUT_SECONDS = 1.0
+SILENCE_TICK_SECONDS = 0.1
+PING_AFTER_TICKS = 2
+SILENT_AFTER_TICKS = 6
+
+
+@contextlib.asynccontextmanager
+async def open_endpoint(options: NodeOptions, monitor: Monitor | None) -> AsyncIterator[Endpoint]:
+    """Every node process, a silo's children included, calls this before it receives a share."""
+
+    def report_refusal(reason: str) -> None:
+        if monitor is not None:
+            monitor.record_event("refusal", reason=reason)
+
+    install_error_handlers(asyncio.get_running_loop())
+    job_hash = get_job_hash(options.job)
+    endpoint = Endpoint(options.identity, options.consortium, job_hash, Message, report_refusal)
+    try:
+        yield endpoint
+    finally:
+        await endpoint.close()
+
+
+def refuse_message(connection: Connection, message: object) -> None:
+    connection.refuse(f"a {type(message).__name__} message is not valid on this connection")
+
+
+class TrafficMeter:
+    """Counts one server process's bytes by link. The silo links are those of this server alone."""
+
+    def __init__(self) -> None:
+        self._totals: Counter[str] = Counter()
+
+    def count_new_bytes(
+        self, silos: Collection[Connection], peer: Connection | None
+    ) -> dict[str, int]:
+        totals = Counter(
+            silos_to_orchestrator=sum(connection.bytes_received for connection in silos),
+            orchestrator_to_silos=sum(connection.bytes_sent for connection in silos),
+            between_servers=0 if peer is None else peer.bytes_sent + peer.bytes_received,
+        )
+        new_bytes, self._totals = totals - self._totals, totals
+        return dict(new_bytes)
+
+
+class ExclusiveLink:
+    """The one connection to a party that must not run twice.
+
+    A restarted party replaces its old connection, which may be half-open. A second copy that was
+    started by mistake is refused for as long as the first answers, so the two do not take turns.
+    """
+
+    def __init__(self, description: str) -> None:
+        self.connection: Connection | None = None
+        self._description = description
+        self._has_answered = asyncio.Event()
+        self._lock = asyncio.Lock()
+        self._observation: tuple[Connection, int] | None = None
+        self._silent_ticks = 0
+
+    @property
+    def is_connected(self) -> bool:
+        return self.connection is not None and not self.connection.is_closed
+
+    @property
+    def is_silent(self) -> bool:
+        """Whether the party is connected but has left a Ping unanswered, as a paused one does."""
+        return self._silent_ticks >= SILENT_AFTER_TICKS
+
+    def check_silence(self) -> None:
+        """Run one tick. Counting ticks makes this process's own pause count as one.
+
+        Any received byte ends the silence, so a link that is in use carries no Ping.
+        """
+        if self.connection is None or self.connection.is_closed:
+            self._observation, self._silent_ticks = None, 0
+            return
+        observation = self.connection, self.connection.bytes_received
+        self._silent_ticks = self._silent_ticks + 1 if observation == self._observation else 0
+        self._observation = observation
+        if self._silent_ticks == PING_AFTER_TICKS:
+            self.connection.send(Ping())
+
+    async def claim(self, connection: Connection) -> bool:
+        """Adopt connection and return True, or refuse it."""
+        async with self._lock:
+            if await self._is_answering():
+                connection.refuse(f"{self._description} is already connected; stop the second copy")
+                return False
+            if self.connection is not None:
+                self.connection.close()
+            self.connection = connection
+            return True
+
+    def set_handler(self, connection: Connection, handler: MessageHandler) -> None:
+        """Pass every message to handler, except Ping and Pong."""
+
+        def handle_message(message: Any, payload: Words) -> None:
+            if type(message) is Ping:
+                connection.send(Pong())
+            elif type(message) is Pong:
+                self._has_answered.set()
+            else:
+                handler(message, payload)
+
+        connection.set_handler(handle_message)
+
+    def send(self, message: Any, *arrays: Words) -> None:
+        """Send if connected. The loss of a connection fails its attempts in any case."""
+        if self.connection is not None:
+            self.connection.send(message, *arrays)
+
+    async def _is_answering(self) -> bool:
+        if self.connection is None or self.connection.is_closed:
+            return False
+        self._has_answered.clear()
+        self.connection.send(Ping())
+        timeout_seconds = PING_TIMEOUT_SECONDS
+        if self._observation == (self.connection, self.connection.bytes_received):
+            # The Ping of check_silence has been unanswered for this long already.
+            timeout_seconds -= max(0, self._silent_ticks - PING_AFTER_TICKS) * SILENCE_TICK_SECONDS
+        deadline = asyncio.get_running_loop().time() + timeout_seconds
+        while asyncio.get_running_loop().time() < deadline and not self.connection.is_closed:
+            with contextlib.suppress(TimeoutError):
+                return await asyncio.wait_for(self._has_answered.wait(), 0.02)
+        return False

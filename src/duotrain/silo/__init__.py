@@ -1,0 +1,1 @@
+"""A bank's main process."""

@@ -1,0 +1,97 @@
+"""The commands and events between a silo's main process and its executors.
+
+An executor is the part of a silo that serves some of its routes. Executor 0 runs in the main
+process, and each other one in a child process. Weights and sums pass through shared memory.
+"""
+
+import mmap
+
+import msgspec
+import numpy as np
+
+from duotrain.config.consortium import Consortium
+from duotrain.config.job import Job
+from duotrain.protocol.messages import Close, Failure, Ping, Pong
+from duotrain.ring.types import Words
+from duotrain.training.model import SplitModel, Sum
+from duotrain.training.schedule import Kind
+
+
+class ExecutorSettings(msgspec.Struct, frozen=True):
+    """worker_indexes maps each route of the executor to its worker pair."""
+
+    job: Job
+    consortium: Consortium
+    identity_directory: str
+    state_directory: str
+    data_path: str
+    validation_path: str | None
+    silo_index: int
+    global_offset: int = 0
+    worker_indexes: dict[int, int] = {}
+
+
+class OpenTables(msgspec.Struct, frozen=True, tag=True):
+    mean: list[float]
+    std: list[float]
+    file_digests: list[bytes]
+
+
+class Prepare(msgspec.Struct, frozen=True, tag=True):
+    """Send the input-independent material. Maps route to local row indexes, and task to route."""
+
+    attempt_id: bytes
+    kind: Kind
+    step: int
+    row_indexes: dict[int, bytes]
+    parameter_routes: dict[int, int]
+
+
+class Start(msgspec.Struct, frozen=True, tag=True):
+    """The shared memory holds the attempt's weights."""
+
+    attempt_id: bytes
+    state_seeds: list[bytes]
+
+
+class SumReady(msgspec.Struct, frozen=True, tag=True):
+    """The shared memory holds the executor's term of a sum."""
+
+    attempt_id: bytes
+    name: Sum
+
+
+class DataUnavailable(msgspec.Struct, frozen=True, tag=True):
+    """The executor cannot read the silo's rows. The reason may quote a cell, so it stays here."""
+
+    reason: str
+
+
+Command = OpenTables | Prepare | Start | Close
+Event = SumReady | DataUnavailable | Failure
+ChildCommand = Command | Ping
+ChildEvent = Event | Pong
+
+
+class ExecutorMemory:
+    """The silo weights, then each executor's term of each sum."""
+
+    def __init__(self, model: SplitModel, executor_count: int, descriptor: int = -1) -> None:
+        words = np.frombuffer(
+            mmap.mmap(descriptor, get_memory_bytes(model, executor_count)), np.int64
+        )
+        self.weights = words[: model.silo.layout.size]
+        self._terms = words[model.silo.layout.size :].reshape(executor_count, len(Sum), -1)
+
+    def get_term(self, executor_index: int, name: Sum, size: int) -> Words:
+        return self._terms[executor_index, name, :size]
+
+
+def _get_term_size(model: SplitModel) -> int:
+    return max(
+        size for kind in ("step", "validation") for size in model.get_sum_sizes(kind).values()
+    )
+
+
+def get_memory_bytes(model: SplitModel, executor_count: int) -> int:
+    return 8 * (model.silo.layout.size + executor_count * len(Sum) * _get_term_size(model))

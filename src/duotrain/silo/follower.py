@@ -1,0 +1,144 @@
+"""A silo's copy of the model, which is a function of the committed records alone."""
+
+import contextlib
+from collections.abc import Sequence
+from pathlib import Path
+
+import msgspec
+import numpy as np
+
+from duotrain.commit.record import (
+    Record,
+    check_mask_seeds,
+    compute_payload_digest,
+    compute_record_hash,
+)
+from duotrain.commit.silo_head import SiloHeadStore
+from duotrain.config.consortium import Consortium
+from duotrain.config.job_file import get_job_hash
+from duotrain.errors import HaltError
+from duotrain.model_file import MODEL_FILE_NAME, RESULT_FILE_NAME
+from duotrain.nn.metrics import compute_metrics, get_curve
+from duotrain.protocol import messages
+from duotrain.protocol.sharing import derive_payload_seed, draw_mask_sum
+from duotrain.ring.prg import Seed
+from duotrain.ring.types import WORD_BYTES, Words
+from duotrain.runtime.run_end import RunEndFile
+from duotrain.silo.snapshots import Snapshot, SnapshotStore
+from duotrain.training.model import SplitModel, Sum
+from duotrain.training.silo_state import SiloState
+
+VALIDATION_FILE_NAME = "validation.jsonl"
+
+
+class SiloFollower:
+    def __init__(
+        self, model: SplitModel, heads: SiloHeadStore, state_directory: Path, consortium: Consortium
+    ) -> None:
+        self.state = SiloState(model)
+        self.heads = heads
+        self.record: Record | None = None
+        self.state_seeds: list[bytes] = []
+        self.own_summary: tuple[bytes, Words] | None = None
+        """The attempt ID and this silo's term of the newest validation that it took part in."""
+        self._job = model.job
+        self._state_directory = state_directory
+        self._verified_checkpoint_index = 0
+        self._end_file = RunEndFile(state_directory, get_job_hash(model.job))
+        self.export_hash = self._find_final_export_hash()
+        """The hash of the record whose model is in the silo's files, or empty if unknown."""
+        self._setup_sum = b""
+        state_bytes = WORD_BYTES * model.get_sum_sizes("checkpoint")[Sum.SILO]
+        self._snapshots = SnapshotStore(state_directory, state_bytes, consortium)
+        if snapshot := self._snapshots.load_snapshot(heads.head):
+            heads.resume_after(snapshot.record)
+            self.record, self._setup_sum = snapshot.record, snapshot.setup_sum
+            self.state.apply_setup(np.frombuffer(snapshot.setup_sum, np.int64).copy())
+            self.state.load_checkpoint(np.frombuffer(snapshot.checkpoint, np.int64))
+
+    def _find_final_export_hash(self) -> bytes:
+        run_end, head = self._end_file.run_end, self.heads.head
+        if run_end is None or head is None or head.rewind_hash is not None:
+            return b""
+        paths = [self._state_directory / name for name in (MODEL_FILE_NAME, RESULT_FILE_NAME)]
+        is_current = head.record_hash == run_end.record_hash and all(map(Path.is_file, paths))
+        return run_end.record_hash if is_current else b""
+
+    @property
+    def index(self) -> int:
+        return -1 if self.record is None else self.record.index
+
+    def get_report(self) -> messages.Applied:
+        return messages.Applied(self.index, self._verified_checkpoint_index, self.state.has_stopped)
+
+    def apply_release(self, releases: Sequence[messages.Release], halves: Sequence[Words]) -> None:
+        """Apply a record that both servers have released."""
+        record = releases[0].record
+        if releases[1].record != record:
+            raise HaltError(
+                f"the servers released different records at index {record.index}; "
+                "compare their state directories with `duotrain audit`"
+            )
+        seeds = [Seed(release.mask_seed) for release in releases]
+        check_mask_seeds(record, seeds)
+        self.heads.accept_record(record)
+        payload_seeds = [derive_payload_seed(seed, "released") for seed in seeds]
+        released = np.concatenate(halves)
+        released -= draw_mask_sum(self._job, payload_seeds, len(released))
+        match record.kind:
+            case "setup":
+                self._setup_sum = released.tobytes()
+                self.state.apply_setup(released)
+            case "step":
+                self._save_snapshot_if_due()
+                self.state.apply_step(released, record.step)
+            case "checkpoint" if record.index == self.index + 1:
+                self._verify_checkpoint(record, payload_seeds)
+            case "checkpoint":
+                self.state.load_checkpoint(released)
+            case "validation":
+                self.state.apply_validation(released, record.step)
+                self._log_validation(record, released)
+            case "export":
+                self._apply_export(record, released)
+        self.record = record
+        self.state_seeds = [release.state_seed for release in releases]
+
+    def _save_snapshot_if_due(self) -> None:
+        if self.record is not None and self.record.kind == "step" and self._snapshots.is_due():
+            checkpoint = self.state.create_checkpoint().tobytes()
+            self._snapshots.start_write(Snapshot(self.record, self._setup_sum, checkpoint))
+
+    def _apply_export(self, record: Record, exported: Words) -> None:
+        """A replay may write an older export over the final one."""
+        self.export_hash = b""
+        self._end_file.remove()
+        self.state.write_outputs(self._state_directory, exported, record.step)
+        self.export_hash = compute_record_hash(record)
+        if record.step == self._job.training.steps or self.state.has_stopped:
+            self._end_file.store(messages.RunEnded(self.export_hash, record.step, is_final=True))
+
+    def _verify_checkpoint(self, record: Record, payload_seeds: Sequence[Seed]) -> None:
+        """Compute the stored payload from this silo's state, and compare it with the record."""
+        payload = self.state.create_checkpoint()
+        payload += draw_mask_sum(self._job, payload_seeds, len(payload))
+        if compute_payload_digest(payload) != record.payload_digests["released"]:
+            raise HaltError(
+                f"this silo's state differs from the checkpoint of step {record.step}; "
+                "check that all silos use the same duotrain release and warm-start file"
+            )
+        self._verified_checkpoint_index = record.index
+
+    def _log_validation(self, record: Record, summary: Words) -> None:
+        """A replay finds its entries in the file already. A full disk only loses the entry."""
+        path, attempt = self._state_directory / VALIDATION_FILE_NAME, record.attempt.hex()
+        entry = {"step": record.step, "attempt": attempt, "own": {}}
+        if self.own_summary is not None and self.own_summary[0] == record.attempt:
+            entry["own"] = compute_metrics(self._job, self.own_summary[1])
+        entry |= {"consortium": self.state.metrics, "curve": get_curve(self._job, summary)}
+        with contextlib.suppress(OSError), path.open("a+b") as file:
+            file.seek(0)
+            content = file.read()
+            if attempt.encode() not in content:
+                separator = b"\n" if content and not content.endswith(b"\n") else b""
+                file.write(separator + msgspec.json.encode(entry) + b"\n")

@@ -1,0 +1,341 @@
+"""A silo's main process: its sessions with the two coordinators.
+
+A silo keeps nothing that it cannot rebuild from its data, its identity and the servers' log. If
+either coordinator's connection ends, it drops its attempts and reconnects to both.
+"""
+
+import asyncio
+import contextlib
+import functools
+from pathlib import Path
+from typing import Any
+
+from duotrain.commit.fingerprints import FingerprintLog
+from duotrain.commit.silo_head import SiloDisk, SiloHeadStore
+from duotrain.concurrency import Notifier, run_all, run_first, run_in_daemon_thread
+from duotrain.config.job_file import get_job_hash
+from duotrain.errors import ConfigError, DataError, DuotrainError, HaltError
+from duotrain.monitoring.monitor import Monitor
+from duotrain.monitoring.wait_report import SiloStatus
+from duotrain.net.connection import Connection
+from duotrain.net.endpoint import Endpoint
+from duotrain.protocol import messages
+from duotrain.protocol.failures import describe_failure
+from duotrain.ring.prg import Seed
+from duotrain.ring.types import Words
+from duotrain.runtime.disk_space import retry_while_disk_is_full
+from duotrain.runtime.links import open_endpoint, refuse_message
+from duotrain.runtime.mailbox import Mailbox
+from duotrain.runtime.options import NodeOptions
+from duotrain.runtime.run_end import wait_until_idle
+from duotrain.silo.attempt import SiloAttempt, SiloContext
+from duotrain.silo.connection_probe import ConnectionProbe
+from duotrain.silo.executor.executor import open_silo_data
+from duotrain.silo.executor.group import ExecutorGroup
+from duotrain.silo.executor.messages import (
+    DataUnavailable,
+    Event,
+    ExecutorSettings,
+    OpenTables,
+    SumReady,
+)
+from duotrain.silo.follower import SiloFollower
+from duotrain.training.run_layout import RunLayout
+
+
+async def run_silo(
+    options: NodeOptions,
+    data_path: Path,
+    validation_path: Path | None,
+    replica_index: int,
+    process_count: int | None,
+    monitor: Monitor,
+) -> None:
+    names = [silo.name for silo in options.consortium.silos]
+    settings = ExecutorSettings(
+        options.job,
+        options.consortium,
+        str(options.identity.directory),
+        str(options.state_directory),
+        str(data_path),
+        None if validation_path is None else str(validation_path),
+        names.index(options.identity.name),
+    )
+    open_disk = functools.partial(SiloDisk, is_locked=True)
+    heads = SiloHeadStore(options.state_directory, get_job_hash(options.job), open_disk)
+    with contextlib.closing(heads):
+        async with open_endpoint(options, monitor) as endpoint:
+            await Silo(options, settings, heads, endpoint, monitor, process_count).run(
+                replica_index
+            )
+
+
+async def _receive_release(inbox: Mailbox, server_index: int) -> tuple[messages.Release, Words]:
+    """Return a server's next release and its half. Earlier halves belong to aborted attempts."""
+    attempt_id = None
+    while isinstance((item := await inbox.get(server_index))[0], messages.ReleasedHalf):
+        attempt_id, half = item[0].attempt_id, item[1]
+    release: messages.Release = item[0]
+    if attempt_id != release.record.attempt:
+        raise HaltError(
+            f"server {server_index} released record {release.record.index} without its payload; "
+            "check that all nodes use the same duotrain release"
+        )
+    return release, half
+
+
+class Silo:
+    def __init__(
+        self,
+        options: NodeOptions,
+        settings: ExecutorSettings,
+        heads: SiloHeadStore,
+        endpoint: Endpoint,
+        monitor: Monitor,
+        process_count: int | None,
+    ) -> None:
+        self._options = options
+        self._settings = settings
+        self._endpoint = endpoint
+        self._monitor = monitor
+        self._process_count = process_count
+        self._model = options.create_model()
+        self._data = open_silo_data(settings)
+        self._follower = SiloFollower(
+            self._model, heads, options.state_directory, options.consortium
+        )
+        self._changes = Notifier()
+        self._status = SiloStatus(monitor, [server.name for server in options.consortium.servers])
+        self._context: SiloContext | None = None
+        self._has_open_tables = False
+        self._connections: list[Connection] = []
+        self._helper_probe: ConnectionProbe
+        self._attempts: dict[bytes, tuple[SiloAttempt, asyncio.Task[None]]] = {}
+        self._result: asyncio.Future[None] = asyncio.get_running_loop().create_future()
+
+    async def run(self, replica_index: int) -> None:
+        self._monitor.set_state("preparing")
+        summary = await run_in_daemon_thread(self._data.scan_files)
+        self._moments = summary.moments
+        # The first record pins this key, and with it every input that the job hash omits.
+        digests = summary.content_digest, self._follower.state.warm_start_digest
+        key = Seed(self._options.identity.storage_key).derive("table", *digests)
+
+        async def run_sessions() -> None:
+            follower = self._follower
+            while True:
+                hello = messages.SiloHello(
+                    replica_index,
+                    summary.row_count,
+                    summary.validation_row_count,
+                    key.get_fingerprint(),
+                    follower.heads.head,
+                    follower.export_hash,
+                    follower.index,
+                )
+                await self._run_session(hello)
+
+        def is_needed() -> bool:
+            roles = [connection.peer_role for connection in self._connections]
+            return "orchestrator" in roles or not self._follower.export_hash
+
+        loops = [run_sessions(), self._run_executors()]
+        if self._follower.export_hash:  # An earlier process stored the final model.
+            loops.append(wait_until_idle(is_needed, self._options.linger_seconds))
+        try:
+            await run_first(self._result, *loops)
+        finally:
+            self._status.cancel_timer()
+
+    async def _run_executors(self) -> None:
+        async def open_tables(executors: ExecutorGroup) -> None:
+            await self._changes.wait_until(lambda: self._follower.record)
+            statistics = self._follower.state.statistics
+            await run_in_daemon_thread(lambda: self._data.open_tables(statistics))
+            mean, std = statistics.mean.tolist(), statistics.std.tolist()
+            executors.broadcast(OpenTables(mean, std, self._data.file_digests))
+            self._has_open_tables = True
+            self._changes.notify()
+
+        while self._context is None:
+            await self._changes.wait_for_change()
+        await run_all([self._context.executors.run(), open_tables(self._context.executors)])
+
+    async def _run_session(self, hello: messages.SiloHello) -> None:
+        servers, connections, inbox = self._options.consortium.servers, self._connections, Mailbox()
+
+        async def serve_connection(index: int) -> None:
+            def handle_message(message: Any, payload: Words) -> None:
+                if isinstance(
+                    message, messages.SessionConfig | messages.ReleasedHalf | messages.Release
+                ):
+                    inbox.put(index, (message, payload))
+                else:
+                    self._handle_message(connection, message)
+
+            server = servers[index]
+            connection = await self._endpoint.connect(server.address, server.name, hello)
+            connections.insert(index, connection)
+            self._status.record_names(server.name, [])
+            if connection.peer_role == "helper":
+                self._helper_probe = ConnectionProbe(connection, handle_message)
+            else:
+                connection.set_handler(handle_message)
+            await connection.wait_closed()
+
+        self._status.begin_session()
+        try:
+            await run_first(serve_connection(0), serve_connection(1), self._follow_log(inbox))
+        finally:
+            while connections:
+                connections.pop().close()
+            for attempt_id in list(self._attempts):
+                self._close_attempt(attempt_id)
+
+    async def _follow_log(self, inbox: Mailbox) -> None:
+        follower = self._follower
+        welcome, _ = await inbox.get(0)
+        self._check_welcome(welcome)
+        self._check_welcome((await inbox.get(1))[0])
+        if self._context is None:
+            self._context = self._create_context(welcome.table_sizes)
+            self._changes.notify()
+        self._broadcast(messages.Subscribe(follower.get_report(), welcome.checkpoint_index))
+        self._status.record_subscription()
+        while True:
+            releases, halves = [], []
+            for index in range(2):
+                release, half = await _receive_release(inbox, index)
+                releases.append(release)
+                halves.append(half)
+            # Only an export needs disk space, and applying it again changes no state.
+            apply_release = functools.partial(follower.apply_release, releases, halves)
+            await retry_while_disk_is_full(self._monitor, apply_release)
+            self._broadcast(follower.get_report())
+            self._monitor.record_commit(releases[0].record.step)
+            for attempt_id, (attempt, _) in list(self._attempts.items()):
+                if attempt.attempt.index <= follower.index:
+                    self._close_attempt(attempt_id)
+            self._changes.notify()
+
+    def _check_welcome(self, welcome: messages.SessionConfig) -> None:
+        """Routes and row indexes follow from these values, so all parties must agree on them."""
+        consortium = self._options.consortium
+        own_counts = len(consortium.silos), len(consortium.helper.workers)
+        if own_counts != (len(welcome.table_sizes), welcome.worker_count):
+            raise ConfigError(
+                f"the consortium file lists {own_counts[0]} silos and {own_counts[1]} workers per "
+                f"server, but a server's lists {len(welcome.table_sizes)} and "
+                f"{welcome.worker_count}; restart this silo with the current file"
+            )
+        if self._context is not None and self._context.layout.table_sizes != welcome.table_sizes:
+            raise ConfigError(
+                "another silo's row count has changed since this silo connected; restart this silo"
+            )
+
+    def _create_context(self, table_sizes: list[int]) -> SiloContext:
+        options, silo_index = self._options, self._settings.silo_index
+        layout = RunLayout(options.job, table_sizes, len(options.consortium.helper.workers))
+        executors = ExecutorGroup(
+            self._settings,
+            self._model,
+            layout,
+            self._process_count,
+            self._endpoint,
+            self._monitor,
+            self._handle_executor_event,
+        )
+        return SiloContext(
+            silo_index,
+            self._model,
+            layout,
+            self._data,
+            self._moments,
+            self._follower,
+            executors,
+            FingerprintLog(options.state_directory),
+            self._changes,
+        )
+
+    def _broadcast(self, message: messages.Applied | messages.Subscribe) -> None:
+        for connection in self._connections:
+            connection.send(message)
+
+    def _handle_message(self, connection: Connection, message: Any) -> None:
+        match message:
+            case messages.Announce(spec) if (
+                self._context and connection.peer_role == "orchestrator"
+            ):
+                attempt = SiloAttempt(self._context, spec)
+                task = asyncio.create_task(self._run_attempt(attempt, connection))
+                self._attempts[spec.id] = attempt, task
+            case messages.Close(attempt_id):
+                self._close_attempt(attempt_id)
+            case messages.Ping() if self._context and connection.peer_role == "orchestrator":
+                self._context.executors.ping_executors(
+                    functools.partial(self._send_pong, connection)
+                )
+            case messages.Waiting(names):
+                self._status.record_names(connection.peer_name, names)
+            case messages.Finish(None):
+                connection.send(messages.Finished())
+                self._finish(None)
+            case messages.Finish(str(reason)):
+                self._finish(HaltError(reason))
+            case _:
+                refuse_message(connection, message)
+
+    def _send_pong(self, orchestrator: Connection, executor_pongs: list[messages.Pong]) -> None:
+        has_tables = self._has_open_tables
+        is_ready = has_tables and all(pong.is_ready for pong in executor_pongs)
+        is_stalled = self._helper_probe.poll_stall() or any(
+            pong.is_stalled for pong in executor_pongs
+        )
+        orchestrator.send(messages.Pong(is_ready, has_tables, is_stalled))
+
+    def _finish(self, error: DuotrainError | None) -> None:
+        if self._result.done():
+            return
+        if error is None:
+            self._result.set_result(None)
+        else:
+            self._result.set_exception(error)
+
+    async def _run_attempt(self, attempt: SiloAttempt, orchestrator: Connection) -> None:
+        spec = attempt.attempt
+
+        def can_prepare() -> bool:
+            """Material follows the parent's activations, while the servers work on those."""
+            has_parents_started = all(
+                other.has_started
+                for other, _ in self._attempts.values()
+                if other.attempt.index < spec.index and other.attempt.kind != "checkpoint"
+            )
+            return has_parents_started and (self._has_open_tables or spec.kind == "setup")
+
+        try:
+            await self._changes.wait_until(can_prepare)
+            await attempt.run(orchestrator)
+        except HaltError as error:
+            self._finish(error)
+        except Exception as error:
+            orchestrator.send(describe_failure(spec.id, error))
+
+    def _handle_executor_event(self, event: Event) -> None:
+        if isinstance(event, DataUnavailable):
+            self._finish(DataError(event.reason))
+            return
+        for attempt_id, (attempt, _) in self._attempts.items():
+            if isinstance(event, SumReady):
+                if event.attempt_id == attempt_id:
+                    attempt.executor_events.put(event.name, None)
+            elif event.attempt_id in (attempt_id, b""):
+                self._connections[0].send(
+                    messages.Failure(attempt_id, event.reason, event.is_final)
+                )
+
+    def _close_attempt(self, attempt_id: bytes) -> None:
+        if attempt_id in self._attempts and self._context is not None:
+            self._attempts.pop(attempt_id)[1].cancel()
+            self._context.executors.broadcast(messages.Close(attempt_id))
+            self._changes.notify()
