@@ -13,6 +13,9 @@ from typing import Annotated, Literal
 import msgspec
 from msgspec import Meta
 
+from duotrain.config.category_text import normalize_category as normalize_category
+from duotrain.config.category_text import normalize_code
+
 MAX_WIDTH = 4096
 MAX_CATEGORY_COUNT = 2**20
 MAX_LAYER_COUNT = 64
@@ -32,20 +35,6 @@ Epsilon = Annotated[float, Meta(ge=1e-12, le=1)]
 LearningRate = Annotated[float, Meta(gt=0, le=10)]
 ClassWeight = Annotated[float, Meta(gt=0, le=MAX_CLASS_WEIGHT)]
 PowerOfTwo = Annotated[int, Meta(ge=1, le=2**16)]
-
-_INTEGER_TEXT = re.compile(r"([+-]?)([0-9]+)(?:\.0+)?")
-
-
-def normalize_category(value: str | int) -> str:
-    """Return the text that identifies a category, whichever type a file stored it as.
-
-    Exports turn the code "007" into 7 or 7.0, and true into TRUE, so these spellings are equal.
-    """
-    text = str(value).strip()
-    if match := _INTEGER_TEXT.fullmatch(text):
-        sign, digits = match[1], match[2].lstrip("0") or "0"
-        return f"-{digits}" if sign == "-" and digits != "0" else digits
-    return text.lower() if text.lower() in ("true", "false") else text
 
 
 def _require_true(condition: bool, message: str) -> None:
@@ -73,7 +62,7 @@ class CategoricalSpec(_Spec, frozen=True):
         _require_true(
             (self.buckets is None) != (self.values is None), "set exactly one of buckets and values"
         )
-        values = [normalize_category(value) for value in self.values or ()]
+        values = [normalize_code(value) for value in self.values or ()]
         _require_true("" not in values, "values contains empty text, which is null; remove it")
         _require_distinct(values, "without leading zeros and spaces, the value")
 

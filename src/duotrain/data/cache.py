@@ -23,7 +23,7 @@ from duotrain.errors import StorageError
 from duotrain.ring.types import Words
 
 # Part of every cache key. Increase it when a file's layout or the meaning of a cell changes.
-_FORMAT_VERSION = 1
+_FORMAT_VERSION = 2
 _KEY_BYTES = 32
 
 

@@ -6,7 +6,8 @@ from collections.abc import Iterable
 
 import mmh3
 
-from duotrain.config.job import CategoricalSpec, normalize_category
+from duotrain.config.category_text import index_listed_values, normalize_category, normalize_code
+from duotrain.config.job import CategoricalSpec
 
 # How spreadsheets, databases, R and pandas write a missing value, in lower case.
 NULL_TEXTS = frozenset({"", "na", "n/a", "#n/a", "<na>", "nan", "null", "none", "\\n"})
@@ -15,24 +16,29 @@ NULL_TEXTS = frozenset({"", "na", "n/a", "#n/a", "<na>", "nan", "null", "none", 
 class CategoryEncoder:
     def __init__(self, spec: CategoricalSpec) -> None:
         self._buckets = spec.buckets
-        self._listed_indexes = {
-            normalize_category(value): index for index, value in enumerate(spec.values or ())
-        }
+        self._other_index = len(spec.values or ())
+        self._listed_indexes = index_listed_values(spec.values or ())
         self._listed_by_folded_text = {_fold_text(text): text for text in self._listed_indexes}
 
     def find_misspelled_value(self, cell: object) -> str | None:
         """Return the listed value that an unlisted `cell` differs from only in form."""
-        if not self._listed_indexes or (text := _convert_to_text(cell)) in self._listed_indexes:
+        text = _convert_to_text(cell) if self._listed_indexes else ""
+        if not text or self._find_listed_index(text) != self._other_index:
             return None
-        return self._listed_by_folded_text.get(_fold_text(text)) if text else None
+        return self._listed_by_folded_text.get(_fold_text(text))
 
     def encode_cells(self, cells: Iterable[object]) -> list[int]:
         """Return the category index of each cell, where None is null."""
         texts = map(_convert_to_text, cells)
         if self._buckets is None:
-            other_index = len(self._listed_indexes)
-            return [self._listed_indexes.get(text, other_index) for text in texts]
-        return [_hash_text(text) % self._buckets for text in texts]
+            return [self._find_listed_index(text) for text in texts]
+        return [_hash_text(normalize_category(text)) % self._buckets for text in texts]
+
+    def _find_listed_index(self, text: str) -> int:
+        index = self._listed_indexes.get(normalize_code(text))
+        if index is None:
+            return self._listed_indexes.get(normalize_category(text), self._other_index)
+        return index
 
 
 def _convert_to_text(cell: object) -> str:
@@ -40,11 +46,13 @@ def _convert_to_text(cell: object) -> str:
         return ""
     if isinstance(cell, float) and cell.is_integer():
         return str(int(cell))
-    return normalize_category(str(cell))
+    return str(cell).strip()
 
 
 def _fold_text(text: str) -> str:
-    return unicodedata.normalize("NFKC", text).casefold().rstrip(".")
+    """Remove the differences that may or may not make two texts different categories."""
+    folded = unicodedata.normalize("NFKC", text).casefold().rstrip(".").replace(",", ".")
+    return {"true": "1", "false": "0"}.get(folded) or normalize_category(folded)
 
 
 def _hash_text(text: str) -> int:
