@@ -7,6 +7,7 @@ from hypothesis import strategies as st
 
 from data_fixtures import create_job
 from duotrain.data.statistics import (
+    ALL_NULL_STD,
     RAW_VALUE_LIMIT,
     ColumnMoments,
     compute_statistics,
@@ -34,7 +35,8 @@ def test_statistics_equal_rational_arithmetic_for_any_cut(parts):
     values = [Fraction(int(Fraction(x) * 2**72), 2**72) for x in cells if not math.isnan(x)] or [0]
     mean = sum(values) / len(values)
     variance = sum((value - mean) ** 2 for value in values) / len(values)
-    expected = (float(mean), math.sqrt(variance) or 1.0)
+    is_all_null = all(map(math.isnan, cells))
+    expected = (float(mean), ALL_NULL_STD if is_all_null else math.sqrt(variance) or 1.0)
     assert compute_mean_and_std(*parts) == compute_mean_and_std(cells) == expected
 
 

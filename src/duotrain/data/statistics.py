@@ -15,6 +15,9 @@ from duotrain.ring.types import Floats, Words
 
 # Largest magnitude of a value in a data file; below 2**72.
 RAW_VALUE_LIMIT = 1e20
+# The `std` of a column without any value in training. Its weights are untrained, and dividing by
+# this rounds every later value to the feature 0, like null. Infinity has no JSON form.
+ALL_NULL_STD = 1e300
 
 # The dot product of two vectors of _BLOCK_SIZE limbs stays below 2**53, so float64 is exact.
 _LIMB_BITS = 18
@@ -39,8 +42,14 @@ class Statistics:
 class ColumnMoments:
     """The count, sum and sum of squares of one column's non-null values, as exact integers."""
 
-    def __init__(self) -> None:
-        self.count = self.total = self.square_total = 0
+    def __init__(self, count: int = 0, total: int = 0, square_total: int = 0) -> None:
+        self.count, self.total, self.square_total = count, total, square_total
+
+    def compute_mean_and_std(self) -> tuple[float, float]:
+        """Return the mean and the population standard deviation. `count` must be positive."""
+        denominator = self.count << _FRACTION_BITS
+        variance = (self.count * self.square_total - self.total**2) / denominator**2
+        return self.total / denominator, math.sqrt(variance)
 
     def add_values(self, values: Floats) -> None:
         """Add `values`, in which NaN is null."""
@@ -101,21 +110,30 @@ def encode_moments(row_count: int, columns: Sequence[ColumnMoments]) -> Words:
     return np.array(words, dtype=np.int64)
 
 
-def compute_statistics(job: Job, summed_moments: Words) -> Statistics:
-    """Return the mean and the population standard deviation of the non-null values.
-
-    A constant column gets a standard deviation of 1. An all-null column, and every column when
-    `data.standardize` is false, gets 0 and 1.
-    """
-    mean, std = np.zeros(len(job.data.numeric)), np.ones(len(job.data.numeric))
-    for index, words in enumerate(summed_moments[1:].reshape(-1, sum(_DIGIT_COUNTS)).tolist()):
+def decode_moments(moments: Words) -> list[ColumnMoments]:
+    """Return the columns of `encode_moments`, or of a sum or difference of its results."""
+    columns = []
+    for words in moments[1:].reshape(-1, sum(_DIGIT_COUNTS)).tolist():
         digits = iter(words)
-        count, total, square_total = (
+        sums = (
             sum(next(digits) << (position * _DIGIT_BITS) for position in range(digit_count))
             for digit_count in _DIGIT_COUNTS
         )
-        if count > 0:
-            denominator = count << _FRACTION_BITS
-            mean[index] = total / denominator
-            std[index] = math.sqrt((count * square_total - total**2) / denominator**2) or 1.0
+        columns.append(ColumnMoments(*sums))
+    return columns
+
+
+def compute_statistics(job: Job, summed_moments: Words) -> Statistics:
+    """Return the mean and the population standard deviation of the non-null values.
+
+    A constant column gets a standard deviation of 1, and an all-null column 0 and ALL_NULL_STD.
+    When `data.standardize` is false, every column gets 0 and 1.
+    """
+    mean, std = np.zeros(len(job.data.numeric)), np.ones(len(job.data.numeric))
+    for index, column in enumerate(decode_moments(summed_moments)):
+        if column.count > 0:
+            mean[index], column_std = column.compute_mean_and_std()
+            std[index] = column_std or 1.0
+        else:
+            std[index] = ALL_NULL_STD
     return Statistics(mean, std)
