@@ -1,0 +1,254 @@
+"""Writes the fixtures of one release: run directories, job hashes and reference digests.
+
+Run it with the interpreter and the tests of a checkout of that release:
+
+    PYTHONPATH=RELEASE/tests RELEASE/.venv/bin/python create_fixtures.py OUTPUT_DIRECTORY
+
+Never regenerate the fixtures of an earlier release with newer code. The archives contain the keys
+of the parties, which protect only generated rows.
+"""
+
+import csv
+import json
+import shutil
+import signal
+import sys
+import tarfile
+import tempfile
+import tomllib
+from pathlib import Path
+
+import pyarrow as pa
+
+from cluster_harness import create_table, create_workspace, wait_until, write_job
+from duotrain import api
+from duotrain.commit.history import read_history
+from duotrain.config.job_file import get_job_hash, load_job
+
+RELU = {"type": "relu"}
+ADAM = {"type": "adam", "lr": 0.01}
+CATEGORICAL = {
+    "merchant": {"buckets": 16, "embedding_dim": 2},
+    "channel": {"values": ["pos", "web"]},
+}
+ROW_COUNTS = (120, 50, 30)
+DEFERRAL_ROW_COUNTS = (330, 28, 24, 18)
+"""The first bank supplies over 80% of a batch from which the last bank is deferred."""
+
+
+def create_linear(out_features, **keys):
+    return {"type": "linear", "out_features": out_features, **keys}
+
+
+RUNS = {
+    "sgd": (
+        10,
+        {"data": {"validation_fraction": 0.2}, "training": {"checkpoint_interval": 8}},
+    ),
+    "server_only": (10, {"model": {"silo": []}, "training": {"optimizer": ADAM}}),
+    "categorical": (20, {"data": {"categorical": CATEGORICAL}}),
+    "adam_deferred": (
+        40,
+        {
+            "training": {
+                "batch_size": 64,
+                "steps": 130,
+                "optimizer": ADAM,
+                "straggler_policy": "defer",
+            }
+        },
+    ),
+}
+"""The stop step and the overrides of SMALL_JOB for each stored run."""
+
+REFERENCE_JOBS = {
+    "sgd_momentum": {},
+    "sgd_nesterov_clipping": {
+        "training": {
+            "optimizer": {
+                "type": "sgd",
+                "lr": 0.1,
+                "momentum": 0.8,
+                "nesterov": True,
+                "weight_decay": 0.01,
+            },
+            "max_grad_norm": 0.2,
+        }
+    },
+    "adam_cosine_validation": {
+        "data": {"validation_fraction": 0.25},
+        "training": {"optimizer": ADAM, "schedule": {"type": "cosine", "warmup_steps": 3}},
+        "validation": {"interval": 5, "false_positive_rate": 0.1},
+    },
+    "adamw_clipping_embeddings": {
+        "data": {"categorical": CATEGORICAL},
+        "training": {
+            "optimizer": {"type": "adamw", "lr": 0.01, "betas": [0.8, 0.99]},
+            "max_grad_norm": 0.5,
+            "schedule": {"type": "linear", "end_factor": 0.1},
+        },
+    },
+    "deep_server": {
+        "model": {
+            "server": [
+                *(create_linear(6), RELU, create_linear(5, bias=False), RELU),
+                *(create_linear(4), RELU, create_linear(1)),
+            ],
+            "loss": {"type": "bce", "pos_weight": 4},
+        }
+    },
+    "no_silo_layers": {
+        "data": {"categorical": {"channel": CATEGORICAL["channel"], "merchant": {"buckets": 4}}},
+        "model": {"silo": []},
+        "training": {"optimizer": ADAM},
+    },
+    "no_server_layers": {
+        "model": {"silo": [create_linear(8), RELU, create_linear(1)], "server": []},
+        "training": {"optimizer": {"type": "sgd", "lr": 0.1}},
+    },
+    "focal_dropout_layer_norm": {
+        "seed": 11,
+        "model": {
+            "silo": [create_linear(8), {"type": "layer_norm"}, RELU, {"type": "dropout", "p": 0.2}],
+            "loss": {"type": "focal"},
+        },
+    },
+    "cross_entropy_weights": {
+        "data": {"label": "risk_class", "validation_fraction": 0.2},
+        "model": {
+            "server": [create_linear(3)],
+            "loss": {"type": "cross_entropy", "weight": [1, 2, 4]},
+        },
+    },
+    "mse_unstandardized": {
+        "data": {"label": "f2", "numeric": ["amount", "f0", "f1"], "standardize": False},
+        "model": {"loss": {"type": "mse"}},
+        "training": {"optimizer": {"type": "sgd", "lr": 0.01}},
+    },
+    "early_stopping": {
+        "data": {"validation_fraction": 0.2},
+        "validation": {"interval": 2, "early_stopping": {"patience": 2, "min_delta": 0.1}},
+    },
+    "plaintext_explicit_settings": {
+        "mode": "plaintext",
+        "training": {
+            "straggler_policy": "defer",
+            "max_deferred_steps": 10,
+            "min_contributing_silos": 2,
+            "checkpoint_interval": 4,
+            "export_interval": 10,
+        },
+        "precision": {"weight_limit": 8, "gradient_scale": 2},
+    },
+}
+HASH_ONLY_JOBS = {
+    "warm_start": {"model": {"warm_start": "model.safetensors"}},
+    "torch": {"model": {"silo": [{"type": "torch", "factory": "a.b:create", "out_features": 8}]}},
+}
+MINIMAL_JOB = """
+data = { label = "y", numeric = ["x"] }
+model = { server = [{ type = "linear", out_features = 1 }] }
+training = { batch_size = 8, steps = 1 }
+"""
+
+
+def write_archive(directory, archive_path):
+    def remove_owner(member):
+        return member.replace(uid=0, gid=0, uname="", gname="", deep=False)
+
+    with tarfile.open(archive_path, "w:xz") as archive:
+        for path in sorted(directory.iterdir()):
+            archive.add(path, path.name, filter=remove_owner)
+
+
+def run_with_deferral(workspace, stop_step):
+    """Pause the last bank from one of the first steps until `stop_step` has committed."""
+    with workspace.start_cluster(stop_step=stop_step) as cluster:
+        cluster.wait_until_step(1)
+        cluster.signal_party("bank-003", signal.SIGSTOP)
+        wait_until(lambda: len(workspace.read_log()) == stop_step, "commit of stop_step")
+        cluster.signal_party("bank-003", signal.SIGCONT)
+        return cluster.wait_for_result()
+
+
+def create_run_fixture(directory, output_directory, name):
+    stop_step, job = RUNS[name]
+    is_deferred = name == "adam_deferred"
+    row_counts = DEFERRAL_ROW_COUNTS if is_deferred else ROW_COUNTS
+    workspace = create_workspace(directory / "fixture", row_counts, job)
+    run_directory = workspace.run_directory
+    if is_deferred:
+        result = run_with_deferral(workspace, stop_step)
+    else:
+        result = workspace.run_cluster(stop_step=stop_step)
+    scores_path = directory / "scores.csv"
+    api.predict_file(run_directory, workspace.data_directory / "bank-002.parquet", scores_path)
+    with scores_path.open() as scores_file:
+        header, *rows = csv.reader(scores_file)
+    last_record = read_history(run_directory / "orchestrator").get_steps()[-1].record
+    if is_deferred and not any(last_record.debts):
+        sys.exit("the pause came after the last step; run the script again")
+    expected = {
+        "stop_step": stop_step,
+        "stop_digest": result["model_digest"],
+        "debts": list(last_record.debts),
+        "log": workspace.read_log(),
+        "scores": {"header": header, "rows": [list(map(float, row)) for row in rows]},
+    }
+    # The nodes' text logs contain absolute paths.
+    stored = shutil.copytree(
+        run_directory.parent, directory / "stored", ignore=shutil.ignore_patterns("node.log")
+    )
+    result = workspace.run_cluster()
+    if is_deferred:
+        shutil.copytree(
+            run_directory / "orchestrator",
+            stored / "finished-orchestrator",
+            ignore=shutil.ignore_patterns("node.log", "worker-*"),
+        )
+    write_archive(stored, output_directory / f"{name}.tar.xz")
+    return expected | {"final_digest": result["model_digest"]}
+
+
+def create_job_fixtures(directory, output_directory):
+    table = create_table(sum(ROW_COUNTS))
+    risk_classes = [(value > -0.3) + (value > 1) for value in table["f0"].to_pylist()]
+    table = table.append_column("risk_class", pa.array(risk_classes))
+    workspace = create_workspace(directory, ROW_COUNTS, table=table)
+    write_archive(workspace.data_directory, output_directory / "reference_data.tar.xz")
+
+    def describe_job(path):
+        job_hash = get_job_hash(load_job(path)).hex()
+        return {"job": tomllib.loads(path.read_text()), "job_hash": job_hash}
+
+    jobs = {}
+    for name, overrides in (REFERENCE_JOBS | HASH_ONLY_JOBS).items():
+        write_job(workspace.job_path, overrides)
+        jobs[name] = describe_job(workspace.job_path)
+        if name in REFERENCE_JOBS:
+            jobs[name]["result"] = workspace.run_reference()
+    workspace.job_path.write_text(MINIMAL_JOB)
+    jobs["minimal"] = describe_job(workspace.job_path)
+    api.generate_data(directory / "benchmark", 3, 1000)
+    jobs["benchmark"] = describe_job(directory / "benchmark" / "job.toml")
+    return jobs
+
+
+def write_json(path, entries):
+    lines = (f"{json.dumps(name)}: {json.dumps(entry)}" for name, entry in entries.items())
+    path.write_text("{\n" + ",\n".join(lines) + "\n}\n")
+
+
+def create_fixtures(output_directory):
+    output_directory.mkdir(parents=True, exist_ok=True)
+    with tempfile.TemporaryDirectory() as directory:
+        jobs = create_job_fixtures(Path(directory, "jobs"), output_directory)
+        write_json(output_directory / "jobs.json", jobs)
+        runs = {
+            name: create_run_fixture(Path(directory, name), output_directory, name) for name in RUNS
+        }
+        write_json(output_directory / "runs.json", runs)
+
+
+if __name__ == "__main__":
+    create_fixtures(Path(sys.argv[1]))
