@@ -11,7 +11,7 @@ import pytest
 
 from data_fixtures import assert_rows_equal, create_job, load_rows
 from duotrain.config.job import CategoricalSpec
-from duotrain.data import csv_reader, reader
+from duotrain.data import csv_rows, reader
 from duotrain.data.categories import CategoryEncoder
 from duotrain.data.features import prepare_rows
 from duotrain.data.statistics import Statistics
@@ -153,7 +153,7 @@ CSV_ERRORS = {
     "row 3, column 'channel': 'WEB' is not a listed value": CLEAN.replace("web", "WEB"),
     "row 1 is not UTF-8": CLEAN.encode("utf-16"),
     "row 1 is not UTF-8 text": ("\n" + CLEAN).encode("utf-16"),
-    "the header has no column 'amount' (it has 'Amount')": CLEAN.replace("amount", "Amount"),
+    "the header has no column 'amount' (it has 'Amt')": CLEAN.replace("amount", "Amt"),
     "the header has column 'age' 2 times": CLEAN.replace("note", "age"),
     "the file has no rows": LINES[0],
     "the file has no rows;": LINES[0] + "\n\n\n",
@@ -171,7 +171,7 @@ def test_csv_error_names_file_row_and_column(tmp_path, message):
 def test_row_numbers_and_digest_survive_block_boundaries(tmp_path, monkeypatch):
     text = LINES[0] + "\n" + ("\n".join(LINES[1:]) + "\n \n\n") * 200
     expected_digest, _ = load_csv(tmp_path, text)
-    monkeypatch.setattr(csv_reader, "_BLOCK_BYTES", 256)
+    monkeypatch.setattr(csv_rows, "_BLOCK_BYTES", 256)
     monkeypatch.setattr(reader, "_MAX_BATCH_ROW_COUNT", 50)
     assert load_csv(tmp_path, text.replace("\n", "\r\n"))[0] == expected_digest
     for last_row in ("1,x,1,pos,0,e", "1,2"):

@@ -20,10 +20,13 @@ class CategoryEncoder:
         self._listed_indexes = index_listed_values(spec.values or ())
         self._listed_by_folded_text = {_fold_text(text): text for text in self._listed_indexes}
 
+    def is_listed(self, text: str) -> bool:
+        return self._find_listed_index(text) != self._other_index
+
     def find_misspelled_value(self, cell: object) -> str | None:
         """Return the listed value that an unlisted `cell` differs from only in form."""
         text = _convert_to_text(cell) if self._listed_indexes else ""
-        if not text or self._find_listed_index(text) != self._other_index:
+        if not text or self.is_listed(text):
             return None
         return self._listed_by_folded_text.get(_fold_text(text))
 

@@ -1,9 +1,13 @@
 """Converts Arrow columns of any storage type to numbers and to category indexes."""
 
+import re
+import unicodedata
 from collections.abc import Sequence
 from dataclasses import dataclass
+from decimal import Decimal
 from difflib import get_close_matches
 from pathlib import Path
+from uuid import UUID
 
 import numpy as np
 import pyarrow as pa
@@ -14,12 +18,14 @@ from duotrain.data.features import ColumnLocation
 from duotrain.errors import DataError
 from duotrain.ring.types import Floats, Words
 
+NUMBER_WITH_MARK = r"[+-]?[0-9]*[.,][0-9]+(?:[eE][+-]?[0-9]+)?"
 _NUMBER_PATTERN = r"^[+-]?(inf|infinity|nan|([0-9]+\.?[0-9]*|\.[0-9]+)(e[+-]?[0-9]+)?)$"
 _NUMBER_BY_WORD = {
     **dict.fromkeys(NULL_TEXTS, "nan"),
-    **dict.fromkeys(("true", "yes"), "1"),
-    **dict.fromkeys(("false", "no"), "0"),
+    **dict.fromkeys(("true", "t", "yes", "y"), "1"),
+    **dict.fromkeys(("false", "f", "no", "n"), "0"),
 }
+_EXPONENT_BY_TIME_UNIT = {"s": 0, "ms": -3, "us": -6, "ns": -9}
 
 
 @dataclass(frozen=True, slots=True, repr=False, eq=False)
@@ -31,47 +37,77 @@ class CellBatch:
     decimal_mark: str = "."
 
 
+def fold_name(name: str) -> str:
+    return unicodedata.normalize("NFC", name.strip()).casefold()
+
+
 def find_columns(path: Path, header: Sequence[str], names: Sequence[str]) -> list[int]:
-    """Return the index in `header` of each name. Spaces around a name do not count."""
-    indexes_by_name: dict[str, list[int]] = {}
+    """Return the index in `header` of each name. Letter case counts only to tell columns apart."""
+    declared = {name.strip() for name in names}
+    exact_indexes: dict[str, list[int]] = {}
+    undeclared_indexes: dict[str, list[int]] = {}
     for index, name in enumerate(header):
-        indexes_by_name.setdefault(name.strip(), []).append(index)
+        if name.strip() in declared:
+            exact_indexes.setdefault(name.strip(), []).append(index)
+        else:
+            undeclared_indexes.setdefault(fold_name(name), []).append(index)
+    indexes = []
     for name in names:
-        match_count = len(indexes_by_name.get(name.strip(), ()))
-        if match_count > 1:
+        matches = exact_indexes.get(name.strip()) or undeclared_indexes.pop(fold_name(name), [])
+        if len(matches) > 1:
             raise DataError(
-                f"{path}: the header has column {name!r} {match_count} times; keep only one"
+                f"{path}: the header has column {name!r} {len(matches)} times; keep only one"
             )
-        if match_count == 0:
-            undeclared = {each.lower(): each for each in indexes_by_name if each not in names}
-            similar = get_close_matches(name.lower(), undeclared, n=1)
-            hint = f" (it has {undeclared[similar[0]]!r})" if similar else ""
+        if not matches:
+            unused = undeclared_indexes.keys() - map(fold_name, names)
+            similar = get_close_matches(fold_name(name), unused, n=1)
+            hint = f" (it has {header[undeclared_indexes[similar[0]][0]]!r})" if similar else ""
             raise DataError(
                 f"{path}: the header has no column {name!r}{hint}; "
                 "add or rename the column, or correct the job's [data] table"
             )
-    return [indexes_by_name[name.strip()][0] for name in names]
+        indexes.append(matches[0])
+    return indexes
 
 
-def decode_numbers(column: pa.ChunkedArray, decimal_mark: str, location: ColumnLocation) -> Floats:
+def is_number_text(text: str) -> bool:
+    """Return whether a numeric column accepts `text` with one of the decimal marks."""
+    text = text.strip().lower().replace(",", ".")
+    return text in _NUMBER_BY_WORD or re.match(_NUMBER_PATTERN, text) is not None
+
+
+def decode_numbers(
+    column: pa.ChunkedArray, decimal_mark: str, location: ColumnLocation, *, is_label: bool = False
+) -> Floats:
     """Return the column as float64 with NaN for null."""
     column = _simplify_type(column, location)
     if pa.types.is_temporal(column.type):
         raise location.create_error(0, f"the type {column.type} is not numeric; store a number")
     if pa.types.is_string(column.type):
-        column = _parse_numbers(column, decimal_mark, location)
+        column = _parse_numbers(column, decimal_mark, location, is_label)
     numbers: Floats = pc.cast(column, pa.float64(), safe=False).to_numpy(zero_copy_only=False)
     return numbers
 
 
 def decode_categories(
-    column: pa.ChunkedArray, encoder: CategoryEncoder, location: ColumnLocation
+    column: pa.ChunkedArray,
+    encoder: CategoryEncoder,
+    location: ColumnLocation,
+    decimal_mark: str = ".",
 ) -> Words:
+    stored_type = column.type.value_type if pa.types.is_dictionary(column.type) else column.type
     column = _simplify_type(column, location)
-    if pa.types.is_temporal(column.type):
-        column = column.cast(pa.string())
     distinct_cells = pc.unique(column)
-    cells = distinct_cells.to_pylist()
+    cells = _convert_cells(distinct_cells, stored_type)
+    if decimal_mark == ",":
+        cells = [
+            cell.replace(",", ".")
+            if isinstance(cell, str)
+            and re.fullmatch(NUMBER_WITH_MARK, cell.strip())
+            and not encoder.is_listed(cell)
+            else cell
+            for cell in cells
+        ]
     positions: Words = pc.index_in(column, value_set=distinct_cells).to_numpy(zero_copy_only=False)
     for position, cell in enumerate(cells):
         if (listed_value := encoder.find_misspelled_value(cell)) is not None:
@@ -83,10 +119,36 @@ def decode_categories(
     return np.array(encoder.encode_cells(cells), dtype=np.int64)[positions]
 
 
+def _convert_cells(cells: pa.Array, stored_type: pa.DataType) -> list[object]:
+    """Return Python values whose text does not depend on the unit or width of `stored_type`."""
+    if pa.types.is_duration(stored_type):
+        exponent = _EXPONENT_BY_TIME_UNIT[stored_type.unit]
+        counts = cells.cast(pa.int64()).to_pylist()
+        return [None if count is None else Decimal(count).scaleb(exponent) for count in counts]
+    if pa.types.is_timestamp(stored_type):
+        # Removing the zone leaves the time in UTC.
+        cells = cells.cast(pa.timestamp(stored_type.unit))
+    if pa.types.is_temporal(stored_type):
+        cells = cells.cast(pa.string())
+    if pa.types.is_floating(stored_type) and stored_type.bit_width < 64:
+        # The shortest text in the stored width is "0.1", where float64 gives 0.10000000149.
+        narrow_type = np.dtype(f"float{stored_type.bit_width}").type
+        return [
+            cell if cell is None or cell.is_integer() else float(str(narrow_type(cell)))
+            for cell in cells.to_pylist()
+        ]
+    return list(cells.to_pylist())
+
+
 def _simplify_type(column: pa.ChunkedArray, location: ColumnLocation) -> pa.ChunkedArray:
     """Return the column as integers, float64, booleans, times or strings."""
     if pa.types.is_dictionary(column.type):
         column = column.cast(column.type.value_type)
+    if isinstance(column.type, pa.UuidType):
+        cells = column.cast(column.type.storage_type).to_pylist()
+        return pa.array([cell and str(UUID(bytes=cell)) for cell in cells], pa.string())
+    if isinstance(column.type, pa.BaseExtensionType):
+        column = column.cast(column.type.storage_type)
     if pa.types.is_floating(column.type):
         return column.cast(pa.float64())
     if any(
@@ -112,7 +174,7 @@ def _simplify_type(column: pa.ChunkedArray, location: ColumnLocation) -> pa.Chun
 
 
 def _parse_numbers(
-    cells: pa.ChunkedArray, decimal_mark: str, location: ColumnLocation
+    cells: pa.ChunkedArray, decimal_mark: str, location: ColumnLocation, is_label: bool
 ) -> pa.ChunkedArray:
     texts = cells
     if decimal_mark == ",":
@@ -127,9 +189,16 @@ def _parse_numbers(
     is_number = pc.match_substring_regex(texts, _NUMBER_PATTERN).fill_null(True)
     location.refuse_cells(
         ~is_number.to_numpy(zero_copy_only=False),
-        lambda index: (
-            f"{cells[index].as_py()[:40]!r} is not a number; write it like -1234{decimal_mark}5, "
-            "without units or thousands separators"
-        ),
+        lambda index: _describe_non_number(cells[index].as_py(), decimal_mark, is_label),
     )
     return texts.cast(pa.float64())
+
+
+def _describe_non_number(text: str, decimal_mark: str, is_label: bool) -> str:
+    if any(map(str.isdigit, text)):
+        remedy = f"write it like -1234{decimal_mark}5, without units or thousands separators"
+    elif is_label:
+        remedy = "write a label as a number such as 1/0, or as true/false, t/f, yes/no or Y/N"
+    else:
+        remedy = "leave the cell of a missing value empty, or declare a text column as categorical"
+    return f"{text[:40]!r} is not a number; {remedy}"

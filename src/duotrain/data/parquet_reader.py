@@ -1,28 +1,64 @@
-"""Streams the declared columns of a Parquet file."""
+"""Streams the declared columns of a Parquet file, or of a directory of part files."""
 
 from collections.abc import Iterator, Sequence
 from pathlib import Path
+from urllib.parse import unquote
 
 import numpy as np
+import pyarrow as pa
 import pyarrow.parquet as pq
 
 from duotrain.data.cells import CellBatch, find_columns
+from duotrain.data.files import create_read_error, list_table_files
 
 # Without a buffer size, Arrow reads each column of a whole row group at once.
 _COLUMN_BUFFER_BYTES = 2**16
+_NULL_PARTITION = "__HIVE_DEFAULT_PARTITION__"
 
 
 def read_parquet_cells(
     path: Path, names: Sequence[str], batch_row_count: int
 ) -> Iterator[CellBatch]:
-    """Yield batches whose row numbers start at 1."""
+    """Yield batches whose row numbers start at 1 and continue from one part file to the next."""
+    next_number = 1
+    for part_path in list_table_files(path):
+        partition = _parse_partition(part_path.relative_to(path))
+        try:
+            for columns in _read_columns(part_path, partition, names, batch_row_count):
+                row_count = len(columns[0])
+                yield CellBatch(columns, np.arange(next_number, next_number + row_count))
+                next_number += row_count
+        except (OSError, pa.ArrowException) as error:
+            raise create_read_error(part_path, error) from error
+
+
+def _parse_partition(relative_path: Path) -> dict[str, pa.Scalar]:
+    """Return the columns that Hive and Spark store only in directory names, as `name=value`."""
+    pairs = (name.split("=", 1) for name in relative_path.parent.parts if "=" in name)
+    return {
+        unquote(name): pa.scalar(None if value == _NULL_PARTITION else unquote(value), pa.string())
+        for name, value in pairs
+    }
+
+
+def _read_columns(
+    path: Path, partition: dict[str, pa.Scalar], names: Sequence[str], batch_row_count: int
+) -> Iterator[list[pa.Array]]:
     with pq.ParquetFile(
-        path, buffer_size=_COLUMN_BUFFER_BYTES, pre_buffer=False, page_checksum_verification=True
+        path,
+        buffer_size=_COLUMN_BUFFER_BYTES,
+        pre_buffer=False,
+        page_checksum_verification=True,
+        # In nanoseconds, Spark's timestamps overflow after the year 2262.
+        coerce_int96_timestamp_unit="us",
     ) as file:
         header = file.schema_arrow.names
-        stored_names = [header[index] for index in find_columns(path, header, names)]
-        next_number = 1
+        constants = {name: value for name, value in partition.items() if name not in header}
+        header += constants
+        found_names = [header[index] for index in find_columns(path, header, names)]
+        stored_names = [name for name in found_names if name not in constants]
         for batch in file.iter_batches(batch_row_count, columns=stored_names, use_threads=False):
-            row_numbers = np.arange(next_number, next_number + len(batch), dtype=np.int64)
-            yield CellBatch([batch.column(name) for name in stored_names], row_numbers)
-            next_number += len(batch)
+            yield [
+                pa.repeat(constants[name], len(batch)) if name in constants else batch.column(name)
+                for name in found_names
+            ]

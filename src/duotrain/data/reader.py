@@ -18,7 +18,7 @@ from duotrain.data.features import (
     check_labels,
     transform_numbers,
 )
-from duotrain.data.files import CSV_SUFFIXES, PARQUET_SUFFIXES, create_read_error
+from duotrain.data.files import SUPPORTED_FORMS, create_read_error, is_csv_file, is_parquet_table
 from duotrain.data.parquet_reader import read_parquet_cells
 from duotrain.errors import DataError
 
@@ -36,9 +36,12 @@ def read_values(job: Job, path: Path, *, has_labels: bool = True) -> Iterator[Va
         name, column = names[index], cells.columns[index]
         location = ColumnLocation(path, name, cells.row_numbers)
         if name in encoders:
-            batch.values[index] = decode_categories(column, encoders[name], location)
+            batch.values[index] = decode_categories(
+                column, encoders[name], location, cells.decimal_mark
+            )
         elif name == job.data.label:
-            batch.values[index] = decode_numbers(column, cells.decimal_mark, location) + 0.0
+            labels = decode_numbers(column, cells.decimal_mark, location, is_label=True)
+            batch.values[index] = labels + 0.0
             check_labels(job, batch.values[index], location)
         else:
             numbers = decode_numbers(column, cells.decimal_mark, location)
@@ -46,7 +49,7 @@ def read_values(job: Job, path: Path, *, has_labels: bool = True) -> Iterator[Va
 
     # Parsing text releases the GIL for long enough to gain from threads. Converting binary
     # columns does not: see journal/data-loading.md.
-    is_text = path.suffix.lower() in CSV_SUFFIXES
+    is_text = is_csv_file(path)
     row_count = 0
     with ThreadPoolExecutor(_TEXT_THREAD_COUNT) as pool:
         for cells in _prefetch_cells(_read_cells(job, path, names), pool):
@@ -72,11 +75,15 @@ def _prefetch_cells(batches: Iterator[CellBatch], pool: ThreadPoolExecutor) -> I
 def _read_cells(job: Job, path: Path, names: tuple[str, ...]) -> Iterator[CellBatch]:
     batch_row_count = min(_BATCH_VALUE_COUNT // len(names), _MAX_BATCH_ROW_COUNT)
     try:
-        if path.suffix.lower() in PARQUET_SUFFIXES:
+        if is_parquet_table(path):
             yield from read_parquet_cells(path, names, batch_row_count)
-        elif path.suffix.lower() in CSV_SUFFIXES:
-            yield from read_csv_cells(path, names, job.data.categorical, batch_row_count)
+        elif is_csv_file(path):
+            # Without a label, a row of nulls is a valid row to score.
+            is_scoring = job.data.label not in names
+            yield from read_csv_cells(
+                path, names, job.data.categorical, batch_row_count, keeps_null_rows=is_scoring
+            )
         else:
-            raise DataError(f"{path}: unknown file type; save the table as .parquet or .csv")
+            raise DataError(f"{path}: unknown file type; save the table as {SUPPORTED_FORMS}")
     except (OSError, UnicodeError, pa.ArrowException) as error:
         raise create_read_error(path, error) from error

@@ -56,7 +56,7 @@ def predict_file(model_path: Path, data_path: Path, output_path: Path) -> int:
     is_parquet = output_path.suffix.lower() in PARQUET_SUFFIXES
     if not is_parquet and output_path.suffix.lower() != ".csv":
         raise ConfigError(f"cannot write scores to {output_path}; end its name in .csv or .parquet")
-    if output_path.resolve() == data_path.resolve():
+    if output_path.resolve().is_relative_to(data_path.resolve()):
         raise ConfigError(
             f"the scores would replace the data file {data_path}; choose another name"
         )

@@ -1,0 +1,173 @@
+"""Parses the rows of a CSV file with Arrow, and refuses the quoting that makes rows vanish."""
+
+import csv
+import io
+import re
+from collections.abc import Collection, Iterator
+from dataclasses import dataclass
+from pathlib import Path
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+import pyarrow.csv as arrow_csv
+
+from duotrain.data.cells import is_number_text
+from duotrain.data.features import ColumnLocation
+from duotrain.data.files import CODEC_BY_SUFFIX
+from duotrain.errors import DataError
+from duotrain.ring.types import Words
+
+_BLOCK_BYTES = 2**21
+
+
+@dataclass(frozen=True, slots=True)
+class Header:
+    delimiter: str
+    names: list[str]
+    row_number: int
+    line_count: int
+
+
+def open_text(path: Path) -> io.TextIOWrapper:
+    return io.TextIOWrapper(_open_bytes(path), encoding="utf-8-sig", errors="replace")
+
+
+def _open_bytes(path: Path) -> pa.NativeFile:
+    return pa.input_stream(path, compression=CODEC_BY_SUFFIX.get(path.suffix.lower()))
+
+
+def may_contain(column: pa.ChunkedArray, characters: bytes) -> bool:
+    """Search a binary column's buffers, which is much faster than matching each cell."""
+    contents = (bytes(chunk.buffers()[2] or b"") for chunk in column.chunks)
+    return any(character in content for content in contents for character in characters)
+
+
+def iterate_blank_lines(path: Path, header: Header) -> Iterator[bool]:
+    """Yield for each row below the header whether it has no character at all.
+
+    Arrow returns the same nulls for such a line as for a row of empty cells.
+    """
+    csv.field_size_limit(max(csv.field_size_limit(), 2 * _BLOCK_BYTES))
+    with open_text(path) as file:
+        for _ in range(header.line_count):
+            file.readline()
+        for row in csv.reader(file, delimiter=header.delimiter):
+            yield not row
+
+
+class RowParser:
+    """Parses every cell as bytes, so that Arrow infers no type and keeps leading zeros."""
+
+    def __init__(self, path: Path, header: Header, number_indexes: Collection[int]) -> None:
+        self._path = path
+        self._header = header
+        self._number_indexes = number_indexes
+        self._skipped_numbers: list[int] = []
+        self._error: DataError | None = None
+
+    def read_tables(self, batch_row_count: int) -> Iterator[tuple[pa.Table, Words]]:
+        next_number = self._header.row_number + 1
+        table = None
+        for table in self._read_blocks(batch_row_count):
+            skipped = np.array(self._skipped_numbers[:], dtype=np.int64)
+            numbers = np.arange(next_number, next_number + len(table) + len(skipped))
+            numbers = numbers[~np.isin(numbers, skipped)][: len(table)]
+            next_number = int(numbers[-1]) + 1
+            del self._skipped_numbers[: np.count_nonzero(skipped < next_number)]
+            self._check_multiline_cells(table, numbers)
+            yield table, numbers
+        if table is not None:
+            self._check_last_cell(table.columns[-1][-1].as_py() or b"", next_number - 1)
+
+    def _read_blocks(self, batch_row_count: int) -> Iterator[pa.Table]:
+        names = [str(index) for index in range(len(self._header.names))]
+        read_options = arrow_csv.ReadOptions(
+            # Arrow reports the number of an invalid row only without threads.
+            use_threads=False,
+            block_size=_BLOCK_BYTES,
+            skip_rows=self._header.line_count,
+            column_names=names,
+        )
+        parse_options = arrow_csv.ParseOptions(
+            delimiter=self._header.delimiter,
+            newlines_in_values=True,
+            ignore_empty_lines=False,
+            invalid_row_handler=self._handle_invalid_row,
+        )
+        convert_options = arrow_csv.ConvertOptions(
+            column_types=dict.fromkeys(names, pa.binary()),
+            null_values=[""],
+            strings_can_be_null=True,
+        )
+        blocks: list[pa.RecordBatch] = []
+        row_count = 0
+        try:
+            with arrow_csv.open_csv(
+                _open_bytes(self._path), read_options, parse_options, convert_options
+            ) as reader:
+                for block in reader:
+                    blocks.append(block)
+                    row_count += len(block)
+                    if row_count >= batch_row_count or (row_count and len(blocks) >= 32):
+                        yield pa.Table.from_batches(blocks)
+                        blocks, row_count = [], 0
+        except pa.ArrowInvalid as error:
+            raise self._error or DataError(
+                f"{self._path}: invalid CSV ({str(error).splitlines()[0][:120]}); "
+                "close every quote, keep each row below 2 MiB and save the file as UTF-8"
+            ) from None
+        if row_count:
+            yield pa.Table.from_batches(blocks)
+
+    def _handle_invalid_row(self, row: arrow_csv.InvalidRow) -> str:
+        row_number = row.number - self._header.line_count + self._header.row_number
+        if not row.text.replace(self._header.delimiter, "").strip().strip("\x1a"):
+            self._skipped_numbers.append(row_number)
+            return "skip"
+        name = self._header.names[min(row.actual_columns, row.expected_columns - 1)]
+        self._error = ColumnLocation(self._path, name, np.array([row_number])).create_error(
+            0,
+            f"the row has {row.actual_columns} cells and the header has {row.expected_columns}; "
+            "complete or remove the row, close every quote, and quote cells that contain "
+            f"{self._header.delimiter!r}, with no space before the quote",
+        )
+        return "error"
+
+    def _check_multiline_cells(self, table: pa.Table, row_numbers: Words) -> None:
+        """Two unescaped quotes in one column make one valid cell of all the rows between them."""
+        for index, column in enumerate(table.columns):
+            if not may_contain(column, b"\r\n"):
+                continue
+            is_multiline = pc.match_substring_regex(column, "[\r\n]").fill_null(False)
+            cells, is_rows = column.filter(is_multiline).to_pylist(), is_multiline.to_numpy().copy()
+            is_rows[is_rows.copy()] = [self._is_run_of_rows(cell, index) for cell in cells]
+            ColumnLocation(self._path, self._header.names[index], row_numbers).refuse_cells(
+                is_rows,
+                lambda _: (
+                    "the cell's opening quote encloses lines that look like rows; if the quote is "
+                    'part of the value, quote the cell and double it ("""), else save as Parquet'
+                ),
+            )
+
+    def _is_run_of_rows(self, cell: bytes, index: int) -> bool:
+        """Return whether the lines of a cell in column `index` complete its row and the next."""
+        lines = re.split("[\r\n]+", cell.decode(errors="replace"))
+        first, last = (lines[end].split(self._header.delimiter) for end in (0, -1))
+        if len(first) != len(self._header.names) - index or len(last) != index + 1:
+            return False
+        cells = last[:-1] + first
+        numbers = [cells[number_index] for number_index in self._number_indexes]
+        return not numbers or any(map(is_number_text, numbers))
+
+    def _check_last_cell(self, cell: bytes, row_number: int) -> None:
+        """Arrow accepts a quote that is never closed, and reads all later rows into that cell."""
+        if b"\n" not in cell and b"\r" not in cell:
+            return
+        tail = b""
+        with _open_bytes(self._path) as file:
+            while block := file.read(_BLOCK_BYTES):
+                tail = (tail + block)[-len(cell) :]
+        if tail == cell or not tail.rstrip().endswith(b'"'):
+            location = ColumnLocation(self._path, self._header.names[-1], np.array([row_number]))
+            raise location.create_error(0, "the cell's opening quote is never closed; close it")
