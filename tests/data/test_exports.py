@@ -22,7 +22,7 @@ from duotrain.errors import DataError
 JOB = create_job(data={"categorical": {"c": {"buckets": 2**20, "embedding_dim": 1}}})
 CLEAN = "x,c,y\n12.5,pos,0\n80,7,1\n"
 IDENTIFIER = UUID("9f3a0000-0000-4000-8000-00000000abcd")
-MOMENT = datetime(2024, 3, 1, 10, 30, 0, 250000)
+MOMENT = datetime.fromisoformat("2024-03-01 10:30:00.25")
 
 
 def write_csv(directory, content):
@@ -50,7 +50,7 @@ EQUAL_CELLS = {
     "0.0000001": [[1e-7], [Decimal("1E-7")], ["1e-07"]],
     "100000": [["1e+05"], ["1.0E5"], pa.array([1e5], pa.float32())],
     "90": [pa.array([timedelta(seconds=90)], pa.duration(unit)) for unit in ("s", "ms", "ns")],
-    "2024-03-01": [[date(2024, 3, 1)], [datetime(2024, 3, 1)], ["2024-03-01T00:00:00"]],
+    "2024-03-01": [[date(2024, 3, 1)], [datetime.combine(MOMENT, time())], ["2024-03-01T00:00:00"]],
     "2024-03-01 10:30:00.25": [
         *(pa.array([MOMENT], pa.timestamp(unit)) for unit in ("ms", "us", "ns")),
         pa.array([MOMENT.replace(tzinfo=UTC)], pa.timestamp("us", "Europe/Berlin")),

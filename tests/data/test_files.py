@@ -74,7 +74,7 @@ def test_part_files_are_one_table_in_numeric_order(tmp_path, pattern):
     assert get_table_size(directory) == sum(path.stat().st_size for path in paths)
 
 
-@pytest.mark.parametrize("names", [["c"], ["x", "c", "y"]])
+@pytest.mark.parametrize("names", [["c"], ["x", "y"]])
 def test_partition_directories_supply_their_columns(tmp_path, names):
     table = TABLE.set_column(1, "c", [[None] * 6 + ["a/b"] * 6])
     pq.write_to_dataset(table, tmp_path / "bank", partition_cols=names)

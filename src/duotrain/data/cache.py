@@ -45,6 +45,12 @@ def compute_cache_key(*inputs: object) -> bytes:
     return hashlib.sha256(content).digest()
 
 
+def get_cache_path(path: Path, cache_directory: Path, suffix: str) -> Path:
+    """Return a name that is the same in every format version, so that no stale copy remains."""
+    content = msgspec.msgpack.encode((1, (os.fsencode(path.resolve()),)))
+    return cache_directory / f"{hashlib.sha256(content).hexdigest()[:16]}.{suffix}"
+
+
 def read_scan(path: Path, key: bytes) -> Scan | None:
     try:
         content = path.read_bytes()

@@ -18,7 +18,14 @@ from numpy.typing import NDArray
 
 from duotrain.config.job import Job
 from duotrain.data.build_request import BuildRequest
-from duotrain.data.cache import RowFormat, Scan, compute_cache_key, lock_cache_file, read_scan
+from duotrain.data.cache import (
+    RowFormat,
+    Scan,
+    compute_cache_key,
+    get_cache_path,
+    lock_cache_file,
+    read_scan,
+)
 from duotrain.data.features import ValueBatch, prepare_rows
 from duotrain.data.files import get_file_signature
 from duotrain.data.rows import Rows
@@ -52,7 +59,7 @@ class Table:
         key = compute_cache_key(scan.content_digest, len(job.data.numeric), mean_and_std)
         self._format = RowFormat(job, key)
         self._isolate = isolate
-        self._cache_path = _get_cache_path(path, cache_directory, "rows")
+        self._cache_path = get_cache_path(path, cache_directory, "rows")
         self._request = BuildRequest(
             job, str(path), signature, str(self._cache_path), key, mean_and_std
         )
@@ -104,15 +111,10 @@ def open_table(
     return Table(job, path, statistics, cache_directory, isolate)
 
 
-def _get_cache_path(path: Path, cache_directory: Path, suffix: str) -> Path:
-    path_hash = compute_cache_key(os.fsencode(path.resolve())).hex()[:16]
-    return cache_directory / f"{path_hash}.{suffix}"
-
-
 def _load_scan(
     job: Job, path: Path, signature: tuple[int, ...], cache_directory: Path, isolate: bool
 ) -> Scan:
-    cache_path = _get_cache_path(path, cache_directory, "scan")
+    cache_path = get_cache_path(path, cache_directory, "scan")
     key = compute_cache_key(signature, job.data, job.model.loss, job.get_output_width())
     with lock_cache_file(cache_path):
         if (scan := read_scan(cache_path, key)) is None:
