@@ -17,6 +17,10 @@ _TIMESTAMP_TEXT = re.compile(
     r" ?(Z|UTC|[+-][0-9]{2}(?::?[0-9]{2})?)?"
 )
 _UUID_TEXT = re.compile(r"[0-9a-fA-F]{8}(?:-[0-9a-fA-F]{4}){3}-[0-9a-fA-F]{12}")
+# The ASCII texts that denote a typed value. Python and RE2 read this pattern alike.
+TYPED_TEXT_PATTERN = "|".join(
+    each.pattern for each in (_INTEGER_TEXT, _NUMBER_TEXT, _TIME_TEXT, _TIMESTAMP_TEXT, _UUID_TEXT)
+)
 
 
 def normalize_code(value: str | int) -> str:

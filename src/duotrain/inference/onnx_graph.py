@@ -1,10 +1,9 @@
 """Builds an ONNX graph from raw column values to scores, in float64.
 
 The input "numeric" is [rows, len(data.numeric)] with NaN for null. The input "categorical" is
-[rows, len(data.categorical)] text in sorted column order, as `normalize_category` returns it, with
-"" for null and, if hashed, for `NULL_TEXTS`. A job without columns of a kind has no such input. The
-outputs are "logits" and "scores". Only hashed columns need an operator outside the standard: ONNX
-Runtime's MurmurHash3.
+[rows, len(data.categorical)] raw text in sorted column order, with "" for null. A job without
+columns of a kind has no such input. The outputs are "logits" and "scores". Only hashed columns need
+an operator outside the standard: ONNX Runtime's MurmurHash3.
 """
 
 import io
@@ -15,11 +14,9 @@ from typing import Any
 
 import numpy as np
 import onnx
-from numpy.typing import ArrayLike
-from onnx import TensorProto, helper, numpy_helper
+from onnx import TensorProto, helper
 
 from duotrain.config.job import (
-    CategoricalSpec,
     CrossEntropySpec,
     LayerNormSpec,
     LayerSpec,
@@ -27,53 +24,25 @@ from duotrain.config.job import (
     MseSpec,
     ReluSpec,
     TorchSpec,
-    normalize_category,
 )
 from duotrain.data.rows import FEATURE_FRACTION_BITS
 from duotrain.errors import ConfigError
+from duotrain.inference.onnx_builder import ML_DOMAIN, RUNTIME_DOMAIN, STANDARD_DOMAIN, GraphBuilder
+from duotrain.inference.onnx_categories import add_category_indexes
 from duotrain.model_file import FORMAT_VERSION, Model, compute_model_digest
 from duotrain.nn.float_model import iterate_layers
 from duotrain.nn.inputs import get_embedding_name
 from duotrain.nn.parameters import ParameterLayout
 from duotrain.nn.torch_model import TorchModule
 
-_STANDARD_DOMAIN, _ML_DOMAIN, _RUNTIME_DOMAIN = "", "ai.onnx.ml", "com.microsoft"
-_OPSET_VERSIONS = {_STANDARD_DOMAIN: 17, _ML_DOMAIN: 3, _RUNTIME_DOMAIN: 1}
-_IR_VERSION = 8
-
-
-class _GraphBuilder:
-    """Every method returns the name of the value that it adds."""
-
-    def __init__(self, model: Model) -> None:
-        self.model = model
-        self.inputs: list[onnx.ValueInfoProto] = []
-        self.nodes: list[onnx.NodeProto] = []
-        self.initializers: list[TensorProto] = []
-
-    def add_input(self, name: str, element_type: int, width: int) -> str:
-        self.inputs.append(helper.make_tensor_value_info(name, element_type, ["rows", width]))
-        return name
-
-    def add_constant(self, values: ArrayLike, name: str | None = None) -> str:
-        name = name or f"constant_{len(self.initializers)}"
-        self.initializers.append(numpy_helper.from_array(np.asarray(values), name))
-        return name
-
-    def add_parameter(self, name: str) -> str:
-        return self.add_constant(self.model.tensors[name], name)
-
-    def add_node(
-        self, operator: str, *inputs: str, output: str | None = None, **attributes: Any
-    ) -> str:
-        output = output or f"{operator}_{len(self.nodes)}"
-        self.nodes.append(helper.make_node(operator, inputs, [output], **attributes))
-        return output
+# Version 20 is the first with StringSplit and RegexFullMatch.
+_OPSET_VERSIONS = {STANDARD_DOMAIN: 20, ML_DOMAIN: 3, RUNTIME_DOMAIN: 1}
+_IR_VERSION = 9
 
 
 def build_onnx_model(model: Model) -> onnx.ModelProto:
     """Return the graph. Its metadata lists the columns of each input as JSON."""
-    job, builder = model.job, _GraphBuilder(model)
+    job, builder = model.job, GraphBuilder(model)
     values = builder.add_node(
         "Concat", *_add_numeric_inputs(builder), *_add_categorical_inputs(builder), axis=1
     )
@@ -106,7 +75,7 @@ def build_onnx_model(model: Model) -> onnx.ModelProto:
     return result
 
 
-def _add_numeric_inputs(builder: _GraphBuilder) -> Sequence[str]:
+def _add_numeric_inputs(builder: GraphBuilder) -> Sequence[str]:
     data, statistics = builder.model.job.data, builder.model.statistics
     if not data.numeric:
         return []
@@ -126,7 +95,7 @@ def _add_numeric_inputs(builder: _GraphBuilder) -> Sequence[str]:
     return [add_node("Div", words, scale)]
 
 
-def _add_categorical_inputs(builder: _GraphBuilder) -> Sequence[str]:
+def _add_categorical_inputs(builder: GraphBuilder) -> Sequence[str]:
     columns = sorted(builder.model.job.data.categorical.items())
     if not columns:
         return []
@@ -135,7 +104,7 @@ def _add_categorical_inputs(builder: _GraphBuilder) -> Sequence[str]:
     parts = []
     for column_index, (name, spec) in enumerate(columns):
         column = add_node("Gather", texts, add_constant(column_index), axis=1)
-        indexes = _add_category_indexes(builder, spec, column)
+        indexes = add_category_indexes(builder, name, spec, column)
         if spec.embedding_dim is None:
             indexes = add_node("Unsqueeze", indexes, add_constant([1]))
             matches = add_node("Equal", indexes, add_constant(np.arange(spec.category_count)))
@@ -147,27 +116,7 @@ def _add_categorical_inputs(builder: _GraphBuilder) -> Sequence[str]:
     return parts
 
 
-def _add_category_indexes(builder: _GraphBuilder, spec: CategoricalSpec, texts: str) -> str:
-    if spec.values is None:
-        hashes = builder.add_node("MurmurHash3", texts, domain=_RUNTIME_DOMAIN, positive=1, seed=0)
-        hashes = builder.add_node("Cast", hashes, to=TensorProto.INT64)
-        return builder.add_node("Mod", hashes, builder.add_constant(spec.category_count))
-    indexes_by_text = {
-        text: index
-        for index, value in enumerate(spec.values)
-        for text in (normalize_category(value), str(value))
-    }
-    return builder.add_node(
-        "LabelEncoder",
-        texts,
-        domain=_ML_DOMAIN,
-        keys_strings=list(indexes_by_text),
-        values_int64s=list(indexes_by_text.values()),
-        default_int64=len(spec.values),
-    )
-
-
-def _add_layer(builder: _GraphBuilder, name: str, spec: LayerSpec, width: int, inputs: str) -> str:
+def _add_layer(builder: GraphBuilder, name: str, spec: LayerSpec, width: int, inputs: str) -> str:
     match spec:
         case LinearSpec():
             suffixes = ("weight", "bias") if spec.bias else ("weight",)
@@ -176,16 +125,25 @@ def _add_layer(builder: _GraphBuilder, name: str, spec: LayerSpec, width: int, i
         case ReluSpec():
             return builder.add_node("Relu", inputs)
         case LayerNormSpec():
-            weight, bias = (builder.add_parameter(f"{name}.{key}") for key in ("weight", "bias"))
-            return builder.add_node("LayerNormalization", inputs, weight, bias, epsilon=spec.eps)
+            return _add_layer_norm(builder, name, spec, inputs)
         case TorchSpec():
             return _add_torch_module(builder, name, spec, width, inputs)
         case _:  # Dropout is the identity in evaluation.
             return inputs
 
 
+def _add_layer_norm(builder: GraphBuilder, name: str, spec: LayerNormSpec, inputs: str) -> str:
+    """LayerNormalization is not used: its `stash_type` and `epsilon` are at most float32."""
+    add_node, axes = builder.add_node, builder.add_constant([1])
+    centered = add_node("Sub", inputs, add_node("ReduceMean", inputs, axes))
+    variance = add_node("ReduceMean", add_node("Mul", centered, centered), axes)
+    std = add_node("Sqrt", add_node("Add", variance, builder.add_constant(spec.eps)))
+    weight, bias = (builder.add_parameter(f"{name}.{key}") for key in ("weight", "bias"))
+    return add_node("Add", add_node("Mul", add_node("Div", centered, std), weight), bias)
+
+
 def _add_torch_module(
-    builder: _GraphBuilder, name: str, spec: TorchSpec, width: int, inputs: str
+    builder: GraphBuilder, name: str, spec: TorchSpec, width: int, inputs: str
 ) -> str:
     """Inline the module's trace in float32, because runtimes lack many operators in float64."""
     module = TorchModule(name, spec, width, builder.model.job.seed, ParameterLayout()).module
@@ -203,7 +161,7 @@ def _add_torch_module(
                 input_names=["inputs"],
                 output_names=["outputs"],
                 dynamic_axes={"inputs": {0: "rows"}, "outputs": {0: "rows"}},
-                opset_version=_OPSET_VERSIONS[_STANDARD_DOMAIN],
+                opset_version=_OPSET_VERSIONS[STANDARD_DOMAIN],
                 dynamo=False,
             )
     except RuntimeError as error:

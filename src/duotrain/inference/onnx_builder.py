@@ -1,0 +1,51 @@
+"""Collects the inputs, nodes and constants of an ONNX graph."""
+
+from typing import Any
+
+import numpy as np
+import onnx
+from numpy.typing import ArrayLike
+from onnx import TensorProto, helper, numpy_helper
+
+from duotrain.model_file import Model
+
+STANDARD_DOMAIN, ML_DOMAIN, RUNTIME_DOMAIN = "", "ai.onnx.ml", "com.microsoft"
+
+
+class GraphBuilder:
+    """Every method returns the name of the value that it adds."""
+
+    def __init__(self, model: Model) -> None:
+        self.model = model
+        self.inputs: list[onnx.ValueInfoProto] = []
+        self.nodes: list[onnx.NodeProto] = []
+        self.initializers: list[TensorProto] = []
+
+    def add_input(self, name: str, element_type: int, width: int) -> str:
+        self.inputs.append(helper.make_tensor_value_info(name, element_type, ["rows", width]))
+        return name
+
+    def add_constant(self, values: ArrayLike, name: str | None = None) -> str:
+        name = name or f"constant_{len(self.initializers)}"
+        self.initializers.append(numpy_helper.from_array(np.asarray(values), name))
+        return name
+
+    def add_parameter(self, name: str) -> str:
+        return self.add_constant(self.model.tensors[name], name)
+
+    def add_node(
+        self, operator: str, *inputs: str, output: str | None = None, **attributes: Any
+    ) -> str:
+        output = output or f"{operator}_{len(self.nodes)}"
+        self.nodes.append(helper.make_node(operator, inputs, [output], **attributes))
+        return output
+
+    def add_check(self, values: str, is_invalid: str, message: str) -> str:
+        """Return the int64 `values`, but fail the run if any element of `is_invalid` is true.
+
+        ONNX has no assertion. An index out of bounds is an error, which names the node `message`.
+        """
+        flags = self.add_node("Cast", is_invalid, to=TensorProto.INT64)
+        invalid_count = self.add_node("ReduceSum", flags, keepdims=0)
+        zero = self.add_node("Gather", self.add_constant([0]), invalid_count, name=message)
+        return self.add_node("Add", values, zero)

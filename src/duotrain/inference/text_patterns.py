@@ -1,0 +1,101 @@
+"""RE2 patterns for the category texts that an ONNX graph can detect but not rewrite."""
+
+import functools
+import itertools
+import re
+import sys
+import unicodedata
+from collections import defaultdict
+from collections.abc import Iterable
+
+_FRACTION = r"\.[0-9]*[1-9]"
+_TIME = "[0-9]{2}:[0-9]{2}:[0-9]{2}"
+_DATE = "[0-9]{4}-[0-9]{2}-[0-9]{2}"
+# The texts of TYPED_TEXT_PATTERN that `normalize_category` leaves unchanged, and the
+# midnight timestamps, which `create_unnormalized_pattern` matches.
+CANONICAL_TYPED_PATTERN = (
+    f"0|-?[1-9][0-9]*|-?(?:0|[1-9][0-9]*){_FRACTION}|{_TIME}{_FRACTION}"
+    f"|{_DATE} {_TIME}(?:{_FRACTION})?|[0-9a-f]{{8}}(?:-[0-9a-f]{{4}}){{3}}-[0-9a-f]{{12}}"
+)
+
+# Hangul vowels and final consonants, which NFC merges into the preceding syllable.
+_HANGUL_SUFFIXES = r"[\x{1161}-\x{1175}\x{11a8}-\x{11c2}]"
+
+
+def create_word_pattern(words: Iterable[str]) -> str:
+    """Match the lower-case ASCII `words` in any case. RE2's (?i) would also match U+017F for s."""
+    return "|".join(
+        "".join(_create_class({character, character.upper()}) for character in word)
+        for word in sorted(words)
+    )
+
+
+def create_resemblance_pattern(listed_texts: Iterable[str]) -> str:
+    """Match the texts in any case, with any final points, and with either decimal mark."""
+    booleans = {"1": "true", "0": "false", "true": "1", "false": "0"}
+    texts = [text.rstrip(".") or "." for text in listed_texts]
+    texts += [booleans[text] for text in texts if text in booleans]
+    alternatives = (
+        "".join("[.,]" if character in ".," else _escape_character(character) for character in text)
+        for text in texts
+    )
+    return rf"(?i)(?:{'|'.join(alternatives)})\.*"
+
+
+@functools.cache
+def create_unnormalized_pattern() -> str:
+    """Match text with surrounding white space, a midnight timestamp, and text that is not NFC."""
+    characters = [
+        character
+        for character in map(chr, range(sys.maxunicode + 1))
+        if character.isspace()
+        or unicodedata.combining(character)
+        or unicodedata.decomposition(character)
+    ]
+    space = _create_class(filter(str.isspace, characters))
+    non_nfc = "|".join(_list_non_nfc_sequences(characters))
+    return f"(?s){space}.*|.*{space}|{_DATE} 00:00:00|.*(?:{non_nfc}).*"
+
+
+def _list_non_nfc_sequences(characters: list[str]) -> list[str]:
+    """Return patterns of which any text that NFC changes contains one."""
+    excluded = {each for each in characters if not unicodedata.is_normalized("NFC", each)}
+    marks = [each for each in characters if unicodedata.combining(each)]
+    patterns = [_create_class(excluded), _HANGUL_SUFFIXES]
+    # Two marks out of canonical order.
+    marks_by_class = defaultdict(list)
+    for mark in sorted(marks, key=unicodedata.combining):
+        marks_by_class[unicodedata.combining(mark)].append(mark)
+    lower_marks: list[str] = []
+    for class_marks in marks_by_class.values():
+        if lower_marks:
+            patterns.append(_create_class(class_marks) + _create_class(lower_marks))
+        lower_marks += class_marks
+    # A base and a later character that compose. A mark also composes across other marks.
+    pairs = {
+        character: [chr(int(code, 16)) for code in codes]
+        for character in set(characters) - excluded
+        if len(codes := unicodedata.decomposition(character).split()) == 2 and "<" not in codes[0]
+    }
+    bases = {*pairs, *(base for base, _ in pairs.values())}
+    suffixes = sorted({suffix for _, suffix in pairs.values()})
+    for suffix in suffixes:
+        composing = [base for base in bases if not unicodedata.is_normalized("NFC", base + suffix)]
+        suffix_class = unicodedata.combining(suffix)
+        skipped = [mark for mark in marks if unicodedata.combining(mark) < suffix_class]
+        gap = f"{_create_class(skipped)}*" if skipped else ""
+        patterns.append(_create_class(composing) + gap + _escape_character(suffix))
+    return patterns
+
+
+def _create_class(characters: Iterable[str]) -> str:
+    ranges = []
+    indexed = enumerate(sorted(characters))
+    for _, group in itertools.groupby(indexed, lambda item: ord(item[1]) - item[0]):
+        first, *others = (_escape_character(character) for _, character in group)
+        ranges.append(f"{first}-{others[-1]}" if others else first)
+    return f"[{''.join(ranges)}]"
+
+
+def _escape_character(character: str) -> str:
+    return character if re.fullmatch("[0-9A-Za-z]", character) else rf"\x{{{ord(character):x}}}"

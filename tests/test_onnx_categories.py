@@ -1,0 +1,136 @@
+"""For any raw category text, the ONNX graph gives the index that `predict` gives, or it fails."""
+
+import random
+import unicodedata
+
+import numpy as np
+import onnx
+import onnxruntime
+import pytest
+from onnx.reference import ReferenceEvaluator
+from onnxruntime.capi.onnxruntime_pybind11_state import InvalidArgument
+
+from duotrain.config.job import CategoricalSpec, normalize_category
+from duotrain.config.job_file import parse_job
+from duotrain.data.categories import CategoryEncoder
+from duotrain.data.statistics import Statistics
+from duotrain.inference.onnx_graph import build_onnx_model
+from duotrain.model_file import Model
+
+HASHED = "buckets = 4093, embedding_dim = 1"
+LISTED = (
+    'values = ["pos", "007", "1", "1.5", "Café", "NA", "a.b*", "2024-01-05"], embedding_dim = 1'
+)
+NORMALIZED_TEXTS = [
+    *("", "  ", " pos ", "a  b ", "02134", "+7", "7.00", " -007.0", "-0", "0" * 30 + "7", "9" * 18),
+    *("FALSE", "fal\u017fe", "NA", " null", "\\N", "#N/A", "nan", "12E3", "1.5", "-0.25", "1" * 40),
+    *("Café", "東京", "서울", "दिल्ली", "กรุงเทพฯ", "Hà Nội", "2024-01-05", "2024-01-05 10:00:00.5"),
+    "123e4567-e89b-12d3-a456-426614174000",
+]
+REFUSED_TEXTS = [
+    *("1.50", ".5", "1e-05", "0E-10", "0" + "1" * 30, "\tpos", "pos\xa0", "pos\n", "Cafe\u0301"),
+    *("\u212b", "\u1100\u1161", "2024-01-05T10:00:00Z", "2024-01-05 00:00:00", "10:00:00.000"),
+    "123E4567-E89B-12D3-A456-426614174000",
+]
+
+
+def create_job(columns, silo):
+    return parse_job(f"""
+        model = {{ silo = [{silo}], server = [] }}
+        training = {{ batch_size = 8, steps = 1 }}
+        data = {{ label = "is_fraud", {columns} }}
+    """)
+
+
+def create_index_function(column):
+    """Return a graph whose logit is the category index, and the encoder that `predict` uses."""
+    layer = '{ type = "linear", out_features = 1, bias = false }'
+    job = create_job(f"categorical.code = {{ {column} }}", layer)
+    spec: CategoricalSpec = job.data.categorical["code"]
+    tensors = {
+        "embeddings.code.weight": np.arange(float(spec.category_count))[:, None],
+        "silo.0.weight": np.ones((1, 1)),
+    }
+    graph = build_onnx_model(Model(job, tensors, Statistics(np.zeros(0), np.ones(0)), 1))
+    onnx.checker.check_model(graph, full_check=True)
+    options = onnxruntime.SessionOptions()
+    options.intra_op_num_threads, options.log_severity_level = 1, 4
+    session = onnxruntime.InferenceSession(graph.SerializeToString(), options)
+
+    def compute_indexes(texts):
+        inputs = {"categorical": np.array(texts, dtype=object).reshape(-1, 1)}
+        return session.run(["logits"], inputs)[0][:, 0].tolist()
+
+    return compute_indexes, CategoryEncoder(spec)
+
+
+@pytest.fixture(scope="module", params=[HASHED, LISTED], ids=["hashed", "listed"])
+def graph_and_encoder(request):
+    return create_index_function(request.param)
+
+
+def test_graph_normalizes_spaces_integers_booleans_and_nulls(graph_and_encoder):
+    compute_indexes, encoder = graph_and_encoder
+    assert compute_indexes(NORMALIZED_TEXTS) == encoder.encode_cells(NORMALIZED_TEXTS)
+    for text in NORMALIZED_TEXTS:
+        assert compute_indexes([text]) == encoder.encode_cells([text])
+    assert compute_indexes([]) == []
+
+
+@pytest.mark.parametrize("text", REFUSED_TEXTS)
+def test_graph_fails_on_other_forms_and_its_remedy_works(graph_and_encoder, text):
+    compute_indexes, encoder = graph_and_encoder
+    with pytest.raises(InvalidArgument, match=r"column 'code' .* cannot normalize"):
+        compute_indexes(["pos", text])
+    assert compute_indexes([normalize_category(text)]) == encoder.encode_cells([text])
+
+
+@pytest.mark.parametrize("text", ["POS", "pos.", "CAFÉ", "1,5", "True", "A.B*"])
+def test_graph_refuses_a_misspelled_listed_value_like_predict(text):
+    compute_indexes, encoder = create_index_function(LISTED)
+    assert encoder.find_misspelled_value(text) is not None
+    with pytest.raises(InvalidArgument, match=r"column 'code' .* resembles a listed value"):
+        compute_indexes([text])
+
+
+def test_misspelled_value_is_found_in_a_long_list():
+    values = [f"merchant number {index}" for index in range(3000)]
+    compute_indexes, _ = create_index_function(f"values = {values}, embedding_dim = 1")
+    assert compute_indexes([values[-1], "other"]) == [2999, 3000]
+    with pytest.raises(InvalidArgument, match="resembles a listed value"):
+        compute_indexes([values[-1].upper()])
+
+
+def test_random_text_never_gets_another_index(graph_and_encoder):
+    compute_indexes, encoder = graph_and_encoder
+    generator = random.Random(0)
+    typed_parts = [*"00157.+-eE T:Z\t", "00", "pos", "true", "NA", "2024-01-05", "10:00:00", "UTC"]
+    composed = [each for each in map(chr, range(0x11A00)) if unicodedata.decomposition(each)]
+    marks = [each for each in map(chr, range(0x1000)) if unicodedata.combining(each)]
+    accepted_count = 0
+    for _ in range(3000):
+        character = generator.choice(composed)
+        unicode_parts = [character, *unicodedata.normalize("NFD", character)]
+        unicode_parts += [generator.choice(marks), generator.choice("\u0301\u0323\u0327")]
+        for parts in (typed_parts, unicode_parts):
+            text = "".join(generator.choices(parts, k=generator.randint(1, 4)))
+            try:
+                indexes = compute_indexes([text])
+            except InvalidArgument:
+                continue
+            assert indexes == encoder.encode_cells([text]), ascii(text)
+            accepted_count += 1
+    assert accepted_count > 3000
+
+
+def test_layer_norm_is_float64_in_the_reference_evaluator():
+    layers = '{ type = "layer_norm", eps = 0.1 }, { type = "linear", out_features = 1 }'
+    job = create_job('numeric = ["a", "b", "c"]', layers)
+    tensors = {"silo.0.weight": np.ones(3), "silo.0.bias": np.zeros(3)}
+    tensors |= {"silo.1.weight": np.eye(1, 3), "silo.1.bias": np.zeros(1)}
+    graph = build_onnx_model(Model(job, tensors, Statistics(np.zeros(3), np.ones(3)), 1))
+    row = np.array([1000.25, 1000.5, 1000.0625])
+    (logits,) = ReferenceEvaluator(graph).run(["logits"], {"numeric": row[None]})
+    assert logits[0, 0] == pytest.approx(
+        (row[0] - row.mean()) / np.sqrt(row.var() + 0.1), abs=1e-12
+    )
