@@ -1,3 +1,4 @@
+import itertools
 from unittest import mock
 
 import numpy as np
@@ -13,6 +14,7 @@ from duotrain.errors import HaltError
 
 BANK_SIZES = divide_rows(14, 2_000_000)
 NO_DEBTS = np.zeros(14, np.int64)
+VERSION_1_COUNTS = [3567, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 266, 263]
 
 
 def create_stream(row_counts=BANK_SIZES, **training):
@@ -118,3 +120,53 @@ def test_neither_the_first_plan_nor_a_later_deferral_computes_many_batches():
             plan_step(stream, step, NO_DEBTS, {0} if step == 739 else ())
             assert compute_rows.call_count <= 34
             compute_rows.reset_mock()
+
+
+def count_rows_beside_two_largest(counts, other_counts):
+    differences = np.sort(np.abs(counts - other_counts))
+    return differences[:-2].sum(), differences[-1]
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_no_late_set_lets_one_bank_dominate_a_batch_or_a_difference(seed):
+    stream, generator = create_stream(steps=120), np.random.default_rng(seed)
+
+    def draw_late_silos(step):
+        return set(generator.permutation(14)[: generator.integers(12)].tolist())
+
+    deferred_count = 0
+    for step, debts, counts, _ in run_plans(stream, draw_late_silos):
+        base_counts = plan_step(stream, step, debts, ())
+        if not np.array_equal(counts, base_counts):
+            deferred_count += 1
+            assert counts.max() <= 0.75 * 4096
+            other_row_count, largest_term = count_rows_beside_two_largest(counts, base_counts)
+            assert 8 * other_row_count >= largest_term
+    assert deferred_count >= 20
+
+
+@pytest.mark.parametrize("silo", [0, 1, 13])
+def test_bank_can_be_deferred_while_any_other_repays(silo):
+    stream = create_stream(steps=1000)
+    plans = run_plans(stream, lambda step: {silo} if step <= 20 else set())
+    for step, debts, _, _ in itertools.islice(plans, 20, 70):
+        assert all(plan_step(stream, step, debts, {late}) is not None for late in range(14))
+
+
+def test_bank_with_one_row_is_deferred_among_rows_of_several_banks():
+    stream = create_stream(divide_rows(1000, 2_000_000))
+    debts, wait_counts = np.zeros(1000, np.int64), stream.get_wait_counts(1)
+    for silo in np.flatnonzero(wait_counts == 1)[::40]:
+        counts = plan_step(stream, 1, debts, {silo})
+        check_plan(stream, 1, debts, counts)
+        assert counts[silo] == 0
+        assert count_rows_beside_two_largest(counts, wait_counts)[0] >= 4
+
+
+def test_dominated_batch_of_protocol_version_1_is_only_replayed():
+    stream, counts = create_stream(), np.array(VERSION_1_COUNTS)
+    check_plan(stream, 1, NO_DEBTS, counts, is_logged=True)
+    with pytest.raises(HaltError, match="not one that the job allows"):
+        check_plan(stream, 1, NO_DEBTS, counts)
+    with pytest.raises(HaltError, match="not one that the job allows"):
+        check_plan(stream, 1, NO_DEBTS, counts[::-1], is_logged=True)

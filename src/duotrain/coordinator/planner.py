@@ -9,8 +9,8 @@ from typing import Any, NamedTuple
 from duotrain.coordinator.attempt import ServerContext
 from duotrain.coordinator.failure_detector import TICK_SECONDS, LatenessDetector
 from duotrain.coordinator.record_stream import SiloLink
-from duotrain.data.deferral import plan_step
 from duotrain.protocol import messages
+from duotrain.training.plan_history import PlanHistory
 from duotrain.training.schedule import ChainHead, Kind
 
 # Times within an attempt, as multiples of the median step time.
@@ -32,6 +32,9 @@ VALIDATION_TIMEOUT_FRACTION = 0.25
 SLOWNESS_WINDOW_STEPS = 5
 MIN_SLOWNESS = 2.0
 
+RETAINED_STEP_COUNT = 16
+"""More steps than can be open at once, because an abort plans each of them again."""
+
 
 class Plan(NamedTuple):
     """A row count for every silo, and the connection of each participant."""
@@ -47,6 +50,7 @@ class StragglerPolicy:
         self._context = context
         self._silos = context.silos
         self._detector = LatenessDetector(context.ledger, is_server_down)
+        self._plans = PlanHistory()
         self._start_time = 0.0
         self._retry_counts: dict[int, int] = {}  # For the running attempt's parent index only.
         self._done_seconds: dict[SiloLink, float] = {}
@@ -93,7 +97,14 @@ class StragglerPolicy:
         self._done_ratios.pop(link, None)
 
     def find_plan(self, kind: Kind, position: ChainHead) -> Plan | None:
-        """Return None while a silo that the attempt needs has no connection."""
+        """Return the plan to propose, or None while a silo that it needs has no connection."""
+        plan, layout = self._choose_plan(kind, position), self._silos.layout
+        if plan is not None and kind == "step":
+            self._plans.discard_steps(position.step - RETAINED_STEP_COUNT)
+            self._plans.admit_plan(layout, position.step + 1, position.debts, plan.row_counts)
+        return plan
+
+    def _choose_plan(self, kind: Kind, position: ChainHead) -> Plan | None:
         row_counts, links = self._choose_links(kind, position)
         connected = [link for link in links.values() if link is not None]
         return Plan(row_counts, connected) if len(connected) == len(links) else None
@@ -174,7 +185,7 @@ class StragglerPolicy:
 
         One partition stalls several replicas, and one retry then leaves out all of them.
         """
-        retry, detector = self.find_plan(kind, position), self._detector
+        retry, detector = self._choose_plan(kind, position), self._detector
         return retry is not None and not any(
             detector.is_late(link) or detector.is_stalled(link) for link in retry.links
         )
@@ -207,16 +218,7 @@ class StragglerPolicy:
 
     def _plan_step(self, position: ChainHead, late_silos: set[int]) -> list[int]:
         layout, step = self._silos.layout, position.step + 1
-        counts = None
-        if layout.job.training.straggler_policy == "defer":
-            debts = layout.expand_debts(position.debts)
-            counts = plan_step(layout.stream, step, debts, late_silos)
-            if counts is None:
-                counts = plan_step(layout.stream, step, debts, ())
-        if counts is None:
-            counts = layout.stream.get_wait_counts(step)
-        row_counts: list[int] = counts.tolist()
-        return row_counts
+        return self._plans.choose_plan(layout, step, position.debts, late_silos)
 
     def _choose_replica(self, links: list[SiloLink]) -> SiloLink | None:
         """Among equal replicas, prefer the lowest replica index and then the newest connection."""

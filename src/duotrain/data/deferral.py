@@ -9,6 +9,10 @@ orchestrator's only freedom, and every silo recomputes the plan to check it.
 Invariant: a silo is never further ahead than it can fall back by contributing half of its
 scheduled rows in each of the next steps, up to the job's last. So a full batch always exists when
 no silo is late, no responsive silo drops out of it, and every debt is zero after the last step.
+
+A server and a silo together can learn the sum of an aborted attempt. So a deferred plan must not
+let one silo dominate the batch, or the difference from the step's plan without late silos.
+`PlanHistory` applies the second bound between the deferred plans of one step.
 """
 
 from collections.abc import Collection
@@ -16,6 +20,7 @@ from collections.abc import Collection
 import numpy as np
 from numpy.typing import NDArray
 
+from duotrain.config.job import TrainingSpec
 from duotrain.data.batches import BatchStream
 from duotrain.errors import HaltError
 from duotrain.ring.types import Words
@@ -23,6 +28,11 @@ from duotrain.ring.types import Words
 # Extra rows per step, as multiples of a silo's average count.
 REPAYMENT_RATE = 0.5
 FILL_IN_RATE = 3.0
+
+MIN_MOVED_ROW_COUNT = 8
+"""Fewer missing rows cannot be spread over several silos, so the largest silo defers as many."""
+MIN_MIXING_RATIO = 1 / 8
+"""In the difference of two plans: the rows outside the two largest terms, over the largest."""
 
 
 def plan_step(
@@ -32,20 +42,39 @@ def plan_step(
     debts = np.asarray(debts, dtype=np.int64)
     is_late = np.zeros(len(debts), dtype=np.bool_)
     is_late[list(late_silos)] = True
-    counts = _plan_repayment(stream, step, debts)
+    counts = plan_repayment(stream, step, debts)
     if not counts[is_late].any():
         return counts
-    return _plan_deferral(stream, step, debts, is_late)
+    return _plan_deferral(stream, step, debts, counts, is_late)
 
 
-def check_plan(stream: BatchStream, step: int, debts: Words, counts: Words) -> None:
-    """Raise HaltError unless `plan_step` returns `counts` for some set of late silos."""
+def are_plans_mixed(training: TrainingSpec, counts: Words, other_counts: Words) -> bool:
+    """Return whether the difference of the plans' sums, less any one silo's term, still has rows
+    of several silos. A job that allows batches from two silos has waived this."""
+    if not _requires_mixing(training):
+        return True
+    differences = np.sort(np.abs(counts - other_counts))
+    return bool(differences[:-2].sum() >= MIN_MIXING_RATIO * differences[-1])
+
+
+def check_plan(
+    stream: BatchStream, step: int, debts: Words, counts: Words, is_logged: bool = False
+) -> None:
+    """Raise HaltError unless `plan_step` returns `counts` for some set of late silos.
+
+    With is_logged, also accept the plans that protocol version 1 committed.
+    """
     debts, counts = np.asarray(debts, dtype=np.int64), np.asarray(counts)
-    if np.array_equal(counts, _plan_repayment(stream, step, debts)):
+    base_counts = plan_repayment(stream, step, debts)
+    if np.array_equal(counts, base_counts):
         return
     if counts.shape == debts.shape:
-        expected_counts = _plan_deferral(stream, step, debts, counts == 0)
-        if expected_counts is not None and np.array_equal(counts, expected_counts):
+        is_late = counts == 0
+        candidates = [_plan_deferral(stream, step, debts, base_counts, is_late)]
+        if is_logged and stream.job.training.straggler_policy == "defer":
+            stages = _get_deferral_stages(stream, step, debts)
+            candidates.append(_fill_deferred_batch(stream, step, debts, stages, is_late))
+        if any(item is not None and np.array_equal(counts, item) for item in candidates):
             return
     training = stream.job.training
     raise HaltError(
@@ -56,7 +85,7 @@ def check_plan(stream: BatchStream, step: int, debts: Words, counts: Words) -> N
     )
 
 
-def _plan_repayment(stream: BatchStream, step: int, debts: Words) -> Words:
+def plan_repayment(stream: BatchStream, step: int, debts: Words) -> Words:
     """Return the plan for when no silo is late."""
     wait_counts = stream.get_wait_counts(step)
     if stream.job.training.straggler_policy == "defer":
@@ -76,22 +105,54 @@ def _plan_repayment(stream: BatchStream, step: int, debts: Words) -> Words:
 
 
 def _plan_deferral(
-    stream: BatchStream, step: int, debts: Words, is_late: NDArray[np.bool_]
+    stream: BatchStream, step: int, debts: Words, base_counts: Words, is_late: NDArray[np.bool_]
 ) -> Words | None:
-    """Return the plan without the late silos, or None if it would exceed one of the job's bounds.
+    """Return base_counts with the late silos' rows spread over the others, or None past a bound.
 
     Marking a silo that gets no row as late does not change the result. `check_plan` relies on it.
     """
-    training = stream.job.training
-    if training.straggler_policy != "defer":
+    training, wait_counts = stream.job.training, stream.get_wait_counts(step)
+    if training.straggler_policy != "defer" or not base_counts[is_late].any():
         return None
-    wait_counts = stream.get_wait_counts(step)
-    repayment_limits = _get_extra_rows(stream, REPAYMENT_RATE)
+    kept_counts = base_counts * ~is_late
+    max_counts = np.maximum(kept_counts, _get_deferral_stages(stream, step, debts)[-1])
+    if _requires_mixing(training) and base_counts[is_late].sum() < MIN_MOVED_ROW_COUNT:
+        index = kept_counts.argmax()
+        half_count = (max(kept_counts[index], wait_counts[index]) + 1) // 2
+        kept_counts[index] -= np.clip(kept_counts[index] - half_count, 0, MIN_MOVED_ROW_COUNT)
+        max_counts[index] = kept_counts[index]
+    counts = _fill_deferred_batch(stream, step, debts, [kept_counts, max_counts], is_late)
+    if counts is None or not _requires_mixing(training):
+        return counts
+    # Beside each silo's rows, at least half as many of other silos remain as without deferral.
+    usual_counts = np.maximum(base_counts, wait_counts)
+    is_dominant = 2 * counts > training.batch_size + usual_counts
+    return (
+        None if is_dominant.any() or not are_plans_mixed(training, counts, base_counts) else counts
+    )
+
+
+def _requires_mixing(training: TrainingSpec) -> bool:
+    return training.min_contributing_silos > 2
+
+
+def _get_deferral_stages(stream: BatchStream, step: int, debts: Words) -> list[Words]:
+    """Return the stages of repayment, then the most rows with which each silo may fill in."""
     stages, available_counts = _get_stages(stream, step, debts)
     fill_in_counts = np.minimum(
-        available_counts, wait_counts + _get_extra_rows(stream, FILL_IN_RATE)
+        available_counts, stream.get_wait_counts(step) + _get_extra_rows(stream, FILL_IN_RATE)
     )
-    stages.append(np.where(debts > repayment_limits, stages[-1], fill_in_counts))
+    is_repaying = debts > _get_extra_rows(stream, REPAYMENT_RATE)
+    return [*stages, np.where(is_repaying, stages[-1], fill_in_counts)]
+
+
+def _fill_deferred_batch(
+    stream: BatchStream, step: int, debts: Words, stages: list[Words], is_late: NDArray[np.bool_]
+) -> Words | None:
+    """Return None if the batch would have too few rows or silos, or leave too large a debt."""
+    training = stream.job.training
+    wait_counts = stream.get_wait_counts(step)
+    repayment_limits = _get_extra_rows(stream, REPAYMENT_RATE)
     counts = _fill_batch([stage * ~is_late for stage in stages], training.batch_size)
     if counts is None or np.count_nonzero(counts) < training.min_contributing_silos:
         return None

@@ -6,7 +6,7 @@ import numpy as np
 
 from duotrain.config.job import Job
 from duotrain.data.batches import BatchStream
-from duotrain.data.deferral import check_plan
+from duotrain.data.deferral import check_plan, plan_repayment
 from duotrain.errors import HaltError
 from duotrain.ring.types import Words
 from duotrain.training.topology import assign_routes
@@ -23,16 +23,23 @@ class RunLayout:
         """Records and attempts leave debts empty when all are zero."""
         return np.array(debts, np.int64) if debts else np.zeros(len(self.routes), np.int64)
 
+    def get_base_counts(self, step: int, debts: Sequence[int]) -> list[int]:
+        """Return the step's plan for when no silo is late."""
+        return list(plan_repayment(self.stream, step, self.expand_debts(debts)).tolist())
+
     def get_next_debts(self, step: int, debts: Sequence[int], counts: Sequence[int]) -> list[int]:
         if self.job.training.straggler_policy == "wait":
             return []
         next_debts = self.expand_debts(debts) + self.stream.get_wait_counts(step) - counts
         return next_debts.tolist() if next_debts.any() else []
 
-    def check_counts(self, step: int, debts: Sequence[int], counts: Sequence[int]) -> None:
-        """Raise HaltError unless the job allows these row counts for the step."""
+    def check_counts(
+        self, step: int, debts: Sequence[int], counts: Sequence[int], is_logged: bool = False
+    ) -> None:
+        """Raise HaltError unless the job allows these row counts for the step; see `check_plan`."""
         if self.job.training.straggler_policy == "defer":
-            check_plan(self.stream, step, self.expand_debts(debts), np.array(counts, np.int64))
+            plan = np.array(counts, np.int64)
+            check_plan(self.stream, step, self.expand_debts(debts), plan, is_logged)
         elif debts or self.stream.get_wait_counts(step).tolist() != list(counts):
             raise HaltError(
                 f"the plan of step {step} differs from the job's batch order; "
