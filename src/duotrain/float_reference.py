@@ -42,7 +42,7 @@ class FloatRun(CentralRun):
         self._state = self._optimizer.create_state(weights)
 
     async def train_step(self, step: int, debts: Sequence[int], counts: Sequence[int]) -> None:
-        self.layout.check_counts(step, debts, counts)
+        self.layout.check_counts(step, debts, counts, is_logged=True)
         stream, training = self.layout.stream, self._job.training
         indexes = stream.get_batch(step, self.layout.expand_debts(debts), np.array(counts))
         silo_indexes = np.repeat(np.arange(len(counts)), counts)

@@ -106,7 +106,7 @@ class CentralRun:
         return await update_server_state(aggregator, self.model)
 
     async def train_step(self, step: int, debts: Sequence[int], counts: Sequence[int]) -> None:
-        self.layout.check_counts(step, debts, counts)
+        self.layout.check_counts(step, debts, counts, is_logged=True)
         stream, silo_debts = self.layout.stream, self.layout.expand_debts(debts)
         indexes = [
             stream.get_rows(step, index, int(silo_debts[index]), count) - stream.offsets[index]
