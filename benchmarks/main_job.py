@@ -245,7 +245,8 @@ def run_host(arguments):
         if role == "silo":
             data_directory = create_data(arguments.work_directory, plan) / "data"
             command += ["--data", find_silo_files(data_directory)[identity]]
-        elif role == "orchestrator":
+            command += ["--allow-gradient-sharing"]
+        elif role in ("orchestrator", "helper"):
             command += ["--steps", plan["steps"]]
         nodes.append(Node(role, run_directory / state_name, list(map(str, command))))
     supervisor = Supervisor(nodes, run_directory / "processes.json")

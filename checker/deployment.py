@@ -129,6 +129,7 @@ def assign_nodes(options, silo_names):
         for replica in range(options.replicas):
             host = options.silo_hosts[(index + replica) % len(options.silo_hosts)]
             arguments = ["--data", f"data/{silo}.parquet", "--replica", str(replica)]
+            arguments.append("--allow-gradient-sharing")
             add_node(f"{silo}.{replica}" if replica else silo, silo, "silo", host, arguments)
     return nodes, addresses
 

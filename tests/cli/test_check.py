@@ -24,6 +24,7 @@ SILO_ARGUMENTS = [
     "--data",
     "data/bank-000.parquet",
     "--json",
+    "--allow-gradient-sharing",
 ]
 
 

@@ -256,6 +256,7 @@ class FaultRun:
             data_path = find_silo_files(data_directory)[party.name]
             validation_path = find_validation_file(data_directory, party.name)
             add_node(party.name, role, data=data_path, validation=validation_path, processes=4)
+            self.nodes[party.name].flags["allow-gradient-sharing"] = True
             return
         add_node(party.name, role, bind=party.address)
         for index, address in enumerate(party.workers):
@@ -268,7 +269,8 @@ class FaultRun:
         node = self.nodes[name]
         command = [*self._prefix, node.role]
         for flag, value in node.flags.items():
-            command += [] if value is None else [f"--{flag}", str(value)]
+            if value is not None:
+                command += [f"--{flag}"] if value is True else [f"--{flag}", str(value)]
         with self._get_output_path(name).open("ab") as output:
             node.process = subprocess.Popen(
                 command, stdin=subprocess.DEVNULL, stdout=output, stderr=output

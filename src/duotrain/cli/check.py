@@ -10,6 +10,7 @@ from duotrain.cli.parameters import (
     DEFAULT_CONSORTIUM,
     DEFAULT_JOB,
     ConsortiumOption,
+    GradientSharingOption,
     IdentityOption,
     JobOption,
     JsonOption,
@@ -27,6 +28,7 @@ def check_party(
     state_directory: StateDirectoryOption,
     data: Annotated[Path | None, Option(help="A silo's Parquet or CSV file.")] = None,
     validation: ValidationOption = None,
+    allows_gradient_sharing: GradientSharingOption = False,
     total_rows: Annotated[
         int | None,
         Option(min=1, help="The rows of all silos together. Default: assume equal silos."),
@@ -59,6 +61,7 @@ def check_party(
         wait,
         save,
         others or (),
+        allows_gradient_sharing,
     )
     failed_names = []
     for result in Preflight(options).run_checks():

@@ -1,6 +1,7 @@
 """The node commands. Each imports only its own role, because 1,000 silos may share a machine."""
 
 import asyncio
+import dataclasses
 import gc
 import signal
 from collections.abc import Awaitable, Callable
@@ -14,6 +15,7 @@ from duotrain.cli.parameters import (
     DEFAULT_CONSORTIUM,
     DEFAULT_JOB,
     ConsortiumOption,
+    GradientSharingOption,
     IdentityOption,
     JobOption,
     StateDirectoryOption,
@@ -90,6 +92,10 @@ def start_helper(
     consortium: ConsortiumOption = DEFAULT_CONSORTIUM,
     identity: IdentityOption,
     state_directory: StateDirectoryOption,
+    steps: Annotated[
+        int | None,
+        Option("--steps", min=0, help="Approve an early end, with a release, at this step."),
+    ] = None,
     linger: LingerOption = DEFAULT_LINGER_SECONDS,
     bind: BindOption = None,
     metrics: MetricsOption = None,
@@ -97,7 +103,9 @@ def start_helper(
     """Run the coordinator of the helper, the second server."""
     from duotrain.coordinator.process import run_coordinator
 
-    options = _load_options(job, consortium, identity, state_directory, bind, metrics, None, linger)
+    options = _load_options(
+        job, consortium, identity, state_directory, bind, metrics, steps, linger
+    )
     _check_role(options, "helper")
     _run_node(options, "helper", lambda monitor: run_coordinator(options, 1, monitor))
 
@@ -136,6 +144,7 @@ def start_silo(
     state_directory: StateDirectoryOption,
     data: Annotated[Path, Option("--data", help="This silo's Parquet or CSV file.")],
     validation: ValidationOption = None,
+    allows_gradient_sharing: GradientSharingOption = False,
     replica: Annotated[
         int, Option("--replica", min=0, help="This node's index among the silo's replicas.")
     ] = 0,
@@ -149,6 +158,7 @@ def start_silo(
     from duotrain.silo.process import run_silo
 
     options = _load_options(job, consortium, identity, state_directory, None, metrics)
+    options = dataclasses.replace(options, allows_gradient_sharing=allows_gradient_sharing)
     _check_role(options, "silo")
     _run_node(
         options,
@@ -199,11 +209,12 @@ def _run_node(options: NodeOptions, role: str, run: Callable[[Monitor], Awaitabl
     status_interval_seconds = max(
         MIN_STATUS_INTERVAL_SECONDS, len(options.consortium.silos) / SILO_STATUS_WRITES_PER_SECOND
     )
+    stop_step = get_stop_step(options.job, options.stop_step)
     monitor = Monitor(
         options.identity.name,
         role,
         options.state_directory,
-        get_stop_step(options.job, options.stop_step),
+        stop_step if role == "orchestrator" else options.job.training.steps,
         options.metrics_address,
         SERVER_STATUS_INTERVAL_SECONDS if role in SERVER_ROLES else status_interval_seconds,
     )

@@ -31,6 +31,13 @@ ReplayOption = Annotated[
 ValidationOption = Annotated[
     Path | None, Option("--validation", help="A Parquet or CSV file of validation rows.")
 ]
+GradientSharingOption = Annotated[
+    bool,
+    Option(
+        "--allow-gradient-sharing",
+        help="Accept a job that shows gradients or intermediate models to the other banks.",
+    ),
+]
 JsonOption = Annotated[bool, Option("--json", help="Print JSON.")]
 
 DEFAULT_JOB = Path("job.toml")

@@ -146,7 +146,7 @@ class Coordinator:
         self._shutdown.add_replica(connection)
         try:
             await run_first(self._wait_for_session(connection), connection.wait_closed())
-            if self._shutdown.has_model(connection.hello):
+            if self._shutdown.has_model(connection):
                 self._shutdown.finish_replica(connection)
             elif self._silos is not None and not connection.is_closed:
                 await self._silos.serve_silo(connection)
@@ -163,7 +163,7 @@ class Coordinator:
         """Meanwhile, tell the silo that this server waits for the other."""
 
         def can_answer() -> bool:
-            return self._silos is not None or self._shutdown.has_model(silo.hello)
+            return self._silos is not None or self._shutdown.has_model(silo)
 
         if not await self._changes.wait_with_timeout(can_answer, RECONNECTION_GRACE_SECONDS):
             silo.send(messages.Waiting([self._other_server.name]))

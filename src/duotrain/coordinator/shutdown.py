@@ -10,6 +10,7 @@ import asyncio
 from typing import Any
 
 from duotrain.commit.ledger import Ledger
+from duotrain.commit.record import RosterEntry
 from duotrain.concurrency import Notifier, run_first
 from duotrain.config.job_file import get_job_hash
 from duotrain.coordinator.record_stream import SiloLink
@@ -87,10 +88,14 @@ class Shutdown:
     def add_replica(self, connection: Connection) -> None:
         self._seen_replicas.add(_get_replica_key(connection))
 
-    def has_model(self, hello: messages.SiloHello) -> bool:
+    def has_model(self, silo: Connection) -> bool:
         """Such a silo is told to finish without a session, since the helper may have exited."""
+        hello: messages.SiloHello = silo.hello
         return (
-            self._is_orchestrator and self.has_ended and hello.export_hash == self._ledger.head_hash
+            self._is_orchestrator
+            and self.has_ended
+            and hello.export_hash == self._ledger.head_hash
+            and RosterEntry(silo.peer_name, hello.table_digest) in self._ledger.get_record(0).roster
         )
 
     def finish_replica(self, connection: Connection) -> None:

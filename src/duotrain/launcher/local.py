@@ -35,6 +35,7 @@ from duotrain.launcher.run_directory import (
 from duotrain.launcher.status import get_run_status
 from duotrain.launcher.supervisor import Node, Supervisor
 from duotrain.net.identity import generate_identity, has_identity, load_identity
+from duotrain.protocol.release_policy import SHARING_OPTION
 from duotrain.resources import get_core_count
 from duotrain.runtime.options import CACHE_DIRECTORY_NAME
 from duotrain.training.model import SplitModel
@@ -144,7 +145,11 @@ class Launcher:
                 on_status(status)
             if orchestrator.finished_at is not None and (
                 result := collect_result(
-                    self._run, self._get_replica_names(), committed_step, first_step, started_at
+                    self._run,
+                    self._get_replica_names(must_have_finished=committed_step < first_step),
+                    committed_step,
+                    first_step,
+                    started_at,
                 )
             ):
                 return result
@@ -169,9 +174,11 @@ class Launcher:
         with contextlib.suppress(StorageError):
             SiloData(self.job, *paths, cache_directory, isolate=False).scan_files()
 
-    def _get_replica_names(self) -> list[list[str]]:
-        indexes = range(self.options.replica_count)
-        return [[get_replica_name(name, index) for index in indexes] for name in self.silo_files]
+    def _get_replica_names(self, must_have_finished: bool) -> list[list[str]]:
+        """Without a new step, only a replica's exit shows that its data gave its result file."""
+        indexes, finished = range(self.options.replica_count), self._supervisor.finished_parties
+        names = [[get_replica_name(name, index) for index in indexes] for name in self.silo_files]
+        return [[n for n in group if n in finished or not must_have_finished] for group in names]
 
     def _create_consortium(self, addresses: list[Address]) -> Consortium:
         def get_certificates(name: str) -> tuple[str, ...]:
@@ -192,10 +199,7 @@ class Launcher:
 
     def _create_nodes(self) -> list[Node]:
         """Return the orchestrator's coordinator first, and each coordinator before its workers."""
-        nodes = [
-            self._create_node("orchestrator", ORCHESTRATOR, ORCHESTRATOR, steps=self.stop_step),
-            self._create_node("helper", HELPER, HELPER),
-        ]
+        nodes = [self._create_node(name, name, name, steps=self.stop_step) for name in SERVER_NAMES]
         for index in range(self.worker_count):
             nodes += [
                 self._create_node("worker", name, name, f"{WORKER_PREFIX}{index}", index=index)
@@ -233,6 +237,8 @@ class Launcher:
             **flags,
         }
         command = [*self.options.command_prefix, role]
+        if role == "silo":  # The operator of a local run holds every bank's file.
+            command.append(SHARING_OPTION)
         for name, value in flags.items():
             if value is not None:
                 command += [f"--{name}", str(value)]

@@ -54,6 +54,8 @@ class Supervisor:
         self.nodes = nodes
         self.suspended_parties: set[str] = set()
         """Parties whose processes are not restarted. Another thread may change this set."""
+        self.finished_parties: set[str] = set()
+        """Parties of which a process has finished, whether or not it was started again."""
         self._processes_path = processes_path
         self._written_process_ids: dict[str, list[int]] | None = None
         self._status_read_order = itertools.cycle(nodes)
@@ -137,6 +139,7 @@ class Supervisor:
         status = read_node_status(node.state_directory) if process.returncode == 0 else None
         if status and status.process_id == process.pid and status.state == "finished":
             node.finished_at = time.monotonic()
+            self.finished_parties.add(node.party_name)
             # Other nodes may finish repeatedly while the orchestrator waits for a late one.
             node.crash_count += node is self.nodes[0]
         elif -process.returncode in (0, signal.SIGKILL, signal.SIGTERM, signal.SIGINT):

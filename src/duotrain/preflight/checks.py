@@ -34,6 +34,7 @@ from duotrain.preflight.measurements import (
 from duotrain.preflight.prediction import SpeedModel
 from duotrain.preflight.step_cost import measure_step_cost
 from duotrain.protocol.messages import Message
+from duotrain.protocol.release_policy import check_gradient_sharing
 from duotrain.resources import get_core_count
 from duotrain.ring.allocator import tune_allocator
 from duotrain.ring.types import WORD_BYTES
@@ -69,6 +70,7 @@ class PreflightOptions:
     wait_seconds: float = 0.0
     save_path: Path | None = None
     measurement_paths: Sequence[Path] = ()
+    allows_gradient_sharing: bool = False
 
 
 class Preflight:
@@ -86,6 +88,7 @@ class Preflight:
         stages: list[dict[str, Callable[[], str | Iterator[CheckResult]]]] = [
             {"job": self._check_job, "consortium": self._check_consortium},
             {"identity": self._check_identity},
+            {"sharing": self._check_sharing},
             {
                 "certificates": self._check_certificates,
                 "data": self._check_data,
@@ -134,6 +137,15 @@ class Preflight:
         self._credential = select_credential(identity, self._consortium)
         fingerprint = inspect_certificate(self._credential.certificate).fingerprint
         return f"{identity.name}, role {self._role}, certificate {fingerprint}"
+
+    def _check_sharing(self) -> str:
+        """This precedes every connection."""
+        if self._role != "silo":
+            return "only banks decide on gradient sharing"
+        check_gradient_sharing(self._model, self._options.allows_gradient_sharing)
+        if self._options.allows_gradient_sharing:
+            return "this bank allows other banks to receive gradients and intermediate models"
+        return "other banks receive no gradient, and no model before the run ends"
 
     def _check_certificates(self) -> Iterator[CheckResult]:
         """A run needs every party, so any party's expired certificate is a failure."""

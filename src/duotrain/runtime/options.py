@@ -25,11 +25,14 @@ class NodeOptions:
     bind: Address | None = None
     """The address to listen on. None means the address in the consortium file."""
     stop_step: int | None = None
-    """The step after which the orchestrator releases the model. None means the job's last step."""
+    """The step after which the orchestrator releases the model, or at which the helper approves
+    that. None means the job's last step."""
     metrics_address: Address | None = None
     """The address of the metrics and health endpoint. None disables the endpoint."""
     linger_seconds: float = DEFAULT_LINGER_SECONDS
     """How long a node that knows that its run has ended waits for other nodes without progress."""
+    allows_gradient_sharing: bool = False
+    """Whether this silo accepts that other banks receive gradients or intermediate models."""
 
     def create_model(self) -> SplitModel:
         return SplitModel(self.job, len(self.consortium.helper.workers))

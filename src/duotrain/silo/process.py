@@ -21,6 +21,7 @@ from duotrain.net.connection import Connection
 from duotrain.net.endpoint import Endpoint
 from duotrain.protocol import messages
 from duotrain.protocol.failures import describe_failure
+from duotrain.protocol.release_policy import check_gradient_sharing
 from duotrain.ring.prg import Seed
 from duotrain.ring.types import Words
 from duotrain.runtime.disk_space import retry_while_disk_is_full
@@ -40,6 +41,7 @@ from duotrain.silo.executor.messages import (
     SumReady,
 )
 from duotrain.silo.follower import SiloFollower
+from duotrain.silo.table_digest import TableDigestFile
 from duotrain.training.run_layout import RunLayout
 
 
@@ -100,6 +102,7 @@ class Silo:
         self._monitor = monitor
         self._process_count = process_count
         self._model = options.create_model()
+        check_gradient_sharing(self._model, options.allows_gradient_sharing)
         self._data = open_silo_data(settings)
         self._follower = SiloFollower(
             self._model, heads, options.state_directory, options.consortium
@@ -120,6 +123,8 @@ class Silo:
         # The first record pins this key, and with it every input that the job hash omits.
         digests = summary.content_digest, self._follower.state.warm_start_digest
         key = Seed(self._options.identity.storage_key).derive("table", *digests)
+        self._digest_file = TableDigestFile(self._options.state_directory, key.get_fingerprint())
+        is_finished = bool(self._follower.export_hash) and self._digest_file.compare_digest()
 
         async def run_sessions() -> None:
             follower = self._follower
@@ -140,7 +145,7 @@ class Silo:
             return "orchestrator" in roles or not self._follower.export_hash
 
         loops = [run_sessions(), self._run_executors()]
-        if self._follower.export_hash:  # An earlier process stored the final model.
+        if is_finished:  # An earlier process stored the final model, for the same data.
             loops.append(wait_until_idle(is_needed, self._options.linger_seconds))
         try:
             await run_first(self._result, *loops)
@@ -208,6 +213,8 @@ class Silo:
                 release, half = await _receive_release(inbox, index)
                 releases.append(release)
                 halves.append(half)
+            if releases[0].record.kind == "export":
+                self._digest_file.store_digest()
             # Only an export needs disk space, and applying it again changes no state.
             apply_release = functools.partial(follower.apply_release, releases, halves)
             await retry_while_disk_is_full(self._monitor, apply_release)
@@ -278,6 +285,7 @@ class Silo:
             case messages.Waiting(names):
                 self._status.record_names(connection.peer_name, names)
             case messages.Finish(None):
+                self._digest_file.store_digest()
                 connection.send(messages.Finished())
                 self._finish(None)
             case messages.Finish(str(reason)):

@@ -1,0 +1,41 @@
+"""A silo's record of the inputs behind its model file, for a restart without the servers."""
+
+import contextlib
+from pathlib import Path
+
+from duotrain.atomic_file import sync_path
+from duotrain.commit.files import add_checksum, read_checked_file
+from duotrain.errors import DataError
+
+TABLE_DIGEST_FILE_NAME = "table-digest.v1"
+
+
+class TableDigestFile:
+    """Without a valid file, only the servers can confirm that the inputs are unchanged."""
+
+    def __init__(self, state_directory: Path, table_digest: bytes) -> None:
+        self._path = state_directory / TABLE_DIGEST_FILE_NAME
+        self._table_digest = table_digest
+        self._stored_digest = b""
+        with contextlib.suppress(OSError):
+            self._stored_digest = bytes(read_checked_file(self._path))
+
+    def compare_digest(self) -> bool:
+        """Return whether a digest is stored. Raise DataError if it is that of other inputs."""
+        if self._stored_digest and self._stored_digest != self._table_digest:
+            raise DataError(
+                f"the run in {self._path.parent} has finished, and this silo's data differs from "
+                "the data that this run began with; to train on the new data, start a new run "
+                "with empty state directories, or else restore the data files, warm-start file "
+                "and identity"
+            )
+        return bool(self._stored_digest)
+
+    def store_digest(self) -> None:
+        """Call once a server has compared the digest with the run's first record."""
+        if self._stored_digest != self._table_digest:
+            with contextlib.suppress(OSError):
+                self._path.write_bytes(add_checksum(self._table_digest))
+                sync_path(self._path)
+                sync_path(self._path.parent)
+                self._stored_digest = self._table_digest
