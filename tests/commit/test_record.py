@@ -18,7 +18,9 @@ from duotrain.commit.record import (
     compute_seed_hash,
     decode_record,
     derive_mask_seed,
+    derive_release_seed,
     encode_record,
+    find_release_seed,
 )
 from duotrain.errors import HaltError
 
@@ -69,10 +71,10 @@ def test_payload_digest_depends_only_on_the_words_in_row_major_order():
 
 def test_a_wrong_mask_seed_names_its_server():
     record = replace(SETUP, seed_hashes=tuple(compute_seed_hash(key, b"x") for key in KEYS))
-    seeds = [derive_mask_seed(key, b"x") for key in KEYS]
+    seeds = [derive_release_seed(key, b"x") for key in KEYS]
     check_mask_seeds(record, seeds)
     with pytest.raises(HaltError, match="helper"):
-        check_mask_seeds(record, [seeds[0], derive_mask_seed(KEYS[1], b"y")])
+        check_mask_seeds(record, [seeds[0], derive_release_seed(KEYS[1], b"y")])
 
 
 @pytest.mark.parametrize(
@@ -107,3 +109,12 @@ def test_a_payload_that_is_not_retained_never_becomes_retained(kinds, data):
         allowed = retained | set(digests.values())
         retained = set(find_retained_digests(entries, prune_index))
         assert set(digests.values()) <= retained <= allowed
+
+
+def test_only_a_version_1_record_releases_the_seed_of_the_server_state():
+    current_seed, old_seed = derive_release_seed(KEYS[0], b"x"), derive_mask_seed(KEYS[0], b"x")
+    assert current_seed != old_seed
+    for seed in current_seed, old_seed:
+        record = replace(SETUP, attempt=b"x", seed_hashes=(seed.get_fingerprint(), b""))
+        assert find_release_seed(KEYS[0], record, 0) == seed
+        assert find_release_seed(KEYS[1], record, 0) is None

@@ -111,10 +111,12 @@ def test_error_of_the_helpers_second_proposal_is_logged(tmp_path, read_logged_ty
 
     async def run_helper():
         inbox = asyncio.Queue()
-        for attempt_id in (b"1", b"2"):
-            attempt = messages.Attempt(attempt_id, "step", 1, 1, [b""], [0], [], [], [])
+        for attempt_id in (b"1" * 16, b"2" * 16):
+            attempt = messages.Attempt(attempt_id, "setup", 0, 0, [b""], [0], [], [], [])
             inbox.put_nowait(messages.Propose(attempt))
-        await Helper(context, inbox, mock.MagicMock()).run()
+        helper = Helper(context, inbox, mock.MagicMock())
+        helper._find_parent = lambda attempt: ChainHead()
+        await helper.run()
 
     with pytest.raises(KeyError):
         asyncio.run(run_helper())

@@ -38,7 +38,7 @@ class RecordHeader(msgspec.Struct, frozen=True, array_like=True):
         attempt: ID of the attempt that produced the record.
         payload_digests: "released", and also "state" for the kinds "setup" and "step". A step
             may add "gradient", the part of the server state that is not applied yet.
-        seed_hashes: Fingerprint of each server's mask seed, the orchestrator's first.
+        seed_hashes: Fingerprint of each server's release seed, the orchestrator's first.
     """
 
     job_hash: bytes
@@ -101,13 +101,30 @@ def compute_payload_digest(payload: Words) -> bytes:
 
 
 def derive_mask_seed(storage_key: bytes, attempt: bytes) -> Seed:
-    """Return the seed of one server's masks for the payloads of `attempt`."""
+    """Return the seed of one server's masks for "state" and "gradient". No silo receives it."""
     return Seed(storage_key).derive("mask", attempt)
+
+
+def derive_release_seed(storage_key: bytes, attempt: bytes) -> Seed:
+    """Return the seed of one server's mask for "released", which the silos receive."""
+    return Seed(storage_key).derive("release mask", attempt)
 
 
 def compute_seed_hash(storage_key: bytes, attempt: bytes) -> bytes:
     """Return one server's element of `Record.seed_hashes`."""
-    return derive_mask_seed(storage_key, attempt).get_fingerprint()
+    return derive_release_seed(storage_key, attempt).get_fingerprint()
+
+
+def find_release_seed(storage_key: bytes, record: RecordHeader, server_index: int) -> Seed | None:
+    """Return the seed that the record names, or None if it belongs to another storage key.
+
+    In a record of version 1, the mask seed is also the release seed.
+    """
+    for derive_seed in derive_release_seed, derive_mask_seed:
+        seed = derive_seed(storage_key, record.attempt)
+        if seed.get_fingerprint() == record.seed_hashes[server_index]:
+            return seed
+    return None
 
 
 def check_mask_seeds(record: RecordHeader, seeds: Sequence[Seed]) -> None:

@@ -13,7 +13,7 @@ import numpy as np
 
 from duotrain.commit.fingerprints import FingerprintLog
 from duotrain.commit.ledger import Ledger
-from duotrain.commit.record import PayloadName, Record, derive_mask_seed
+from duotrain.commit.record import PayloadName, Record, derive_mask_seed, derive_release_seed
 from duotrain.concurrency import Notifier, discard_futures, run_all
 from duotrain.coordinator.assignment import assign_work
 from duotrain.coordinator.silo_registry import SiloRegistry
@@ -31,7 +31,7 @@ from duotrain.protocol.sharing import (
     get_computing_servers,
     get_half,
 )
-from duotrain.ring.prg import Seed, Stream
+from duotrain.ring.prg import Stream
 from duotrain.ring.types import Words
 from duotrain.runtime.mailbox import Mailboxes
 from duotrain.training.model import SplitModel, Sum
@@ -78,11 +78,10 @@ class CoordinatorAttempt:
     def __init__(self, context: ServerContext, attempt: messages.Attempt) -> None:
         layout = context.silos.layout
         self.attempt = attempt
-        self.next_debts = attempt.debts
-        if attempt.kind == "step":
-            self.next_debts = layout.get_next_debts(attempt.step, attempt.debts, attempt.row_counts)
+        self.next_head = context.silos.rules.get_head_after(attempt)
         self._mask_seed = derive_mask_seed(context.storage_key, attempt.id)
-        context.fingerprints.append_seed(self._mask_seed)
+        self._release_seed = derive_release_seed(context.storage_key, attempt.id)
+        context.fingerprints.append_seed(self._release_seed)
         self._context = context
         self._mailbox = context.mailboxes.open(attempt.id)
         self._dispatcher = TaskDispatcher(
@@ -91,7 +90,7 @@ class CoordinatorAttempt:
         self._is_plaintext = context.model.job.mode == "plaintext"
         self._sum_sizes = context.model.get_sum_sizes(attempt.kind)
         self._digests: dict[PayloadName, bytes] = {}
-        self._seed_hash = self._mask_seed.get_fingerprint()
+        self._seed_hash = self._release_seed.get_fingerprint()
         self._seed_hashes = [self._seed_hash] * 2
         self._start_time = 0.0
         self._has_committed = asyncio.Event()
@@ -102,7 +101,6 @@ class CoordinatorAttempt:
             for name in PAYLOAD_NAMES.get(attempt.kind, ("released",))
         }
         self._parent = context.executions.get(attempt.parent_attempts[0])
-        self._state_seed: Seed
         self._halves: dict[tuple[Sum, int], asyncio.Task[Words]] = {}
         context.executions[attempt.id] = self
         context.silos.allow_feeds()
@@ -138,7 +136,7 @@ class CoordinatorAttempt:
             self._digests,
             self._seed_hashes,
             attempt.row_counts,
-            self.next_debts,
+            self.next_head.debts,
             context.silos.get_roster() if attempt.kind == "setup" else (),
         )
 
@@ -169,7 +167,6 @@ class CoordinatorAttempt:
             root_seed = derive_mask_seed(context.storage_key, record.attempt)
             if payload_name in record.payload_digests:
                 public = await context.ledger.read_payload(record, payload_name)
-        self._state_seed = derive_payload_seed(root_seed, "state")
         if public is None:
             return None
         mask = Stream(derive_payload_seed(root_seed, payload_name)).draw_words(public.shape)
@@ -181,7 +178,8 @@ class CoordinatorAttempt:
         if not state.size:
             return state
         row_workers = self._work.row_workers
-        seed = derive_weight_seed(self._state_seed, self.attempt.id).key if row_workers else b""
+        silo_key = self._context.silos.silo_key
+        seed = derive_weight_seed(silo_key, self.attempt.id).key if row_workers else b""
         self._dispatcher.send_operands("update", state, 0, seed)
         self._dispatcher.send_operands("update", await load_gradient(), len(state), seed)
         if self._parent is not None:  # Its commit is more urgent, and no row comes before it.
@@ -237,7 +235,8 @@ class CoordinatorAttempt:
         return result
 
     def _draw_storage_mask(self, name: PayloadName, size: int) -> Words:
-        return Stream(derive_payload_seed(self._mask_seed, name)).draw_words(size)
+        root_seed = self._release_seed if name == "released" else self._mask_seed
+        return Stream(derive_payload_seed(root_seed, name)).draw_words(size)
 
     async def _collect_half(self, name: Sum, index: int) -> Words:
         ring = self._context.model.get_ring(self.attempt.kind, name)
@@ -249,7 +248,7 @@ class CoordinatorAttempt:
             missing_workers.remove(worker_index)
             total += ring.unpack(partial_sum, total.shape)
         self._mark_time(f"{name.name.lower()}_sum")
-        return total
+        return ring.extend_sign(total)  # Carries above the ring depend on the workers' subtotals.
 
     async def _open(self, name: OpeningName, part_index: int, words: Words) -> Words:
         """Add the other server's words in place."""

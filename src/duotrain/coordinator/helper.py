@@ -1,11 +1,9 @@
-"""The helper's side of a session: it accepts proposals and runs them when told to begin."""
+"""The helper's side of a session: it checks proposals and runs them when told to begin."""
 
 import asyncio
 import dataclasses
 import secrets
 from typing import Any
-
-import msgspec
 
 from duotrain.commit.errors import SessionError
 from duotrain.concurrency import discard_futures, run_first
@@ -13,14 +11,26 @@ from duotrain.coordinator.attempt import CoordinatorAttempt, ServerContext
 from duotrain.coordinator.record_stream import SiloLink
 from duotrain.monitoring.wait_report import WaitForwarder
 from duotrain.protocol import messages
+from duotrain.protocol.attempts import (
+    approve_attempt,
+    check_succession,
+    get_chain_head,
+    refuse_attempt,
+)
+from duotrain.protocol.failures import ProtocolViolation
 from duotrain.protocol.messages import NONCE_BYTES
 from duotrain.runtime.links import SILENCE_TICK_SECONDS, ExclusiveLink
+from duotrain.training.schedule import ChainHead, get_next_kind
+
+MAX_OPEN_PROPOSAL_COUNT = 8
 
 
 @dataclasses.dataclass
 class Proposal:
     attempt: messages.Attempt
+    parent: ChainHead
     head_hash: asyncio.Future[bytes]
+    execution: CoordinatorAttempt | None = None
     task: asyncio.Task[None] = dataclasses.field(init=False)
 
 
@@ -76,16 +86,54 @@ class Helper:
         while True:
             match await self._inbox.get():
                 case messages.Propose(attempt):
-                    proposal = Proposal(attempt, asyncio.get_running_loop().create_future())
-                    proposal.task = asyncio.create_task(self._run_proposal(proposal))
-                    proposal.task.add_done_callback(self._check_task)
-                    self._proposals[attempt.id] = proposal
+                    self._open_proposal(attempt)
                 case messages.Waiting(names):
                     self._awaited_by_orchestrator = names
                 case messages.Begin(attempt_id, head_hash):
-                    self._proposals[attempt_id[:NONCE_BYTES]].head_hash.set_result(head_hash)
-                case messages.Close(attempt_id) if attempt_id[:NONCE_BYTES] in self._proposals:
-                    self._proposals.pop(attempt_id[:NONCE_BYTES]).task.cancel()
+                    self._begin_attempt(attempt_id, head_hash)
+                case messages.Close(proposal_id):
+                    self._close_proposals(proposal_id)
+                case message:
+                    raise ProtocolViolation(f"the helper expects no {type(message).__name__}")
+
+    def _open_proposal(self, attempt: messages.Attempt) -> None:
+        """The open proposals form one chain, so no record has two of them at a time."""
+        if len(attempt.id) != NONCE_BYTES or attempt.id in self._proposals:
+            refuse_attempt(attempt, "its nonce is not fresh")
+        if len(self._proposals) >= MAX_OPEN_PROPOSAL_COUNT:
+            refuse_attempt(attempt, f"{len(self._proposals)} other attempts are open")
+        parent = self._find_parent(attempt)
+        check_succession(attempt, parent)
+        proposal = Proposal(attempt, parent, asyncio.get_running_loop().create_future())
+        proposal.task = asyncio.create_task(self._run_proposal(proposal))
+        proposal.task.add_done_callback(self._check_task)
+        self._proposals[attempt.id] = proposal
+
+    def _find_parent(self, attempt: messages.Attempt) -> ChainHead:
+        for proposal in reversed(self._proposals.values()):
+            if proposal.execution is None:
+                refuse_attempt(attempt, "the attempt before it has not been accepted")
+            return proposal.execution.next_head
+        ledger = self._context.ledger
+        head = get_chain_head(ledger.head)
+        if head.kind == "checkpoint":  # The orchestrator may not know yet that it has committed.
+            step_id = ledger.get_record(head.record_index - 1).attempt
+            return head._replace(attempt_ids=[step_id, *head.attempt_ids])
+        return head
+
+    def _begin_attempt(self, attempt_id: bytes, head_hash: bytes) -> None:
+        proposal = self._proposals.get(attempt_id[:NONCE_BYTES])
+        execution = proposal and proposal.execution
+        if not proposal or not execution or execution.attempt.id != attempt_id:
+            raise ProtocolViolation("the orchestrator began an attempt that is not open")
+        if proposal.head_hash.done() or proposal.attempt.index != self._context.ledger.record_count:
+            refuse_attempt(proposal.attempt, "the orchestrator began it out of order")
+        proposal.head_hash.set_result(head_hash)
+
+    def _close_proposals(self, proposal_id: bytes) -> None:
+        """Close the proposal, if it is open, and all that depend on it."""
+        while proposal_id in self._proposals:
+            self._proposals.popitem()[1].task.cancel()
 
     def _check_task(self, task: asyncio.Task[None]) -> None:
         if self._error.done():
@@ -95,21 +143,35 @@ class Helper:
 
     async def _run_proposal(self, proposal: Proposal) -> None:
         context, attempt = self._context, proposal.attempt
-        await context.changes.wait_until(
-            lambda: not self._get_missing_names() and self._is_allowed(attempt)
-        )
+        silos = context.silos
+        await context.changes.wait_until(lambda: not self._get_missing_names())
+        self._check_kind(attempt, proposal.parent)
+        silos.rules.check_plan(attempt, silos.validation_counts)
+        await context.changes.wait_until(lambda: self._is_allowed(attempt))
         nonce = secrets.token_bytes(NONCE_BYTES)
-        execution = CoordinatorAttempt(
-            context, msgspec.structs.replace(attempt, id=attempt.id + nonce)
-        )
+        accepted = silos.rules.bind_proposal(attempt, nonce)
+        proposal.execution = execution = CoordinatorAttempt(context, accepted)
         try:
-            context.peer.send(messages.Accept(attempt.id, nonce))
+            approval = approve_attempt(silos.silo_key, accepted.id)
+            context.peer.send(messages.Accept(attempt.id, nonce, approval))
             if await proposal.head_hash != context.ledger.head_hash:
                 raise SessionError("The orchestrator began an attempt on another head record.")
             await execution.commit_record(await execution.compute_record())
         finally:
             execution.close()
         self._proposals.pop(attempt.id, None)
+
+    def _check_kind(self, attempt: messages.Attempt, parent: ChainHead) -> None:
+        """The kind must be the next one of a run that continues, or of one that stops here."""
+        job, has_validation_rows = (
+            self._context.model.job,
+            any(self._context.silos.validation_counts),
+        )
+        if attempt.kind not in (
+            get_next_kind(job, parent, stop_step, has_validation_rows)
+            for stop_step in (job.training.steps, parent.step)
+        ):
+            refuse_attempt(attempt, f"the job has no such record after a {parent.kind} record")
 
     def _is_allowed(self, attempt: messages.Attempt) -> bool:
         """The helper withholds its share of a model that the job does not release at this step."""

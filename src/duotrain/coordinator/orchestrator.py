@@ -10,8 +10,6 @@ import secrets
 from collections import Counter
 from typing import Any, cast
 
-import msgspec
-
 from duotrain.commit.record import Record
 from duotrain.concurrency import discard_futures, run_all, run_first
 from duotrain.coordinator.attempt import CoordinatorAttempt, ServerContext
@@ -20,6 +18,7 @@ from duotrain.coordinator.record_stream import SiloLink
 from duotrain.errors import ConfigError, DuotrainError, RangeError
 from duotrain.monitoring.wait_report import WaitFilter, WaitForwarder
 from duotrain.protocol import messages
+from duotrain.protocol.attempts import get_chain_head
 from duotrain.protocol.failures import UNEXPECTED_PREFIX, RunHalted
 from duotrain.runtime.links import ExclusiveLink, TrafficMeter
 from duotrain.runtime.options import NodeOptions
@@ -50,7 +49,7 @@ class OpenAttempt:
         self.plan: Plan | None = None
         self.execution: CoordinatorAttempt | None = None
         self.opening: asyncio.Task[CoordinatorAttempt]
-        self.helper_nonce: asyncio.Future[bytes] = loop.create_future()
+        self.acceptance: asyncio.Future[messages.Accept] = loop.create_future()
         self.failure: asyncio.Future[messages.Failure] = loop.create_future()
         self.unfinished_links: set[SiloLink] = set()
         self.all_finished = asyncio.Event()
@@ -105,7 +104,7 @@ class Orchestrator:
         context, failure_count = self._context, 0
         await context.changes.wait_until(lambda: not context.silos.get_unseen_names())
         await self._wait_for_subscriptions()
-        position = _get_position(context.ledger.head)
+        position = get_chain_head(context.ledger.head)
         if position.step > self._stop_step:
             raise ConfigError(
                 f"--steps is {self._stop_step}, but the run has committed {position.step} steps; "
@@ -115,7 +114,7 @@ class Orchestrator:
             if not self._attempts:
                 self._open_attempt(kind, position)
             try:
-                position = _get_position(await self._run_attempt(self._attempts[0]))
+                position = get_chain_head(await self._run_attempt(self._attempts[0]))
                 failure_count = 0
             except AttemptFailedError as error:
                 context.monitor.record_event("abort", step=position.step + 1, reason=str(error))
@@ -200,10 +199,12 @@ class Orchestrator:
             choose_dealers(context.silos.layout.routes, row_counts, task_count),
         )
         context.peer.send(messages.Propose(proposal))
-        accepted = msgspec.structs.replace(proposal, id=proposal.id + await attempt.helper_nonce)
+        acceptance = await attempt.acceptance
+        accepted = context.silos.rules.bind_proposal(proposal, acceptance.nonce)
+        announcement = messages.Announce(accepted, acceptance.nonce, acceptance.approval)
         attempt.execution = CoordinatorAttempt(context, accepted)
         for link in plan.links:
-            link.connection.send(messages.Announce(accepted))
+            link.connection.send(announcement)
         self._open_successor()
         return attempt.execution
 
@@ -212,14 +213,9 @@ class Orchestrator:
         execution = self._attempts[-1].execution
         if execution is None or sum(item.kind != "checkpoint" for item in self._attempts) >= 2:
             return
-        spec = execution.attempt
-        if spec.kind in ("step", "checkpoint"):
-            attempt_ids = [spec.id] if spec.kind == "step" else [*spec.parent_attempts, spec.id]
-            position = ChainHead(
-                spec.index, spec.kind, spec.step, attempt_ids, execution.next_debts
-            )
-            if next_kind := self._get_next_kind(position):
-                self._open_attempt(next_kind, position)
+        head = execution.next_head
+        if head.kind in ("step", "checkpoint") and (next_kind := self._get_next_kind(head)):
+            self._open_attempt(next_kind, head)
 
     async def _run_attempt(self, attempt: OpenAttempt) -> Record:
         outcome = await run_first(attempt.failure, self._compute_record(attempt))
@@ -304,9 +300,9 @@ class Orchestrator:
     async def _follow_helper(self) -> None:
         while True:
             match message := await self._inbox.get():
-                case messages.Accept(proposal_id, nonce):
+                case messages.Accept(proposal_id):
                     for attempt in self._find_attempts(proposal_id):
-                        attempt.helper_nonce.set_result(nonce)
+                        attempt.acceptance.set_result(message)
                 case messages.Waiting(names):
                     self._missing_at_helper = names
                 case messages.Failure():
@@ -370,9 +366,3 @@ class Orchestrator:
             sum(workers.round_counts),
         )
         workers.bytes_by_link.clear()
-
-
-def _get_position(record: Record | None) -> ChainHead:
-    if record is None:
-        return ChainHead()
-    return ChainHead(record.index, record.kind, record.step, [record.attempt], record.debts)

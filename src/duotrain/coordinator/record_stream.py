@@ -6,10 +6,11 @@ from weakref import WeakValueDictionary
 
 from duotrain.commit.errors import PrunedPayloadError
 from duotrain.commit.ledger import Ledger
-from duotrain.commit.record import derive_mask_seed
+from duotrain.commit.record import find_release_seed
 from duotrain.net.connection import Connection
 from duotrain.protocol import messages
-from duotrain.protocol.sharing import derive_payload_seed, get_half
+from duotrain.protocol.failures import ProtocolViolation
+from duotrain.protocol.sharing import get_half
 from duotrain.ring.types import Words
 
 WINDOW_RECORD_COUNT = 8
@@ -45,14 +46,12 @@ class ReleaseSource:
         return self._cache[index]
 
     async def _prepare_release(self, index: int) -> PreparedRelease:
-        record = state_record = self.ledger.get_record(index)
-        while "state" not in state_record.payload_digests:
-            state_record = self.ledger.get_record(state_record.index - 1)
-        mask_seed = derive_mask_seed(self._storage_key, record.attempt)
-        state_root = derive_mask_seed(self._storage_key, state_record.attempt)
-        state_seed = derive_payload_seed(state_root, "state")
+        record = self.ledger.get_record(index)
+        seed = find_release_seed(self._storage_key, record, self._server_index)
+        if seed is None:
+            raise ProtocolViolation(f"record {index} does not name this server's release seed")
         half = self.get_half(await self.ledger.read_payload(record, "released"))
-        return PreparedRelease(messages.Release(record, mask_seed.key, state_seed.key), half)
+        return PreparedRelease(messages.Release(record, seed.key), half)
 
 
 class SiloLink:

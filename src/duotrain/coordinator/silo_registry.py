@@ -14,6 +14,8 @@ from duotrain.coordinator.standby_delay import delay_standby
 from duotrain.errors import HaltError
 from duotrain.net.connection import Connection
 from duotrain.protocol import messages
+from duotrain.protocol.attempts import AttemptRules
+from duotrain.protocol.sharing import derive_silo_key
 from duotrain.ring.types import Words
 from duotrain.runtime.links import refuse_message
 from duotrain.runtime.options import NodeOptions
@@ -29,6 +31,8 @@ class SiloRegistry:
     def __init__(self, options: NodeOptions, source: ReleaseSource, changes: Notifier) -> None:
         self.names = names = [silo.name for silo in options.consortium.silos]
         self.layout: RunLayout
+        self.rules: AttemptRules
+        self.silo_key = derive_silo_key(options.identity.storage_key, options.job, names)
         self.validation_counts: list[int] = []
         self._options = options
         self.links: list[list[SiloLink]] = [[] for _ in names]
@@ -135,6 +139,7 @@ class SiloRegistry:
             self._table_sizes = sizes = [hello.row_count for hello in hellos]
             worker_count = len(self._options.consortium.helper.workers)
             self.layout = RunLayout(self._options.job, sizes, worker_count)
+            self.rules = AttemptRules(self._options.create_model(), self.layout)
             file_counts = [hello.validation_row_count for hello in hellos]
             held_out_counts = self.layout.stream.get_validation_counts()
             self.validation_counts = np.add(held_out_counts, file_counts).tolist()
@@ -142,6 +147,11 @@ class SiloRegistry:
             self._is_complete.set()
             self._may_welcome.set()
         self._changes.notify()
+
+    def _is_checkpoint(self, index: int) -> bool:
+        """A silo takes the index from the orchestrator. Index 0 stands for no checkpoint."""
+        is_stored = 0 < index < self._ledger.record_count
+        return not index or (is_stored and self._ledger.get_record(index).kind == "checkpoint")
 
     async def _serve_link(self, link: SiloLink) -> None:
         connection = link.connection
@@ -166,10 +176,14 @@ class SiloRegistry:
         checkpoint = self._ledger.get_latest("checkpoint")
         checkpoint_index = checkpoint.index if checkpoint else 0
         worker_count = len(self._options.consortium.helper.workers)
-        connection.send(messages.SessionConfig(self._table_sizes, worker_count, checkpoint_index))
+        settings = self._table_sizes, worker_count, checkpoint_index, self.silo_key.key
+        connection.send(messages.SessionConfig(*settings))
         subscription, _ = await connection.receive()
         if not isinstance(subscription, messages.Subscribe):
             refuse_message(connection, subscription)
+            return
+        if not self._is_checkpoint(subscription.checkpoint_index):
+            connection.refuse(f"record {subscription.checkpoint_index} is not a checkpoint")
             return
         link.applied = subscription.applied
         link.is_subscribed = True

@@ -14,6 +14,16 @@ class RunHalted(HaltError):
     """A halt that concerns the whole run, so every connected party is told and stops."""
 
 
+class ProtocolViolation(RunHalted):
+    """A party sent a message that contradicts the job, the chain or another party."""
+
+    def __init__(self, cause: str) -> None:
+        super().__init__(
+            f"{cause}; check that every party runs the same duotrain release, and have the "
+            "orchestrator's operator explain it before you restart"
+        )
+
+
 def describe_failure(attempt_id: bytes, error: BaseException) -> Failure:
     """A range error is final, and its text names only a layer. Other texts may hold a value.
 

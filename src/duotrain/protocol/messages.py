@@ -15,7 +15,7 @@ from duotrain.training.model import Sum
 from duotrain.training.schedule import Kind
 
 NONCE_BYTES = 16
-"""An attempt ID is the orchestrator's nonce followed by the helper's."""
+"""An attempt ID starts with the orchestrator's nonce. attempts.py derives the rest."""
 
 OpeningName = Literal["released", "state", "gradient", "verdict"]
 
@@ -115,9 +115,14 @@ class Pong(_Message, frozen=True):
 
 
 class Announce(_Message, frozen=True):
-    """Orchestrator to the participating silos, often while the parent attempt still runs."""
+    """Orchestrator to the participating silos, often while the parent attempt still runs.
+
+    helper_nonce and approval are those of the helper's Accept.
+    """
 
     attempt: Attempt
+    helper_nonce: bytes
+    approval: bytes
 
 
 class Close(_Message, frozen=True):
@@ -163,10 +168,11 @@ class Propose(_Message, frozen=True):
 
 
 class Accept(_Message, frozen=True):
-    """Helper to orchestrator: its own nonce for the proposal."""
+    """Helper to orchestrator: its own nonce for the proposal, and its approval for the silos."""
 
     proposal_id: bytes
     nonce: bytes
+    approval: bytes
 
 
 class Begin(_Message, frozen=True):
@@ -303,11 +309,15 @@ class Contribution(_Message, frozen=True):
 
 
 class SessionConfig(_Message, frozen=True):
-    """Coordinator to silo, once every silo has connected or the run has ended."""
+    """Coordinator to silo, once every silo has connected or the run has ended.
+
+    silo_key is the key that this server shares with all silos; see `derive_silo_key`.
+    """
 
     table_sizes: list[int]
     worker_count: int
     checkpoint_index: int
+    silo_key: bytes
 
 
 class Applied(_Message, frozen=True):
@@ -334,12 +344,10 @@ class ReleasedHalf(_Message, frozen=True):
 
 
 class Release(_Message, frozen=True):
-    """Coordinator to silo, after the commit: the seed that unmasks the record's silo sum, and the
-    seed of the mask on the server weights that are current at this record."""
+    """Coordinator to silo, after the commit: the seed that unmasks the released payload."""
 
     record: Record
     mask_seed: bytes
-    state_seed: bytes
 
 
 class Done(_Message, frozen=True):

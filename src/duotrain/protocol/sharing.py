@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from duotrain.commit.record import PayloadName
 from duotrain.config.job import Job
+from duotrain.config.job_file import get_job_hash
 from duotrain.mpc.engine import Shape
 from duotrain.net.connection import Connection
 from duotrain.protocol.messages import Attempt, Contribution
@@ -77,9 +78,14 @@ def derive_payload_seed(mask_seed: Seed, name: PayloadName) -> Seed:
     return mask_seed.derive("payload", name)
 
 
-def derive_weight_seed(state_seed: Seed, attempt_id: bytes) -> Seed:
+def derive_silo_key(storage_key: bytes, job: Job, silo_names: Sequence[str]) -> Seed:
+    """Return the key that a server shares with all silos of a run. It masks nothing stored."""
+    return Seed(storage_key).derive("silo key", get_job_hash(job), *silo_names)
+
+
+def derive_weight_seed(silo_key: Seed, attempt_id: bytes) -> Seed:
     """Return a server's seed for the mask of an attempt's row weights. The silos derive it too."""
-    return state_seed.derive("row weights", attempt_id)
+    return silo_key.derive("row weights", attempt_id)
 
 
 def draw_mask_sum(job: Job, payload_seeds: Sequence[Seed], size: int) -> Words:

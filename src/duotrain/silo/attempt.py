@@ -7,10 +7,15 @@ from blake3 import blake3
 
 from duotrain.commit.fingerprints import FingerprintLog
 from duotrain.concurrency import Notifier
-from duotrain.errors import HaltError
 from duotrain.net.connection import Connection
 from duotrain.protocol import messages
-from duotrain.protocol.sharing import TermSharing, list_contributions
+from duotrain.protocol.attempts import (
+    AttemptRules,
+    check_succession,
+    get_chain_head,
+    refuse_attempt,
+)
+from duotrain.protocol.sharing import TermSharing, derive_weight_seed, list_contributions
 from duotrain.ring.prg import Seed
 from duotrain.ring.types import Words
 from duotrain.runtime.mailbox import Mailbox
@@ -27,6 +32,8 @@ class SiloContext(NamedTuple):
     silo_index: int
     model: SplitModel
     layout: RunLayout
+    rules: AttemptRules
+    silo_keys: list[Seed]
     data: SiloData
     moments: Words
     follower: SiloFollower
@@ -46,7 +53,7 @@ class SiloAttempt:
 
     async def run(self, orchestrator: Connection) -> None:
         context, attempt = self._context, self.attempt
-        self._prepare_executors()
+        self._prepare_executors(self._select_rows())
         connections = await context.executors.first.get_connections(0)
         seed = context.fingerprints.generate_seed().derive(attempt.id)
         job, silo_index = context.model.job, context.silo_index
@@ -60,7 +67,8 @@ class SiloAttempt:
         self._check_parent()
         if self._row_executors:
             context.executors.memory.weights[:] = context.follower.state.encode_weights()
-            context.executors.broadcast(Start(attempt.id, context.follower.state_seeds))
+            seeds = [derive_weight_seed(key, attempt.id).key for key in context.silo_keys]
+            context.executors.broadcast(Start(attempt.id, seeds))
         self.has_started = True
         context.changes.notify()
         for name in Sum:
@@ -77,17 +85,22 @@ class SiloAttempt:
         """Return local row indexes, after checking the orchestrator's plan against the job."""
         context, attempt = self._context, self.attempt
         layout, silo_index = context.layout, context.silo_index
+        if silo_index not in attempt.participants:
+            refuse_attempt(attempt, "this silo is not among its participants")
+        context.rules.check_plan(attempt, attempt.row_counts)  # Only the helper knows all counts.
         if attempt.kind == "step":
-            layout.check_counts(attempt.step, attempt.debts, attempt.row_counts)
             debt, count = attempt.debts[silo_index] if attempt.debts else 0, attempt.row_counts
             indexes = layout.stream.get_rows(attempt.step, silo_index, debt, count[silo_index])
             return indexes - int(layout.stream.offsets[silo_index])
         if attempt.kind == "validation":
-            return context.data.get_validation_indexes(layout.stream, silo_index)
+            indexes = context.data.get_validation_indexes(layout.stream, silo_index)
+            if attempt.row_counts[silo_index] != len(indexes):
+                refuse_attempt(attempt, f"this silo has {len(indexes)} validation rows")
+            return indexes
         return np.empty(0, np.int64)
 
-    def _prepare_executors(self) -> None:
-        attempt, executors, indexes = self.attempt, self._context.executors, self._select_rows()
+    def _prepare_executors(self, indexes: Words) -> None:
+        attempt, executors = self.attempt, self._context.executors
         commands = [
             Prepare(attempt.id, attempt.kind, attempt.step, {}, {}) for _ in executors.executors
         ]
@@ -107,16 +120,13 @@ class SiloAttempt:
                 executor.send_command(command)
 
     def _check_parent(self) -> None:
-        attempt, parent = self.attempt, self._context.follower.record
-        parent_id, *expected = (
-            (b"", 0, []) if parent is None else (parent.attempt, parent.step, [*parent.debts])
-        )
-        actual = [attempt.step - (attempt.kind == "step"), attempt.debts]
-        if parent_id not in attempt.parent_attempts or actual != expected:
-            raise HaltError(
-                f"the orchestrator's attempt at record {attempt.index} does not follow the record "
-                "before it; check the servers' state directories with `duotrain audit`"
+        """The newest applied record is the attempt's parent, or the step before that checkpoint."""
+        attempt, head = self.attempt, get_chain_head(self._context.follower.record)
+        if len(attempt.parent_attempts) == 2 and head.attempt_ids[0] in attempt.parent_attempts:
+            head = head._replace(
+                record_index=attempt.index - 1, attempt_ids=attempt.parent_attempts
             )
+        check_succession(attempt, head)
 
     def _get_term(self, name: Sum) -> Words:
         context, kind = self._context, self.attempt.kind
@@ -134,10 +144,11 @@ class SiloAttempt:
         return total
 
     def _compute_state_digest(self) -> bytes:
-        """Equal at all silos that hold the same weights. The key needs both servers' seeds."""
+        """Equal at all silos that hold the same weights. The key needs both servers' keys."""
         follower = self._context.follower
         if not self._row_executors:
             return b""
-        key = Seed(follower.state_seeds[0]).derive("state digest", follower.state_seeds[1]).key
+        first_key, second_key = self._context.silo_keys
+        key = first_key.derive("state digest", second_key.key, self.attempt.id).key
         digest = blake3(follower.state.warm_start_digest, key=key)
         return digest.update(self._context.executors.memory.weights.view(np.uint8).data).digest()

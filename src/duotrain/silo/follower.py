@@ -20,6 +20,7 @@ from duotrain.errors import HaltError
 from duotrain.model_file import MODEL_FILE_NAME, RESULT_FILE_NAME
 from duotrain.nn.metrics import compute_metrics, get_curve
 from duotrain.protocol import messages
+from duotrain.protocol.failures import ProtocolViolation
 from duotrain.protocol.sharing import derive_payload_seed, draw_mask_sum
 from duotrain.ring.prg import Seed
 from duotrain.ring.types import WORD_BYTES, Words
@@ -38,7 +39,6 @@ class SiloFollower:
         self.state = SiloState(model)
         self.heads = heads
         self.record: Record | None = None
-        self.state_seeds: list[bytes] = []
         self.own_summary: tuple[bytes, Words] | None = None
         """The attempt ID and this silo's term of the newest validation that it took part in."""
         self._job = model.job
@@ -81,9 +81,15 @@ class SiloFollower:
             )
         seeds = [Seed(release.mask_seed) for release in releases]
         check_mask_seeds(record, seeds)
+        released = np.concatenate(halves)
+        is_computed = record.kind == "checkpoint" and record.index == self.index + 1
+        if (
+            not is_computed
+            and compute_payload_digest(released) != record.payload_digests["released"]
+        ):
+            raise ProtocolViolation(f"the released payload does not match record {record.index}")
         self.heads.accept_record(record)
         payload_seeds = [derive_payload_seed(seed, "released") for seed in seeds]
-        released = np.concatenate(halves)
         released -= draw_mask_sum(self._job, payload_seeds, len(released))
         match record.kind:
             case "setup":
@@ -92,7 +98,7 @@ class SiloFollower:
             case "step":
                 self._save_snapshot_if_due()
                 self.state.apply_step(released, record.step)
-            case "checkpoint" if record.index == self.index + 1:
+            case "checkpoint" if is_computed:
                 self._verify_checkpoint(record, payload_seeds)
             case "checkpoint":
                 self.state.load_checkpoint(released)
@@ -102,7 +108,6 @@ class SiloFollower:
             case "export":
                 self._apply_export(record, released)
         self.record = record
-        self.state_seeds = [release.state_seed for release in releases]
 
     def _save_snapshot_if_due(self) -> None:
         if self.record is not None and self.record.kind == "step" and self._snapshots.is_due():

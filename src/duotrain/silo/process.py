@@ -7,6 +7,7 @@ either coordinator's connection ends, it drops its attempts and reconnects to bo
 import asyncio
 import contextlib
 import functools
+from collections import deque
 from pathlib import Path
 from typing import Any
 
@@ -20,13 +21,14 @@ from duotrain.monitoring.wait_report import SiloStatus
 from duotrain.net.connection import Connection
 from duotrain.net.endpoint import Endpoint
 from duotrain.protocol import messages
-from duotrain.protocol.failures import describe_failure
+from duotrain.protocol.attempts import AttemptRules, refuse_attempt
+from duotrain.protocol.failures import ProtocolViolation, describe_failure
 from duotrain.protocol.release_policy import check_gradient_sharing
-from duotrain.ring.prg import Seed
+from duotrain.ring.prg import SEED_BYTES, Seed
 from duotrain.ring.types import Words
 from duotrain.runtime.disk_space import retry_while_disk_is_full
 from duotrain.runtime.links import open_endpoint, refuse_message
-from duotrain.runtime.mailbox import Mailbox
+from duotrain.runtime.mailbox import MAX_REMEMBERED_ATTEMPTS, Mailbox
 from duotrain.runtime.options import NodeOptions
 from duotrain.runtime.run_end import wait_until_idle
 from duotrain.silo.attempt import SiloAttempt, SiloContext
@@ -111,6 +113,7 @@ class Silo:
         self._status = SiloStatus(monitor, [server.name for server in options.consortium.servers])
         self._context: SiloContext | None = None
         self._has_open_tables = False
+        self._announced_ids: deque[bytes] = deque(maxlen=MAX_REMEMBERED_ATTEMPTS)
         self._connections: list[Connection] = []
         self._helper_probe: ConnectionProbe
         self._attempts: dict[bytes, tuple[SiloAttempt, asyncio.Task[None]]] = {}
@@ -119,7 +122,7 @@ class Silo:
     async def run(self, replica_index: int) -> None:
         self._monitor.set_state("preparing")
         summary = await run_in_daemon_thread(self._data.scan_files)
-        self._moments = summary.moments
+        self._moments, self._row_count = summary.moments, summary.row_count
         # The first record pins this key, and with it every input that the job hash omits.
         digests = summary.content_digest, self._follower.state.warm_start_digest
         key = Seed(self._options.identity.storage_key).derive("table", *digests)
@@ -199,13 +202,13 @@ class Silo:
 
     async def _follow_log(self, inbox: Mailbox) -> None:
         follower = self._follower
-        welcome, _ = await inbox.get(0)
-        self._check_welcome(welcome)
-        self._check_welcome((await inbox.get(1))[0])
+        configs = [(await inbox.get(index))[0] for index in range(2)]
+        self._check_configs(configs)
         if self._context is None:
-            self._context = self._create_context(welcome.table_sizes)
+            self._context = self._create_context(configs[0].table_sizes)
             self._changes.notify()
-        self._broadcast(messages.Subscribe(follower.get_report(), welcome.checkpoint_index))
+        self._context.silo_keys[:] = (Seed(config.silo_key) for config in configs)
+        self._broadcast(messages.Subscribe(follower.get_report(), configs[0].checkpoint_index))
         self._status.record_subscription()
         while True:
             releases, halves = [], []
@@ -225,17 +228,28 @@ class Silo:
                     self._close_attempt(attempt_id)
             self._changes.notify()
 
-    def _check_welcome(self, welcome: messages.SessionConfig) -> None:
+    def _check_configs(self, configs: list[messages.SessionConfig]) -> None:
         """Routes and row indexes follow from these values, so all parties must agree on them."""
+        for config in configs:
+            self._check_config(config)
+        table_sizes, own_index = configs[0].table_sizes, self._settings.silo_index
+        if table_sizes != configs[1].table_sizes or table_sizes[own_index] != self._row_count:
+            raise ProtocolViolation(
+                "the servers' table_sizes differ from each other or this silo's"
+            )
+
+    def _check_config(self, config: messages.SessionConfig) -> None:
+        if len(config.silo_key) != SEED_BYTES:
+            raise ProtocolViolation(f"a server's silo_key does not have {SEED_BYTES} bytes")
         consortium = self._options.consortium
         own_counts = len(consortium.silos), len(consortium.helper.workers)
-        if own_counts != (len(welcome.table_sizes), welcome.worker_count):
+        if own_counts != (len(config.table_sizes), config.worker_count):
             raise ConfigError(
                 f"the consortium file lists {own_counts[0]} silos and {own_counts[1]} workers per "
-                f"server, but a server's lists {len(welcome.table_sizes)} and "
-                f"{welcome.worker_count}; restart this silo with the current file"
+                f"server, but a server's lists {len(config.table_sizes)} and "
+                f"{config.worker_count}; restart this silo with the current file"
             )
-        if self._context is not None and self._context.layout.table_sizes != welcome.table_sizes:
+        if self._context is not None and self._context.layout.table_sizes != config.table_sizes:
             raise ConfigError(
                 "another silo's row count has changed since this silo connected; restart this silo"
             )
@@ -256,6 +270,8 @@ class Silo:
             silo_index,
             self._model,
             layout,
+            AttemptRules(self._model, layout),
+            [],
             self._data,
             self._moments,
             self._follower,
@@ -273,6 +289,10 @@ class Silo:
             case messages.Announce(spec) if (
                 self._context and connection.peer_role == "orchestrator"
             ):
+                self._context.rules.check_announcement(message, self._context.silo_keys[1])
+                if spec.id in self._announced_ids:
+                    refuse_attempt(spec, "it has been announced before")
+                self._announced_ids.append(spec.id)
                 attempt = SiloAttempt(self._context, spec)
                 task = asyncio.create_task(self._run_attempt(attempt, connection))
                 self._attempts[spec.id] = attempt, task

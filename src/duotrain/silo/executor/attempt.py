@@ -20,7 +20,7 @@ from duotrain.mpc.tensors import DealerMasked, Secret, Shared
 from duotrain.net.connection import Connection
 from duotrain.protocol import messages
 from duotrain.protocol.messages import TaskId
-from duotrain.protocol.sharing import derive_weight_seed, draw_mask_sum
+from duotrain.protocol.sharing import draw_mask_sum
 from duotrain.ring.prg import Seed, Stream
 from duotrain.ring.types import Words
 from duotrain.ring.wire import FULL_RING, Ring
@@ -75,8 +75,8 @@ class ExecutorAttempt:
         chunk_count = sum(len(split_chunks(len(rows))) for rows in self._row_indexes.values())
         self._missing_chunk_counts = dict.fromkeys(Sum, chunk_count)
 
-    def start(self, state_seeds: Sequence[bytes]) -> None:
-        self._weight_seeds = [derive_weight_seed(Seed(key), self.id) for key in state_seeds]
+    def start(self, weight_seeds: Sequence[bytes]) -> None:
+        self._weight_seeds = [Seed(key) for key in weight_seeds]
         for term in self._terms.values():
             term.fill(0)
         self._has_started.set()

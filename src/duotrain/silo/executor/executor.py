@@ -97,8 +97,8 @@ class Executor:
             case Prepare(attempt_id):
                 attempt = ExecutorAttempt(self._context, command)
                 self._attempts[attempt_id] = attempt, asyncio.create_task(self._run(attempt))
-            case Start(attempt_id, state_seeds) if attempt_id in self._attempts:
-                self._attempts[attempt_id][0].start(state_seeds)
+            case Start(attempt_id, weight_seeds) if attempt_id in self._attempts:
+                self._attempts[attempt_id][0].start(weight_seeds)
             case messages.Close(attempt_id):
                 self._close_attempt(attempt_id)
 

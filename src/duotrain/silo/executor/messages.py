@@ -51,7 +51,7 @@ class Start(msgspec.Struct, frozen=True, tag=True):
     """The shared memory holds the attempt's weights."""
 
     attempt_id: bytes
-    state_seeds: list[bytes]
+    weight_seeds: list[bytes]
 
 
 class SumReady(msgspec.Struct, frozen=True, tag=True):

@@ -1,0 +1,106 @@
+"""Promise P7: what makes an attempt valid, and how all parties agree on its content.
+
+The helper and each participating silo check an attempt themselves. Its ID is a hash of all its
+fields, and every seed derives from the ID, so parties that were told different content share no
+seed and no mailbox. The helper's approval shows a silo that the helper computed the same ID.
+"""
+
+import hmac
+from collections.abc import Sequence
+from typing import NoReturn
+
+import msgspec
+from blake3 import blake3
+
+from duotrain.commit.record import Record
+from duotrain.config.job_file import get_job_hash
+from duotrain.net.frames import PROTOCOL_VERSION
+from duotrain.protocol.failures import ProtocolViolation
+from duotrain.protocol.messages import NONCE_BYTES, Announce, Attempt
+from duotrain.ring.prg import Seed
+from duotrain.training.model import SplitModel
+from duotrain.training.programs import list_parameter_tasks
+from duotrain.training.run_layout import RunLayout
+from duotrain.training.schedule import ChainHead
+
+_ID_CONTEXT = "duotrain attempt ID"
+
+
+class AttemptRules:
+    """What a party can derive about attempts from its own job file and the silos' table sizes."""
+
+    def __init__(self, model: SplitModel, layout: RunLayout) -> None:
+        self._model = model
+        self._layout = layout
+        run = PROTOCOL_VERSION, get_job_hash(model.job), layout.table_sizes, model.worker_count
+        self._run_digest = blake3(msgspec.msgpack.encode(run)).digest()
+
+    def bind_proposal(self, proposal: Attempt, helper_nonce: bytes) -> Attempt:
+        """Return the attempt. Its ID is the orchestrator's nonce, then a hash of everything."""
+        content = msgspec.msgpack.encode((self._run_digest, helper_nonce, proposal))
+        digest = blake3(content, derive_key_context=_ID_CONTEXT).digest(NONCE_BYTES)
+        return msgspec.structs.replace(proposal, id=proposal.id + digest)
+
+    def check_announcement(self, announcement: Announce, helper_key: Seed) -> None:
+        """Raise ProtocolViolation unless the helper has accepted exactly this attempt."""
+        attempt = announcement.attempt
+        proposal = msgspec.structs.replace(attempt, id=attempt.id[:NONCE_BYTES])
+        if self.bind_proposal(proposal, announcement.helper_nonce).id != attempt.id:
+            refuse_attempt(attempt, "its ID does not match its content")
+        if not hmac.compare_digest(announcement.approval, approve_attempt(helper_key, attempt.id)):
+            refuse_attempt(attempt, "the helper has not approved it")
+
+    def check_plan(self, attempt: Attempt, validation_counts: Sequence[int]) -> None:
+        """Raise a HaltError unless the job allows the row counts, participants and dealers."""
+        layout = self._layout
+        expected_counts = {"setup": layout.table_sizes, "validation": list(validation_counts)}
+        if attempt.kind == "step":
+            layout.check_counts(attempt.step, attempt.debts, attempt.row_counts)
+        elif attempt.row_counts != expected_counts.get(attempt.kind, []):
+            refuse_attempt(attempt, "its row_counts differ from the silos' own")
+        if attempt.row_counts:
+            is_valid = attempt.participants == [i for i, n in enumerate(attempt.row_counts) if n]
+        else:
+            is_valid = attempt.participants in ([index] for index in range(len(layout.routes)))
+        if not is_valid:
+            refuse_attempt(attempt, "its participants do not match its row_counts")
+        if len(attempt.dealers) != len(list_parameter_tasks(self._model, attempt.kind)) or not all(
+            silo_index in attempt.participants and 0 <= route < len(layout.routes[silo_index])
+            for silo_index, route in attempt.dealers
+        ):
+            refuse_attempt(attempt, "its dealers are not one participant's route per task")
+
+    def get_head_after(self, attempt: Attempt) -> ChainHead:
+        """Return where the chain will end if the attempt commits."""
+        debts, attempt_ids = attempt.debts, [attempt.id]
+        if attempt.kind == "step":
+            debts = self._layout.get_next_debts(attempt.step, debts, attempt.row_counts)
+        elif attempt.kind == "checkpoint":
+            attempt_ids.insert(0, attempt.parent_attempts[-1])
+        return ChainHead(attempt.index, attempt.kind, attempt.step, attempt_ids, debts)
+
+
+def approve_attempt(helper_key: Seed, attempt_id: bytes) -> bytes:
+    """Return the helper's approval. The silos hold helper_key, and the orchestrator does not."""
+    return helper_key.derive("approval", attempt_id).get_fingerprint()
+
+
+def get_chain_head(record: Record | None) -> ChainHead:
+    if record is None:
+        return ChainHead()
+    return ChainHead(record.index, record.kind, record.step, [record.attempt], record.debts)
+
+
+def check_succession(attempt: Attempt, head: ChainHead) -> None:
+    """Raise ProtocolViolation unless the attempt is for the record that follows head."""
+    expected_step = head.step + (attempt.kind == "step")
+    expected = head.record_index + 1, expected_step, list(head.debts)
+    is_parent = attempt.parent_attempts in (list(head.attempt_ids), list(head.attempt_ids[-1:]))
+    if not is_parent or (attempt.index, attempt.step, attempt.debts) != expected:
+        refuse_attempt(attempt, f"it does not follow record {head.record_index}")
+
+
+def refuse_attempt(attempt: Attempt, reason: str) -> NoReturn:
+    raise ProtocolViolation(
+        f"refused the {attempt.kind} attempt at record {attempt.index}: {reason}"
+    )
