@@ -7,7 +7,7 @@ from duotrain.training.plan_history import PLANS_FILE_NAME, PlanHistory
 from duotrain.training.run_layout import RunLayout
 
 JOB = create_job(training={"batch_size": 4096, "steps": 200, "straggler_policy": "defer"})
-LAYOUT = RunLayout(JOB, divide_rows(14, 2_000_000), 1)
+LAYOUT = RunLayout(JOB, divide_rows(14, 2_000_000).tolist(), 1)
 
 
 def create_plan(*late_silos, step=1):
