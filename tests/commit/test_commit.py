@@ -2,18 +2,21 @@
 
 import asyncio
 import threading
+from random import Random
 
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from duotrain.commit.audit import audit_directories
 from duotrain.commit.database import ChainDatabase
 from duotrain.commit.errors import PrunedPayloadError, SessionError
 from duotrain.commit.history import read_history
 from duotrain.commit.messages import ChainAcknowledgement, ChainCommit, ChainSynchronized
-from duotrain.commit.record import compute_payload_digest, compute_record_hash
+from duotrain.commit.payload_files import PayloadFiles, get_payload_path
+from duotrain.commit.record import compute_payload_digest, compute_record_hash, compute_seed_hash
 from duotrain.errors import HaltError
-from ledger_pair import ROSTER, run_with_pair
+from ledger_pair import ROSTER, STORAGE_KEYS, run_with_pair
 
 
 @run_with_pair
@@ -111,11 +114,50 @@ async def test_an_unexpected_message_ends_only_the_session(pair, message):
 
 
 @run_with_pair
-async def test_stage_copies_its_argument(pair):
+async def test_stage_neither_copies_its_argument_nor_lets_it_change(pair):
     payload = np.arange(6).reshape(2, 3)
-    staging, expected = pair.ledgers[0].stage(payload), compute_payload_digest(payload)
-    payload += 1
-    assert await staging == expected
+    digest = await pair.ledgers[0].stage(payload)
+    assert digest == compute_payload_digest(payload)
+    with pytest.raises(ValueError, match="read-only"):
+        payload += 1
+    record = replace(pair.ledgers[0].head, payload_digests={"released": digest})
+    assert np.shares_memory(await pair.ledgers[0].read_payload(record, "released"), payload)
+
+
+@run_with_pair
+async def test_the_payloads_of_one_record_are_written_concurrently(pair, monkeypatch):
+    barrier, write_payload = threading.Barrier(3, timeout=30), PayloadFiles.write_payload
+
+    def write_with_the_others(*arguments):
+        barrier.wait()
+        write_payload(*arguments)
+
+    monkeypatch.setattr(PayloadFiles, "write_payload", write_with_the_others)
+    digests = await asyncio.gather(*(pair.ledgers[0].stage(np.arange(size)) for size in (1, 2, 3)))
+    assert all(get_payload_path(pair.directories[0], digest).exists() for digest in digests)
+
+
+@pytest.mark.parametrize("value_count", [2, 1000])
+@run_with_pair
+async def test_staging_runs_two_records_ahead_of_the_commit(pair, value_count):
+    """With 2 values, records share payloads, and threads stage the same payload at once."""
+    random = Random(1)
+
+    async def stage_step():
+        names = "released", "state", "gradient"
+        payloads = [np.array([random.randrange(value_count)]) for _ in names]
+        stagings = [ledger.stage(payload) for ledger in pair.ledgers for payload in payloads]
+        return dict(zip(names, await asyncio.gather(*stagings), strict=False))
+
+    staged_steps = [await stage_step(), await stage_step(), await stage_step()]
+    for index in range(30):
+        attempt = index.to_bytes(16)
+        seed_hashes = [compute_seed_hash(key, attempt) for key in STORAGE_KEYS]
+        digests = staged_steps.pop(0)
+        record = pair.ledgers[0].create_record("step", attempt, digests, seed_hashes, (3, 1))
+        staged_steps.append((await asyncio.gather(pair.commit_record(record), stage_step()))[1])
+    assert pair.ledgers[1].head.step == 30
+    assert audit_directories(pair.directories).findings == []
 
 
 @run_with_pair

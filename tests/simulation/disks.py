@@ -28,6 +28,7 @@ class DiskImage:
     # A transaction whose fsync failed. SQLite may still recover it after a crash.
     failed_chain: StoredChain | None = None
     is_chain_corrupt: bool = False
+    pins: bytes = b""
     payloads: dict = field(default_factory=dict)
     unsynced_digests: list = field(default_factory=list)
     slots: list = field(default_factory=lambda: [b"", b""])
@@ -104,6 +105,13 @@ class SimulatedDisk:
         self._image.chains.append(self._image.chains[-1]._replace(confirmed_count=index + 1))
         self._process.reach_point("after mark_confirmed")
 
+    def read_pins(self):
+        return self._image.pins
+
+    def write_pins(self, content):
+        self._begin_write("write_pins")
+        self._image.pins = content
+
     def sync_chain(self):
         del self._image.chains[:-1]
         if self._process.is_alive:
@@ -114,6 +122,7 @@ class SimulatedDisk:
         image.payloads, image.unsynced_digests = {}, []
         self._process.reach_point("during quarantine_chain")
         image.chains, image.is_chain_corrupt = [EMPTY_CHAIN], False
+        image.pins = b""
 
     def load_digests(self):
         return set(self._image.payloads)

@@ -6,7 +6,7 @@ from typing import NamedTuple
 from unittest import mock
 
 from duotrain.commit import synchronization
-from duotrain.commit.store import STAGED_PAYLOAD_COUNT
+from duotrain.commit.payload_store import MAX_STAGED_PAYLOAD_COUNT
 from simulation.checker import list_required_digests
 from simulation.faults import FaultInjector
 from simulation.runtime import SimulatedLoop
@@ -78,6 +78,6 @@ def _has_converged(world: World) -> bool:
 def _check_disk_use(world: World) -> None:
     for node in world.active_servers:
         # Files are removed at the next staging, so the previous state may remain.
-        limit = len(list_required_digests(node.image.chains[-1])) + STAGED_PAYLOAD_COUNT + 1
+        limit = len(list_required_digests(node.image.chains[-1])) + MAX_STAGED_PAYLOAD_COUNT + 1
         file_count = len(node.image.payloads)
         world.checker.require(file_count <= limit, f"{node.name} has {file_count} payload files")

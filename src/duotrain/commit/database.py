@@ -10,7 +10,12 @@ from pathlib import Path
 from duotrain.atomic_file import sync_path
 from duotrain.commit.chain import Entry, StoredChain, check_links, create_entry
 from duotrain.commit.errors import InvalidChainError
-from duotrain.commit.files import create_disk_full_error, translate_os_errors
+from duotrain.commit.files import (
+    add_checksum,
+    create_disk_full_error,
+    remove_checksum,
+    translate_os_errors,
+)
 from duotrain.errors import StorageError
 
 DATABASE_FILE_NAME = "chain.sqlite"
@@ -32,6 +37,8 @@ INSERT INTO retention VALUES (0);
 PRAGMA user_version = {FORMAT_VERSION};
 COMMIT;
 """
+# A database without this table is valid: its content is recomputed, or copied from the peer.
+_METADATA_SCHEMA = "CREATE TABLE IF NOT EXISTS metadata (name TEXT PRIMARY KEY, content BLOB)"
 # SQLITE_ERROR means that a table or column of the fixed statements below does not exist.
 _CORRUPTION_CODES = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB, sqlite3.SQLITE_ERROR)
 
@@ -62,6 +69,12 @@ def _has_schema(connection: sqlite3.Connection, path: Path) -> bool:
             f"{FORMAT_VERSION}; use the release that wrote it."
         )
     return bool(version)
+
+
+def _select_metadata(connection: sqlite3.Connection, name: str) -> bytes:
+    """Return the content, or nothing if it is missing or corrupt."""
+    row = connection.execute("SELECT content FROM metadata WHERE name = ?", (name,)).fetchone()
+    return bytes(remove_checksum(row[0])) if row and isinstance(row[0], bytes) else b""
 
 
 def _select_chain(connection: sqlite3.Connection) -> StoredChain:
@@ -155,6 +168,15 @@ class ChainDatabase:
         with self._open_transaction("FULL"):
             self._update_prune_index(prune_index)
 
+    def read_pins(self) -> bytes:
+        with suppress(InvalidChainError), _translate_errors(self._path):
+            return _select_metadata(self._connection, "pins")
+        return b""
+
+    def write_pins(self, content: bytes) -> None:
+        with self._open_transaction("FULL"):
+            self._update_metadata("pins", content)
+
     def mark_confirmed(self, index: int, committed_at: float) -> None:
         """Show a record to readers, without fsync: synchronization restores a lost mark."""
         with self._open_transaction("NORMAL") as connection:
@@ -187,6 +209,8 @@ class ChainDatabase:
         if not has_schema:
             connection.executescript(_SCHEMA)
             sync_path(self._path.parent)
+        connection.execute(_METADATA_SCHEMA)
+        _select_metadata(connection, "pins")
         return _select_chain(connection)
 
     @contextmanager
@@ -195,6 +219,10 @@ class ChainDatabase:
             connection.execute(f"PRAGMA synchronous = {synchronous}")
             connection.execute("BEGIN IMMEDIATE")
             yield connection
+
+    def _update_metadata(self, name: str, content: bytes) -> None:
+        row = name, add_checksum(content)
+        self._connection.execute("INSERT OR REPLACE INTO metadata VALUES (?, ?)", row)
 
     def _update_prune_index(self, prune_index: int) -> None:
         self._connection.execute(

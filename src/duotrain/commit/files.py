@@ -2,6 +2,7 @@
 
 import errno
 import fcntl
+import threading
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from itertools import count
@@ -16,6 +17,7 @@ from duotrain.errors import StorageError
 
 LOCK_FILE_NAME = "state.lock"
 DAMAGED_DIRECTORY_NAME = "damaged"
+_quarantine_lock = threading.Lock()
 
 
 def create_disk_full_error(path: Path) -> DiskFullError:
@@ -40,8 +42,12 @@ def add_checksum(content: bytes) -> bytes:
 
 
 def read_checked_file(path: Path) -> memoryview:
+    return remove_checksum(path.read_bytes())
+
+
+def remove_checksum(checked_content: bytes) -> memoryview:
     """Return the content that `add_checksum` was given, or nothing if it is corrupt."""
-    data = memoryview(path.read_bytes())
+    data = memoryview(checked_content)
     checksum, content = data[: blake3.digest_size], data[blake3.digest_size :]
     return content if blake3(content).digest() == checksum else data[:0]
 
@@ -57,8 +63,9 @@ def create_directory(directory: Path) -> None:
 def quarantine_files(state_directory: Path, paths: Iterable[Path]) -> None:
     """Move the existing `paths` into a new numbered subdirectory of damaged/."""
     candidates = (state_directory / DAMAGED_DIRECTORY_NAME / str(number) for number in count(1))
-    destination = next(candidate for candidate in candidates if not candidate.exists())
-    create_directory(destination)
+    with _quarantine_lock:
+        destination = next(candidate for candidate in candidates if not candidate.exists())
+        create_directory(destination)
     for path in paths:
         if path.exists():
             path.rename(destination / path.name)

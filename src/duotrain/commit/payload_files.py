@@ -5,6 +5,7 @@ several times faster (journal/commit-storage.md).
 """
 
 import os
+import threading
 from contextlib import suppress
 from pathlib import Path
 from uuid import uuid4
@@ -34,12 +35,16 @@ def read_payload_file(state_directory: Path, digest: bytes) -> Words | None:
 
 
 class PayloadFiles:
-    """The payloads/ subdirectory of a locked state directory."""
+    """The payloads/ subdirectory of a locked state directory.
+
+    Several threads may use it at once, on different digests.
+    """
 
     def __init__(self, state_directory: Path) -> None:
         self._state_directory = state_directory
         self.directory = state_directory / PAYLOAD_DIRECTORY_NAME
         self._spare_sizes: dict[Path, int] = {}
+        self._spare_lock = threading.Lock()
 
     def load_digests(self) -> set[bytes]:
         """Return the digests that name a file, and create the directory if it is missing."""
@@ -83,28 +88,28 @@ class PayloadFiles:
             spare = self.directory / f"spare-{uuid4().hex}"
             size_bytes = path.stat().st_size
             path.rename(spare)
-            self._spare_sizes[spare] = size_bytes
-            if len(self._spare_sizes) > MAX_SPARE_COUNT:
-                self._remove_spare(next(iter(self._spare_sizes)))
+            with self._spare_lock:
+                self._spare_sizes[spare] = size_bytes
+            self.remove_spares(MAX_SPARE_COUNT)
 
     def quarantine_payload(self, digest: bytes) -> None:
         path = get_payload_path(self._state_directory, digest)
         with translate_os_errors(path):
             quarantine_files(self._state_directory, [path])
 
-    def remove_spares(self) -> None:
-        with translate_os_errors(self.directory):
-            for spare in list(self._spare_sizes):
-                self._remove_spare(spare)
-
-    def _remove_spare(self, spare: Path) -> None:
-        del self._spare_sizes[spare]
-        spare.unlink(missing_ok=True)
+    def remove_spares(self, kept_count: int = 0) -> None:
+        """Remove all but the newest `kept_count` spares."""
+        with translate_os_errors(self.directory), self._spare_lock:
+            while len(self._spare_sizes) > kept_count:
+                spare = next(iter(self._spare_sizes))
+                del self._spare_sizes[spare]
+                spare.unlink(missing_ok=True)
 
     def _recycle_spare(self, path: Path, size_bytes: int) -> None:
-        for spare, spare_size_bytes in self._spare_sizes.items():
-            if spare_size_bytes == size_bytes:
-                del self._spare_sizes[spare]
-                with suppress(FileNotFoundError):
-                    spare.rename(path)
-                return
+        with self._spare_lock:
+            for spare, spare_size_bytes in self._spare_sizes.items():
+                if spare_size_bytes == size_bytes:
+                    del self._spare_sizes[spare]
+                    with suppress(FileNotFoundError):
+                        spare.rename(path)
+                    return

@@ -10,7 +10,8 @@ from duotrain.commit.errors import SessionError
 from duotrain.commit.host import Delivery, Event, Parameters, Result, SynchronizationRequest
 from duotrain.commit.machine import CommitMachine
 from duotrain.commit.messages import ChainFailure, ChainProbe, LedgerMessage
-from duotrain.commit.store import RecoveryCallback, Store
+from duotrain.commit.payload_store import RecoveryCallback
+from duotrain.commit.store import Store
 from duotrain.errors import DuotrainError, HaltError
 from duotrain.ring.types import Words
 

@@ -6,8 +6,8 @@ store. Other threads may read the confirmed entries at any time, because those n
 """
 
 import time
-from collections.abc import Callable, Iterable, Iterator, Sequence
-from contextlib import ExitStack, contextmanager, suppress
+from collections.abc import Sequence
+from contextlib import ExitStack, suppress
 
 from duotrain.commit.chain import (
     Entry,
@@ -19,15 +19,10 @@ from duotrain.commit.chain import (
 )
 from duotrain.commit.disk import ServerDisk
 from duotrain.commit.errors import DiskFullError, InvalidChainError, SessionError
-from duotrain.commit.record import SERVER_NAMES, compute_payload_digest, compute_seed_hash
+from duotrain.commit.payload_store import PayloadStore, RecoveryCallback
+from duotrain.commit.pins import Pin, decode_pins, encode_pins, find_open_pins, merge_pins
+from duotrain.commit.record import SERVER_NAMES, compute_seed_hash, decode_record
 from duotrain.errors import StorageError
-from duotrain.ring.types import Words
-
-# The most recently staged payloads stay in memory and on disk even if no record names them.
-STAGED_PAYLOAD_COUNT = 8
-
-# Receives the name of a recovery action and a description for the log.
-RecoveryCallback = Callable[[str, str], None]
 
 
 class Store:
@@ -52,11 +47,10 @@ class Store:
             cleanup.callback(disk.database.close)
             if self.entries:
                 self.check_ownership(self.entries[-1])
-            self._stored_digests = disk.payloads.load_digests()
+            self._pins = decode_pins(disk.database.read_pins())
+            self.payloads = PayloadStore(disk.payloads, on_recovery)
             self._cleanup = cleanup.pop_all()
-        self.staged_payloads: dict[bytes, Words] = {}
-        # The stored payloads that this process has verified and knows to be durable.
-        self._intact_digests: set[bytes] = set()
+        self._rewind_hash: bytes | None = None
         # A superset of the confirmed entries that have a retained payload.
         self._retained_entries = self.entries[: self.confirmed_count]
         # Until the chains are equal, an unreferenced file may belong to a record of the peer.
@@ -88,56 +82,32 @@ class Store:
                 "that started this run, or empty state directories for a new run."
             )
 
-    def stage_payload(self, payload: Words) -> bytes:
-        """Durably store a payload that a record may name later, and return its digest."""
-        digest = compute_payload_digest(payload)
-        self.staged_payloads.pop(digest, None)
-        self.staged_payloads[digest] = payload
-        if len(self.staged_payloads) > STAGED_PAYLOAD_COUNT:
-            del self.staged_payloads[next(iter(self.staged_payloads))]
-        self._remove_unreferenced_payloads()
-        self._write_payload(digest, payload)
-        return digest
+    def get_pins(self) -> list[Pin]:
+        """Return the pins of the steps after the head."""
+        return self._find_open_pins(self._pins)
 
-    def import_payload(self, digest: bytes, payload: Words) -> None:
-        """Verify and durably store a payload that the peer sent."""
-        if compute_payload_digest(payload) != digest:
-            raise SessionError(f"The peer's copy of payload {digest.hex()} has the wrong digest.")
-        self._write_payload(digest, payload)
+    def pin_plan(self, step: int, row_counts: tuple[int, ...], revision: int) -> None:
+        """Durably add a pin, unless `step` has committed or has a pin of at least `revision`."""
+        pin = Pin(step, row_counts, revision, self._rewind_hash)
+        self._write_pins(merge_pins(self.get_pins(), self._find_open_pins([pin])))
 
-    def read_payload(self, digest: bytes) -> Words | None:
-        """Return the verified payload, or None if it is missing or corrupt."""
-        payload = self._disk.payloads.read_payload(digest)
-        if payload is not None and compute_payload_digest(payload) == digest:
-            return payload
-        self._intact_digests.discard(digest)
-        self._stored_digests.discard(digest)
-        if payload is not None:
-            self._disk.payloads.quarantine_payload(digest)
-            self._on_recovery("set_aside_payload", f"payload {digest.hex()} is corrupt")
-        return None
-
-    def find_missing_digests(self, digests: Iterable[bytes]) -> list[bytes]:
-        """Return the `digests` that no intact, durable file holds."""
-        missing_digests = []
-        for digest in digests:
-            if digest in self._intact_digests:
-                continue
-            if self.read_payload(digest) is None:
-                missing_digests.append(digest)
-            else:
-                self._disk.payloads.sync_payload(digest)
-                self._intact_digests.add(digest)
-        return missing_digests
+    def import_pins(self, peer_pins: Sequence[Pin], rewind_hash: bytes | None) -> None:
+        """Durably merge the peer's pins. With `rewind_hash`, drop those from before that rewind."""
+        sides = [
+            [pin for pin in pins if rewind_hash in (None, pin.rewind_hash)]
+            for pins in (self.get_pins(), self._find_open_pins(peer_pins))
+        ]
+        self._write_pins(merge_pins(sides[self._server_index], sides[1 - self._server_index]))
 
     def append_record(self, encoded: bytes, is_confirmed: bool) -> None:
         """Durably append one record whose payloads are staged."""
         entry = create_entry(encoded, time.time())
         if self.get_pending() is not None:
             raise SessionError("A record was proposed before the previous one was confirmed.")
-        if not self._intact_digests.issuperset(entry.header.payload_digests.values()):
+        if not self.payloads.are_intact(entry.header.payload_digests.values()):
             raise SessionError(f"A payload of record {entry.header.index} is not staged.")
         self.write_entries([entry], is_confirmed, self.prune_index)
+        self.payloads.mark_appended(entry.header.payload_digests.values())
 
     def write_entries(self, entries: Sequence[Entry], is_confirmed: bool, prune_index: int) -> None:
         """Atomically replace what follows the confirmed head with `entries`."""
@@ -145,7 +115,7 @@ class Store:
         if entries:
             self.check_ownership(entries[-1])
         prune_index = max(prune_index, self.prune_index)
-        with self._free_space_if_full():
+        with self.payloads.free_space_if_full():
             self._disk.database.write_records(
                 self.confirmed_count, entries, is_confirmed, prune_index
             )
@@ -153,38 +123,45 @@ class Store:
         if is_confirmed:
             self._confirm_entries()
         self.prune_index = prune_index
+        self._update_retention()
 
     def confirm_pending(self) -> None:
         """Note that the helper holds the pending record. A full disk cannot undo that."""
         entry = self.entries[-1]._replace(committed_at=time.time())
-        with suppress(DiskFullError), self._free_space_if_full():
+        with suppress(DiskFullError), self.payloads.free_space_if_full():
             self._disk.database.mark_confirmed(entry.header.index, entry.committed_at)
         self.entries[-1] = entry
         self._confirm_entries()
+        self._update_retention()
 
     def prune_payloads(self, checkpoint_index: int) -> None:
         if checkpoint_index > self.prune_index:
-            with self._free_space_if_full():
+            with self.payloads.free_space_if_full():
                 self._disk.database.write_prune_index(checkpoint_index)
             self.prune_index = checkpoint_index
-            self._remove_unreferenced_payloads()
+            self._update_retention()
+            self.payloads.remove_unreferenced_payloads()
 
     def begin_synchronization(self) -> bytes | None:
         """Suspend the removal of payloads, and return the approved rewind hash, if any."""
         self._is_synchronized = False
-        return self._disk.read_rewind_hash()
+        self._update_retention()
+        self._rewind_hash = self._disk.read_rewind_hash()
+        return self._rewind_hash
 
     def finish_synchronization(self) -> None:
         """Note that the peer holds every record of this store."""
         if self.get_pending() is not None:
             self.confirm_pending()
         self._is_synchronized = True
-        self._remove_unreferenced_payloads()
+        self._update_retention()
+        self.payloads.remove_unreferenced_payloads()
 
     def close(self) -> None:
         with self._cleanup, suppress(StorageError):
-            self.staged_payloads.clear()
-            self._remove_unreferenced_payloads()
+            self.payloads.discard_staged_payloads()
+            self._update_retention()
+            self.payloads.remove_unreferenced_payloads()
             self._disk.payloads.remove_spares()
 
     def _load_chain(self) -> StoredChain:
@@ -199,32 +176,30 @@ class Store:
         self._retained_entries += self.entries[self.confirmed_count :]
         self.confirmed_count = len(self.entries)
 
-    def _write_payload(self, digest: bytes, payload: Words) -> None:
-        if digest not in self._intact_digests:
-            with self._free_space_if_full():
-                self._disk.payloads.write_payload(digest, payload)
-            self._stored_digests.add(digest)
-            self._intact_digests.add(digest)
+    def _find_open_pins(self, pins: Sequence[Pin]) -> list[Pin]:
+        head = self.get_head()
+        return find_open_pins(pins, 0 if head is None else head.header.step, self._find_plan)
 
-    def _remove_unreferenced_payloads(self) -> None:
+    def _find_plan(self, step: int) -> tuple[int, ...]:
+        """Return the row counts of a recently committed step."""
+        entries = (self.entries[index] for index in reversed(range(self.confirmed_count)))
+        entry = next(e for e in entries if e.header.kind == "step" and e.header.step == step)
+        return decode_record(entry.encoded).row_counts
+
+    def _write_pins(self, pins: list[Pin]) -> None:
+        if pins != self._pins:
+            with self.payloads.free_space_if_full():
+                self._disk.database.write_pins(encode_pins(pins))
+            self._pins = pins
+
+    def _update_retention(self) -> None:
         if not self._is_synchronized:
+            self.payloads.set_retained_digests(None)
             return
         retained = find_retained_payloads(self._retained_entries, self.prune_index)
         entries_by_index = {entry.header.index: entry for entry, _ in retained}
         self._retained_entries = list(reversed(entries_by_index.values()))
         referenced_digests = set(find_retained_digests(self._retained_entries, self.prune_index))
-        referenced_digests.update(self.staged_payloads)
         if (pending := self.get_pending()) is not None:
             referenced_digests.update(pending.header.payload_digests.values())
-        for digest in sorted(self._stored_digests - referenced_digests):
-            self._intact_digests.discard(digest)
-            self._disk.payloads.remove_payload(digest)
-            self._stored_digests.discard(digest)
-
-    @contextmanager
-    def _free_space_if_full(self) -> Iterator[None]:
-        try:
-            yield
-        except DiskFullError:
-            self._disk.payloads.remove_spares()
-            raise
+        self.payloads.set_retained_digests(referenced_digests)

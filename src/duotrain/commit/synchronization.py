@@ -48,7 +48,7 @@ async def create_summary(host: Host, store: Store) -> ChainSummary:
     pending = store.get_pending()
     if pending is not None:
         digests = pending.header.payload_digests.values()
-        if await host.call_store(store.find_missing_digests, digests):
+        if await host.call_store(store.payloads.find_missing_digests, digests):
             pending = None
     return ChainSummary(
         confirmed_count=store.confirmed_count,
@@ -57,6 +57,7 @@ async def create_summary(host: Host, store: Store) -> ChainSummary:
         pending_committed_at=0.0 if pending is None else pending.committed_at,
         prune_index=store.prune_index,
         rewind_hash=rewind_hash,
+        pins=store.get_pins(),
     )
 
 
@@ -91,6 +92,8 @@ class Synchronization:
             await self._write_chain(chain, prune_index)
 
         head_hash = get_head_hash(chain[-1] if chain else None)
+        is_rewinding = own.rewind_hash == peer.rewind_hash == head_hash
+        await host.call_store(store.import_pins, peer.pins, head_hash if is_rewinding else None)
         host.send_message(ChainSynchronized(head_hash))
         while self._peer_head_hash is None:
             if await self._serve_peer() is not None:
@@ -131,7 +134,9 @@ class Synchronization:
         self, entries_by_digest: dict[bytes, Entry], confirmed_count: int
     ) -> None:
         host, store = self._host, self._store
-        missing_digests = await host.call_store(store.find_missing_digests, entries_by_digest)
+        missing_digests = await host.call_store(
+            store.payloads.find_missing_digests, entries_by_digest
+        )
         # A checkpoint is the largest payload. Requested last, it would leave connections idle.
         missing_digests.sort(key=lambda item: entries_by_digest[item].header.kind != "checkpoint")
         unrequested_digests = iter(missing_digests)
@@ -155,7 +160,7 @@ class Synchronization:
                     f"Neither server has an intact copy of payload {message.digest.hex()} of "
                     f"record {index}; restore that file, or both state directories, from a backup."
                 )
-            await host.call_store(store.import_payload, message.digest, payload)
+            await host.call_store(store.payloads.import_payload, message.digest, payload)
         if missing_digests:
             host.report_recovery("copy_payloads", f"copied {len(missing_digests)} payloads")
 
@@ -188,7 +193,7 @@ class Synchronization:
             case ChainRecordsRequest(start_index):
                 self._send_records(start_index)
             case ChainPayloadRequest(digest):
-                payload = await self._host.call_store(self._store.read_payload, digest)
+                payload = await self._host.call_store(self._store.payloads.read_payload, digest)
                 arrays = () if payload is None else (payload,)
                 self._host.send_message(ChainPayload(digest, payload is not None), *arrays)
             case ChainSynchronized(head_hash):
