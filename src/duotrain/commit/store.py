@@ -21,7 +21,7 @@ from duotrain.commit.disk import ServerDisk
 from duotrain.commit.errors import DiskFullError, InvalidChainError, SessionError
 from duotrain.commit.payload_store import PayloadStore, RecoveryCallback
 from duotrain.commit.pins import Pin, decode_pins, encode_pins, find_open_pins, merge_pins
-from duotrain.commit.record import SERVER_NAMES, compute_seed_hash, decode_record
+from duotrain.commit.record import SERVER_NAMES, decode_record, find_release_seed
 from duotrain.errors import StorageError
 
 
@@ -74,8 +74,7 @@ class Store:
                 f"{header.job_hash.hex()[:16]}, not {self._job_hash.hex()[:16]}; "
                 "use the original job file or an empty state directory."
             )
-        seed_hash = compute_seed_hash(self._storage_key, header.attempt)
-        if header.seed_hashes[self._server_index] != seed_hash:
+        if find_release_seed(self._storage_key, header, self._server_index) is None:
             raise StorageError(
                 f"The {SERVER_NAMES[self._server_index]}'s storage key does not match record "
                 f"{header.index} of the chain for {self._disk.state_directory}; use the identity "
