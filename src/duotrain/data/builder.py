@@ -15,8 +15,9 @@ from duotrain.data.build_request import BuildRequest
 from duotrain.data.cache import RowFormat, Scan, replace_cache_file, write_scan
 from duotrain.data.features import ValueBatch, prepare_rows
 from duotrain.data.files import get_file_signature
+from duotrain.data.profiler import TableProfiler
 from duotrain.data.reader import read_values
-from duotrain.data.statistics import ColumnMoments, Statistics, encode_moments
+from duotrain.data.statistics import Statistics, encode_moments
 from duotrain.errors import DataError, StorageError
 from duotrain.ring.allocator import tune_allocator
 
@@ -43,25 +44,23 @@ def build_cache_file(request: BuildRequest) -> None:
 def _scan_file(job: Job, path: Path) -> Scan:
     # One hash per column makes the digest independent of where batches end.
     hashes = [blake3() for _ in job.data.column_names]
-    moments = [ColumnMoments() for _ in job.data.numeric if job.data.standardize]
-
-    row_count = 0
+    profiler = TableProfiler(job)
     kept_batches: list[ValueBatch] = []
-    for batch in read_values(job, path):
+    for batch in read_values(job, path, profiler=profiler):
         for index, column in enumerate(batch.values):
             hashes[index].update(column.data.cast("B"))
-            if index < len(moments):
-                moments[index].add_values(column)
-        row_count += len(batch)
-        is_small = row_count * len(hashes) <= SMALL_TABLE_VALUE_COUNT
+            profiler.add_column(job.data.column_names[index], column)
+        is_small = profiler.row_count * len(hashes) <= SMALL_TABLE_VALUE_COUNT
         kept_batches = [*kept_batches, batch] if is_small else []
     values = row_numbers = None
     if kept_batches:
         values = np.hstack([batch.values for batch in kept_batches]).tobytes()
         row_numbers = np.hstack([batch.row_numbers for batch in kept_batches]).tobytes()
     content_digest = blake3(b"".join(each.digest() for each in hashes)).digest()
+    row_count, profile = profiler.row_count, profiler.create_profile()
+    moments = [profiler.moments[name] for name in job.data.numeric if job.data.standardize]
     encoded_moments = encode_moments(row_count, moments).tobytes()
-    return Scan(row_count, content_digest, encoded_moments, values, row_numbers)
+    return Scan(row_count, content_digest, encoded_moments, profile, values, row_numbers)
 
 
 def _write_records(

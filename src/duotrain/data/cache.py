@@ -18,12 +18,13 @@ from numpy.typing import NDArray
 
 from duotrain.atomic_file import open_replacement
 from duotrain.config.job import Job
+from duotrain.data.profile import TableProfile
 from duotrain.data.rows import Rows
 from duotrain.errors import StorageError
 from duotrain.ring.types import Words
 
 # Part of every cache key. Increase it when a file's layout or the meaning of a cell changes.
-_FORMAT_VERSION = 2
+_FORMAT_VERSION = 3
 _KEY_BYTES = 32
 
 
@@ -36,6 +37,7 @@ class Scan(msgspec.Struct, frozen=True):
     row_count: int
     content_digest: bytes
     moments: bytes
+    profile: TableProfile
     values: bytes | None
     row_numbers: bytes | None
 

@@ -44,6 +44,10 @@ class CategoryEncoder:
         return index
 
 
+def get_canonical_text(cell: object) -> str:
+    return normalize_category(_convert_to_text(cell))
+
+
 def _convert_to_text(cell: object) -> str:
     if cell is None or (isinstance(cell, float) and math.isnan(cell)):
         return ""

@@ -15,6 +15,7 @@ import pyarrow.compute as pc
 
 from duotrain.data.categories import NULL_TEXTS, CategoryEncoder
 from duotrain.data.features import ColumnLocation
+from duotrain.data.profiler import CategoryCounter
 from duotrain.errors import DataError
 from duotrain.ring.types import Floats, Words
 
@@ -94,6 +95,7 @@ def decode_categories(
     encoder: CategoryEncoder,
     location: ColumnLocation,
     decimal_mark: str = ".",
+    counter: CategoryCounter | None = None,
 ) -> Words:
     stored_type = column.type.value_type if pa.types.is_dictionary(column.type) else column.type
     column = _simplify_type(column, location)
@@ -116,7 +118,10 @@ def decode_categories(
                 f"{cell!a} is not a listed value, but resembles {listed_value!a}; "
                 "spell it as listed, or list it too",
             )
-    return np.array(encoder.encode_cells(cells), dtype=np.int64)[positions]
+    indexes = np.array(encoder.encode_cells(cells), dtype=np.int64)
+    if counter is not None:
+        counter.add_cells(cells, indexes, positions)
+    return indexes[positions]
 
 
 def _convert_cells(cells: pa.Array, stored_type: pa.DataType) -> list[object]:

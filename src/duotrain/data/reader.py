@@ -20,6 +20,7 @@ from duotrain.data.features import (
 )
 from duotrain.data.files import SUPPORTED_FORMS, create_read_error, is_csv_file, is_parquet_table
 from duotrain.data.parquet_reader import read_parquet_cells
+from duotrain.data.profiler import TableProfiler
 from duotrain.errors import DataError
 
 _BATCH_VALUE_COUNT = 2**21
@@ -27,7 +28,9 @@ _MAX_BATCH_ROW_COUNT = 2**16
 _TEXT_THREAD_COUNT = 4
 
 
-def read_values(job: Job, path: Path, *, has_labels: bool = True) -> Iterator[ValueBatch]:
+def read_values(
+    job: Job, path: Path, *, has_labels: bool = True, profiler: TableProfiler | None = None
+) -> Iterator[ValueBatch]:
     """Yield non-empty batches of checked values. Without `has_labels`, every label is 0."""
     names = job.data.column_names if has_labels else job.data.column_names[:-1]
     encoders = {name: CategoryEncoder(spec) for name, spec in job.data.categorical.items()}
@@ -36,8 +39,9 @@ def read_values(job: Job, path: Path, *, has_labels: bool = True) -> Iterator[Va
         name, column = names[index], cells.columns[index]
         location = ColumnLocation(path, name, cells.row_numbers)
         if name in encoders:
+            counter = None if profiler is None else profiler.category_counters[name]
             batch.values[index] = decode_categories(
-                column, encoders[name], location, cells.decimal_mark
+                column, encoders[name], location, cells.decimal_mark, counter
             )
         elif name == job.data.label:
             labels = decode_numbers(column, cells.decimal_mark, location, is_label=True)

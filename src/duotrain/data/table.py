@@ -28,6 +28,7 @@ from duotrain.data.cache import (
 )
 from duotrain.data.features import ValueBatch, prepare_rows
 from duotrain.data.files import get_file_signature
+from duotrain.data.profile import TableProfile
 from duotrain.data.rows import Rows
 from duotrain.data.statistics import Statistics
 from duotrain.errors import DataError, StorageError
@@ -43,6 +44,7 @@ class TableSummary:
     row_count: int
     content_digest: bytes
     moments: Words
+    profile: TableProfile
 
 
 class Table:
@@ -101,7 +103,7 @@ def scan_table(
     """Check every declared cell of the file and summarize it. The result is cached."""
     scan = _load_scan(job, path, get_file_signature(path), cache_directory, isolate)
     moments = np.frombuffer(scan.moments, np.int64).copy()
-    return TableSummary(scan.row_count, scan.content_digest, moments)
+    return TableSummary(scan.row_count, scan.content_digest, moments, scan.profile)
 
 
 def open_table(

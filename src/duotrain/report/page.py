@@ -19,6 +19,7 @@ from duotrain.model_file import MODEL_FILE_NAME, compute_model_digest, read_mode
 from duotrain.monitoring.status_files import PROGRESS_FILE, read_events, read_json_lines
 from duotrain.output_file import replace_file
 from duotrain.report.charts import Points, create_line_chart
+from duotrain.report.data_profile import create_profile_section
 from duotrain.report.markup import create_element, create_note, create_table
 from duotrain.silo.follower import VALIDATION_FILE_NAME
 
@@ -66,6 +67,7 @@ def write_report_page(
     title = f"Training report for {status.party}"
     sections = {
         "Run": _create_summary(state_directory, status),
+        "Data": create_profile_section(state_directory),
         "Validation": _create_validation(state_directory, status.party),
         "Throughput": _create_throughput(state_directory),
         "Stalls by party": _create_stalls(events),

@@ -1,0 +1,85 @@
+"""Accumulates a file's profile during its scan. Only the process that reads files imports this."""
+
+from collections import Counter
+from collections.abc import Sequence
+
+import numpy as np
+
+from duotrain.config.job import CategoricalSpec, Job, MseSpec
+from duotrain.data.categories import NULL_TEXTS, get_canonical_text
+from duotrain.data.profile import CategoryProfile, TableProfile, summarize_moments
+from duotrain.data.statistics import ColumnMoments
+from duotrain.ring.types import Floats, Words
+
+_FREQUENT_VALUE_COUNT = 5
+_MAX_VALUE_LENGTH = 40
+# Counting only each batch's most frequent cells bounds time and memory at any cardinality.
+_CANDIDATE_COUNT = 64
+_MAX_TRACKED_COUNT = 1024
+
+
+class CategoryCounter:
+    """Null and unlisted counts are exact. The counts of the frequent values are lower bounds."""
+
+    def __init__(self, spec: CategoricalSpec) -> None:
+        self._is_listed = spec.values is not None
+        self._null_index = spec.category_count - 1 if self._is_listed else 0
+        self._null_count = self._null_index_count = 0
+        self._counts: Counter[str] = Counter()
+
+    def add_cells(self, cells: Sequence[object], indexes: Words, positions: Words) -> None:
+        """Count rows that hold `cells[position]`, whose category is `indexes[position]`."""
+        counts = np.bincount(positions, minlength=len(cells))
+        for position in np.flatnonzero(indexes == self._null_index).tolist():
+            self._null_index_count += int(counts[position])
+            if get_canonical_text(cells[position]).lower() in NULL_TEXTS:
+                self._null_count += int(counts[position])
+                counts[position] = 0
+        candidates = np.argpartition(-counts, min(_CANDIDATE_COUNT, len(cells)) - 1)
+        for position in candidates[:_CANDIDATE_COUNT].tolist():
+            if counts[position]:
+                self._counts[get_canonical_text(cells[position])] += int(counts[position])
+        if len(self._counts) > 2 * _MAX_TRACKED_COUNT:
+            self._counts = Counter(dict(self._counts.most_common(_MAX_TRACKED_COUNT)))
+
+    def create_profile(self) -> CategoryProfile:
+        ranking = sorted(self._counts.items(), key=lambda item: (-item[1], item[0]))
+        frequent_values = [
+            (text if len(text) <= _MAX_VALUE_LENGTH else f"{text[:_MAX_VALUE_LENGTH]}...", count)
+            for text, count in ranking[:_FREQUENT_VALUE_COUNT]
+        ]
+        unlisted_count = self._null_index_count - self._null_count if self._is_listed else None
+        return CategoryProfile(self._null_count, unlisted_count, frequent_values)
+
+
+class TableProfiler:
+    """The reader fills `category_counters`, and `add_column` everything else."""
+
+    def __init__(self, job: Job) -> None:
+        self.row_count = 0
+        self.moments = {name: ColumnMoments() for name in job.data.numeric}
+        self.category_counters = {
+            name: CategoryCounter(spec) for name, spec in sorted(job.data.categorical.items())
+        }
+        self._label_name = job.data.label
+        class_count = max(2, job.get_output_width())
+        if isinstance(job.model.loss, MseSpec):
+            self.moments[job.data.label], class_count = ColumnMoments(), 0
+        self._label_counts = np.zeros(class_count, np.int64)
+
+    def add_column(self, name: str, values: Floats) -> None:
+        """Add one column of a ValueBatch."""
+        if name in self.moments:
+            self.moments[name].add_values(values)
+        if name == self._label_name:
+            self.row_count += len(values)
+            if class_count := len(self._label_counts):
+                self._label_counts += np.bincount(values.astype(np.int64), minlength=class_count)
+
+    def create_profile(self) -> TableProfile:
+        return TableProfile(
+            self.row_count,
+            {name: summarize_moments(self.row_count, each) for name, each in self.moments.items()},
+            {name: counter.create_profile() for name, counter in self.category_counters.items()},
+            self._label_counts.tolist(),
+        )

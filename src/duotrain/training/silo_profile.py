@@ -1,0 +1,117 @@
+"""A silo's profile beside the consortium's statistics. It stays in the silo's state directory.
+
+The comparison uses only the silo's own files and the sums that the setup record releases anyway.
+"""
+
+import contextlib
+from collections.abc import Iterator
+from pathlib import Path
+
+import msgspec
+from msgspec.structs import replace
+
+from duotrain.config.job import Job
+from duotrain.data.profile import (
+    NumberProfile,
+    TableProfile,
+    format_label_counts,
+    format_number_profile,
+    iterate_column_descriptions,
+    summarize_moments,
+)
+from duotrain.data.profile_warnings import find_anomalies, find_differences
+from duotrain.data.statistics import ALL_NULL_STD, Statistics, decode_moments
+from duotrain.ring.types import Words
+
+PROFILE_FILE_NAME = "profile.json"
+FORMAT_VERSION = 1
+
+
+class SiloProfile(msgspec.Struct, frozen=True):
+    """`baseline` holds the statistics that standardize the features, once they are known."""
+
+    format_version: int
+    training: TableProfile
+    validation: TableProfile | None
+    warnings: list[str]
+    baseline_name: str = "consortium"
+    baseline: dict[str, NumberProfile] = {}
+
+    def get_tables(self) -> dict[str, TableProfile]:
+        validation = {} if self.validation is None else {"validation": self.validation}
+        return {"training": self.training, **validation}
+
+
+def create_silo_profile(
+    training: TableProfile, validation: TableProfile | None = None
+) -> SiloProfile:
+    warnings = list(find_anomalies(training, "training"))
+    if validation is not None:
+        warnings += find_anomalies(validation, "validation")
+        warnings += find_differences(
+            validation.numeric, training.numeric, "the validation file", "the training file"
+        )
+    return SiloProfile(FORMAT_VERSION, training, validation, warnings)
+
+
+def add_baseline(
+    profile: SiloProfile, job: Job, statistics: Statistics, own_moments: Words, setup_sum: Words
+) -> SiloProfile:
+    """Return `profile` with the run's statistics, and with warnings about differences from them."""
+    if not job.data.standardize:
+        return profile
+    if job.model.warm_start is None:
+        name, compared_name = "consortium", "the other banks"
+        baseline = _summarize_columns(job, setup_sum)
+        # A bank with a wrong unit dominates the consortium's statistics, and would resemble them.
+        has_others = setup_sum[0] > own_moments[0]
+        compared = _summarize_columns(job, setup_sum - own_moments) if has_others else {}
+    else:
+        name, compared_name = "warm-start model", "the warm-start model's data"
+        columns = map(_summarize_statistics, statistics.mean.tolist(), statistics.std.tolist())
+        baseline = compared = dict(zip(job.data.numeric, columns, strict=True))
+    source = "every bank" if job.model.warm_start is None else compared_name
+    warnings = [
+        f"column {column_name!r} is null in {source}, so the model ignores it"
+        for column_name, column in baseline.items()
+        if column.mean is None
+    ]
+    own_columns = profile.training.numeric
+    warnings += find_differences(own_columns, compared, "the training file", compared_name)
+    warnings = profile.warnings + warnings
+    return replace(profile, warnings=warnings, baseline_name=name, baseline=baseline)
+
+
+def _summarize_columns(job: Job, moments: Words) -> dict[str, NumberProfile]:
+    columns = zip(job.data.numeric, decode_moments(moments), strict=True)
+    return {name: summarize_moments(int(moments[0]), column) for name, column in columns}
+
+
+def _summarize_statistics(mean: float, std: float) -> NumberProfile:
+    """Undo the substitutes of `compute_statistics` for an all-null and a constant column."""
+    if std == ALL_NULL_STD:
+        return NumberProfile(0, 0, None, None)
+    return NumberProfile(0, 0, mean, 0.0 if std == 1 else std)
+
+
+def iterate_profile_lines(profile: SiloProfile, *, has_cell_values: bool) -> Iterator[str]:
+    """Yield one line per column and file. Lines for a log must be without cell values."""
+    for file_kind, table in profile.get_tables().items():
+        prefix = "" if table is profile.training else f"{file_kind} file, "
+        for name, text in iterate_column_descriptions(table, has_cell_values=has_cell_values):
+            baseline = profile.baseline.get(name) if table is profile.training else None
+            suffix = (
+                f" ({profile.baseline_name}: {format_number_profile(baseline)})" if baseline else ""
+            )
+            yield f"{prefix}column {name!r}: {text}{suffix}"
+        if table.label_counts:
+            yield f"{prefix}rows: {format_label_counts(table)}"
+
+
+def read_silo_profile(state_directory: Path) -> SiloProfile | None:
+    """Return None if the file is missing, damaged or of another version. Each start rewrites it."""
+    with contextlib.suppress(OSError, msgspec.DecodeError, UnicodeDecodeError):
+        content = (state_directory / PROFILE_FILE_NAME).read_bytes()
+        profile = msgspec.json.decode(content, type=SiloProfile)
+        return profile if profile.format_version == FORMAT_VERSION else None
+    return None
