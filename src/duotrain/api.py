@@ -81,11 +81,12 @@ def train_reference(
     arithmetic: Arithmetic = "fixed",
     replay_directory: PathLike | None = None,
     on_step: Callable[[int], None] | None = None,
+    on_start: Callable[[dict[str, int]], None] | None = None,
 ) -> dict[str, Any]:
     """Train centrally in this process. Return the content of result.json.
 
     With `replay_directory`, a server's state directory, the plans come from its log, and `steps`
-    defaults to the number of committed steps.
+    defaults to the number of committed steps. `on_start` receives each silo's row count.
     """
     from duotrain.float_reference import FloatRun
     from duotrain.reference import CentralRun, run_reference
@@ -97,7 +98,9 @@ def train_reference(
     run_type = {"fixed": CentralRun, "float64": FloatRun}.get(arithmetic)
     if run_type is None:
         raise ConfigError(f"arithmetic is {arithmetic!r}; use 'fixed' or 'float64'")
-    return run_reference(job, data_path, Path(output_directory), steps, plans, on_step, run_type)
+    return run_reference(
+        job, data_path, Path(output_directory), steps, plans, on_step, run_type, on_start
+    )
 
 
 def iterate_batches(

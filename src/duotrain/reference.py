@@ -11,7 +11,7 @@ import numpy as np
 
 from duotrain.commit.record import PayloadName
 from duotrain.config.job import Job
-from duotrain.data.files import find_silo_files, find_validation_file
+from duotrain.data.files import find_silo_files, find_validation_file, get_table_size
 from duotrain.errors import ConfigError
 from duotrain.mpc.plain import PlainEngine, run_immediately
 from duotrain.resources import get_core_count
@@ -173,17 +173,19 @@ def run_reference(
     plans: Sequence[Sequence[int]] | None = None,
     on_step: Callable[[int], None] | None = None,
     run_type: type[CentralRun] = CentralRun,
+    on_start: Callable[[dict[str, int]], None] | None = None,
 ) -> dict[str, object]:
     """Train, write the model and the result file, and return the result.
 
     plans holds each step's row count per silo, as a server logged them. By default, the plans are
-    those of the `wait` policy.
+    those of the `wait` policy. on_start receives the row count of each silo's training file.
     """
     tune_allocator()
     if plans is None:
         stop_step = get_stop_step(job, steps)
     elif (stop_step := len(plans) if steps is None else steps) > len(plans):
         raise ConfigError(f"--steps is {steps}, but the log has {len(plans)} steps; lower it")
+    silo_files = find_silo_files(data_directory)
     output_directory.mkdir(parents=True, exist_ok=True)
     with (
         tempfile.TemporaryDirectory(prefix=".cache-", dir=output_directory) as cache,
@@ -195,11 +197,13 @@ def run_reference(
                 path,
                 find_validation_file(data_directory, name),
                 Path(cache, name),
-                isolate=path.stat().st_size > MIN_ISOLATED_FILE_BYTES,
+                isolate=get_table_size(path) > MIN_ISOLATED_FILE_BYTES,
             )
-            for name, path in find_silo_files(data_directory).items()
+            for name, path in silo_files.items()
         ]
         run = run_type(job, silos, executor)
+        if on_start is not None:
+            on_start(dict(zip(silo_files, map(int, run.layout.stream.row_counts), strict=True)))
         last_step = asyncio.run(_follow_schedule(run, stop_step, plans, on_step))
     return run.write_outputs(output_directory, last_step)
 

@@ -1,5 +1,6 @@
 """Commands that need no running node."""
 
+import gzip
 import json
 import re
 import subprocess
@@ -164,3 +165,17 @@ def test_audit_distinguishes_a_run_directory_from_a_damaged_state_directory(invo
         outcome = invoke("audit", "run")
     assert "pass it as --run-dir" in outcome.get_error()
     assert "FAILED" not in outcome.stdout
+
+
+@pytest.mark.parametrize("command", ["local --run-dir run", "reference --output-dir out"])
+def test_training_prints_each_silo_and_its_row_count(invoke, tmp_path, command):
+    (tmp_path / "job.toml").write_text(
+        '[data]\nlabel = "y"\nnumeric = ["x"]\n'
+        '[model]\nsilo = [{ type = "linear", out_features = 1 }]\n'
+        "[training]\nbatch_size = 8\nsteps = 2\n"
+    )
+    (tmp_path / "a.csv").write_text("x,y\n" + "1,0\n2,1\n" * 600)
+    (tmp_path / "b.csv.gz").write_bytes(gzip.compress(b"x,y\n" + b"3,0\n4,1\n" * 4))
+    outcome = invoke(*command.split(), "job.toml", "--data-dir", ".")
+    assert outcome.exit_status == 0
+    assert outcome.stderr.count("Silo a: 1,200 rows\nSilo b: 8 rows\n") == 1

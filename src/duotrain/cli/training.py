@@ -1,6 +1,7 @@
 """The commands that train on one machine: `local`, `reference`, `batches` and `verify`."""
 
 import signal
+import sys
 from pathlib import Path
 from typing import Annotated, Any
 
@@ -19,7 +20,10 @@ from duotrain.config.consortium import MAX_REPLICA_COUNT
 from duotrain.config.job_file import load_job
 from duotrain.errors import HaltError
 from duotrain.inspection.formatting import format_metric
+from duotrain.inspection.status import RunStatus
+from duotrain.inspection.step_log import read_table_sizes
 from duotrain.launcher.local import Launcher, LocalOptions
+from duotrain.launcher.run_directory import ORCHESTRATOR
 from duotrain.model_file import MODEL_FILE_NAME
 
 MAX_WORKER_COUNT = 64
@@ -72,6 +76,7 @@ def train_centrally(
             steps=steps,
             arithmetic=arithmetic,
             replay_directory=replay,
+            on_start=print_silos,
             on_step=lambda step: show_step(step, ""),
         )
     print_result(result, output_directory)
@@ -123,12 +128,24 @@ def run_launcher(options: LocalOptions) -> dict[str, Any]:
     }
     try:
         with show_progress("Training", launcher.stop_step) as show_step:
-            return launcher.run(
-                lambda status: show_step(status.committed_step, describe_activity(status))
-            )
+            table_sizes: dict[str, int] = {}
+
+            def show_status(status: RunStatus) -> None:
+                if not table_sizes and (status.committed_step or status.state == "finished"):
+                    table_sizes.update(read_table_sizes(options.run_directory / ORCHESTRATOR))
+                    print_silos(table_sizes)
+                show_step(status.committed_step, describe_activity(status))
+
+            return launcher.run(show_status)
     finally:
         for number, handler in previous_handlers.items():
             signal.signal(number, handler)
+
+
+def print_silos(table_sizes: dict[str, int]) -> None:
+    """Show every silo on standard error, so that a missing bank or part file is noticed."""
+    for name, row_count in table_sizes.items():
+        print(f"Silo {name}: {row_count:,} rows", file=sys.stderr)
 
 
 def print_result(result: dict[str, Any], directory: Path) -> None:

@@ -189,6 +189,7 @@ def _parse_numbers(
         return texts.cast(pa.float64())
     except pa.ArrowInvalid:
         texts = pc.ascii_lower(pc.utf8_trim_whitespace(texts))
+    texts = pc.replace_substring(texts, "\N{MINUS SIGN}", "-")
     word_indexes = pc.index_in(texts, value_set=pa.array(_NUMBER_BY_WORD))
     texts = pc.coalesce(pa.array(_NUMBER_BY_WORD.values()).take(word_indexes), texts)
     is_number = pc.match_substring_regex(texts, _NUMBER_PATTERN).fill_null(True)
@@ -200,7 +201,8 @@ def _parse_numbers(
 
 
 def _describe_non_number(text: str, decimal_mark: str, is_label: bool) -> str:
-    if any(map(str.isdigit, text)):
+    # A spreadsheet writes the result of a failed formula like #DIV/0!.
+    if any(map(str.isdigit, text)) and not text.startswith("#"):
         remedy = f"write it like -1234{decimal_mark}5, without units or thousands separators"
     elif is_label:
         remedy = "write a label as a number such as 1/0, or as true/false, t/f, yes/no or Y/N"

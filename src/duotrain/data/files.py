@@ -52,7 +52,7 @@ def find_silo_files(data_directory: Path) -> dict[str, Path]:
 
 
 def find_validation_file(data_directory: Path, name: str) -> Path | None:
-    return _list_validation_tables(data_directory).get(name)
+    return _list_validation_tables(data_directory, name).get(name)
 
 
 def is_csv_file(path: Path) -> bool:
@@ -104,14 +104,14 @@ def create_read_error(path: Path, error: Exception) -> DataError:
     )
 
 
-def _list_validation_tables(data_directory: Path) -> dict[str, Path]:
+def _list_validation_tables(data_directory: Path, prefix: str = "") -> dict[str, Path]:
     directory = data_directory / _VALIDATION_NAME
-    return _list_tables(directory) if os.path.lexists(directory) else {}
+    return _list_tables(directory, prefix) if os.path.lexists(directory) else {}
 
 
-def _list_tables(directory: Path) -> dict[str, Path]:
+def _list_tables(directory: Path, prefix: str = "") -> dict[str, Path]:
     tables: dict[str, Path] = {}
-    for path in _list_entries(directory):
+    for path in _list_entries(directory, prefix):
         if path.name == _VALIDATION_NAME or _is_ignored(path):
             continue
         if (name := _get_table_name(path)) is None:
@@ -162,9 +162,9 @@ def _walk_files(directory: Path) -> Iterator[Path]:
             yield from _walk_files(path) if path.is_dir() else [path]
 
 
-def _list_entries(directory: Path) -> list[Path]:
+def _list_entries(directory: Path, prefix: str = "") -> list[Path]:
     try:
-        return sorted(directory.iterdir())
+        return sorted(path for path in directory.iterdir() if path.name.startswith(prefix))
     except OSError as error:
         raise DataError(
             f"{directory}: cannot list the data directory ({error.strerror}); check the path"

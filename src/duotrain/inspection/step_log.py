@@ -25,6 +25,13 @@ def iterate_steps(state_directory: Path) -> Iterator[dict[str, Any]]:
         }
 
 
+def read_table_sizes(state_directory: Path) -> dict[str, int]:
+    """Return the row count of each silo's training file, or {} before the setup is committed."""
+    history = read_history(state_directory)
+    sizes = history.entries[0].record.row_counts if history.entries else ()
+    return {silo.name: size for silo, size in zip(history.roster, sizes, strict=True)}
+
+
 def read_plans(
     state_directory: Path,
     job: Job,

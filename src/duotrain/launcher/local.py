@@ -20,7 +20,7 @@ from duotrain.config.consortium import (
 )
 from duotrain.config.job import Job, LinearSpec
 from duotrain.config.job_file import load_job
-from duotrain.data.files import find_silo_files, find_validation_file
+from duotrain.data.files import find_silo_files, find_validation_file, get_table_size
 from duotrain.errors import ConfigError, DuotrainError, StorageError
 from duotrain.inspection.status import RunStatus
 from duotrain.launcher.ports import reserve_addresses
@@ -165,7 +165,7 @@ class Launcher:
         """
         paths = self.silo_files[name], self._validation_files[name]
         if self._is_stop_requested or any(
-            path is not None and path.stat().st_size > MAX_SMALL_FILE_BYTES for path in paths
+            path is not None and get_table_size(path) > MAX_SMALL_FILE_BYTES for path in paths
         ):
             return
         (self._run.path / name).mkdir(mode=0o700, exist_ok=True)
