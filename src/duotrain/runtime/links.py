@@ -31,7 +31,9 @@ async def open_endpoint(options: NodeOptions, monitor: Monitor | None) -> AsyncI
 
     install_error_handlers(asyncio.get_running_loop())
     job_hash = get_job_hash(options.job)
-    endpoint = Endpoint(options.identity, options.consortium, job_hash, Message, report_refusal)
+    endpoint = options.endpoint_type(
+        options.identity, options.consortium, job_hash, Message, report_refusal
+    )
     try:
         yield endpoint
     finally:

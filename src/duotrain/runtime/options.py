@@ -5,6 +5,7 @@ from pathlib import Path
 
 from duotrain.config.consortium import Address, Consortium
 from duotrain.config.job import Job
+from duotrain.net.endpoint import Endpoint
 from duotrain.net.identity import Identity
 from duotrain.training.model import SplitModel
 
@@ -31,6 +32,8 @@ class NodeOptions:
     """The address of the metrics and health endpoint. None disables the endpoint."""
     linger_seconds: float = DEFAULT_LINGER_SECONDS
     """How long a node that knows that its run has ended waits for other nodes without progress."""
+    endpoint_type: type[Endpoint] = Endpoint
+    """The node's only access to the network. The simulation substitutes it."""
     allows_gradient_sharing: bool = False
     """Whether this silo accepts that other banks receive gradients or intermediate models."""
 
