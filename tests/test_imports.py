@@ -3,6 +3,7 @@
 import ast
 import importlib.metadata
 import re
+import subprocess
 import sys
 import tomllib
 from pathlib import Path
@@ -65,3 +66,13 @@ def test_dependencies_are_the_imported_libraries():
     distributions = importlib.metadata.packages_distributions()
     imported = {normalize_requirement(distributions[module][0]) for module in modules}
     assert imported == set(map(normalize_requirement, declared))
+
+
+def test_big_endian_host_is_refused():
+    program = "import sys; sys.byteorder = 'big'; import duotrain"
+    result = subprocess.run(
+        [sys.executable, "-c", program], capture_output=True, text=True, check=False
+    )
+    assert result.returncode != 0
+    (line,) = result.stderr.splitlines()
+    assert line.startswith("error: this host is big-endian")

@@ -1,6 +1,7 @@
 """The model file, its exports and `predict`: ONNX Runtime and PyTorch must agree with it."""
 
 import json
+import os
 
 import msgspec
 import numpy as np
@@ -40,6 +41,7 @@ LAYERS = """
     { type = "dropout" }, { type = "linear", out_features = 6, bias = false },
 """
 MODULE = '{ type = "torch", factory = "torch_modules:ResidualBlock", out_features = 5 }'
+FACTORIES = ["torch_modules:ResidualBlock"]
 JOBS = {
     "mixed": {},
     "numeric_only": {"columns": NUMERIC, "silo": "", "loss": "focal"},
@@ -96,7 +98,7 @@ def table():
 def predict_table(model_path, table):
     data_path, output_path = (model_path.with_name(f"{stem}.parquet") for stem in ("in", "out"))
     pyarrow.parquet.write_table(table, data_path)
-    assert predict_file(model_path, data_path, output_path) == len(table)
+    assert predict_file(model_path, data_path, output_path, FACTORIES) == len(table)
     row_numbers, *scores = pyarrow.parquet.read_table(output_path).columns
     assert row_numbers.to_pylist() == list(range(1, len(table) + 1))
     return np.column_stack(scores)
@@ -106,7 +108,7 @@ def predict_table(model_path, table):
 def test_onnx_runtime_agrees_with_predict(name, tmp_path, table):
     model_path, onnx_path = tmp_path / "model.safetensors", tmp_path / "model.onnx"
     write_random_model(model_path, create_job(**JOBS[name]))
-    export_model(model_path, onnx_path)
+    export_model(model_path, onnx_path, FACTORIES)
     onnx.checker.check_model(onnx_path, full_check=True)
     options = onnxruntime.SessionOptions()
     options.intra_op_num_threads = 1
@@ -204,7 +206,8 @@ def test_digest_covers_names_shapes_and_values_but_not_order_or_strides():
         (lambda content: content[:-9], "cannot read the model"),
         (lambda content: b"", "cannot read the model"),
         (lambda content: content[:-9] + bytes(9), "do not match its digest"),
-        (lambda content: content.replace(b'version\\":1', b'version\\":2'), "model format 2"),
+        (lambda content: content.replace(b'version\\":2', b'version\\":3'), "model format 3"),
+        (lambda content: content.replace(b'version\\":2', b'version\\":1'), "its checksum"),
         (lambda content: safetensors.numpy.save({"a": np.ones(1)}), "no duotrain metadata"),
     ],
 )
@@ -212,6 +215,62 @@ def test_damaged_or_foreign_model_file_is_refused(model_path, damage, message):
     model_path.write_bytes(damage(model_path.read_bytes()))
     with pytest.raises(ConfigError, match=message):
         read_model(model_path)
+
+
+def rewrite_metadata(path, update):
+    with safetensors.safe_open(path, framework="numpy") as file:
+        document = json.loads(file.metadata()["duotrain"])
+    update(document)
+    tensors = safetensors.numpy.load(path.read_bytes())
+    safetensors.numpy.save_file(tensors, path, metadata={"duotrain": json.dumps(document)})
+
+
+@pytest.mark.parametrize(
+    "update",
+    [
+        lambda document: document["mean"].reverse(),
+        lambda document: document["std"].reverse(),
+        lambda document: document["job"]["data"]["numeric"].reverse(),
+        lambda document: document["job"]["data"]["log1p"].clear(),
+        lambda document: document.update(step=41),
+        lambda document: document.pop("checksum"),
+    ],
+)
+def test_checksum_covers_the_statistics_the_job_and_the_step(model_path, update):
+    rewrite_metadata(model_path, lambda document: None)
+    assert read_model(model_path).step == 40
+    rewrite_metadata(model_path, update)
+    with pytest.raises(ConfigError, match="does not match its checksum"):
+        read_model(model_path)
+
+
+def test_format_1_gives_the_same_scores(model_path, table):
+    def convert_to_format_1(document):
+        for key in document.keys() - {"step", "model_digest", "job", "mean", "std"}:
+            del document[key]
+        document["format_version"] = 1
+
+    expected = predict_table(model_path, table)
+    rewrite_metadata(model_path, convert_to_format_1)
+    np.testing.assert_equal(predict_table(model_path, table), expected)
+
+
+def test_models_and_scores_are_private_in_a_public_directory(tmp_path, table):
+    tmp_path.chmod(0o755)
+    model_path, names = tmp_path / "model.safetensors", ["copy.safetensors", "model.onnx"]
+    previous_umask = os.umask(0o022)
+    try:
+        model_path.touch()
+        write_random_model(model_path, create_job())
+        for name in names:
+            export_model(model_path, tmp_path / name)
+        predict_table(model_path, table)
+        write_result(tmp_path, {})
+    finally:
+        os.umask(previous_umask)
+    for name in [*names, model_path.name, "out.parquet"]:
+        assert (tmp_path / name).stat().st_mode & 0o777 == 0o600
+    assert (tmp_path / "result.json").stat().st_mode & 0o777 == 0o644
 
 
 def test_warm_start_needs_the_same_columns_and_layers(model_path):

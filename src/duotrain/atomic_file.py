@@ -6,6 +6,10 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import BinaryIO
 
+PRIVATE_MODE = 0o600
+"""For weights, scores, rows and shares: the directory may be open to other users."""
+PUBLIC_MODE = 0o666
+
 
 def sync_path(path: Path) -> None:
     """Make the content of a file, or the entries of a directory, durable."""
@@ -18,7 +22,7 @@ def sync_path(path: Path) -> None:
 
 @contextmanager
 def open_replacement(
-    path: Path, temporary_path: Path | None = None, mode: int = 0o666
+    path: Path, temporary_path: Path | None = None, mode: int = PRIVATE_MODE
 ) -> Iterator[BinaryIO]:
     """Yield a temporary file that is fsynced and renamed to `path`, unless the block raises.
 

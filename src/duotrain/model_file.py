@@ -6,26 +6,31 @@ writes the same bytes.
 """
 
 import hashlib
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Any
 
 import msgspec
 import numpy as np
 import safetensors.numpy
 
+from duotrain.atomic_file import PUBLIC_MODE
 from duotrain.config.job import Job
 from duotrain.data.statistics import Statistics
 from duotrain.errors import ConfigError
+from duotrain.nn.module_fingerprint import compute_module_fingerprint, list_factories
 from duotrain.output_file import replace_file
 from duotrain.ring.types import Floats
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
 MODEL_FILE_NAME = "model.safetensors"
 RESULT_FILE_NAME = "result.json"
 
 # One JSON document under one key, because safetensors writes several keys in a random order.
 _METADATA_KEY = "duotrain"
+_CHECKSUM_KEY = "checksum"
+_REMEDY = f"give the {MODEL_FILE_NAME} of a run, or a .safetensors file from `duotrain export`"
 
 
 @dataclass(frozen=True, repr=False, eq=False)
@@ -36,6 +41,8 @@ class Model:
     tensors: dict[str, Floats]
     statistics: Statistics
     step: int
+    module_fingerprint: str = ""
+    """Of the `torch` layers with these weights. Empty without such a layer, and in format 1."""
 
 
 class _Version(msgspec.Struct):
@@ -48,6 +55,7 @@ class _Metadata(_Version):
     job: Job
     mean: list[float]
     std: list[float]
+    module_fingerprint: str = ""
 
 
 def compute_model_digest(tensors: Mapping[str, Floats]) -> str:
@@ -62,46 +70,99 @@ def compute_model_digest(tensors: Mapping[str, Floats]) -> str:
 def write_model(
     path: Path, job: Job, tensors: Mapping[str, Floats], statistics: Statistics, step: int
 ) -> None:
-    """Replace `path` atomically and durably."""
+    """Write the weights that `job` trained. This calls the job's `torch` factories."""
+    fingerprint = compute_module_fingerprint(job, tensors)
+    save_model(path, Model(job, dict(tensors), statistics, step, module_fingerprint=fingerprint))
+
+
+def save_model(path: Path, model: Model) -> None:
+    """Replace `path` atomically and durably. Only its owner can read it."""
+    job, tensors, statistics = model.job, model.tensors, model.statistics
     # The path of a warm-start file differs between silos, and the weights supersede it.
     model_spec = msgspec.structs.replace(job.model, warm_start=None)
     metadata = _Metadata(
         format_version=FORMAT_VERSION,
-        step=int(step),
+        step=int(model.step),
         model_digest=compute_model_digest(tensors),
         job=msgspec.structs.replace(job, model=model_spec),
         mean=statistics.mean.tolist(),
         std=statistics.std.tolist(),
+        module_fingerprint=model.module_fingerprint,
     )
+    document = msgspec.to_builtins(metadata)
+    document[_CHECKSUM_KEY] = _compute_checksum(document)
     content = safetensors.numpy.save(
         {name: np.asarray(tensor, np.float64, order="C") for name, tensor in tensors.items()},
-        metadata={_METADATA_KEY: msgspec.json.encode(metadata, order="sorted").decode()},
+        metadata={_METADATA_KEY: msgspec.json.encode(document, order="sorted").decode()},
     )
     replace_file(path, content)
 
 
+def _compute_checksum(document: Mapping[str, Any]) -> str:
+    """Return the SHA-256 of every other metadata field. `model_digest` covers the weights.
+
+    It reads the document as stored, so a job key that a later release adds does not change it.
+    """
+    fields = {key: value for key, value in document.items() if key != _CHECKSUM_KEY}
+    return hashlib.sha256(msgspec.json.encode(fields, order="sorted")).hexdigest()
+
+
+def _decode_metadata(path: Path, text: str) -> _Metadata:
+    version = msgspec.json.decode(text, type=_Version).format_version
+    if not 1 <= version <= FORMAT_VERSION:
+        raise ConfigError(
+            f"{path} has model format {version} and this release reads formats 1 to "
+            f"{FORMAT_VERSION}; use the duotrain release that wrote it"
+        )
+    document = msgspec.json.decode(text)
+    # Format 1 has no checksum.
+    if document.get(_CHECKSUM_KEY) != (None if version == 1 else _compute_checksum(document)):
+        raise ConfigError(f"the metadata of {path} does not match its checksum; copy it again")
+    return msgspec.json.decode(text, type=_Metadata)
+
+
 def read_model(path: Path) -> Model:
-    """Read a file from `write_model` and verify its digest."""
-    remedy = f"give the {MODEL_FILE_NAME} of a run, or a .safetensors file from `duotrain export`"
+    """Read a file from `write_model`, and verify its checksum and its digest."""
     try:
         with safetensors.safe_open(path, framework="numpy") as file:
             text = (file.metadata() or {}).get(_METADATA_KEY)
             if text is None:
-                raise ConfigError(f"{path} has no duotrain metadata; {remedy}")
-            version = msgspec.json.decode(text, type=_Version).format_version
-            if version != FORMAT_VERSION:
-                raise ConfigError(
-                    f"{path} has model format {version} and this release reads format "
-                    f"{FORMAT_VERSION}; use the duotrain release that wrote it"
-                )
-            metadata = msgspec.json.decode(text, type=_Metadata)
+                raise ConfigError(f"{path} has no duotrain metadata; {_REMEDY}")
+            metadata = _decode_metadata(path, text)
             tensors = {name: file.get_tensor(name) for name in sorted(file.keys())}
     except (OSError, safetensors.SafetensorError, msgspec.DecodeError) as error:
-        raise ConfigError(f"cannot read the model {path} ({error}); {remedy}") from error
+        raise ConfigError(f"cannot read the model {path} ({error}); {_REMEDY}") from error
     if compute_model_digest(tensors) != metadata.model_digest:
         raise ConfigError(f"the weights in {path} do not match its digest; copy the file again")
     statistics = Statistics(np.array(metadata.mean), np.array(metadata.std))
-    return Model(metadata.job, tensors, statistics, metadata.step)
+    return Model(
+        metadata.job,
+        tensors,
+        statistics,
+        metadata.step,
+        module_fingerprint=metadata.module_fingerprint,
+    )
+
+
+def read_runnable_model(path: Path, allowed_factories: Collection[str]) -> Model:
+    """Read a model whose layers the caller will run.
+
+    Raise ConfigError, before importing anything, if it names a factory outside `allowed_factories`.
+    """
+    model = read_model(path)
+    if missing := sorted(set(list_factories(model.job)).difference(allowed_factories)):
+        options = " ".join(f"--factory {factory}" for factory in missing)
+        raise ConfigError(
+            f"{path} would import and call {' and '.join(missing)}; if you trust that code, pass "
+            f"{options} (in Python, factories={missing})"
+        )
+    expected = model.module_fingerprint
+    if expected and compute_module_fingerprint(model.job, model.tensors) != expected:
+        raise ConfigError(
+            f"the code of {' or '.join(list_factories(model.job))} computes other values than it "
+            f"did when {path} was trained; install the version that the run used"
+        )
+    return model
 
 
 def read_warm_start(job: Job, shapes: Mapping[str, tuple[int, ...]]) -> dict[str, Floats]:
@@ -151,4 +212,4 @@ def write_outputs(
 def write_result(directory: Path, result: Mapping[str, object]) -> None:
     """Replace `directory`/result.json atomically and durably."""
     content = msgspec.json.format(msgspec.json.encode(result), indent=2)
-    replace_file(directory / RESULT_FILE_NAME, content + b"\n")
+    replace_file(directory / RESULT_FILE_NAME, content + b"\n", PUBLIC_MODE)

@@ -5,21 +5,21 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import BinaryIO
 
-from duotrain.atomic_file import open_replacement, sync_path
+from duotrain.atomic_file import PRIVATE_MODE, open_replacement, sync_path
 from duotrain.commit.files import create_directory, translate_os_errors
 
 
 @contextmanager
-def open_output(path: Path) -> Iterator[BinaryIO]:
+def open_output(path: Path, mode: int = PRIVATE_MODE) -> Iterator[BinaryIO]:
     """Yield a file that replaces `path` atomically and durably. Missing directories are created."""
     with translate_os_errors(path):
         create_directory(path.parent)
-        with open_replacement(path) as file:
+        with open_replacement(path, mode=mode) as file:
             yield file
         sync_path(path.parent)
 
 
-def replace_file(path: Path, content: bytes) -> None:
+def replace_file(path: Path, content: bytes, mode: int = PRIVATE_MODE) -> None:
     """Write `content` through `open_output`."""
-    with open_output(path) as file:
+    with open_output(path, mode) as file:
         file.write(content)

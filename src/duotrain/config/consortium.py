@@ -12,7 +12,7 @@ from typing import Literal, NamedTuple, TypeAlias
 
 import msgspec
 
-from duotrain.atomic_file import open_replacement
+from duotrain.atomic_file import PUBLIC_MODE, open_replacement
 from duotrain.errors import ConfigError
 
 FORMAT_VERSION = 1
@@ -178,7 +178,7 @@ def write_consortium(path: Path, consortium: Consortium) -> None:
         literals = (f"'''\n{pem.strip()}\n'''" for pem in party.certificates)
         lines.append(f"certificates = [{', '.join(literals)}]")
     try:
-        with open_replacement(path) as file:
+        with open_replacement(path, mode=PUBLIC_MODE) as file:
             file.write(("\n".join(lines) + "\n").encode())
     except OSError as error:
         raise ConfigError(f"cannot write the consortium file {path}: {error.strerror}") from error

@@ -1,21 +1,22 @@
 """Converts a run's model file to the format that the output's suffix names."""
 
+from collections.abc import Collection
 from pathlib import Path
 
 from duotrain.errors import ConfigError
-from duotrain.model_file import read_model, write_model
+from duotrain.model_file import read_model, read_runnable_model, save_model
 from duotrain.output_file import replace_file
 
 
-def export_model(model_path: Path, output_path: Path) -> None:
+def export_model(model_path: Path, output_path: Path, factories: Collection[str] = ()) -> None:
     """Verify the model file, and write it as .safetensors or as .onnx with the preprocessing."""
     suffix = output_path.suffix.lower()
     if suffix not in (".safetensors", ".onnx"):
         raise ConfigError(f"cannot export to {output_path}; end its name in .safetensors or .onnx")
-    model = read_model(model_path)
     if suffix == ".safetensors":
-        write_model(output_path, model.job, model.tensors, model.statistics, model.step)
+        save_model(output_path, read_model(model_path))
     else:
         from duotrain.inference.onnx_graph import build_onnx_model
 
+        model = read_runnable_model(model_path, factories)
         replace_file(output_path, build_onnx_model(model).SerializeToString())

@@ -1,6 +1,6 @@
 """Scores a data file with a released model, locally and in bounded memory."""
 
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -14,7 +14,7 @@ from duotrain.data.features import ValueBatch, prepare_rows
 from duotrain.data.files import PARQUET_SUFFIXES
 from duotrain.data.reader import read_values
 from duotrain.errors import ConfigError
-from duotrain.model_file import Model, read_model
+from duotrain.model_file import Model, read_runnable_model
 from duotrain.nn.float_model import FloatModel
 from duotrain.nn.losses import compute_scores
 from duotrain.output_file import open_output
@@ -47,7 +47,9 @@ def iterate_scores(model: Model, data_path: Path) -> Iterator[tuple[Words, Float
             yield batch.row_numbers, compute_scores(job.model.loss, logits)
 
 
-def predict_file(model_path: Path, data_path: Path, output_path: Path) -> int:
+def predict_file(
+    model_path: Path, data_path: Path, output_path: Path, factories: Collection[str] = ()
+) -> int:
     """Write one output row per input row, as CSV or Parquet by suffix, and return their count.
 
     The columns are "row", the number that error messages give the input row, and "score", or
@@ -60,7 +62,7 @@ def predict_file(model_path: Path, data_path: Path, output_path: Path) -> int:
         raise ConfigError(
             f"the scores would replace the data file {data_path}; choose another name"
         )
-    model = read_model(model_path)
+    model = read_runnable_model(model_path, factories)
     width = model.job.get_output_width()
     score_names = ["score"] if width == 1 else [f"score_{index}" for index in range(width)]
     schema = pa.schema({"row": pa.int64()} | dict.fromkeys(score_names, pa.float64()))

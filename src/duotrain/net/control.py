@@ -14,6 +14,7 @@ class Greeting(msgspec.Struct, tag="_greeting"):
 
     job_hash: bytes
     is_probe: bool = False
+    module_fingerprint: str = ""
 
 
 class Probe(msgspec.Struct, tag="_probe"):

@@ -57,6 +57,7 @@ class Endpoint:
         job_hash: bytes,
         message_type: Any,
         on_refusal: Callable[[str], None],
+        module_fingerprint: str = "",
     ) -> None:
         self.heartbeats = HeartbeatMonitor()
         self._consortium = consortium
@@ -67,6 +68,7 @@ class Endpoint:
             max(SHORT_BACKOFF_SECONDS, scaled_seconds), MAX_BACKOFF_SECONDS
         )
         self._job_hash = job_hash
+        self._module_fingerprint = module_fingerprint
         self._message_decoder = msgspec.msgpack.Decoder(message_type)
         self._on_refusal = on_refusal
         self._reported_refusals: set[str] = set()
@@ -152,7 +154,7 @@ class Endpoint:
                     f"wrong server: {address} has the certificate of {connection.peer_name!r}, "
                     f"not of {expected_name!r}; check the addresses in the consortium file"
                 )
-            connection.send(Greeting(self._job_hash, is_probe))
+            connection.send(Greeting(self._job_hash, is_probe, self._module_fingerprint))
             greeting, _ = await receive_control(connection, Greeting)
             self._check_job_hash(greeting)
         return connection
@@ -195,7 +197,7 @@ class Endpoint:
                 "check the identity and the address"
             )
         self._check_job_hash(greeting)
-        connection.send(Greeting(self._job_hash))
+        connection.send(Greeting(self._job_hash, module_fingerprint=self._module_fingerprint))
         if not greeting.is_probe:
             connection.message_decoder = self._message_decoder
             connection.hello, _ = await connection.receive()
@@ -215,6 +217,11 @@ class Endpoint:
             raise ProtocolError(
                 f"the job hashes differ ({' and '.join(hashes)}); "
                 "use the same job file on both sides"
+            )
+        if greeting.module_fingerprint != self._module_fingerprint:
+            raise ProtocolError(
+                "the modules from the job's torch factories compute different values; "
+                "install the same factory code and PyTorch version on both sides"
             )
 
     def _create_context(self, is_server: bool) -> TlsContext:

@@ -1,15 +1,16 @@
 """A user's PyTorch module as a silo layer. PyTorch is imported only when a job has such a layer.
 
 The module runs in float64. Its sums depend on the chunk and the platform, so a model with this
-layer matches the reference within a tolerance, not bit for bit. All silos still hold identical
-weights, because they apply the same integer sum of gradients.
+layer matches the reference bit for bit only on the same files and platform. All silos still hold
+identical weights, because they apply the same integer sum of gradients.
 """
 
 from __future__ import annotations
 
 import pkgutil
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass
 from typing import TYPE_CHECKING
 
@@ -31,6 +32,28 @@ Backward = Callable[[Floats], tuple[Floats, Floats]]
 """Maps an output gradient to the input gradient and the flat parameter gradient."""
 
 _PROBE_ROW_COUNT = 16
+_previous_thread_counts: list[int] = []
+
+
+@contextmanager
+def restore_thread_count() -> Iterator[None]:
+    """On exit, undo the limit of one PyTorch thread that constructing a `TorchModule` sets."""
+    try:
+        yield
+    finally:
+        if _previous_thread_counts:
+            import torch
+
+            torch.set_num_threads(_previous_thread_counts.pop())
+
+
+def _limit_thread_count() -> None:
+    """Chunks already run in parallel, and a thread pool per process would oversubscribe cores."""
+    import torch
+
+    if torch.get_num_threads() > 1:
+        _previous_thread_counts[:] = [torch.get_num_threads()]
+        torch.set_num_threads(1)
 
 
 class TorchModule:
@@ -118,6 +141,7 @@ def _create_checked_module(
     except ImportError as error:
         raise ConfigError(f"{name} is a PyTorch module; install duotrain[torch]") from error
 
+    _limit_thread_count()
     key, default_dtype = derive_key(job_seed, "initial weights", name), torch.get_default_dtype()
     try:
         factory = pkgutil.resolve_name(spec.factory)

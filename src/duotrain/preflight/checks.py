@@ -25,6 +25,7 @@ from duotrain.net.errors import NetworkError, PeerRefused
 from duotrain.net.frames import MAX_PAYLOAD_BYTES
 from duotrain.net.identity import load_identity
 from duotrain.net.probe import LinkMeasurement
+from duotrain.nn.module_fingerprint import compute_module_fingerprint
 from duotrain.preflight.measurements import (
     PartyMeasurement,
     measure_product_rate,
@@ -112,6 +113,7 @@ class Preflight:
         self._job = job = load_job(self._options.job_path)
         self._model = SplitModel(job)
         self._job_hash = get_job_hash(job)
+        self._module_fingerprint = compute_module_fingerprint(job)
         sizes = [self._model.get_sum_sizes(kind) for kind in ("setup", "step", "checkpoint")]
         self._largest_bytes = WORD_BYTES * max(n for size in sizes for n in size.values())
         if self._largest_bytes > MAX_PAYLOAD_BYTES:
@@ -250,7 +252,12 @@ class Preflight:
     ) -> LinkMeasurement:
         """Retry an unreachable address until the monotonic time `deadline`."""
         endpoint = Endpoint(
-            self._identity, self._consortium, self._job_hash, Message, lambda reason: None
+            self._identity,
+            self._consortium,
+            self._job_hash,
+            Message,
+            lambda reason: None,
+            self._module_fingerprint,
         )
         try:
             while True:

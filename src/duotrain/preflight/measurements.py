@@ -7,6 +7,7 @@ from typing import Literal
 import msgspec
 import numpy as np
 
+from duotrain.atomic_file import PUBLIC_MODE
 from duotrain.config.consortium import Consortium
 from duotrain.errors import ConfigError
 from duotrain.net.probe import LinkMeasurement
@@ -43,7 +44,7 @@ def measure_product_rate() -> float:
 
 
 def write_measurement(path: Path, measurement: PartyMeasurement) -> None:
-    replace_file(path, msgspec.json.format(msgspec.json.encode(measurement)) + b"\n")
+    replace_file(path, msgspec.json.format(msgspec.json.encode(measurement)) + b"\n", PUBLIC_MODE)
 
 
 def read_measurement(path: Path, job_hash: bytes, consortium: Consortium) -> PartyMeasurement:

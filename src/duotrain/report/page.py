@@ -9,6 +9,7 @@ from pathlib import Path
 from typing import Any
 from xml.etree.ElementTree import Element, tostring
 
+from duotrain.atomic_file import PUBLIC_MODE
 from duotrain.commit.audit import audit_directories
 from duotrain.commit.record import SERVER_NAMES
 from duotrain.errors import ConfigError
@@ -88,7 +89,7 @@ def write_report_page(
         create_element("style", _STYLE),
     )
     page = tostring(create_element("html", head, body, lang="en"), "utf-8", method="html")
-    replace_file(output_path, b"<!DOCTYPE html>\n" + page + b"\n")
+    replace_file(output_path, b"<!DOCTYPE html>\n" + page + b"\n", PUBLIC_MODE)
 
 
 def _create_summary(state_directory: Path, status: RunStatus) -> list[Element]:

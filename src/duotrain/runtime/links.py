@@ -11,6 +11,7 @@ from duotrain.internal_errors import install_error_handlers
 from duotrain.monitoring.monitor import Monitor
 from duotrain.net.connection import Connection, MessageHandler
 from duotrain.net.endpoint import Endpoint
+from duotrain.nn.module_fingerprint import compute_module_fingerprint
 from duotrain.protocol.messages import Message, Ping, Pong
 from duotrain.ring.types import Words
 from duotrain.runtime.options import NodeOptions
@@ -31,8 +32,9 @@ async def open_endpoint(options: NodeOptions, monitor: Monitor | None) -> AsyncI
 
     install_error_handlers(asyncio.get_running_loop())
     job_hash = get_job_hash(options.job)
+    fingerprint = compute_module_fingerprint(options.job)
     endpoint = options.endpoint_type(
-        options.identity, options.consortium, job_hash, Message, report_refusal
+        options.identity, options.consortium, job_hash, Message, report_refusal, fingerprint
     )
     try:
         yield endpoint
