@@ -43,6 +43,8 @@ class Model:
     step: int
     module_fingerprint: str = ""
     """Of the `torch` layers with these weights. Empty without such a layer, and in format 1."""
+    hashes_canonical_text: bool = True
+    """False if training hashed the `normalize_code` text of a category, as in format 1."""
 
 
 class _Version(msgspec.Struct):
@@ -56,6 +58,7 @@ class _Metadata(_Version):
     mean: list[float]
     std: list[float]
     module_fingerprint: str = ""
+    hashes_canonical_text: bool = False
 
 
 def compute_model_digest(tensors: Mapping[str, Floats]) -> str:
@@ -88,6 +91,7 @@ def save_model(path: Path, model: Model) -> None:
         mean=statistics.mean.tolist(),
         std=statistics.std.tolist(),
         module_fingerprint=model.module_fingerprint,
+        hashes_canonical_text=model.hashes_canonical_text,
     )
     document = msgspec.to_builtins(metadata)
     document[_CHECKSUM_KEY] = _compute_checksum(document)
@@ -141,6 +145,7 @@ def read_model(path: Path) -> Model:
         statistics,
         metadata.step,
         module_fingerprint=metadata.module_fingerprint,
+        hashes_canonical_text=metadata.hashes_canonical_text,
     )
 
 

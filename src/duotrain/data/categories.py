@@ -14,7 +14,10 @@ NULL_TEXTS = frozenset({"", "na", "n/a", "#n/a", "<na>", "nan", "null", "none", 
 
 
 class CategoryEncoder:
-    def __init__(self, spec: CategoricalSpec) -> None:
+    """Without `hashes_canonical_text`, cells are hashed as a model of format 1 was trained."""
+
+    def __init__(self, spec: CategoricalSpec, hashes_canonical_text: bool = True) -> None:
+        self.uses_canonical_text = hashes_canonical_text or spec.buckets is None
         self._buckets = spec.buckets
         self._other_index = len(spec.values or ())
         self._listed_indexes = index_listed_values(spec.values or ())
@@ -35,7 +38,8 @@ class CategoryEncoder:
         texts = map(_convert_to_text, cells)
         if self._buckets is None:
             return [self._find_listed_index(text) for text in texts]
-        return [_hash_text(normalize_category(text)) % self._buckets for text in texts]
+        normalize = normalize_category if self.uses_canonical_text else normalize_code
+        return [_hash_text(normalize(text)) % self._buckets for text in texts]
 
     def _find_listed_index(self, text: str) -> int:
         index = self._listed_indexes.get(normalize_code(text))

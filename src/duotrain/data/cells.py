@@ -100,8 +100,13 @@ def decode_categories(
     stored_type = column.type.value_type if pa.types.is_dictionary(column.type) else column.type
     column = _simplify_type(column, location)
     distinct_cells = pc.unique(column)
-    cells = _convert_cells(distinct_cells, stored_type)
-    if decimal_mark == ",":
+    if encoder.uses_canonical_text:
+        cells = _convert_cells(distinct_cells, stored_type)
+    elif pa.types.is_temporal(stored_type):
+        cells = distinct_cells.cast(pa.string()).to_pylist()
+    else:
+        cells = distinct_cells.to_pylist()
+    if decimal_mark == "," and encoder.uses_canonical_text:
         cells = [
             cell.replace(",", ".")
             if isinstance(cell, str)

@@ -29,11 +29,19 @@ _TEXT_THREAD_COUNT = 4
 
 
 def read_values(
-    job: Job, path: Path, *, has_labels: bool = True, profiler: TableProfiler | None = None
+    job: Job,
+    path: Path,
+    *,
+    has_labels: bool = True,
+    profiler: TableProfiler | None = None,
+    hashes_canonical_text: bool = True,
 ) -> Iterator[ValueBatch]:
     """Yield non-empty batches of checked values. Without `has_labels`, every label is 0."""
     names = job.data.column_names if has_labels else job.data.column_names[:-1]
-    encoders = {name: CategoryEncoder(spec) for name, spec in job.data.categorical.items()}
+    encoders = {
+        name: CategoryEncoder(spec, hashes_canonical_text)
+        for name, spec in job.data.categorical.items()
+    }
 
     def decode_column(cells: CellBatch, batch: ValueBatch, index: int) -> None:
         name, column = names[index], cells.columns[index]

@@ -35,10 +35,13 @@ def iterate_scores(model: Model, data_path: Path) -> Iterator[tuple[Words, Float
         rows = prepare_rows(job, data_path, batch, model.statistics)
         return float_model.compute_logits(weights, rows)
 
+    batches = read_values(
+        job, data_path, has_labels=False, hashes_canonical_text=model.hashes_canonical_text
+    )
     libraries = ThreadpoolController()
     thread_count = min(get_core_count(), _MAX_THREAD_COUNT)
     with ThreadPoolExecutor(thread_count) as pool:
-        for batch in read_values(job, data_path, has_labels=False):
+        for batch in batches:
             starts = range(0, len(batch), _SLICE_ROW_COUNT)
             slices = [batch[start : start + _SLICE_ROW_COUNT] for start in starts]
             # One slice per thread parallelizes the elementwise steps too, which BLAS does not.
