@@ -6,7 +6,7 @@ load PyArrow or ONNX are imported on first use.
 
 import os
 import tempfile
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Collection, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, Literal
@@ -23,7 +23,9 @@ from duotrain.inspection.step_log import read_plans
 from duotrain.launcher.local import Launcher, LocalOptions
 from duotrain.launcher.run_directory import ORCHESTRATOR
 from duotrain.launcher.status import get_run_status
-from duotrain.model_file import MODEL_FILE_NAME, compute_model_digest, read_model
+from duotrain.model_file import MODEL_FILE_NAME, compute_model_digest, read_runnable_model
+from duotrain.nn.module_fingerprint import list_factories
+from duotrain.nn.torch_model import restore_thread_count
 from duotrain.ring.types import Words
 
 PathLike = str | os.PathLike[str]
@@ -57,6 +59,7 @@ def generate_data(
     write_synthetic(Path(directory), silo_count, row_count, profile=profile, seed=seed)
 
 
+@restore_thread_count()
 def train_local(
     job_path: PathLike,
     data_directory: PathLike,
@@ -72,6 +75,7 @@ def train_local(
     return Launcher(LocalOptions(*paths, steps, worker_count, replica_count)).run(on_status)
 
 
+@restore_thread_count()
 def train_reference(
     job_path: PathLike,
     data_directory: PathLike,
@@ -134,6 +138,7 @@ def iterate_batches(
         debts = debts + wait_counts - counts
 
 
+@restore_thread_count()
 def verify_run(
     job_path: PathLike,
     data_directory: PathLike,
@@ -143,7 +148,7 @@ def verify_run(
 ) -> Verification:
     """Replay a local run's log centrally, up to the step of its released model."""
     run_path = Path(run_directory)
-    model = read_model(find_model_file(run_path))
+    model = read_runnable_model(find_model_file(run_path), list_factories(load_job(Path(job_path))))
     with tempfile.TemporaryDirectory(prefix="duotrain-") as output_directory:
         result = train_reference(
             job_path,
@@ -161,18 +166,35 @@ def get_status(run_directory: PathLike) -> RunStatus:
     return get_run_status(Path(run_directory))
 
 
-def export_model(model_path: PathLike, output_path: PathLike) -> None:
-    """Write the model as safetensors or ONNX, by the suffix of `output_path`."""
+@restore_thread_count()
+def export_model(
+    model_path: PathLike, output_path: PathLike, *, factories: Collection[str] = ()
+) -> None:
+    """Write the model as safetensors or ONNX, by the suffix of `output_path`.
+
+    For ONNX, `factories` must list the factory of each `torch` layer, which is then called.
+    """
     from duotrain.inference import export
 
-    export.export_model(find_model_file(model_path), Path(output_path))
+    export.export_model(find_model_file(model_path), Path(output_path), factories)
 
 
-def predict_file(model_path: PathLike, data_path: PathLike, output_path: PathLike) -> int:
-    """Write the scores of every row of a Parquet or CSV file, and return the row count."""
+@restore_thread_count()
+def predict_file(
+    model_path: PathLike,
+    data_path: PathLike,
+    output_path: PathLike,
+    *,
+    factories: Collection[str] = (),
+) -> int:
+    """Write the scores of every row of a Parquet or CSV file, and return the row count.
+
+    `factories` must list the factory of each `torch` layer, which is then called.
+    """
     from duotrain.inference import predict
 
-    return predict.predict_file(find_model_file(model_path), Path(data_path), Path(output_path))
+    paths = find_model_file(model_path), Path(data_path), Path(output_path)
+    return predict.predict_file(*paths, factories)
 
 
 def find_model_file(path: PathLike) -> Path:

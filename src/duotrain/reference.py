@@ -5,6 +5,7 @@ import functools
 import tempfile
 from collections.abc import Awaitable, Callable, Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from itertools import accumulate, pairwise
 from pathlib import Path
 
 import numpy as np
@@ -14,6 +15,7 @@ from duotrain.config.job import Job
 from duotrain.data.files import find_silo_files, find_validation_file, get_table_size
 from duotrain.errors import ConfigError
 from duotrain.mpc.plain import PlainEngine, run_immediately
+from duotrain.nn.module_fingerprint import list_factories
 from duotrain.resources import get_core_count
 from duotrain.ring.allocator import tune_allocator
 from duotrain.ring.types import Words
@@ -25,7 +27,7 @@ from duotrain.training.run_layout import RunLayout
 from duotrain.training.schedule import ChainHead, Kind, get_next_kind, get_stop_step
 from duotrain.training.silo_data import Chunk, SiloData
 from duotrain.training.silo_state import SiloState
-from duotrain.training.topology import split_chunks
+from duotrain.training.topology import split_chunks, split_evenly
 
 MAX_THREAD_COUNT = 8
 CHUNK_ROW_COUNT = 256
@@ -147,13 +149,28 @@ class CentralRun:
             return terms
 
         def sum_rows(server_weights: Words) -> Iterable[dict[Sum, Words]]:
-            spans = split_chunks(len(row_indexes), CHUNK_ROW_COUNT)
+            spans = self._split_rows(list(map(len, local_indexes)))
             return self._executor.map(functools.partial(run_chunk, server_weights), spans)
 
         row_pass = get_row_pass(model, kind)
         aggregator = PlainAggregator(model, kind, step, self._stored, sum_rows)
         await COORDINATOR_PASSES[kind](aggregator, model)
         return aggregator.payloads
+
+    def _split_rows(self, row_counts: Sequence[int]) -> list[slice]:
+        """Return the chunks of a pass, given each silo's row count.
+
+        A `torch` layer rounds its gradient once per chunk, so it needs the silos' own chunks.
+        """
+        if not list_factories(self.model.job):
+            return split_chunks(sum(row_counts), CHUNK_ROW_COUNT)
+        sizes = [
+            chunk.stop - chunk.start
+            for row_count, routes in zip(row_counts, self.layout.routes, strict=True)
+            for route_rows in split_evenly(row_count, len(routes))
+            for chunk in split_chunks(route_rows.stop - route_rows.start)
+        ]
+        return [slice(*pair) for pair in pairwise(accumulate(sizes, initial=0))]
 
     def _read_chunk(self, silo_indexes: Words, row_indexes: Words) -> Chunk:
         offsets = self.layout.stream.offsets

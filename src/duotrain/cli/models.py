@@ -14,6 +14,14 @@ ModelArgument = Annotated[
         help="A model.safetensors file, or the silo state or run directory that holds one.",
     ),
 ]
+FactoriesOption = Annotated[
+    list[str] | None,
+    Option(
+        "--factory",
+        metavar="MODULE:FUNCTION",
+        help="Allow importing and calling this factory of a `torch` layer. Repeatable.",
+    ),
+]
 
 
 def export_model(
@@ -21,9 +29,10 @@ def export_model(
     output: Annotated[
         Path, Option("--output", "-o", help="The file to write: *.safetensors or *.onnx.")
     ],
+    factories: FactoriesOption = None,
 ) -> None:
     """Write the released model as safetensors, or as ONNX with the preprocessing."""
-    api.export_model(model, output)
+    api.export_model(model, output, factories=factories or ())
     print(f"Wrote {output}")
 
 
@@ -33,6 +42,8 @@ def predict_scores(
     output: Annotated[
         Path, Option("--output", "-o", help="The file to write: *.csv or *.parquet.")
     ],
+    factories: FactoriesOption = None,
 ) -> None:
     """Score every row of a file with the released model, in this process."""
-    print(f"Wrote {api.predict_file(model, data, output):,} scores to {output}")
+    row_count = api.predict_file(model, data, output, factories=factories or ())
+    print(f"Wrote {row_count:,} scores to {output}")
