@@ -3,6 +3,7 @@
 import asyncio
 import dataclasses
 import secrets
+from pathlib import Path
 from typing import Any
 
 from duotrain.commit.errors import SessionError
@@ -12,6 +13,7 @@ from duotrain.coordinator.record_stream import SiloLink
 from duotrain.monitoring.wait_report import WaitForwarder
 from duotrain.protocol import messages
 from duotrain.protocol.attempts import (
+    admit_attempt,
     approve_attempt,
     check_succession,
     get_chain_head,
@@ -20,6 +22,7 @@ from duotrain.protocol.attempts import (
 from duotrain.protocol.failures import ProtocolViolation
 from duotrain.protocol.messages import NONCE_BYTES
 from duotrain.runtime.links import SILENCE_TICK_SECONDS, ExclusiveLink
+from duotrain.training.plan_history import PLAN_REFUSAL, PlanHistory
 from duotrain.training.schedule import ChainHead, get_next_kind
 
 MAX_OPEN_PROPOSAL_COUNT = 8
@@ -38,8 +41,13 @@ class Helper:
     """The helper never abandons an attempt itself: the orchestrator may have committed it."""
 
     def __init__(
-        self, context: ServerContext, inbox: asyncio.Queue[Any], peer_link: ExclusiveLink
+        self,
+        context: ServerContext,
+        inbox: asyncio.Queue[Any],
+        peer_link: ExclusiveLink,
+        state_directory: Path | None = None,
     ) -> None:
+        self._plans = PlanHistory(state_directory)
         self._peer_link = peer_link
         self._context = context
         self._inbox = inbox
@@ -147,6 +155,9 @@ class Helper:
         await context.changes.wait_until(lambda: not self._get_missing_names())
         self._check_kind(attempt, proposal.parent)
         silos.rules.check_plan(attempt, silos.validation_counts)
+        if not admit_attempt(self._plans, silos.layout, attempt, context.ledger.head):
+            context.peer.send(messages.Failure(attempt.id, PLAN_REFUSAL))
+            return
         await context.changes.wait_until(lambda: self._is_allowed(attempt))
         nonce = secrets.token_bytes(NONCE_BYTES)
         accepted = silos.rules.bind_proposal(attempt, nonce)

@@ -277,4 +277,4 @@ class Coordinator:
             orchestrator = Orchestrator(context, inbox, self._options, self._peer)
             self._shutdown.record_end(await orchestrator.run())
         else:
-            await Helper(context, inbox, self._peer).run()
+            await Helper(context, inbox, self._peer, self._options.state_directory).run()

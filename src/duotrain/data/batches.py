@@ -9,29 +9,51 @@ many rows each silo takes from its queue, so deferral can neither lose nor repea
 """
 
 from bisect import bisect_left
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from functools import cached_property, lru_cache
 
 import numpy as np
 
 from duotrain.config.job import Job
+from duotrain.data.validation_split import (
+    Segment,
+    count_held_out_rows,
+    create_segments,
+    iterate_held_out_rows,
+)
+from duotrain.errors import ConfigError
 from duotrain.ring.keyed import derive_key, permute_indexes
 from duotrain.ring.types import Words
 
-_VALIDATION_CHUNK_SIZE = 2**16
 _MAX_EXTENSION_STEP_COUNT = 16
 
 
 class BatchStream:
-    """Steps start at 1. Silo i holds global indexes `offsets[i]` up to `offsets[i + 1]`."""
+    """Steps start at 1. Silo i holds global indexes `offsets[i]` up to `offsets[i + 1]`.
 
-    def __init__(self, job: Job, row_counts: Sequence[int] | Words) -> None:
+    segments determines the held-out rows. The default is that of a run without a warm start.
+    """
+
+    def __init__(
+        self, job: Job, row_counts: Sequence[int] | Words, segments: Sequence[Segment] = ()
+    ) -> None:
         self.job = job
         self.row_counts = np.array(row_counts, dtype=np.int64)
         self.offsets = np.concatenate(([0], np.cumsum(self.row_counts)))
         self.row_count = int(self.offsets[-1])
-        held_out_count = round(self.row_count * job.data.validation_fraction)
-        self.validation_row_count = min(held_out_count, self.row_count - 1)
+        fraction, own_segments = job.data.validation_fraction, create_segments(job, self.row_count)
+        self._segments = list(segments) or own_segments
+        self.validation_row_count = count_held_out_rows(self.row_count, fraction)
+        self._preceding_training_counts: Words | None = None
+        """For each held-out row, the training rows before it. None if the split is this run's."""
+        if fraction and self._segments != own_segments:
+            rows = np.concatenate([np.empty(0, np.int64), *self._iterate_held_out_rows()])
+            self._preceding_training_counts = np.sort(rows) - np.arange(len(rows))
+            self.validation_row_count = len(rows)
+        if self.validation_row_count == self.row_count:
+            raise ConfigError(
+                "model.warm_start: its file holds out every row; lower data.validation_fraction"
+            )
         self.training_row_count = self.row_count - self.validation_row_count
         self._split_key = derive_key(job.seed, "validation")
         can_defer = job.training.straggler_policy == "defer"
@@ -99,6 +121,8 @@ class BatchStream:
         ranks = np.concatenate(parts)
         if self.validation_row_count == 0:
             return ranks
+        if self._preceding_training_counts is not None:
+            return ranks + np.searchsorted(self._preceding_training_counts, ranks, side="right")
         return permute_indexes(self._split_key, ranks + self.validation_row_count, self.row_count)
 
     def get_validation_rows(self, silo_index: int) -> Words:
@@ -122,14 +146,15 @@ class BatchStream:
 
     @cached_property
     def _validation_bits(self) -> np.typing.NDArray[np.uint8]:
-        """One bit per global index. Held-out rows are the first entries of a keyed permutation."""
+        """One bit per global index."""
         bits = np.zeros((self.row_count + 7) // 8, dtype=np.uint8)
-        for start in range(0, self.validation_row_count, _VALIDATION_CHUNK_SIZE):
-            stop = min(start + _VALIDATION_CHUNK_SIZE, self.validation_row_count)
-            rows = permute_indexes(self._split_key, np.arange(start, stop), self.row_count)
+        for rows in self._iterate_held_out_rows():
             # The rows are distinct, so adding bits sets them; NumPy's add.at is the fast one.
             np.add.at(bits, rows >> 3, (1 << (rows & 7)).astype(np.uint8))
         return bits
+
+    def _iterate_held_out_rows(self) -> Iterator[Words]:
+        return iterate_held_out_rows(self._segments, self.job.data.validation_fraction)
 
     def _compute_wait_batch(self, step: int) -> tuple[Words, Words]:
         """Return the sorted batch, and where each silo's rows begin in it."""

@@ -27,8 +27,8 @@ _FRACTION_BITS = _LIMB_BITS * _FRACTION_LIMB_COUNT
 
 # A sum is sent as 32-bit digits in 64-bit words, so that adding the silos' words never wraps.
 # The digits of the count, the sum and the sum of squares suffice for 2**40 rows.
-_DIGIT_BITS = 32
-_DIGIT_COUNTS = (2, 6, 11)
+DIGIT_BITS = 32
+DIGIT_COUNTS = (2, 6, 11)
 
 
 @dataclass(frozen=True, slots=True, repr=False, eq=False)
@@ -94,7 +94,12 @@ def _split_into_limbs(values: Floats) -> list[tuple[int, Floats]]:
 
 def get_moment_count(job: Job) -> int:
     """Return the number of words in a table's moments. Word 0 is the row count."""
-    return 1 + job.data.standardize * len(job.data.numeric) * sum(_DIGIT_COUNTS)
+    return 1 + job.data.standardize * len(job.data.numeric) * sum(DIGIT_COUNTS)
+
+
+def get_released_moment_count(job: Job) -> int:
+    """A warm start keeps its file's statistics, so it sums only word 0, the public row count."""
+    return get_moment_count(job) if job.model.warm_start is None else 1
 
 
 def encode_moments(row_count: int, columns: Sequence[ColumnMoments]) -> Words:
@@ -102,9 +107,9 @@ def encode_moments(row_count: int, columns: Sequence[ColumnMoments]) -> Words:
     words = [row_count]
     for column in columns:
         sums = (column.count, column.total, column.square_total)
-        for value, digit_count in zip(sums, _DIGIT_COUNTS, strict=True):
+        for value, digit_count in zip(sums, DIGIT_COUNTS, strict=True):
             for _ in range(digit_count - 1):
-                value, digit = divmod(value, 2**_DIGIT_BITS)
+                value, digit = divmod(value, 2**DIGIT_BITS)
                 words.append(digit)
             words.append(value)
     return np.array(words, dtype=np.int64)
@@ -113,11 +118,11 @@ def encode_moments(row_count: int, columns: Sequence[ColumnMoments]) -> Words:
 def decode_moments(moments: Words) -> list[ColumnMoments]:
     """Return the columns of `encode_moments`, or of a sum or difference of its results."""
     columns = []
-    for words in moments[1:].reshape(-1, sum(_DIGIT_COUNTS)).tolist():
+    for words in moments[1:].reshape(-1, sum(DIGIT_COUNTS)).tolist():
         digits = iter(words)
         sums = (
-            sum(next(digits) << (position * _DIGIT_BITS) for position in range(digit_count))
-            for digit_count in _DIGIT_COUNTS
+            sum(next(digits) << (position * DIGIT_BITS) for position in range(digit_count))
+            for digit_count in DIGIT_COUNTS
         )
         columns.append(ColumnMoments(*sums))
     return columns

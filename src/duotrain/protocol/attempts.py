@@ -19,6 +19,7 @@ from duotrain.protocol.failures import ProtocolViolation
 from duotrain.protocol.messages import NONCE_BYTES, Announce, Attempt
 from duotrain.ring.prg import Seed
 from duotrain.training.model import SplitModel
+from duotrain.training.plan_history import PlanHistory
 from duotrain.training.programs import list_parameter_tasks
 from duotrain.training.run_layout import RunLayout
 from duotrain.training.schedule import ChainHead
@@ -78,6 +79,16 @@ class AttemptRules:
         elif attempt.kind == "checkpoint":
             attempt_ids.insert(0, attempt.parent_attempts[-1])
         return ChainHead(attempt.index, attempt.kind, attempt.step, attempt_ids, debts)
+
+
+def admit_attempt(
+    plans: PlanHistory, layout: RunLayout, attempt: Attempt, head: Record | None
+) -> bool:
+    """Return whether the step's earlier attempts leave room for a plan that passed `check_plan`."""
+    if attempt.kind != "step" or layout.job.training.straggler_policy == "wait":
+        return True
+    plans.discard_steps(get_chain_head(head).step)
+    return plans.admit_plan(layout, attempt.step, attempt.debts, attempt.row_counts)
 
 
 def approve_attempt(helper_key: Seed, attempt_id: bytes) -> bytes:

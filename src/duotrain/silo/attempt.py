@@ -11,6 +11,7 @@ from duotrain.net.connection import Connection
 from duotrain.protocol import messages
 from duotrain.protocol.attempts import (
     AttemptRules,
+    admit_attempt,
     check_succession,
     get_chain_head,
     refuse_attempt,
@@ -23,6 +24,7 @@ from duotrain.silo.executor.group import ExecutorGroup
 from duotrain.silo.executor.messages import Prepare, Start
 from duotrain.silo.follower import SiloFollower
 from duotrain.training.model import SplitModel, Sum
+from duotrain.training.plan_history import PLAN_REFUSAL, PlanHistory
 from duotrain.training.run_layout import RunLayout
 from duotrain.training.silo_data import SiloData
 from duotrain.training.topology import split_evenly
@@ -40,6 +42,7 @@ class SiloContext(NamedTuple):
     executors: ExecutorGroup
     fingerprints: FingerprintLog
     changes: Notifier
+    plans: PlanHistory
 
 
 class SiloAttempt:
@@ -53,7 +56,11 @@ class SiloAttempt:
 
     async def run(self, orchestrator: Connection) -> None:
         context, attempt = self._context, self.attempt
-        self._prepare_executors(self._select_rows())
+        indexes = self._select_rows()
+        if not admit_attempt(context.plans, context.layout, attempt, context.follower.record):
+            orchestrator.send(messages.Failure(attempt.id, PLAN_REFUSAL))
+            return
+        self._prepare_executors(indexes)
         connections = await context.executors.first.get_connections(0)
         seed = context.fingerprints.generate_seed().derive(attempt.id)
         job, silo_index = context.model.job, context.silo_index
@@ -132,7 +139,8 @@ class SiloAttempt:
         context, kind = self._context, self.attempt.kind
         if kind == "setup":
             state = context.follower.state
-            return context.moments if name is Sum.SILO else state.create_server_state().ravel()
+            term = context.moments if name is Sum.SILO else state.create_server_state().ravel()
+            return term[: self._sum_sizes[name]]  # A warm start sums no moments.
         if kind == "checkpoint":
             return context.follower.state.create_checkpoint()
         memory, size = context.executors.memory, self._sum_sizes[name]

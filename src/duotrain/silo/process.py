@@ -44,6 +44,7 @@ from duotrain.silo.executor.messages import (
 )
 from duotrain.silo.follower import SiloFollower
 from duotrain.silo.table_digest import TableDigestFile
+from duotrain.training.plan_history import PlanHistory
 from duotrain.training.run_layout import RunLayout
 
 
@@ -278,6 +279,7 @@ class Silo:
             executors,
             FingerprintLog(options.state_directory),
             self._changes,
+            PlanHistory(options.state_directory, is_durable=False),
         )
 
     def _broadcast(self, message: messages.Applied | messages.Subscribe) -> None:

@@ -3,7 +3,7 @@
 import enum
 
 from duotrain.config.job import Job
-from duotrain.data.statistics import get_moment_count
+from duotrain.data.statistics import get_released_moment_count
 from duotrain.nn.fused_layers import fuse_layers
 from duotrain.nn.metrics import get_summary_size
 from duotrain.nn.optimizers.clipping import GradientClipper
@@ -70,7 +70,7 @@ class SplitModel:
             case "validation":
                 sizes = guard_count, get_summary_size(self.job)
             case "setup":
-                sizes = slot_count * parameter_count, get_moment_count(self.job)
+                sizes = slot_count * parameter_count, get_released_moment_count(self.job)
             case "checkpoint":
                 sizes = 0, self.silo_optimizer.slot_count * self.silo.layout.size + STOPPING_WORDS
             case _:

@@ -9,6 +9,7 @@ from duotrain.ring.types import Words
 from duotrain.training.aggregation import Aggregator, update_server_state
 from duotrain.training.fused_step import own_fused_rows, train_fused_rows
 from duotrain.training.model import SplitModel, Sum
+from duotrain.training.setup_sums import normalize_moments
 from duotrain.training.silo_data import Chunk
 from duotrain.training.step import own_training_rows, run_step, train_rows
 from duotrain.training.validation import own_validation_rows, run_validation, validate_rows
@@ -35,7 +36,8 @@ def get_row_pass(model: SplitModel, kind: str) -> RowPass:
 
 async def run_setup(aggregator: Aggregator, model: SplitModel) -> None:
     await aggregator.store("state", await aggregator.get_sum(Sum.SERVER))
-    await run_checkpoint(aggregator, model)
+    summed_moments = await aggregator.get_sum(Sum.SILO)
+    await aggregator.store("released", await normalize_moments(aggregator, summed_moments))
 
 
 async def run_checkpoint(aggregator: Aggregator, model: SplitModel) -> None:

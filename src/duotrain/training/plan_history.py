@@ -6,6 +6,7 @@ never stored: `check_plan` has compared each deferred plan with it. So a step ca
 waiting, and a run without late silos writes nothing.
 """
 
+import contextlib
 from collections.abc import Collection, Sequence
 from pathlib import Path
 
@@ -19,6 +20,8 @@ from duotrain.training.run_layout import RunLayout
 
 PLANS_FILE_NAME = "deferred-plans.v1"
 MAX_DEFERRED_PLAN_COUNT = 2
+PLAN_REFUSAL = "the step's earlier attempts rule out this deferred plan"
+"""Not final: an orchestrator that has restarted does not know those attempts."""
 
 
 class _Entry(msgspec.Struct, frozen=True, array_like=True):
@@ -30,9 +33,14 @@ class _Entry(msgspec.Struct, frozen=True, array_like=True):
 
 
 class PlanHistory:
-    """With a state_directory, a plan is durable before `admit_plan` returns."""
+    """With a state_directory, a plan is in a file there before `admit_plan` returns.
 
-    def __init__(self, state_directory: Path | None = None) -> None:
+    Without is_durable, that file may be lost to a power failure or a full disk. That suits a silo,
+    because no attempt runs before the helper has admitted its plan.
+    """
+
+    def __init__(self, state_directory: Path | None = None, is_durable: bool = True) -> None:
+        self._is_durable = is_durable
         self._path = None if state_directory is None else state_directory / PLANS_FILE_NAME
         self._entries: list[_Entry] = []
         if self._path is not None and self._path.exists():
@@ -64,8 +72,12 @@ class PlanHistory:
         if not self._is_admissible(layout, step, debts, counts):
             return False
         entries = [*self._entries, _Entry(step, list(debts), counts)]
-        if self._path is not None:
-            replace_file(self._path, add_checksum(msgspec.msgpack.encode(entries)))
+        content = add_checksum(msgspec.msgpack.encode(entries))
+        if self._path is not None and self._is_durable:
+            replace_file(self._path, content)
+        elif self._path is not None:
+            with contextlib.suppress(OSError):
+                self._path.write_bytes(content)
         self._entries = entries
         return True
 

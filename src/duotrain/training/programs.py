@@ -14,6 +14,7 @@ from duotrain.config.job import SgdSpec
 from duotrain.mpc.engine import Engine, T
 from duotrain.ring.types import Words
 from duotrain.training.model import SplitModel
+from duotrain.training.setup_sums import MAX_DIGIT_COUNT, count_summed_integers, propagate_carries
 from duotrain.training.topology import split_evenly
 
 # A task has a fixed cost of milliseconds, so a worker gets one per program unless that is too big.
@@ -68,6 +69,8 @@ def list_parameter_tasks(model: SplitModel, kind: str) -> list[ParameterTask]:
             result_count = len(columns) - (repeated_count if index else 0)
             tasks.append(ParameterTask(name, row_count, columns, result_count))
 
+    if kind == "setup":
+        add_whole_program("propagate_carries", MAX_DIGIT_COUNT, count_summed_integers(model.job))
     if kind in ("step", "validation", "export"):
         row_count = slot_count + 1 + (model.clipper is not None)
         add_divided_program("update", row_count, parameter_count, True)
@@ -92,6 +95,8 @@ async def run_parameter_program(
     server, clipper = model.server, model.clipper
     if name == "update":
         result = await _update_state(engine, model, step - (kind == "step"), operands)
+    elif name == "propagate_carries":
+        result = await propagate_carries(engine, operands)
     elif name == "measure_weights":
         result = (await server.measure_weights(engine, operands[0])).reshape((1, -1))
     elif name == "measure_gradient_sum":

@@ -7,16 +7,23 @@ import numpy as np
 from duotrain.config.job import Job
 from duotrain.data.batches import BatchStream
 from duotrain.data.deferral import check_plan, plan_repayment
+from duotrain.data.validation_split import Segment
 from duotrain.errors import HaltError
 from duotrain.ring.types import Words
 from duotrain.training.topology import assign_routes
 
 
 class RunLayout:
-    def __init__(self, job: Job, table_sizes: Sequence[int], worker_count: int) -> None:
+    def __init__(
+        self,
+        job: Job,
+        table_sizes: Sequence[int],
+        worker_count: int,
+        segments: Sequence[Segment] = (),
+    ) -> None:
         self.job = job
         self.table_sizes = list(table_sizes)
-        self.stream = BatchStream(job, table_sizes)
+        self.stream = BatchStream(job, table_sizes, segments)
         self.routes = assign_routes(table_sizes, job.training.batch_size, worker_count)
 
     def expand_debts(self, debts: Sequence[int]) -> Words:

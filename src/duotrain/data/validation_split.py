@@ -1,0 +1,169 @@
+"""Which rows a run holds out, such that no earlier run of its warm-start chain trained on them.
+
+A run without a warm start holds out the first entries of a keyed permutation of its global
+indexes. Those indexes shift when a silo joins or leaves, so a model file records each silo's rows
+by their indexes in the run that they first took part in. Nothing here depends on a row's content.
+"""
+
+from collections import defaultdict, deque
+from collections.abc import Iterator, Mapping, Sequence
+from itertools import accumulate
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+
+from duotrain.config.job import Job
+from duotrain.ring.keyed import derive_key, permute_indexes
+from duotrain.ring.types import Words
+
+_CHUNK_SIZE = 2**16
+_FILE_REMEDY = "set data.validation_fraction = 0 and give the silos validation files of new rows"
+
+
+class Segment(msgspec.Struct, frozen=True, array_like=True):
+    """Consecutive rows, from index `start` among origin_row_count rows that `seed` has split."""
+
+    seed: int
+    origin_row_count: int
+    start: int
+    row_count: int
+
+
+class SplitHistory(msgspec.Struct, frozen=True):
+    """The rows of the newest run's silos, and of those that left before it.
+
+    Every run of the chain has held out at least validation_fraction of each origin.
+    """
+
+    validation_fraction: float
+    silos: dict[str, list[Segment]]
+    departed_silos: dict[str, list[Segment]]
+
+
+class Split(NamedTuple):
+    """A run's rows in global order, and what its model file records, or None if that is unknown.
+
+    With a refusal, no run may start. One that began under model format 1 has these segments.
+    """
+
+    segments: list[Segment]
+    history: SplitHistory | None
+    refusal: str | None = None
+
+
+def create_segments(job: Job, row_count: int) -> list[Segment]:
+    """Return the rows of a run without a warm start."""
+    return [Segment(job.seed, row_count, 0, row_count)]
+
+
+def count_held_out_rows(row_count: int, fraction: float) -> int:
+    return min(round(row_count * fraction), row_count - 1)
+
+
+def resolve_split(job: Job, row_counts: Mapping[str, int], earlier: SplitHistory | None) -> Split:
+    """row_counts is in order of silo name. earlier is the history in the warm-start file."""
+    fraction = job.data.validation_fraction
+    new_segments = create_segments(job, sum(row_counts.values()))
+    if job.model.warm_start is None:
+        return Split(new_segments, SplitHistory(fraction, _cut_rows(new_segments, row_counts), {}))
+    if earlier is None:
+        reason = "the file does not record which rows it was trained on"
+        return Split(new_segments, None, _describe_refusal(reason) if fraction else None)
+    known = earlier.departed_silos | earlier.silos
+    retained, changed_names = _match_silos(row_counts, earlier)
+    reason = ""
+    if changed_names:
+        name = changed_names[0]
+        reason = (
+            f"{name} has {row_counts[name]} rows but had {_count_rows(known[name])}, so the rows "
+            "that the file was trained on cannot be identified"
+        )
+    elif retained and fraction > earlier.validation_fraction:
+        reason = f"data.validation_fraction exceeds the file's {earlier.validation_fraction}"
+    if reason and fraction:
+        return Split(new_segments, None, _describe_refusal(reason))
+    new_counts = {name: count for name, count in row_counts.items() if name not in retained}
+    joined = _cut_rows(create_segments(job, sum(new_counts.values())), new_counts)
+    silos = {name: retained.get(name) or joined[name] for name in row_counts}
+    departed = {name: segments for name, segments in known.items() if name not in silos}
+    history = SplitHistory(min(fraction, earlier.validation_fraction), silos, departed)
+    return Split(_join_rows(silos), history)
+
+
+def iterate_held_out_rows(segments: Sequence[Segment], fraction: float) -> Iterator[Words]:
+    """Yield the distinct global indexes of the held-out rows, in unordered chunks."""
+    spans_by_origin, offset = defaultdict(list), 0
+    for segment in segments:
+        span = segment.start, segment.start + segment.row_count, offset - segment.start
+        spans_by_origin[segment.seed, segment.origin_row_count].append(span)
+        offset += segment.row_count
+    for (seed, row_count), spans in spans_by_origin.items():
+        key, count = derive_key(seed, "validation"), count_held_out_rows(row_count, fraction)
+        for first in range(0, count, _CHUNK_SIZE):
+            ranks = np.arange(first, min(first + _CHUNK_SIZE, count))
+            rows = permute_indexes(key, ranks, row_count)
+            for start, stop, shift in spans:
+                is_whole = stop - start == row_count
+                yield (rows if is_whole else rows[(rows >= start) & (rows < stop)]) + shift
+
+
+def _describe_refusal(reason: str) -> str:
+    return f"model.warm_start: validation could use rows of training, as {reason}; {_FILE_REMEDY}"
+
+
+def _match_silos(
+    row_counts: Mapping[str, int], earlier: SplitHistory
+) -> tuple[dict[str, list[Segment]], list[str]]:
+    """Return the rows of the silos that the history knows, and the names with another row count.
+
+    An equal total is the same table cut differently, unless whole silos have changed their offset.
+    """
+    known = earlier.departed_silos | earlier.silos
+    known_counts = {name: _count_rows(known[name]) for name in row_counts if name in known}
+    changed_names = [name for name, count in known_counts.items() if count != row_counts[name]]
+    earlier_counts = {name: _count_rows(rows) for name, rows in sorted(earlier.silos.items())}
+    if sum(earlier_counts.values()) == sum(row_counts.values()):
+        ends, earlier_ends = (
+            dict(zip(counts, accumulate(counts.values()), strict=True))
+            for counts in (row_counts, earlier_counts)
+        )
+        if changed_names or all(ends[name] == earlier_ends.get(name) for name in known_counts):
+            return _cut_rows(_join_rows(earlier.silos), row_counts), []
+    return {name: known[name] for name in known_counts if name not in changed_names}, changed_names
+
+
+def _count_rows(segments: Sequence[Segment]) -> int:
+    return sum(segment.row_count for segment in segments)
+
+
+def _cut_rows(
+    segments: Sequence[Segment], row_counts: Mapping[str, int]
+) -> dict[str, list[Segment]]:
+    queue = deque(segments)
+    silos: dict[str, list[Segment]] = {name: [] for name in row_counts}
+    for name, row_count in row_counts.items():
+        while missing_count := row_count - _count_rows(silos[name]):
+            segment = queue.popleft()
+            count = min(missing_count, segment.row_count)
+            silos[name].append(msgspec.structs.replace(segment, row_count=count))
+            if rest_count := segment.row_count - count:
+                start = segment.start + count
+                queue.appendleft(Segment(segment.seed, segment.origin_row_count, start, rest_count))
+    return silos
+
+
+def _join_rows(silos: Mapping[str, Sequence[Segment]]) -> list[Segment]:
+    """Return the silos' rows in order of name, as the fewest segments."""
+    joined: list[Segment] = []
+    for segment in (segment for name in sorted(silos) for segment in silos[name]):
+        last = joined[-1] if joined else None
+        if last is not None and (last.seed, last.origin_row_count, last.start + last.row_count) == (
+            segment.seed,
+            segment.origin_row_count,
+            segment.start,
+        ):
+            joined[-1] = msgspec.structs.replace(last, row_count=last.row_count + segment.row_count)
+        else:
+            joined.append(segment)
+    return joined

@@ -1,0 +1,48 @@
+"""What the setup record releases to the silos."""
+
+import numpy as np
+import pyarrow as pa
+import pytest
+
+from cluster_harness import create_table, create_workspace
+from duotrain import api
+from duotrain.commit.history import read_history
+from duotrain.commit.record import SERVER_NAMES, compute_payload_digest, derive_mask_seed
+from duotrain.data.table import scan_table
+from duotrain.net.identity import load_identity
+from duotrain.protocol.sharing import derive_payload_seed, draw_mask_sum
+from fault_injection.runner import start_run
+
+pytestmark = pytest.mark.cluster
+
+ROW_COUNTS = (200, 100, 100)
+JOB = {"training": {"steps": 2}}
+
+
+def check_released_words(workspace, expected):
+    with start_run(workspace) as run:
+        run.finish_and_verify()
+    record = read_history(run.get_state_directory("helper")).entries[0].record
+    keys = [load_identity(run.get_identity_directory(name)).storage_key for name in SERVER_NAMES]
+    seeds = [derive_payload_seed(derive_mask_seed(key, record.attempt), "released") for key in keys]
+    payload = expected + draw_mask_sum(run.job, seeds, len(expected))
+    assert record.payload_digests["released"] == compute_payload_digest(payload)
+
+
+@pytest.mark.parametrize("mode", ["secure", "plaintext"])
+def test_released_sums_equal_those_of_one_table(tmp_path, mode):
+    table = create_table(sum(ROW_COUNTS))
+    offsets = np.repeat([9.0, -3.0, -3.0], ROW_COUNTS)  # Two silos have a negative total.
+    table = table.set_column(1, "f0", pa.array(table["f0"].to_numpy() + offsets))
+    central = create_workspace(tmp_path / "central", (len(table),), JOB, table)
+    job, path = api.load_job(central.job_path), central.data_directory / "bank-000.parquet"
+    expected = scan_table(job, path, tmp_path / "cache", isolate=False).moments
+    workspace = create_workspace(tmp_path, ROW_COUNTS, JOB | {"mode": mode}, table)
+    check_released_words(workspace, expected)
+
+
+def test_warm_start_releases_only_the_row_count(tmp_path):
+    source = create_workspace(tmp_path / "source", ROW_COUNTS, JOB)
+    api.train_reference(source.job_path, source.data_directory, tmp_path / "model")
+    job = JOB | {"model": {"warm_start": str(tmp_path / "model" / "model.safetensors")}}
+    check_released_words(create_workspace(tmp_path, ROW_COUNTS, job), np.array([sum(ROW_COUNTS)]))
