@@ -7,7 +7,7 @@ import pytest
 from cluster_harness import create_table, create_workspace
 from duotrain import api
 from duotrain.commit.history import read_history
-from duotrain.commit.record import SERVER_NAMES, compute_payload_digest, derive_mask_seed
+from duotrain.commit.record import SERVER_NAMES, compute_payload_digest, derive_release_seed
 from duotrain.data.table import scan_table
 from duotrain.net.identity import load_identity
 from duotrain.protocol.sharing import derive_payload_seed, draw_mask_sum
@@ -24,7 +24,9 @@ def check_released_words(workspace, expected):
         run.finish_and_verify()
     record = read_history(run.get_state_directory("helper")).entries[0].record
     keys = [load_identity(run.get_identity_directory(name)).storage_key for name in SERVER_NAMES]
-    seeds = [derive_payload_seed(derive_mask_seed(key, record.attempt), "released") for key in keys]
+    seeds = [
+        derive_payload_seed(derive_release_seed(key, record.attempt), "released") for key in keys
+    ]
     payload = expected + draw_mask_sum(run.job, seeds, len(expected))
     assert record.payload_digests["released"] == compute_payload_digest(payload)
 
