@@ -79,6 +79,11 @@ def _find_header(path: Path, sample: str, names: Sequence[str]) -> Header:
     # In UTF-16, a NUL byte precedes or follows the first line ending.
     if "\0" in sample[: len(sample.partition("\n")[0]) + 2]:
         raise DataError(f"{path}: row 1 is not UTF-8 text; save the file as CSV in UTF-8")
+    if len(sample) == _SAMPLE_CHARACTERS and "\n" not in sample:
+        raise DataError(
+            f"{path}: row 1 is longer than {_SAMPLE_CHARACTERS:,} characters; "
+            "export fewer columns, with one line per row"
+        )
     candidates = [
         Header(delimiter, row, row_number, line_count)
         for delimiter in _DELIMITERS

@@ -113,8 +113,10 @@ class RowParser:
                         yield pa.Table.from_batches(blocks)
                         blocks, row_count = [], 0
         except pa.ArrowInvalid as error:
+            cause = str(error).splitlines()[0][:120]
+            cause = "a row is longer than 2 MiB" if "straddl" in cause else cause
             raise self._error or DataError(
-                f"{self._path}: invalid CSV ({str(error).splitlines()[0][:120]}); "
+                f"{self._path}: invalid CSV ({cause}); "
                 "close every quote, keep each row below 2 MiB and save the file as UTF-8"
             ) from None
         if row_count:
@@ -153,6 +155,9 @@ class RowParser:
     def _is_run_of_rows(self, cell: bytes, index: int) -> bool:
         """Return whether the lines of a cell in column `index` complete its row and the next."""
         lines = re.split("[\r\n]+", cell.decode(errors="replace"))
+        # A quote that is never closed also encloses the file's final line ending.
+        if index and len(lines) > 2 and not lines[-1]:
+            lines.pop()
         first, last = (lines[end].split(self._header.delimiter) for end in (0, -1))
         if len(first) != len(self._header.names) - index or len(last) != index + 1:
             return False
