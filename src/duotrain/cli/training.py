@@ -8,6 +8,7 @@ from typing import Annotated, Any
 from typer import Option
 
 from duotrain import api
+from duotrain.cli.data_warnings import WarningPrinter
 from duotrain.cli.display import describe_activity, print_json, show_progress
 from duotrain.cli.parameters import (
     DataDirectoryOption,
@@ -22,6 +23,7 @@ from duotrain.errors import HaltError
 from duotrain.inspection.formatting import format_metric
 from duotrain.inspection.status import RunStatus
 from duotrain.inspection.step_log import read_table_sizes
+from duotrain.inspection.status import RunStatus
 from duotrain.launcher.local import Launcher, LocalOptions
 from duotrain.launcher.run_directory import ORCHESTRATOR
 from duotrain.model_file import MODEL_FILE_NAME
@@ -126,17 +128,17 @@ def run_launcher(options: LocalOptions) -> dict[str, Any]:
         for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP)
         if number != signal.SIGHUP or signal.getsignal(number) != signal.SIG_IGN
     }
+    warning_printer = WarningPrinter(options.run_directory, launcher.silo_files)
     try:
         with show_progress("Training", launcher.stop_step) as show_step:
-            table_sizes: dict[str, int] = {}
 
             def show_status(status: RunStatus) -> None:
-                if not table_sizes and (status.committed_step or status.state == "finished"):
-                    table_sizes.update(read_table_sizes(options.run_directory / ORCHESTRATOR))
-                    print_silos(table_sizes)
+                warning_printer.record_commit(status.committed_step)
                 show_step(status.committed_step, describe_activity(status))
 
-            return launcher.run(show_status)
+            result = launcher.run(show_status)
+        warning_printer.print_new_warnings()
+        return result
     finally:
         for number, handler in previous_handlers.items():
             signal.signal(number, handler)

@@ -47,12 +47,12 @@ class SiloFollower:
         self._end_file = RunEndFile(state_directory, get_job_hash(model.job))
         self.export_hash = self._find_final_export_hash()
         """The hash of the record whose model is in the silo's files, or empty if unknown."""
-        self._setup_sum = b""
+        self.setup_sum = b""
         state_bytes = WORD_BYTES * model.get_sum_sizes("checkpoint")[Sum.SILO]
         self._snapshots = SnapshotStore(state_directory, state_bytes, consortium)
         if snapshot := self._snapshots.load_snapshot(heads.head):
             heads.resume_after(snapshot.record)
-            self.record, self._setup_sum = snapshot.record, snapshot.setup_sum
+            self.record, self.setup_sum = snapshot.record, snapshot.setup_sum
             self.state.apply_setup(np.frombuffer(snapshot.setup_sum, np.int64).copy())
             self.state.load_checkpoint(np.frombuffer(snapshot.checkpoint, np.int64))
 
@@ -93,7 +93,7 @@ class SiloFollower:
         released -= draw_mask_sum(self._job, payload_seeds, len(released))
         match record.kind:
             case "setup":
-                self._setup_sum = released.tobytes()
+                self.setup_sum = released.tobytes()
                 self.state.apply_setup(released)
             case "step":
                 self._save_snapshot_if_due()
@@ -112,7 +112,7 @@ class SiloFollower:
     def _save_snapshot_if_due(self) -> None:
         if self.record is not None and self.record.kind == "step" and self._snapshots.is_due():
             checkpoint = self.state.create_checkpoint().tobytes()
-            self._snapshots.start_write(Snapshot(self.record, self._setup_sum, checkpoint))
+            self._snapshots.start_write(Snapshot(self.record, self.setup_sum, checkpoint))
 
     def _apply_export(self, record: Record, exported: Words) -> None:
         """A replay may write an older export over the final one."""

@@ -14,6 +14,7 @@ from duotrain.data.statistics import Statistics
 from duotrain.data.table import Table, open_table, scan_table
 from duotrain.errors import DataError
 from duotrain.ring.types import Words
+from duotrain.training.silo_profile import SiloProfile, create_silo_profile
 
 
 class Chunk(NamedTuple):
@@ -39,6 +40,7 @@ class DataSummary(NamedTuple):
     validation_row_count: int
     content_digest: bytes
     moments: Words
+    profile: SiloProfile
 
 
 class SiloData:
@@ -71,7 +73,10 @@ class SiloData:
         self.file_digests = [summary.content_digest for summary in summaries]
         digest = hashlib.sha256(b"".join(self.file_digests)).digest()
         validation_row_count = sum(summary.row_count for summary in others)
-        return DataSummary(training.row_count, validation_row_count, digest, training.moments)
+        profile = create_silo_profile(*(summary.profile for summary in summaries))
+        return DataSummary(
+            training.row_count, validation_row_count, digest, training.moments, profile
+        )
 
     def open_tables(self, statistics: Statistics) -> None:
         tables = [

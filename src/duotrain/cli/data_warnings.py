@@ -1,0 +1,40 @@
+"""Shows the silos' warnings about their data in the terminal of a local run."""
+
+import sys
+from collections.abc import Iterable
+from pathlib import Path
+
+from duotrain.launcher.run_directory import get_replica_name
+from duotrain.training.silo_profile import read_silo_profile
+
+MAX_PRINTED_WARNING_COUNT = 20
+
+
+class WarningPrinter:
+    """Prints each warning once: when the first step has committed, or else when the run ends."""
+
+    def __init__(self, run_directory: Path, silo_names: Iterable[str]) -> None:
+        self._directories = {name: run_directory / get_replica_name(name, 0) for name in silo_names}
+        self._known_lines: set[str] = set()
+        self._has_committed = False
+
+    def record_commit(self, step: int) -> None:
+        if step > 0 and not self._has_committed:
+            self._has_committed = True
+            self.print_new_warnings()
+
+    def print_new_warnings(self) -> None:
+        lines = [
+            line
+            for name, directory in self._directories.items()
+            if (profile := read_silo_profile(directory))
+            for warning in profile.warnings
+            if (line := f"{name}: {warning}") not in self._known_lines
+        ]
+        self._known_lines.update(lines)
+        if (omitted_count := len(lines) - MAX_PRINTED_WARNING_COUNT) > 0:
+            lines[MAX_PRINTED_WARNING_COUNT:] = [
+                f"{omitted_count:,} more; see each silo's profile.json or `duotrain report`"
+            ]
+        for line in lines:
+            print(f"warning: {line}", file=sys.stderr)
