@@ -11,17 +11,11 @@ MAX_PRINTED_WARNING_COUNT = 20
 
 
 class WarningPrinter:
-    """Prints each warning once: when the first step has committed, or else when the run ends."""
+    """Prints each warning once."""
 
     def __init__(self, run_directory: Path, silo_names: Iterable[str]) -> None:
         self._directories = {name: run_directory / get_replica_name(name, 0) for name in silo_names}
         self._known_lines: set[str] = set()
-        self._has_committed = False
-
-    def record_commit(self, step: int) -> None:
-        if step > 0 and not self._has_committed:
-            self._has_committed = True
-            self.print_new_warnings()
 
     def print_new_warnings(self) -> None:
         lines = [

@@ -23,7 +23,6 @@ from duotrain.errors import HaltError
 from duotrain.inspection.formatting import format_metric
 from duotrain.inspection.status import RunStatus
 from duotrain.inspection.step_log import read_table_sizes
-from duotrain.inspection.status import RunStatus
 from duotrain.launcher.local import Launcher, LocalOptions
 from duotrain.launcher.run_directory import ORCHESTRATOR
 from duotrain.model_file import MODEL_FILE_NAME
@@ -131,12 +130,17 @@ def run_launcher(options: LocalOptions) -> dict[str, Any]:
     warning_printer = WarningPrinter(options.run_directory, launcher.silo_files)
     try:
         with show_progress("Training", launcher.stop_step) as show_step:
+            table_sizes: dict[str, int] = {}
 
             def show_status(status: RunStatus) -> None:
-                warning_printer.record_commit(status.committed_step)
+                if not table_sizes and (status.committed_step or status.state == "finished"):
+                    table_sizes.update(read_table_sizes(options.run_directory / ORCHESTRATOR))
+                    print_silos(table_sizes)
+                    warning_printer.print_new_warnings()
                 show_step(status.committed_step, describe_activity(status))
 
             result = launcher.run(show_status)
+        # A silo without rows in the first step may have compared its data later.
         warning_printer.print_new_warnings()
         return result
     finally:

@@ -42,6 +42,7 @@ from duotrain.ring.types import WORD_BYTES
 from duotrain.runtime.options import CACHE_DIRECTORY_NAME
 from duotrain.training.model import SplitModel
 from duotrain.training.silo_data import SiloData
+from duotrain.training.silo_profile import iterate_profile_lines, restore_baseline
 from duotrain.training.silo_state import SiloState
 
 EXPIRY_WARNING_PERIOD = timedelta(days=30)
@@ -172,12 +173,13 @@ class Preflight:
         if (first_expiry := min(expiry_times.values())) >= now + EXPIRY_WARNING_PERIOD:
             yield CheckResult("certificates", "ok", f"none expires before {first_expiry:%F}")
 
-    def _check_data(self) -> str:
+    def _check_data(self) -> Iterator[CheckResult]:
         options = self._options
         if self._role != "silo":
             if options.data_path is not None:
                 raise ConfigError(f"the {self._role} holds no data; omit --data")
-            return "a server holds no data"
+            yield CheckResult("data", "ok", "a server holds no data")
+            return
         if options.data_path is None:
             raise ConfigError("a silo needs its data file; pass --data")
         SiloState(self._model)  # Reads the warm-start file, if the job has one.
@@ -187,10 +189,16 @@ class Preflight:
         self._row_count = summary.row_count
         row_bytes = 4 * (len(self._job.data.column_names) + 2)
         self._prepared_bytes = row_bytes * (summary.row_count + summary.validation_row_count)
-        return (
+        message = (
             f"{summary.row_count:,} rows and {summary.validation_row_count:,} rows in a "
             "validation file; every declared cell is valid"
         )
+        yield CheckResult("data", "ok", message)
+        profile = restore_baseline(summary.profile, options.state_directory)
+        for line in iterate_profile_lines(profile, has_cell_values=True):
+            yield CheckResult("profile", "ok", line)
+        for warning in profile.warnings:
+            yield CheckResult("profile", "warning", warning)
 
     def _check_disk(self) -> str:
         directory = self._options.state_directory

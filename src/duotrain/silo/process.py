@@ -43,6 +43,7 @@ from duotrain.silo.executor.messages import (
     SumReady,
 )
 from duotrain.silo.follower import SiloFollower
+from duotrain.silo.profile_log import ProfileLog
 from duotrain.silo.table_digest import TableDigestFile
 from duotrain.training.plan_history import PlanHistory
 from duotrain.training.run_layout import RunLayout
@@ -124,6 +125,8 @@ class Silo:
         self._monitor.set_state("preparing")
         summary = await run_in_daemon_thread(self._data.scan_files)
         self._moments, self._row_count = summary.moments, summary.row_count
+        self._profile_log = ProfileLog(self._options.job, self._options.state_directory, summary)
+        await run_in_daemon_thread(self._profile_log.publish_profile)
         # The first record pins this key, and with it every input that the job hash omits.
         digests = summary.content_digest, self._follower.state.warm_start_digest
         key = Seed(self._options.identity.storage_key).derive("table", *digests)
@@ -160,6 +163,9 @@ class Silo:
         async def open_tables(executors: ExecutorGroup) -> None:
             await self._changes.wait_until(lambda: self._follower.record)
             statistics = self._follower.state.statistics
+            await run_in_daemon_thread(
+                lambda: self._profile_log.publish_comparison(statistics, self._follower.setup_sum)
+            )
             await run_in_daemon_thread(lambda: self._data.open_tables(statistics))
             mean, std = statistics.mean.tolist(), statistics.std.tolist()
             executors.broadcast(OpenTables(mean, std, self._data.file_digests))

@@ -5,22 +5,47 @@ import sys
 from pathlib import Path
 
 import msgspec
+import numpy as np
 
+from duotrain.config.job import Job
+from duotrain.data.statistics import Statistics
 from duotrain.monitoring.status_files import write_atomically
-from duotrain.training.silo_profile import PROFILE_FILE_NAME, SiloProfile, iterate_profile_lines
+from duotrain.training.silo_data import DataSummary
+from duotrain.training.silo_profile import (
+    PROFILE_FILE_NAME,
+    SiloProfile,
+    add_baseline,
+    iterate_profile_lines,
+    restore_baseline,
+)
 
 
-def publish_profile(
-    state_directory: Path, profile: SiloProfile, previous_profile: SiloProfile | None = None
-) -> None:
-    """Write the file, and log what `previous_profile` lacks. A full disk does not stop the silo."""
-    if profile == previous_profile:
-        return
-    with contextlib.suppress(OSError):
-        write_atomically(state_directory / PROFILE_FILE_NAME, msgspec.json.encode(profile))
-    logged_lines = set(_list_log_lines(previous_profile) if previous_profile else ())
-    with contextlib.suppress(OSError):
-        sys.stderr.write("".join(x for x in _list_log_lines(profile) if x not in logged_lines))
+class ProfileLog:
+    """Each line is logged once. The methods block, and a full disk does not make them fail."""
+
+    def __init__(self, job: Job, state_directory: Path, summary: DataSummary) -> None:
+        self._job, self._state_directory, self._summary = job, state_directory, summary
+        self._published: SiloProfile | None = None
+
+    def publish_profile(self) -> None:
+        self._publish(restore_baseline(self._summary.profile, self._state_directory))
+
+    def publish_comparison(self, statistics: Statistics, setup_sum: bytes) -> None:
+        summary, summed_moments = self._summary, np.frombuffer(setup_sum, np.int64)
+        self._publish(
+            add_baseline(summary.profile, self._job, statistics, summary.moments, summed_moments)
+        )
+
+    def _publish(self, profile: SiloProfile) -> None:
+        previous, self._published = self._published, profile
+        with contextlib.suppress(OSError):
+            path = self._state_directory / PROFILE_FILE_NAME
+            write_atomically(path, msgspec.json.encode(profile))
+        logged_lines = set(_list_log_lines(previous) if previous else ())
+        with contextlib.suppress(OSError):
+            sys.stderr.write(
+                "".join(line for line in _list_log_lines(profile) if line not in logged_lines)
+            )
 
 
 def _list_log_lines(profile: SiloProfile) -> list[str]:

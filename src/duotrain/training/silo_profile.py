@@ -108,8 +108,14 @@ def iterate_profile_lines(profile: SiloProfile, *, has_cell_values: bool) -> Ite
             yield f"{prefix}rows: {format_label_counts(table)}"
 
 
+def restore_baseline(profile: SiloProfile, state_directory: Path) -> SiloProfile:
+    """Return the stored profile, which may have a baseline, if it describes the same files."""
+    stored = read_silo_profile(state_directory)
+    return stored if stored and stored.get_tables() == profile.get_tables() else profile
+
+
 def read_silo_profile(state_directory: Path) -> SiloProfile | None:
-    """Return None if the file is missing, damaged or of another version. Each start rewrites it."""
+    """Return None if the file is missing, damaged or of another version."""
     with contextlib.suppress(OSError, msgspec.DecodeError, UnicodeDecodeError):
         content = (state_directory / PROFILE_FILE_NAME).read_bytes()
         profile = msgspec.json.decode(content, type=SiloProfile)
