@@ -3,6 +3,7 @@
 import random
 import unicodedata
 
+import mmh3
 import numpy as np
 import onnx
 import onnxruntime
@@ -10,7 +11,7 @@ import pytest
 from onnx.reference import ReferenceEvaluator
 from onnxruntime.capi.onnxruntime_pybind11_state import InvalidArgument
 
-from duotrain.config.job import CategoricalSpec, normalize_category
+from duotrain.config.category_text import normalize_category, normalize_code
 from duotrain.config.job_file import parse_job
 from duotrain.data.categories import CategoryEncoder
 from duotrain.data.statistics import Statistics
@@ -42,16 +43,18 @@ def create_job(columns, silo):
     """)
 
 
-def create_index_function(column):
+def create_index_function(column, **model_fields):
     """Return a graph whose logit is the category index, and the encoder that `predict` uses."""
     layer = '{ type = "linear", out_features = 1, bias = false }'
     job = create_job(f"categorical.code = {{ {column} }}", layer)
-    spec: CategoricalSpec = job.data.categorical["code"]
+    spec = job.data.categorical["code"]
     tensors = {
         "embeddings.code.weight": np.arange(float(spec.category_count))[:, None],
         "silo.0.weight": np.ones((1, 1)),
     }
-    graph = build_onnx_model(Model(job, tensors, Statistics(np.zeros(0), np.ones(0)), 1))
+    graph = build_onnx_model(
+        Model(job, tensors, Statistics(np.zeros(0), np.ones(0)), 1, **model_fields)
+    )
     onnx.checker.check_model(graph, full_check=True)
     options = onnxruntime.SessionOptions()
     options.intra_op_num_threads, options.log_severity_level = 1, 4
@@ -93,12 +96,24 @@ def test_graph_refuses_a_misspelled_listed_value_like_predict(text):
         compute_indexes([text])
 
 
-def test_misspelled_value_is_found_in_a_long_list():
+def test_format_1_model_hashes_the_text_that_it_was_trained_on():
+    compute_indexes, _ = create_index_function(HASHED, hashes_canonical_text=False)
+    texts = ["1.50", "Cafe\u0301", " 007", "2024-01-05 00:00:00"]
+    expected = [mmh3.hash(normalize_code(text), signed=False) % 4093 for text in texts]
+    assert compute_indexes(texts) == expected
+    for text in ("\tpos", "0" + "1" * 30):
+        with pytest.raises(InvalidArgument, match="normalize_code"):
+            compute_indexes([text])
+
+
+def test_misspelled_value_is_found_in_a_long_list(capfd):
     values = [f"merchant number {index}" for index in range(3000)]
     compute_indexes, _ = create_index_function(f"values = {values}, embedding_dim = 1")
     assert compute_indexes([values[-1], "other"]) == [2999, 3000]
     with pytest.raises(InvalidArgument, match="resembles a listed value"):
         compute_indexes([values[-1].upper()])
+    assert compute_indexes(["\u6771\u4eac"]) == [3000]
+    assert capfd.readouterr().err == ""  # RE2 logs each match of a pattern that is too large.
 
 
 def test_random_text_never_gets_another_index(graph_and_encoder):

@@ -8,20 +8,27 @@ from typing import Any
 
 from onnx import TensorProto, helper
 
-from duotrain.config.category_text import TYPED_TEXT_PATTERN, index_listed_values
+from duotrain.config.category_text import (
+    TYPED_TEXT_PATTERN,
+    index_listed_values,
+    normalize_category,
+    normalize_code,
+)
 from duotrain.config.job import CategoricalSpec
 from duotrain.data.categories import NULL_TEXTS
 from duotrain.inference.onnx_builder import ML_DOMAIN, RUNTIME_DOMAIN, GraphBuilder
 from duotrain.inference.text_patterns import (
     CANONICAL_TYPED_PATTERN,
-    create_resemblance_pattern,
-    create_unnormalized_pattern,
+    INTEGER_PATTERN,
+    MIDNIGHT_PATTERN,
+    NFC_CANDIDATE_PATTERN,
+    create_non_nfc_patterns,
+    create_resemblance_patterns,
+    create_untrimmed_pattern,
     create_word_pattern,
 )
 
 _INT64_PATTERN = r"[+-]?0*[0-9]{1,18}(?:\.0+)?"
-# RE2 limits the memory of one compiled pattern.
-_TEXTS_PER_PATTERN = 500
 
 
 def add_category_indexes(
@@ -35,30 +42,24 @@ def add_category_indexes(
         hashes = add_node("MurmurHash3", texts, domain=RUNTIME_DOMAIN, positive=1, seed=0)
         hashes = add_node("Cast", hashes, to=TensorProto.INT64)
         indexes = add_node("Mod", hashes, builder.add_constant(spec.category_count))
-        return _add_canonical_check(builder, name, indexes, texts)
+        return _add_form_check(builder, name, indexes, texts, builder.model.hashes_canonical_text)
     indexes_by_text, other_index = index_listed_values(spec.values), len(spec.values)
-    listed_texts = list(indexes_by_text)
     indexes = add_node(
         "LabelEncoder",
         texts,
         domain=ML_DOMAIN,
-        keys_strings=listed_texts,
+        keys_strings=list(indexes_by_text),
         values_int64s=list(indexes_by_text.values()),
         default_int64=other_index,
     )
     is_unlisted = add_node("Equal", indexes, builder.add_constant(other_index))
     unlisted_texts = add_node("Compress", texts, is_unlisted, axis=0)
-    patterns = [
-        create_resemblance_pattern(listed_texts[start : start + _TEXTS_PER_PATTERN])
-        for start in range(0, len(listed_texts), _TEXTS_PER_PATTERN)
-    ]
-    matches = [_add_match(builder, unlisted_texts, pattern) for pattern in patterns]
     indexes = builder.add_check(
         indexes,
-        add_node("Concat", *matches, axis=0),
+        _add_matches(builder, unlisted_texts, create_resemblance_patterns(indexes_by_text)),
         f"column {name!r} has an unlisted text that resembles a listed value; spell it as listed",
     )
-    return _add_canonical_check(builder, name, indexes, unlisted_texts)
+    return _add_form_check(builder, name, indexes, unlisted_texts, is_canonical_text=True)
 
 
 def _add_code_normalization(builder: GraphBuilder, texts: str) -> str:
@@ -79,20 +80,37 @@ def _add_code_normalization(builder: GraphBuilder, texts: str) -> str:
     return texts
 
 
-def _add_canonical_check(builder: GraphBuilder, name: str, indexes: str, texts: str) -> str:
+def _add_form_check(
+    builder: GraphBuilder, name: str, indexes: str, texts: str, is_canonical_text: bool
+) -> str:
+    """Fail on text that `normalize_category`, or else `normalize_code`, would change."""
     add_node = builder.add_node
-    is_canonical = _add_match(builder, texts, CANONICAL_TYPED_PATTERN)
-    is_typed = _add_match(builder, texts, TYPED_TEXT_PATTERN)
-    is_invalid = add_node(
-        "Or",
-        add_node("And", is_typed, add_node("Not", is_canonical)),
-        _add_match(builder, texts, create_unnormalized_pattern()),
+    is_typed = _add_match(
+        builder, texts, TYPED_TEXT_PATTERN if is_canonical_text else INTEGER_PATTERN
     )
+    is_canonical = _add_match(builder, texts, CANONICAL_TYPED_PATTERN)
+    flags = [
+        add_node("And", is_typed, add_node("Not", is_canonical)),
+        _add_match(builder, texts, create_untrimmed_pattern()),
+    ]
+    if is_canonical_text:
+        is_candidate = _add_match(builder, texts, NFC_CANDIDATE_PATTERN)
+        candidates = add_node("Compress", texts, is_candidate, axis=0)
+        flags.append(_add_matches(builder, candidates, create_non_nfc_patterns()))
+        flags.append(_add_match(builder, texts, MIDNIGHT_PATTERN))
+    function = normalize_category if is_canonical_text else normalize_code
     return builder.add_check(
         indexes,
-        is_invalid,
+        add_node("Concat", *flags, axis=0),
         f"column {name!r} has a number, time, UUID, white space or Unicode form that ONNX cannot "
-        "normalize; pass the text through duotrain.config.job.normalize_category",
+        f"normalize; pass the text through {function.__module__}.{function.__name__}",
+    )
+
+
+def _add_matches(builder: GraphBuilder, texts: str, patterns: list[str]) -> str:
+    """Return the concatenated results of all `patterns`."""
+    return builder.add_node(
+        "Concat", *(_add_match(builder, texts, each) for each in patterns), axis=0
     )
 
 

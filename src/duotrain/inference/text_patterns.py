@@ -6,18 +6,24 @@ import re
 import sys
 import unicodedata
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 
 _FRACTION = r"\.[0-9]*[1-9]"
 _TIME = "[0-9]{2}:[0-9]{2}:[0-9]{2}"
 _DATE = "[0-9]{4}-[0-9]{2}-[0-9]{2}"
-# The texts of TYPED_TEXT_PATTERN that `normalize_category` leaves unchanged, and the
-# midnight timestamps, which `create_unnormalized_pattern` matches.
+INTEGER_PATTERN = r"[+-]?[0-9]+(?:\.0+)?"
+MIDNIGHT_PATTERN = f"{_DATE} 00:00:00"
+# Except at midnight, these are the texts of TYPED_TEXT_PATTERN that `normalize_category` keeps.
 CANONICAL_TYPED_PATTERN = (
     f"0|-?[1-9][0-9]*|-?(?:0|[1-9][0-9]*){_FRACTION}|{_TIME}{_FRACTION}"
     f"|{_DATE} {_TIME}(?:{_FRACTION})?|[0-9a-f]{{8}}(?:-[0-9a-f]{{4}}){{3}}-[0-9a-f]{{12}}"
 )
 
+# Every character that NFC changes or combines lies above U+02FF.
+NFC_CANDIDATE_PATTERN = r"(?s).*[^\x{0}-\x{2ff}].*"
+
+# For a much longer pattern, RE2 logs an error at each match and falls back to a slow algorithm.
+_MAX_PATTERN_LENGTH = 4000
 # Hangul vowels and final consonants, which NFC merges into the preceding syllable.
 _HANGUL_SUFFIXES = r"[\x{1161}-\x{1175}\x{11a8}-\x{11c2}]"
 
@@ -30,7 +36,7 @@ def create_word_pattern(words: Iterable[str]) -> str:
     )
 
 
-def create_resemblance_pattern(listed_texts: Iterable[str]) -> str:
+def create_resemblance_patterns(listed_texts: Iterable[str]) -> list[str]:
     """Match the texts in any case, with any final points, and with either decimal mark."""
     booleans = {"1": "true", "0": "false", "true": "1", "false": "0"}
     texts = [text.rstrip(".") or "." for text in listed_texts]
@@ -39,22 +45,41 @@ def create_resemblance_pattern(listed_texts: Iterable[str]) -> str:
         "".join("[.,]" if character in ".," else _escape_character(character) for character in text)
         for text in texts
     )
-    return rf"(?i)(?:{'|'.join(alternatives)})\.*"
+    return [rf"(?i)(?:{group})\.*" for group in _join_alternatives(alternatives)]
 
 
 @functools.cache
-def create_unnormalized_pattern() -> str:
-    """Match text with surrounding white space, a midnight timestamp, and text that is not NFC."""
+def create_untrimmed_pattern() -> str:
+    """Match the texts that `str.strip` changes."""
+    space = _create_class(filter(str.isspace, _iterate_characters()))
+    return f"(?s){space}.*|.*{space}"
+
+
+@functools.cache
+def create_non_nfc_patterns() -> list[str]:
+    """Return patterns of which one matches any text that is not in Unicode's form NFC."""
     characters = [
         character
-        for character in map(chr, range(sys.maxunicode + 1))
-        if character.isspace()
-        or unicodedata.combining(character)
-        or unicodedata.decomposition(character)
+        for character in _iterate_characters()
+        if unicodedata.combining(character) or unicodedata.decomposition(character)
     ]
-    space = _create_class(filter(str.isspace, characters))
-    non_nfc = "|".join(_list_non_nfc_sequences(characters))
-    return f"(?s){space}.*|.*{space}|{_DATE} 00:00:00|.*(?:{non_nfc}).*"
+    return [
+        f"(?s).*(?:{each}).*" for each in _join_alternatives(_list_non_nfc_sequences(characters))
+    ]
+
+
+def _iterate_characters() -> Iterator[str]:
+    return map(chr, range(sys.maxunicode + 1))
+
+
+def _join_alternatives(alternatives: Iterable[str]) -> list[str]:
+    groups: list[str] = []
+    for alternative in alternatives:
+        if groups and len(groups[-1]) + len(alternative) < _MAX_PATTERN_LENGTH:
+            groups[-1] += f"|{alternative}"
+        else:
+            groups.append(alternative)
+    return groups
 
 
 def _list_non_nfc_sequences(characters: list[str]) -> list[str]:

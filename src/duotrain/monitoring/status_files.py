@@ -4,6 +4,8 @@ They are diagnostics: recovery never reads them and they are not synced to disk.
 step numbers, durations and byte counts, and never a value that promise P3 protects.
 """
 
+import functools
+import os
 from collections.abc import Collection, Iterable
 from pathlib import Path
 from typing import Any, Literal
@@ -56,10 +58,11 @@ class NodeStatus(msgspec.Struct, kw_only=True):
     updated_at: float
 
 
-def write_atomically(path: Path, content: bytes) -> None:
+def write_atomically(path: Path, content: bytes, mode: int = 0o666) -> None:
     """Replace `path` so that a concurrent reader sees either the old or the new content."""
     temporary_path = path.with_name(path.name + ".tmp")
-    temporary_path.write_bytes(content)
+    with open(temporary_path, "wb", opener=functools.partial(os.open, mode=mode)) as file:
+        file.write(content)
     temporary_path.replace(path)
 
 

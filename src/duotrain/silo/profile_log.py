@@ -40,7 +40,7 @@ class ProfileLog:
         previous, self._published = self._published, profile
         with contextlib.suppress(OSError):
             path = self._state_directory / PROFILE_FILE_NAME
-            write_atomically(path, msgspec.json.encode(profile))
+            write_atomically(path, msgspec.json.encode(profile), mode=0o600)
         logged_lines = set(_list_log_lines(previous) if previous else ())
         with contextlib.suppress(OSError):
             sys.stderr.write(
