@@ -113,7 +113,7 @@ def test_restarts_nodes_and_refuses_a_second_launcher(tmp_path):
             *("--state-dir", "helper"),
             cwd=workspace.run_directory,
         )
-        assert (second_copy.returncode, second_copy.stderr.count("\n")) == (2, 1)
+        assert (second_copy.returncode, second_copy.stderr.count("\n")) == (75, 1)
         assert "is in use by another node" in second_copy.stderr
         for name, signal_number in (("orchestrator", signal.SIGKILL), ("bank-000", signal.SIGTERM)):
             old_process_ids = cluster.get_process_ids(name)

@@ -1,8 +1,18 @@
 """Errors that the command line prints as one line with the cause and the remedy."""
 
+from typing import Self
+
 
 class DuotrainError(Exception):
     """Base class. The message never contains a value that promise P3 protects."""
+
+    is_transient = False
+    """Whether the cause may pass by itself, so that a supervisor should restart the node."""
+
+    def mark_transient(self, is_transient: bool = True) -> Self:
+        """Set `is_transient` on an error that has no `__cause__` to show it, and return it."""
+        self.is_transient = is_transient
+        return self
 
 
 class ConfigError(DuotrainError):

@@ -11,6 +11,7 @@ import pytest
 
 from cluster_harness import create_workspace, run_cli
 from duotrain.commit.database import read_chain
+from duotrain.exit_status import EXIT_TRANSIENT_FAILURE
 from duotrain.monitoring.status_files import read_node_status
 from fault_injection.runner import create_run, start_run
 
@@ -115,7 +116,7 @@ def test_silo_that_cannot_rebuild_its_rows_stops_alone(tmp_path, batch_size):
         run.control.get_full_flag_path("bank-000").touch()
         damage_prepared_rows(run)
         run.control.set_step_limit(None)
-        assert "free disk space" in run.wait_for_failure("bank-000")
+        assert "free disk space" in run.wait_for_failure("bank-000", EXIT_TRANSIENT_FAILURE)
         run.wait_until_awaited("bank-000")
         run.control.get_full_flag_path("bank-000").unlink()
         run.start_nodes("bank-000")
@@ -177,7 +178,7 @@ def test_silo_that_starts_with_a_full_disk_says_so(workspace):
     with create_run(workspace) as run:
         run.control.get_full_flag_path("bank-000").touch()
         run.start_nodes(*run.nodes)
-        assert re.search("full|No space", run.wait_for_failure("bank-000"))
+        assert re.search("full|No space", run.wait_for_failure("bank-000", EXIT_TRANSIENT_FAILURE))
         run.control.get_full_flag_path("bank-000").unlink()
         run.start_nodes("bank-000")
         run.finish_and_verify()

@@ -9,6 +9,7 @@ import pytest
 
 from cluster_harness import create_workspace, run_cli
 from duotrain.coordinator.silo_registry import MAX_REPLICA_COUNT
+from duotrain.exit_status import EXIT_TRANSIENT_FAILURE
 from duotrain.launcher.ports import reserve_addresses
 from fault_injection.runner import create_run, start_run
 
@@ -132,7 +133,8 @@ def test_second_copy_in_the_same_state_directory_is_refused(workspace):
         run.advance_to(3)
         flags = {name: {"state-dir": run.get_state_directory(name)} for name in run.nodes}
         for copy_name in [run.start_copy(name, **flags[name]) for name in flags]:
-            assert "is in use by another node" in run.wait_for_failure(copy_name)
+            error_line = run.wait_for_failure(copy_name, EXIT_TRANSIENT_FAILURE)
+            assert "is in use by another node" in error_line
         run.finish_and_verify()
 
 

@@ -2,27 +2,20 @@
 
 import csv
 import json
-import tarfile
-from pathlib import Path
 
 import numpy as np
 import pytest
 import tomli_w
 
 from cluster_harness import Workspace, run_cli
+from compatibility.archives import FIXTURE_DIRECTORY, extract_archive
 from duotrain import api
 from duotrain.config.job_file import get_job_hash, load_job
 from duotrain.net.identity import rotate_certificate
 
-FIXTURE_DIRECTORY = Path(__file__).parent / "2c5c32f"
 JOBS = json.loads((FIXTURE_DIRECTORY / "jobs.json").read_text())
 RUNS = json.loads((FIXTURE_DIRECTORY / "runs.json").read_text())
 each_run = pytest.mark.parametrize("name", RUNS)
-
-
-def extract_archive(name, directory):
-    with tarfile.open(FIXTURE_DIRECTORY / f"{name}.tar.xz") as archive:
-        archive.extractall(directory, filter="tar")
 
 
 def extract_run(name, directory):

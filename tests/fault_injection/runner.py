@@ -27,10 +27,11 @@ from duotrain.commit.record import SERVER_NAMES
 from duotrain.config.consortium import Address, Consortium, Server, Silo, write_consortium
 from duotrain.config.job_file import load_job
 from duotrain.data.files import find_silo_files, find_validation_file
+from duotrain.exit_status import EXIT_FINAL_FAILURE
 from duotrain.launcher.ports import reserve_addresses
 from duotrain.monitoring.status_files import read_events, read_node_status
 from duotrain.net.identity import generate_identity
-from duotrain.protocol.failures import UNEXPECTED_PREFIX
+from duotrain.protocol.failures import TRANSIENT_PREFIX, UNEXPECTED_PREFIX
 from fault_injection.control import Control
 from fault_injection.promises import find_violations
 from fault_injection.proxy import Proxy
@@ -111,13 +112,15 @@ class FaultRun:
         self._spawn_process(copy_name)
         return copy_name
 
-    def wait_for_failure(self, name: str) -> str:
-        """Wait for the node's final failure, and return its error line."""
+    def wait_for_failure(self, name: str, expected_status: int = EXIT_FINAL_FAILURE) -> str:
+        """Wait for the node's exit with `expected_status`, and return its error line."""
         node = self.nodes[name]
         node.is_supervised = False
         self.wait_until(lambda: node.process.poll() is not None, f"exit of {name}")
         exit_status = node.process.returncode
-        assert exit_status == 2, f"{name} exited with {exit_status}: {self.read_output(name)}"
+        assert exit_status == expected_status, (
+            f"{name} exited with {exit_status}: {self.read_output(name)}"
+        )
         return self.read_output(name).splitlines()[-1]
 
     def expect_failures(self, *names: str) -> list[str]:
@@ -210,7 +213,8 @@ class FaultRun:
         for name in self.nodes:
             assert "report this as a bug" not in self.read_output(name), self.read_output(name)
         reasons = [event["reason"] for event in self.read_events("orchestrator", "abort")]
-        assert not [reason for reason in reasons if reason.startswith(UNEXPECTED_PREFIX)]
+        error_prefixes = UNEXPECTED_PREFIX, TRANSIENT_PREFIX
+        assert not [reason for reason in reasons if reason.startswith(error_prefixes)]
         return result
 
     def _find_last_step(self, name: str, event_name: str) -> int:

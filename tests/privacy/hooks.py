@@ -202,9 +202,10 @@ def _repeat_root_seed(recorder: Recorder) -> None:
 
 def _raise_exceptions(recorder: Recorder) -> None:
     """Fail some calls that handle words, once each per node, with the words in the message."""
-    from duotrain.coordinator import orchestrator
+    from duotrain.coordinator import retry_policy
 
-    orchestrator.MAX_RETRY_COUNT = sys.maxsize  # Many of the failures fall into the first step.
+    # Many of the failures fall into the first step.
+    retry_policy.MAX_UNEXPECTED_RETRY_COUNT = sys.maxsize
     call_counts = {name: itertools.count(1) for name in ("draw", "send", "handle")}
 
     def raise_if_due(name: str, value: object) -> None:

@@ -9,7 +9,13 @@ from typing import Annotated, NoReturn
 import typer
 
 from duotrain.errors import DuotrainError
-from duotrain.exit_status import ERROR_PREFIX, EXIT_FINAL_FAILURE, EXIT_INTERNAL_ERROR
+from duotrain.exit_status import (
+    ERROR_PREFIX,
+    EXIT_FINAL_FAILURE,
+    EXIT_INTERNAL_ERROR,
+    EXIT_TRANSIENT_FAILURE,
+    is_transient_error,
+)
 from duotrain.internal_errors import describe_internal_error
 
 _ONE_MACHINE = "On one machine"
@@ -36,6 +42,7 @@ COMMANDS = {
     "rewind": ("records", "approve_rewind", _NODES),
     "status": ("status", "print_status", _INSPECTION),
     "log": ("records", "print_log", _INSPECTION),
+    "evidence": ("records", "write_evidence", _INSPECTION),
     "audit": ("records", "audit_logs", _INSPECTION),
     "report": ("records", "write_report", _INSPECTION),
     "export": ("models", "export_model", _MODELS),
@@ -64,7 +71,7 @@ def run_command(arguments: Sequence[str]) -> int:
             list(arguments) or ["--help"], prog_name="duotrain", standalone_mode=False
         )
     except DuotrainError as error:
-        return _print_error(str(error))
+        return _print_error(str(error), _get_exit_status(name, error))
     except typer.TyperException as error:
         message = getattr(error, "format_message", error.__str__)().rstrip(".")
         help_command = f"duotrain {name}" if name in COMMANDS else "duotrain"
@@ -73,16 +80,22 @@ def run_command(arguments: Sequence[str]) -> int:
         if isinstance(error, OSError) and error.filename is not None:
             return _print_error(
                 f"cannot access {error.filename}: {error.strerror}; "
-                "check the path, its permissions and the free disk space"
+                "check the path, its permissions and the free disk space",
+                _get_exit_status(name, error),
             )
-        _print_error(describe_internal_error(error))
-        return EXIT_INTERNAL_ERROR
+        return _print_error(describe_internal_error(error), EXIT_INTERNAL_ERROR)
     return exit_status or 0
 
 
-def _print_error(message: str) -> int:
+def _get_exit_status(command_name: str | None, error: Exception) -> int:
+    """Only nodes run under a supervisor, so only they distinguish a transient failure."""
+    is_node = command_name in COMMANDS and COMMANDS[command_name][0] == "nodes"
+    return EXIT_TRANSIENT_FAILURE if is_node and is_transient_error(error) else EXIT_FINAL_FAILURE
+
+
+def _print_error(message: str, exit_status: int = EXIT_FINAL_FAILURE) -> int:
     print(ERROR_PREFIX + " ".join(message.splitlines()), file=sys.stderr)
-    return EXIT_FINAL_FAILURE
+    return exit_status
 
 
 def _create_application(names: Iterable[str]) -> typer.Typer:

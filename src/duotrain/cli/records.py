@@ -1,4 +1,4 @@
-"""The commands that read or annotate state directories: `log`, `audit`, `rewind` and `report`."""
+"""The commands on state directories: `log`, `evidence`, `audit`, `rewind` and `report`."""
 
 from datetime import UTC, datetime
 from pathlib import Path
@@ -10,10 +10,13 @@ from duotrain.cli.display import print_json
 from duotrain.cli.parameters import JsonOption
 from duotrain.commit import rewind
 from duotrain.commit.audit import audit_directories
+from duotrain.commit.evidence import collect_evidence, has_evidence
+from duotrain.commit.evidence_file import encode_evidence
 from duotrain.errors import ConfigError, HaltError
 from duotrain.inspection.formatting import describe_audit_evidence
 from duotrain.inspection.step_log import iterate_steps
 from duotrain.launcher.run_directory import RunDirectory
+from duotrain.output_file import replace_file
 
 StateDirectoriesArgument = Annotated[
     list[Path] | None, Argument(metavar="STATE_DIR...", help="State directories of one run.")
@@ -43,13 +46,41 @@ def print_log(
         )
 
 
-def audit_logs(
+def write_evidence(
     state_directories: StateDirectoriesArgument = None,
+    run_directory: AllPartiesOption = None,
+    *,
+    output: Annotated[Path, Option("--output", "-o", help="The JSON file to write.")],
+) -> None:
+    """Write what `audit` needs from these nodes: no key, seed, share, weight or row."""
+    directories = _select_directories(state_directories, run_directory)
+    for directory in directories:
+        if not has_evidence(directory):
+            raise ConfigError(
+                f"{directory} has no chain, silo head or fingerprint log; "
+                "pass the --state-dir of a node that has run"
+            )
+        if output.resolve().is_relative_to(directory.resolve()) and output.exists():
+            raise ConfigError(
+                f"--output would replace {output} in a state directory; choose another path"
+            )
+    nodes = collect_evidence(directories)
+    replace_file(output, encode_evidence(nodes))
+    print(f"Wrote the evidence of {len(nodes)} node(s) to {output}")
+    if finding_count := sum(len(node.findings) for node in nodes):
+        print(f"It records {finding_count} finding(s), which `duotrain audit` lists.")
+
+
+def audit_logs(
+    paths: Annotated[
+        list[Path] | None,
+        Argument(metavar="PATH...", help="Evidence files or state directories of one run."),
+    ] = None,
     run_directory: AllPartiesOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Check the hash chains, compare the servers' logs, and check that no seed repeats."""
-    result = audit_directories(_select_directories(state_directories, run_directory))
+    result = audit_directories(_select_directories(paths, run_directory))
     if as_json:
         print_json(result)
     else:
@@ -60,8 +91,8 @@ def audit_logs(
             print("Audit passed.")
     if not result.is_passing:
         raise HaltError(
-            f"the audit has {len(result.findings)} finding(s); keep these directories unchanged "
-            "and follow the recovery runbook"
+            f"the audit has {len(result.findings)} finding(s); keep the state directories "
+            "unchanged and follow the recovery runbook"
         )
 
 
@@ -89,9 +120,9 @@ def write_report(
         list[Path] | None,
         Option(
             "--with",
-            metavar="STATE_DIR",
-            help="Another party's state directory, for the audit and the stalls. Repeatable. "
-            "Default: the servers of a local run.",
+            metavar="PATH",
+            help="Another party's evidence file for the audit, or its state directory for the "
+            "audit and the stalls. Repeatable. Default: the servers of a local run.",
         ),
     ] = None,
 ) -> None:

@@ -6,9 +6,13 @@ from duotrain.errors import DuotrainError, StorageError
 class SessionError(DuotrainError):
     """The session with the other server cannot continue. Close its connection and reconnect."""
 
+    is_transient = True
+
 
 class DiskFullError(StorageError):
     """A write failed for lack of space. Nothing was lost, and the operation can be retried."""
+
+    is_transient = True
 
 
 class PrunedPayloadError(DuotrainError):

@@ -87,7 +87,7 @@ class DirectoryLock:
         conflict = StorageError(
             f"The state directory {state_directory} is in use by another node; "
             "stop that node or choose another directory."
-        )
+        ).mark_transient()  # The holder may be this node's previous process, which is exiting.
         if self._path in self._held_paths:
             raise conflict
         with translate_os_errors(state_directory):

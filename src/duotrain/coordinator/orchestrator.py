@@ -15,11 +15,12 @@ from duotrain.concurrency import discard_futures, run_all, run_first
 from duotrain.coordinator.attempt import CoordinatorAttempt, ServerContext
 from duotrain.coordinator.planner import Plan, StragglerPolicy
 from duotrain.coordinator.record_stream import SiloLink
+from duotrain.coordinator.retry_policy import RetryPolicy
 from duotrain.errors import ConfigError, DuotrainError, RangeError
 from duotrain.monitoring.wait_report import WaitFilter, WaitForwarder
 from duotrain.protocol import messages
 from duotrain.protocol.attempts import get_chain_head
-from duotrain.protocol.failures import UNEXPECTED_PREFIX, RunHalted
+from duotrain.protocol.failures import RunHalted
 from duotrain.runtime.links import ExclusiveLink, TrafficMeter
 from duotrain.runtime.options import NodeOptions
 from duotrain.training.programs import list_parameter_tasks
@@ -30,8 +31,6 @@ STATUS_INTERVAL_SECONDS = 0.1
 SUBSCRIPTION_GRACE_SECONDS = 1.2
 EXPORT_GRACE_SECONDS = 1.0
 MAX_STATUS_MESSAGES_PER_SECOND = 2000
-MAX_RETRY_DELAY_SECONDS = 0.5
-MAX_RETRY_COUNT = 12  # For unexpected errors. A missing party is awaited without limit.
 
 
 class AttemptFailedError(DuotrainError):
@@ -101,7 +100,7 @@ class Orchestrator:
         return messages.RunEnded(context.ledger.head_hash, self._stop_step, is_final)
 
     async def _run_attempts(self) -> None:
-        context, failure_count = self._context, 0
+        context, retries = self._context, RetryPolicy()
         await context.changes.wait_until(lambda: not context.silos.get_unseen_names())
         await self._wait_for_subscriptions()
         position = get_chain_head(context.ledger.head)
@@ -115,14 +114,11 @@ class Orchestrator:
                 self._open_attempt(kind, position)
             try:
                 position = get_chain_head(await self._run_attempt(self._attempts[0]))
-                failure_count = 0
+                retries.record_commit()
             except AttemptFailedError as error:
                 context.monitor.record_event("abort", step=position.step + 1, reason=str(error))
                 self._drop_attempts()
-                if failure_count >= MAX_RETRY_COUNT and str(error).startswith(UNEXPECTED_PREFIX):
-                    raise RunHalted(f"every attempt fails: {error}; report this as a bug") from None
-                await asyncio.sleep(min(MAX_RETRY_DELAY_SECONDS, 0.005 * failure_count**2))
-                failure_count += 1
+                await asyncio.sleep(retries.record_failure(str(error)))
         await self._wait_for_export(position.record_index)
 
     async def _wait_for_subscriptions(self) -> None:

@@ -19,6 +19,7 @@ from duotrain.data.profiler import TableProfiler
 from duotrain.data.reader import read_values
 from duotrain.data.statistics import Statistics, encode_moments
 from duotrain.errors import DataError, StorageError
+from duotrain.exit_status import is_transient_error
 from duotrain.ring.allocator import tune_allocator
 
 # A table with at most this many values is prepared from its scan, in the silo's own memory.
@@ -91,7 +92,7 @@ def _serve_request() -> None:
     try:
         build_cache_file(request)
     except (DataError, StorageError) as error:
-        failure = (type(error).__name__, str(error))
+        failure = (type(error).__name__, str(error), is_transient_error(error))
     os.write(sys.stdout.fileno(), msgspec.json.encode(failure))
     # Unloading Arrow takes longer than reading a small file, and nothing is left to flush.
     os._exit(0)

@@ -140,15 +140,16 @@ def _run_builder(request: BuildRequest, isolate: bool) -> None:
     for _ in range(_CHILD_ATTEMPT_COUNT):
         reply, exit_status = _run_child(request)
         if exit_status == 0:
-            failure = msgspec.json.decode(reply, type=tuple[str, str] | None)
+            failure = msgspec.json.decode(reply, type=tuple[str, str, bool] | None)
             if failure is None:
                 return
-            error_name, message = failure
-            raise (DataError if error_name == DataError.__name__ else StorageError)(message)
+            error_name, message, is_transient = failure
+            error_type = DataError if error_name == DataError.__name__ else StorageError
+            raise error_type(message).mark_transient(is_transient)
     raise DataError(
         f"{request.data_path}: the process that reads the file ended with status {exit_status} "
         f"{_CHILD_ATTEMPT_COUNT} times; check the file and the free memory"
-    )
+    ).mark_transient()
 
 
 def _run_child(request: BuildRequest) -> tuple[bytes, int]:

@@ -34,5 +34,5 @@ def describe_audit_evidence(result: AuditResult) -> str:
         "fingerprints."
     )
     if result.chain_count < 2:
-        text += " The servers were not compared: that needs both servers' state directories."
+        text += " The servers were not compared: that needs the evidence of both."
     return text

@@ -13,7 +13,7 @@ from pathlib import Path
 import msgspec
 
 from duotrain.errors import DuotrainError
-from duotrain.exit_status import ERROR_PREFIX, EXIT_FINAL_FAILURE
+from duotrain.exit_status import ERROR_PREFIX, EXIT_FINAL_FAILURE, EXIT_TRANSIENT_FAILURE
 from duotrain.monitoring.status_files import read_node_status, write_atomically
 
 LOG_FILE = "node.log"
@@ -21,6 +21,8 @@ STOP_TIMEOUT_SECONDS = 5.0
 FINISHED_RESTART_DELAY_SECONDS = 5.0
 """A node that finished is started again after this delay if the run is still incomplete, which
 happens when another node died during the final exchange."""
+TRANSIENT_RESTART_DELAY_SECONDS = 1.0
+"""After a transient failure, the delay is this times the node's crashes since the last commit."""
 MAX_CRASHES_WITHOUT_COMMIT = 5
 MAX_KILLS_WITHOUT_COMMIT = 100
 STATUS_READS_PER_POLL = 20
@@ -43,6 +45,7 @@ class Node:
     process: subprocess.Popen[bytes] | None = None
     child_process_ids: list[int] = field(default_factory=list)
     finished_at: float | None = None
+    earliest_start_time: float = 0.0
     crash_count: int = 0
     kill_count: int = 0
 
@@ -112,7 +115,7 @@ class Supervisor:
         return process_ids
 
     def _should_start(self, node: Node) -> bool:
-        if node.party_name in self.suspended_parties:
+        if node.party_name in self.suspended_parties or time.monotonic() < node.earliest_start_time:
             return False
         return (
             node.finished_at is None
@@ -146,6 +149,9 @@ class Supervisor:
             node.kill_count += 1
         else:
             node.crash_count += 1
+        if process.returncode == EXIT_TRANSIENT_FAILURE:
+            delay_seconds = TRANSIENT_RESTART_DELAY_SECONDS * node.crash_count
+            node.earliest_start_time = time.monotonic() + delay_seconds
         if (
             node.crash_count >= MAX_CRASHES_WITHOUT_COMMIT
             or node.kill_count >= MAX_KILLS_WITHOUT_COMMIT

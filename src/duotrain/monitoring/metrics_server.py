@@ -116,7 +116,7 @@ def serve_metrics(monitor: Monitor, address: Address) -> Iterator[None]:
         raise ConfigError(
             f"cannot serve metrics on {address.host}:{address.port}: {error.strerror}; "
             "pass a free local address as --metrics"
-        ) from None
+        ) from error
     with server:
         threading.Thread(target=server.serve_forever, args=(0.1,), daemon=True).start()
         try:

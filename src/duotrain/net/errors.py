@@ -10,6 +10,8 @@ class NetworkError(DuotrainError):
 class ConnectionClosed(NetworkError):
     """The connection has ended. `reason` says why."""
 
+    is_transient = True
+
     def __init__(self, reason: str) -> None:
         super().__init__(reason)
         self.reason = reason
@@ -17,6 +19,8 @@ class ConnectionClosed(NetworkError):
 
 class PeerRefused(ConnectionClosed):
     """One side ended the connection on purpose, because of a certificate, a job or a frame."""
+
+    is_transient = False
 
 
 class ProtocolError(Exception):

@@ -4,10 +4,12 @@ import traceback
 from pathlib import Path
 
 from duotrain.errors import HaltError, RangeError
+from duotrain.exit_status import is_transient_error
 from duotrain.internal_errors import log_internal_error
 from duotrain.protocol.messages import Failure
 
 UNEXPECTED_PREFIX = "unexpected "
+TRANSIENT_PREFIX = "transient "
 
 
 class RunHalted(HaltError):
@@ -34,4 +36,5 @@ def describe_failure(attempt_id: bytes, error: BaseException) -> Failure:
     log_internal_error(error)
     frames = traceback.extract_tb(error.__traceback__)[-3:]
     locations = " > ".join(f"{Path(frame.filename).name}:{frame.lineno}" for frame in frames)
-    return Failure(attempt_id, f"{UNEXPECTED_PREFIX}{type(error).__name__} at {locations}")
+    prefix = TRANSIENT_PREFIX if is_transient_error(error) else UNEXPECTED_PREFIX
+    return Failure(attempt_id, f"{prefix}{type(error).__name__} at {locations}")

@@ -64,7 +64,7 @@ def write_report_page(
         is_local_run = run.lock_path.exists()
         other_directories = [run.path / name for name in SERVER_NAMES] if is_local_run else []
     directories = list(dict.fromkeys(p.resolve() for p in [state_directory, *other_directories]))
-    events = {path.name: read_events(path) for path in directories}
+    events = {path.name: read_events(path) for path in directories if not path.is_file()}
     title = f"Training report for {status.party}"
     sections = {
         "Run": _create_summary(state_directory, status),

@@ -11,6 +11,7 @@ from duotrain.commit.fingerprints import FingerprintLog
 from duotrain.concurrency import Notifier, run_all
 from duotrain.data.statistics import Statistics
 from duotrain.errors import DataError, StorageError
+from duotrain.exit_status import is_transient_error
 from duotrain.net.connection import Connection
 from duotrain.net.endpoint import Endpoint
 from duotrain.protocol import messages
@@ -109,13 +110,13 @@ class Executor:
         try:
             data.open_tables(Statistics(np.array(command.mean), np.array(command.std)))
         except (DataError, StorageError) as error:
-            self._send_event(DataUnavailable(str(error)))
+            self._send_event(DataUnavailable(str(error), is_transient_error(error)))
 
     async def _run(self, attempt: ExecutorAttempt) -> None:
         try:
             await attempt.run()
         except (DataError, StorageError) as error:
-            self._send_event(DataUnavailable(str(error)))
+            self._send_event(DataUnavailable(str(error), is_transient_error(error)))
         except Exception as error:
             self._send_event(describe_failure(attempt.id, error))
 

@@ -65,6 +65,7 @@ class DataUnavailable(msgspec.Struct, frozen=True, tag=True):
     """The executor cannot read the silo's rows. The reason may quote a cell, so it stays here."""
 
     reason: str
+    is_transient: bool
 
 
 Command = OpenTables | Prepare | Start | Close

@@ -1,0 +1,116 @@
+"""Collects from a state directory what the audit compares: no key, seed, payload or row."""
+
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+import numpy as np
+
+from duotrain.commit.chain import StoredChain, find_retained_digests
+from duotrain.commit.database import DATABASE_FILE_NAME, read_chain
+from duotrain.commit.files import translate_os_errors
+from duotrain.commit.fingerprints import FINGERPRINT_FILE_NAME, read_fingerprints
+from duotrain.commit.payload_files import read_payload_file
+from duotrain.commit.record import compute_payload_digest
+from duotrain.commit.silo_head import HEAD_FILE_NAME, SiloHead, find_current_slot
+from duotrain.errors import StorageError
+from duotrain.ring.types import Words
+
+CheckName = Literal["directory", "chain", "payload", "agreement", "silo_head", "randomness"]
+
+
+class Finding(msgspec.Struct, frozen=True):
+    """One violation. `message` names the directories and records concerned."""
+
+    check: CheckName
+    message: str
+
+
+@dataclass
+class NodeEvidence:
+    """The evidence of one node.
+
+    Attributes:
+        name: What findings call the node.
+        directory: Its state directory, or None if the evidence comes from a file.
+        payload_count: Retained payloads that matched their digests.
+        findings: The violations that need the node's own files to detect.
+    """
+
+    name: str
+    directory: Path | None = None
+    silo_head: SiloHead | None = None
+    chain: StoredChain | None = None
+    payload_count: int = 0
+    fingerprints: Words = field(default_factory=lambda: np.empty((0, 2), np.int64))
+    findings: list[Finding] = field(default_factory=list)
+
+
+def remove_duplicate_paths(paths: Iterable[Path]) -> list[Path]:
+    return list({path.resolve(): path for path in paths}.values())
+
+
+def has_evidence(directory: Path) -> bool:
+    names = (DATABASE_FILE_NAME, HEAD_FILE_NAME, FINGERPRINT_FILE_NAME)
+    return any((directory / name).is_file() for name in names)
+
+
+def collect_evidence(state_directories: Iterable[Path]) -> list[NodeEvidence]:
+    """Return the evidence of each distinct directory. Its node may be running."""
+    nodes = {
+        directory: NodeEvidence(str(directory), directory)
+        for directory in remove_duplicate_paths(state_directories)
+    }
+    # Heads are read before chains, so that a running silo cannot appear to be ahead.
+    for directory, node in nodes.items():
+        if not has_evidence(directory):
+            message = f"{directory} has no chain, silo head or fingerprint log"
+            node.findings.append(Finding("directory", message))
+        if (path := directory / HEAD_FILE_NAME).is_file():
+            _read_silo_head(path, node)
+    for directory, node in nodes.items():
+        if (directory / DATABASE_FILE_NAME).is_file():
+            try:
+                node.chain = read_chain(directory)
+            except StorageError as error:
+                node.findings.append(Finding("chain", f"{directory}: {error}"))
+    for directory, node in nodes.items():
+        if node.chain is not None:
+            _check_payloads(directory, node.chain, node)
+        if (path := directory / FINGERPRINT_FILE_NAME).is_file():
+            node.fingerprints = read_fingerprints(path)
+    return list(nodes.values())
+
+
+def _read_silo_head(path: Path, node: NodeEvidence) -> None:
+    with translate_os_errors(path):
+        content = path.read_bytes()
+    if (slot := find_current_slot(content)) is not None:
+        node.silo_head = slot.head
+    elif content:
+        node.findings.append(Finding("silo_head", f"{path} is corrupt"))
+
+
+def _check_payloads(directory: Path, chain: StoredChain, node: NodeEvidence) -> None:
+    invalid_digests = []
+    for digest in find_retained_digests(chain.entries, chain.prune_index):
+        payload = read_payload_file(directory, digest)
+        if payload is not None and compute_payload_digest(payload) == digest:
+            node.payload_count += 1
+        else:
+            invalid_digests.append(digest)
+    if invalid_digests:
+        # A running server may have pruned them since its chain was read.
+        current = read_chain(directory)
+        retained = find_retained_digests(current.entries, current.prune_index)
+        node.findings += [
+            Finding(
+                "payload",
+                f"{directory}: payload {digest.hex()} of record "
+                f"{retained[digest].header.index} is missing or corrupt",
+            )
+            for digest in invalid_digests
+            if digest in retained
+        ]

@@ -1,0 +1,153 @@
+"""`evidence` and `audit` on evidence files, with the state directories of a real run."""
+
+import base64
+import json
+import shutil
+from contextlib import closing
+from pathlib import Path
+
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+
+from compatibility.archives import extract_archive
+from duotrain.commit.audit import audit_directories
+from duotrain.commit.evidence import collect_evidence
+from duotrain.commit.evidence_file import encode_evidence
+from duotrain.commit.fingerprints import FingerprintLog
+from duotrain.commit.record import decode_record, derive_mask_seed
+from duotrain.errors import ConfigError
+from duotrain.net.identity import load_identity
+
+PARTIES = ("orchestrator", "helper", "bank-000", "bank-001", "bank-002", "bank-003")
+
+
+@pytest.fixture
+def run_directory(tmp_path):
+    extract_archive("adam_deferred", tmp_path)
+    return tmp_path / "run"
+
+
+@pytest.fixture
+def write_files(invoke, run_directory):
+    """Write one evidence file per party, and return the file names."""
+
+    def write_party_files():
+        for name in PARTIES:
+            directories = [run_directory / name, *(run_directory / name).glob("worker-*")]
+            assert invoke("evidence", *directories, "-o", f"{name}.json").exit_status == 0
+        return [f"{name}.json" for name in PARTIES]
+
+    return write_party_files
+
+
+def list_failed_checks(invoke, paths):
+    outcome = invoke("audit", *paths, "--json")
+    checks = {finding["check"] for finding in json.loads(outcome.stdout)["findings"]}
+    assert outcome.exit_status == (2 if checks else 0)
+    return checks
+
+
+def test_files_give_the_result_of_the_state_directories(invoke, run_directory, write_files):
+    expected = invoke("audit", "--run-dir", run_directory, "--json")
+    assert (expected.exit_status, json.loads(expected.stdout)["committed_step"]) == (0, 40)
+    paths = write_files()
+    assert invoke("audit", *paths[:-1], run_directory / PARTIES[-1], "--json") == expected
+    assert invoke("report", run_directory / "bank-000", "--with", paths[0]).exit_status == 0
+    assert "Checked 1 server log(s)" in Path("report.html").read_text()
+    shutil.rmtree(run_directory)
+    assert invoke("audit", *paths, paths[0], "--json") == expected
+
+
+def test_files_contain_no_secret(run_directory, write_files):
+    nodes = [node for path in write_files() for node in json.loads(Path(path).read_text())["nodes"]]
+    expected_keys = {"name", "silo_head", "chain", "payload_count", "fingerprints", "findings"}
+    assert all(node.keys() == expected_keys for node in nodes)
+    chains = [node["chain"] for node in nodes if node["chain"]]
+    records = [base64.b64decode(text) for chain in chains for text in chain["records"]]
+    content = b"".join([*records, *(base64.b64decode(node["fingerprints"]) for node in nodes)])
+    keys = [load_identity(run_directory / "identities" / name).storage_key for name in PARTIES]
+    attempt_ids = [decode_record(record).attempt for record in records]
+    seeds = [derive_mask_seed(key, attempt).key for key in keys[:2] for attempt in attempt_ids]
+    payloads = [path.read_bytes() for path in run_directory.glob("*/payloads/*")]
+    assert len(payloads) > 2
+    assert not any(secret[:16] in content for secret in keys + seeds + payloads if secret)
+    # A bank's file depends on nothing but its head and its fingerprint log.
+    expected = Path("bank-000.json").read_bytes()
+    for path in (run_directory / "bank-000").rglob("*"):
+        if path.is_file() and path.name not in ("head.v1", "fingerprints.v1.log"):
+            path.unlink()
+    write_files()
+    assert Path("bank-000.json").read_bytes() == expected
+
+
+def test_a_corrupt_payload_is_found(invoke, run_directory, write_files):
+    for path in (run_directory / "helper" / "payloads").iterdir():
+        path.write_bytes(bytes(8))
+    assert list_failed_checks(invoke, write_files()) == {"payload"}
+
+
+def test_a_seed_of_two_parties_is_found(invoke, run_directory, write_files):
+    with (
+        closing(FingerprintLog(run_directory / "bank-000")) as first,
+        closing(FingerprintLog(run_directory / "helper")) as second,
+    ):
+        second.append_seed(first.generate_seed())
+    assert list_failed_checks(invoke, write_files()) == {"randomness"}
+
+
+def test_a_server_that_lacks_records_is_found(invoke, run_directory, write_files, tmp_path):
+    shutil.rmtree(run_directory / "orchestrator")
+    shutil.copytree(tmp_path / "finished-orchestrator", run_directory / "orchestrator")
+    assert list_failed_checks(invoke, write_files()) == {"agreement"}
+
+
+@pytest.mark.parametrize(
+    ("change", "expected_checks"),
+    [
+        ("remove_middle_record", {"chain"}),
+        ("raise_confirmed_count", {"chain"}),
+        ("remove_last_record", {"silo_head"}),
+    ],
+)
+def test_the_auditor_verifies_the_chain_itself(invoke, run_directory, change, expected_checks):
+    (node,) = collect_evidence([run_directory / "helper"])
+    entries, count = node.chain.entries, node.chain.confirmed_count
+    entries, count = {
+        "remove_middle_record": (entries[:5] + entries[6:], count - 1),
+        "raise_confirmed_count": (entries, count + 1),
+        "remove_last_record": (entries[:-1], count - 1),
+    }[change]
+    node.chain = node.chain._replace(entries=entries, confirmed_count=count)
+    Path("helper.json").write_bytes(encode_evidence([node]))
+    paths = ["helper.json", run_directory / "bank-000"]
+    assert list_failed_checks(invoke, paths) == expected_checks
+
+
+def test_invalid_arguments_are_refused(invoke, run_directory, write_files):
+    path = Path(write_files()[0])
+    path.write_text(json.dumps(json.loads(path.read_text()) | {"version": 2, "nodes": None}))
+    assert "format version 2" in invoke("audit", path).get_error()
+    head_path = run_directory / "bank-000" / "head.v1"
+    assert "not an intact evidence file" in invoke("audit", head_path).get_error()
+    assert "has no chain" in invoke("evidence", "data", "-o", "data.json").get_error()
+    assert "would replace" in invoke("evidence", head_path.parent, "-o", head_path).get_error()
+
+
+def test_a_damaged_file_is_refused_or_gives_the_same_result(run_directory, tmp_path):
+    path = tmp_path / "evidence.json"
+    content = encode_evidence(collect_evidence([run_directory / "bank-003"]))
+    path.write_bytes(content)
+    expected = audit_directories([path])
+
+    @given(st.integers(0, len(content) - 1), st.binary(max_size=2), st.booleans())
+    def check_damage(offset, replacement, is_truncated):
+        suffix = b"" if is_truncated else content[offset + 1 :]
+        path.write_bytes(content[:offset] + replacement + suffix)
+        try:
+            result = audit_directories([path])
+        except ConfigError:
+            return
+        assert result == expected
+
+    check_damage()

@@ -1,0 +1,1 @@
+"""Fixtures that earlier releases wrote, and their tests."""
