@@ -151,8 +151,10 @@ class Experiment:
             start_directory, data_directory = Path(directory_name), self._directory / "data"
             output_directory = start_directory / "output"
             run_reference(self.job, data_directory, start_directory, 0, run_type=RecordingRun)
-            statistics = read_model(start_directory / MODEL_FILE_NAME).statistics
-            write_outputs(start_directory, self.job, tensors, statistics, 0, {})
+            start = read_model(start_directory / MODEL_FILE_NAME)
+            write_outputs(
+                start_directory, self.job, tensors, start.statistics, 0, {}, start.split_history
+            )
             model = msgspec.structs.replace(
                 self.job.model, warm_start=str(start_directory / MODEL_FILE_NAME)
             )

@@ -88,7 +88,7 @@ class Experiment:
         job = load_job(directory / "job.toml")
         silos = [SiloData(job, path, None, directory / name, False) for name, path in paths.items()]
         with ThreadPoolExecutor(1) as executor:
-            stream = CentralRun(job, silos, executor).layout.stream
+            stream = CentralRun(job, dict(zip(paths, silos, strict=True)), executor).layout.stream
         self.banks = []
         for index, silo in enumerate(silos):
             holdout = silo.get_validation_indexes(stream, index)

@@ -87,10 +87,10 @@ def create_run(
         directory = Path(name)
         write_synthetic(directory, silo_count, row_count, profile=profile, fraud_rate=fraud_rate)
         job = load_job(directory / "job.toml")
-        silos = [
-            SiloData(job, path, None, directory / silo_name, isolate=False)
+        silos = {
+            silo_name: SiloData(job, path, None, directory / silo_name, isolate=False)
             for silo_name, path in find_silo_files(directory / "data").items()
-        ]
+        }
         yield ObservedRun(job, silos, executor)
 
 

@@ -17,13 +17,19 @@ from duotrain.config.job_file import load_job
 from duotrain.data.batches import BatchStream
 from duotrain.data.files import find_silo_files
 from duotrain.data.table import scan_table
+from duotrain.data.validation_split import resolve_split
 from duotrain.errors import ConfigError
 from duotrain.inspection.status import RunStatus
 from duotrain.inspection.step_log import read_plans
 from duotrain.launcher.local import Launcher, LocalOptions
 from duotrain.launcher.run_directory import ORCHESTRATOR
 from duotrain.launcher.status import get_run_status
-from duotrain.model_file import MODEL_FILE_NAME, compute_model_digest, read_runnable_model
+from duotrain.model_file import (
+    MODEL_FILE_NAME,
+    compute_model_digest,
+    read_runnable_model,
+    read_split_history,
+)
 from duotrain.nn.module_fingerprint import list_factories
 from duotrain.nn.torch_model import restore_thread_count
 from duotrain.ring.types import Words
@@ -124,7 +130,11 @@ def iterate_batches(
     if replay_directory is not None:
         plans = read_plans(Path(replay_directory), job, list(silo_files), steps, row_counts)
         steps = len(plans)
-    stream = BatchStream(job, row_counts)
+    history = read_split_history(job) if job.data.validation_fraction else None
+    split = resolve_split(job, dict(zip(silo_files, row_counts, strict=True)), history)
+    if plans is None and split.refusal:
+        raise ConfigError(split.refusal)
+    stream = BatchStream(job, row_counts, split.segments)
     debts = np.zeros(len(row_counts), dtype=np.int64)
     for step in range(1, 1 + (job.training.steps if steps is None else steps)):
         wait_counts = stream.get_wait_counts(step)

@@ -4,7 +4,7 @@ It has the fixed-point reference's prepared features, batches, initial weights a
 """
 
 import functools
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -30,7 +30,9 @@ class FloatRun(CentralRun):
     One optimizer updates all weights. `silo_state` keeps the statistics and the metrics.
     """
 
-    def __init__(self, job: Job, silos: Sequence[SiloData], executor: ThreadPoolExecutor) -> None:
+    def __init__(
+        self, job: Job, silos: Mapping[str, SiloData], executor: ThreadPoolExecutor
+    ) -> None:
         super().__init__(job, silos, executor)
         self._job, self._float_model = job, FloatModel(job)
         layout = self._float_model.layout
@@ -74,4 +76,12 @@ class FloatRun(CentralRun):
 
     def write_outputs(self, directory: Path, step: int) -> dict[str, object]:
         tensors, state = self._float_model.layout.to_tensors(self._state[0]), self.silo_state
-        return write_outputs(directory, self._job, tensors, state.statistics, step, state.metrics)
+        return write_outputs(
+            directory,
+            self._job,
+            tensors,
+            state.statistics,
+            step,
+            state.metrics,
+            state.split.history,
+        )

@@ -18,6 +18,7 @@ import safetensors.numpy
 from duotrain.atomic_file import PUBLIC_MODE
 from duotrain.config.job import Job
 from duotrain.data.statistics import Statistics
+from duotrain.data.validation_split import SplitHistory
 from duotrain.errors import ConfigError
 from duotrain.nn.module_fingerprint import compute_module_fingerprint, list_factories
 from duotrain.output_file import replace_file
@@ -45,6 +46,8 @@ class Model:
     """Of the `torch` layers with these weights. Empty without such a layer, and in format 1."""
     hashes_canonical_text: bool = True
     """False if training hashed the `normalize_code` text of a category, as in format 1."""
+    split_history: SplitHistory | None = None
+    """The rows that training held out. None in format 1, and after a warm start from it."""
 
 
 class _Version(msgspec.Struct):
@@ -59,6 +62,7 @@ class _Metadata(_Version):
     std: list[float]
     module_fingerprint: str = ""
     hashes_canonical_text: bool = False
+    split_history: SplitHistory | None = None
 
 
 def compute_model_digest(tensors: Mapping[str, Floats]) -> str:
@@ -71,11 +75,17 @@ def compute_model_digest(tensors: Mapping[str, Floats]) -> str:
 
 
 def write_model(
-    path: Path, job: Job, tensors: Mapping[str, Floats], statistics: Statistics, step: int
+    path: Path,
+    job: Job,
+    tensors: Mapping[str, Floats],
+    statistics: Statistics,
+    step: int,
+    split_history: SplitHistory | None = None,
 ) -> None:
     """Write the weights that `job` trained. This calls the job's `torch` factories."""
     fingerprint = compute_module_fingerprint(job, tensors)
-    save_model(path, Model(job, dict(tensors), statistics, step, module_fingerprint=fingerprint))
+    model = Model(job, dict(tensors), statistics, step, fingerprint, split_history=split_history)
+    save_model(path, model)
 
 
 def save_model(path: Path, model: Model) -> None:
@@ -92,6 +102,7 @@ def save_model(path: Path, model: Model) -> None:
         std=statistics.std.tolist(),
         module_fingerprint=model.module_fingerprint,
         hashes_canonical_text=model.hashes_canonical_text,
+        split_history=model.split_history,
     )
     document = msgspec.to_builtins(metadata)
     document[_CHECKSUM_KEY] = _compute_checksum(document)
@@ -146,6 +157,7 @@ def read_model(path: Path) -> Model:
         metadata.step,
         module_fingerprint=metadata.module_fingerprint,
         hashes_canonical_text=metadata.hashes_canonical_text,
+        split_history=metadata.split_history,
     )
 
 
@@ -197,6 +209,12 @@ def read_warm_start(job: Job, shapes: Mapping[str, tuple[int, ...]]) -> dict[str
     return model.tensors
 
 
+def read_split_history(job: Job) -> SplitHistory | None:
+    """Return the history in the warm-start file, if the job has a file that records one."""
+    path = job.model.warm_start
+    return None if path is None else read_model(Path(path)).split_history
+
+
 def write_outputs(
     directory: Path,
     job: Job,
@@ -204,9 +222,10 @@ def write_outputs(
     statistics: Statistics,
     step: int,
     metrics: Mapping[str, float],
+    split_history: SplitHistory | None = None,
 ) -> dict[str, object]:
     """Write the model file and then the result file, and return the result."""
-    write_model(directory / MODEL_FILE_NAME, job, tensors, statistics, step)
+    write_model(directory / MODEL_FILE_NAME, job, tensors, statistics, step, split_history)
     result: dict[str, object] = {"steps": step, "model_digest": compute_model_digest(tensors)}
     if metrics:
         result["validation"] = metrics

@@ -3,7 +3,7 @@
 import asyncio
 import functools
 import tempfile
-from collections.abc import Awaitable, Callable, Iterable, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from itertools import accumulate, pairwise
 from pathlib import Path
@@ -23,7 +23,6 @@ from duotrain.training.aggregation import update_server_state
 from duotrain.training.model import SplitModel, Sum
 from duotrain.training.passes import COORDINATOR_PASSES, get_row_pass
 from duotrain.training.programs import run_parameter_program, split_update
-from duotrain.training.run_layout import RunLayout
 from duotrain.training.schedule import ChainHead, Kind, get_next_kind, get_stop_step
 from duotrain.training.silo_data import Chunk, SiloData
 from duotrain.training.silo_state import SiloState
@@ -88,17 +87,20 @@ class PlainAggregator:
 class CentralRun:
     """Treats the silos' files as one table, in order of silo name."""
 
-    def __init__(self, job: Job, silos: Sequence[SiloData], executor: ThreadPoolExecutor) -> None:
+    def __init__(
+        self, job: Job, silos: Mapping[str, SiloData], executor: ThreadPoolExecutor
+    ) -> None:
         self.model = SplitModel(job, prefers_fusing=False)
         self.silo_state = SiloState(self.model)
         self._stored: dict[PayloadName, Words] = {"state": self.silo_state.create_server_state()}
         self._step = 0
-        self._silos = silos
+        self._silos = list(silos.values())
         self._executor = executor
-        summaries = list(executor.map(SiloData.scan_files, silos))
-        self.layout = RunLayout(job, [summary.row_count for summary in summaries], 1)
+        summaries = list(executor.map(SiloData.scan_files, self._silos))
+        row_counts = {name: item.row_count for name, item in zip(silos, summaries, strict=True)}
+        self.layout = self.silo_state.create_layout(row_counts, 1)
         self.silo_state.apply_setup(np.sum([summary.moments for summary in summaries], axis=0))
-        list(executor.map(lambda silo: silo.open_tables(self.silo_state.statistics), silos))
+        list(executor.map(lambda silo: silo.open_tables(self.silo_state.statistics), self._silos))
         self.has_validation_rows = any(summary.validation_row_count for summary in summaries)
         self.has_validation_rows |= bool(np.any(self.layout.stream.get_validation_counts()))
 
@@ -208,8 +210,8 @@ def run_reference(
         tempfile.TemporaryDirectory(prefix=".cache-", dir=output_directory) as cache,
         ThreadPoolExecutor(min(MAX_THREAD_COUNT, get_core_count())) as executor,
     ):
-        silos = [
-            SiloData(
+        silos = {
+            name: SiloData(
                 job,
                 path,
                 find_validation_file(data_directory, name),
@@ -217,8 +219,10 @@ def run_reference(
                 isolate=get_table_size(path) > MIN_ISOLATED_FILE_BYTES,
             )
             for name, path in silo_files.items()
-        ]
+        }
         run = run_type(job, silos, executor)
+        if plans is None and run.silo_state.split.refusal:
+            raise ConfigError(run.silo_state.split.refusal)
         if on_start is not None:
             on_start(dict(zip(silo_files, map(int, run.layout.stream.row_counts), strict=True)))
         last_step = asyncio.run(_follow_schedule(run, stop_step, plans, on_step))

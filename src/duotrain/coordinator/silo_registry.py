@@ -11,6 +11,7 @@ from duotrain.concurrency import Notifier, run_first
 from duotrain.config.consortium import MAX_REPLICA_COUNT
 from duotrain.coordinator.record_stream import ReleaseSource, SiloLink
 from duotrain.coordinator.standby_delay import delay_standby
+from duotrain.data.validation_split import resolve_split
 from duotrain.errors import HaltError
 from duotrain.net.connection import Connection
 from duotrain.protocol import messages
@@ -138,7 +139,9 @@ class SiloRegistry:
             hellos = [self.hellos[index] for index in range(len(self.names))]
             self._table_sizes = sizes = [hello.row_count for hello in hellos]
             worker_count = len(self._options.consortium.helper.workers)
-            self.layout = RunLayout(self._options.job, sizes, worker_count)
+            job, row_counts = self._options.job, dict(zip(self.names, sizes, strict=True))
+            split = resolve_split(job, row_counts, hellos[0].split_history)
+            self.layout = RunLayout(job, sizes, worker_count, split.segments)
             self.rules = AttemptRules(self._options.create_model(), self.layout)
             file_counts = [hello.validation_row_count for hello in hellos]
             held_out_counts = self.layout.stream.get_validation_counts()

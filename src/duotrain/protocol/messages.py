@@ -11,6 +11,7 @@ import msgspec
 from duotrain.commit.messages import LedgerMessage
 from duotrain.commit.record import Record
 from duotrain.commit.silo_head import SiloHead
+from duotrain.data.validation_split import SplitHistory
 from duotrain.training.model import Sum
 from duotrain.training.schedule import Kind
 
@@ -91,6 +92,8 @@ class SiloHello(_Message, frozen=True):
     head: SiloHead | None
     export_hash: bytes = b""
     applied_index: int = -1
+    split_history: SplitHistory | None = None
+    """From the warm-start file, if the job holds out rows. It determines the batches."""
 
 
 class RouteHello(_Message, frozen=True):

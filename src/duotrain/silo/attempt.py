@@ -7,6 +7,7 @@ from blake3 import blake3
 
 from duotrain.commit.fingerprints import FingerprintLog
 from duotrain.concurrency import Notifier
+from duotrain.errors import HaltError
 from duotrain.net.connection import Connection
 from duotrain.protocol import messages
 from duotrain.protocol.attempts import (
@@ -95,6 +96,8 @@ class SiloAttempt:
         if silo_index not in attempt.participants:
             refuse_attempt(attempt, "this silo is not among its participants")
         context.rules.check_plan(attempt, attempt.row_counts)  # Only the helper knows all counts.
+        if attempt.kind == "setup" and (refusal := context.follower.state.split.refusal):
+            raise HaltError(refusal)
         if attempt.kind == "step":
             debt, count = attempt.debts[silo_index] if attempt.debts else 0, attempt.row_counts
             indexes = layout.stream.get_rows(attempt.step, silo_index, debt, count[silo_index])

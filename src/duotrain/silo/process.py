@@ -46,7 +46,6 @@ from duotrain.silo.follower import SiloFollower
 from duotrain.silo.profile_log import ProfileLog
 from duotrain.silo.table_digest import TableDigestFile
 from duotrain.training.plan_history import PlanHistory
-from duotrain.training.run_layout import RunLayout
 
 
 async def run_silo(
@@ -135,6 +134,7 @@ class Silo:
 
         async def run_sessions() -> None:
             follower = self._follower
+            holds_out_rows = self._options.job.data.validation_fraction > 0
             while True:
                 hello = messages.SiloHello(
                     replica_index,
@@ -144,6 +144,7 @@ class Silo:
                     follower.heads.head,
                     follower.export_hash,
                     follower.index,
+                    split_history=follower.state.earlier_history if holds_out_rows else None,
                 )
                 await self._run_session(hello)
 
@@ -263,7 +264,10 @@ class Silo:
 
     def _create_context(self, table_sizes: list[int]) -> SiloContext:
         options, silo_index = self._options, self._settings.silo_index
-        layout = RunLayout(options.job, table_sizes, len(options.consortium.helper.workers))
+        names = [silo.name for silo in options.consortium.silos]
+        layout = self._follower.state.create_layout(
+            dict(zip(names, table_sizes, strict=True)), len(options.consortium.helper.workers)
+        )
         executors = ExecutorGroup(
             self._settings,
             self._model,

@@ -50,5 +50,5 @@ class RunLayout:
         elif debts or self.stream.get_wait_counts(step).tolist() != list(counts):
             raise HaltError(
                 f"the plan of step {step} differs from the job's batch order; "
-                "check that every party runs the same duotrain release"
+                "check that every party has the same duotrain release and warm-start file"
             )

@@ -1,13 +1,17 @@
 """The state that every silo derives from the log, and the model's initial and released weights."""
 
+from collections.abc import Mapping
 from pathlib import Path
 
+import msgspec
 import numpy as np
 
 from duotrain.data.statistics import Statistics, compute_statistics
+from duotrain.data.validation_split import Split, resolve_split
 from duotrain.model_file import (
     compute_model_digest,
     read_model,
+    read_split_history,
     read_warm_start,
     write_outputs,
 )
@@ -15,6 +19,7 @@ from duotrain.nn.early_stopping import create_early_stopping_state, update_early
 from duotrain.nn.metrics import compute_metrics
 from duotrain.ring.types import Floats, Words
 from duotrain.training.model import STOPPING_WORDS, SplitModel
+from duotrain.training.run_layout import RunLayout
 
 
 class SiloState:
@@ -32,12 +37,22 @@ class SiloState:
         else:
             silo_weights = model.silo.create_initial_weights()
             server_weights = model.server.layout.create_initial_weights(job.seed)
+        self.earlier_history = read_split_history(job)
+        if self.earlier_history is not None:
+            self.warm_start_digest += msgspec.msgpack.encode(self.earlier_history)
+        self.split: Split
         self._initial_server_state = model.server.create_state(server_weights)
         self._optimizer_state = model.silo_optimizer.create_state(silo_weights)
         self._stopping_state = create_early_stopping_state()
         self.has_stopped = False
         self.statistics: Statistics
         self.metrics: dict[str, float] = {}
+
+    def create_layout(self, row_counts: Mapping[str, int], worker_count: int) -> RunLayout:
+        """Set `split`, which the model file records. row_counts is in order of silo name."""
+        job = self._model.job
+        self.split = resolve_split(job, row_counts, self.earlier_history)
+        return RunLayout(job, list(row_counts.values()), worker_count, self.split.segments)
 
     def create_server_state(self) -> Words:
         """A silo shares the initial server state, so a warm start stays hidden from the servers."""
@@ -85,4 +100,6 @@ class SiloState:
         tensors = silo.layout.to_tensors(self._optimizer_state[0])
         tensors |= server.layout.to_tensors(server_weights)
         job = self._model.job
-        return write_outputs(directory, job, tensors, self.statistics, step, self.metrics)
+        return write_outputs(
+            directory, job, tensors, self.statistics, step, self.metrics, self.split.history
+        )

@@ -1,0 +1,82 @@
+import msgspec
+import numpy as np
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+
+from data_fixtures import create_job
+from duotrain.data.batches import BatchStream
+from duotrain.data.validation_split import resolve_split
+
+ROW_COUNTS = {"a": 400, "b": 100, "c": 100, "d": 100, "e": 37}
+
+
+def create_split_job(fraction=0.2, seed=1, is_warm=True):
+    job, replace = create_job(training={"batch_size": 1}), msgspec.structs.replace
+    model = replace(job.model, warm_start="start.safetensors" if is_warm else None)
+    return replace(
+        job, seed=seed, model=model, data=replace(job.data, validation_fraction=fraction)
+    )
+
+
+def create_history(row_counts, fraction=0.2):
+    return resolve_split(create_split_job(fraction, is_warm=False), row_counts, None).history
+
+
+def list_rows(job, row_counts, segments=()):
+    """Return one epoch's global indexes in order, and the held-out ones."""
+    sizes = list(row_counts.values())
+    row_count = BatchStream(job, sizes, segments).training_row_count
+    training = msgspec.structs.replace(job.training, batch_size=row_count)
+    stream = BatchStream(msgspec.structs.replace(job, training=training), sizes, segments)
+    held_out = np.concatenate([stream.get_validation_rows(i) for i in range(len(sizes))])
+    return stream.get_stream_rows(1).tolist(), held_out.tolist()
+
+
+@given(st.lists(st.sets(st.sampled_from("abcde"), min_size=1), min_size=2, max_size=5), st.data())
+def test_no_run_validates_on_a_row_that_an_earlier_run_trained_on(rosters, data):
+    history, trained_rows, fraction = None, set(), 0.3
+    for index, roster in enumerate(rosters):
+        fraction -= data.draw(st.sampled_from([0, 0.05]))
+        job = create_split_job(fraction, data.draw(st.integers(1, 2)), is_warm=index > 0)
+        row_counts = {name: ROW_COUNTS[name] for name in sorted(roster)}
+        segments, history, refusal = resolve_split(job, row_counts, history)
+        rows = [(name, row) for name, count in row_counts.items() for row in range(count)]
+        training, held_out = list_rows(job, row_counts, segments)
+        assert refusal is None
+        assert sorted(training + held_out) == list(range(len(rows)))
+        assert len(held_out) > 0
+        assert trained_rows.isdisjoint(rows[row] for row in held_out)
+        trained_rows.update(rows[row] for row in training)
+
+
+@pytest.mark.parametrize(
+    "row_counts",
+    [ROW_COUNTS, {"all": 737}, {"a": 400, "x": 337}, {"a": 50, "b": 100, "c": 587}],
+)
+def test_the_same_table_has_the_batches_of_a_first_run_under_any_cut(row_counts):
+    job = create_split_job()
+    split = resolve_split(job, row_counts, create_history(ROW_COUNTS))
+    assert list_rows(job, row_counts, split.segments) == list_rows(job, ROW_COUNTS)
+
+
+def test_batches_do_not_depend_on_the_cut_of_joining_rows():
+    job, history = create_split_job(), create_history(ROW_COUNTS)
+    cuts = [{"b": 100, "x": 300}, {"b": 100, "x": 120, "y": 180}]
+    first, second = (list_rows(job, cut, resolve_split(job, cut, history).segments) for cut in cuts)
+    assert first == second
+
+
+@pytest.mark.parametrize(
+    ("row_counts", "history", "message"),
+    [
+        (ROW_COUNTS, None, "does not record"),
+        (ROW_COUNTS | {"b": 101}, create_history(ROW_COUNTS), "b has 101 rows but had 100"),
+        (ROW_COUNTS, create_history(ROW_COUNTS, 0.1), "exceeds the file's 0.1"),
+    ],
+)
+def test_unknown_rows_are_refused_unless_none_is_held_out(row_counts, history, message):
+    assert message in resolve_split(create_split_job(), row_counts, history).refusal
+    split = resolve_split(create_split_job(0.0), row_counts, history)
+    assert split.refusal is None
+    assert resolve_split(create_split_job(), row_counts, split.history).refusal
