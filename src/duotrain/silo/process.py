@@ -363,7 +363,7 @@ class Silo:
 
     def _handle_executor_event(self, event: Event) -> None:
         if isinstance(event, DataUnavailable):
-            self._finish(DataError(event.reason))
+            self._finish(DataError(event.reason).mark_transient(event.is_transient))
             return
         for attempt_id, (attempt, _) in self._attempts.items():
             if isinstance(event, SumReady):
