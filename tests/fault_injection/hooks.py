@@ -146,6 +146,7 @@ class Hooks:
 
         @wrap_function(ChainDatabase, "write_records")
         def write_records(original, database, start_index, entries, *arguments):
+            entries = list(entries)
             self._record_kind = entries[-1].header.kind if entries else "none"
             with self._surround_with_points(f"store record {self._record_kind}"):
                 sync_count = self._get_sync_count()
@@ -204,9 +205,9 @@ class Hooks:
             original(state, released, step)
 
         @wrap_function(model_file, "replace_file")
-        def replace_file(original, path, content):
+        def replace_file(original, path, *arguments):
             with self._surround_with_points(f"store {path.name}"):
-                original(path, content)
+                original(path, *arguments)
 
         self._add_points(SiloDisk, "write_slot", lambda: f"store head {self._record_kind}")
         self._add_points(os, "fsync", lambda: f"store fsync {self._record_kind}")

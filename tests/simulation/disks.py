@@ -105,6 +105,9 @@ class SimulatedDisk:
         self._image.chains.append(self._image.chains[-1]._replace(confirmed_count=index + 1))
         self._process.reach_point("after mark_confirmed")
 
+    def read_entries(self, start_index, stop_index):
+        return self._image.chains[-1].entries[start_index:stop_index]
+
     def read_pins(self):
         return self._image.pins
 

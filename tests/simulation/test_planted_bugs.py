@@ -54,8 +54,7 @@ def commit_a_step_twice(patch):
         return msgspec.structs.replace(created, step=min(created.step, 3))
 
     patch.setattr(Ledger, "create_record", repeat_step_number)
-    for module in (store, synchronization):
-        patch.setattr(module, "check_links", lambda parent, entries: None)
+    patch.setattr("duotrain.commit.chain.check_link", lambda parent, entry: None)
 
 
 def replay_a_step_twice(patch):

@@ -26,7 +26,8 @@ class StoredChain(NamedTuple):
     """The verified content of a server's database.
 
     Attributes:
-        confirmed_count: Length of the prefix of `entries` that both servers are known to hold.
+        entries: In chain order. Those without a retained payload may be omitted.
+        confirmed_count: Length of the prefix of the chain that both servers are known to hold.
             At most one entry follows it: the orchestrator's unacknowledged decision.
         prune_index: Index of the newest verified checkpoint record, or 0.
     """
@@ -44,26 +45,35 @@ def get_head_hash(head: Entry | None) -> bytes:
     return EMPTY_CHAIN_HASH if head is None else head.record_hash
 
 
+def check_link(parent: Entry | None, entry: Entry) -> None:
+    """Raise InvalidChainError unless `entry` may follow `parent`."""
+    header = entry.header
+    index = 0 if parent is None else parent.header.index + 1
+    step = 0 if parent is None else parent.header.step + (header.kind == "step")
+    if header.index != index or header.parent_hash != get_head_hash(parent):
+        raise InvalidChainError(f"record {index} is missing or has the wrong parent_hash")
+    if header.step != step:
+        raise InvalidChainError(f"record {index} has step {header.step}, expected {step}")
+    if parent is not None and header.job_hash != parent.header.job_hash:
+        raise InvalidChainError(f"record {index} has a different job_hash than its parent")
+    if (header.kind == "setup") != (index == 0):
+        raise InvalidChainError(f"record {index} cannot have kind {header.kind!r}")
+    names = {"released", "state"} if header.kind in ("setup", "step") else {"released"}
+    if header.payload_digests.keys() - ({"gradient"} if header.kind == "step" else set()) != names:
+        raise InvalidChainError(f"record {index} must have the payloads {sorted(names)}")
+
+
 def check_links(parent: Entry | None, entries: Iterable[Entry]) -> None:
     """Raise InvalidChainError unless `entries` continue the chain that ends at `parent`."""
+    for _ in iterate_linked_entries(parent, entries):
+        pass
+
+
+def iterate_linked_entries(parent: Entry | None, entries: Iterable[Entry]) -> Iterator[Entry]:
+    """Yield each of `entries` after its `check_link`."""
     for entry in entries:
-        header = entry.header
-        index = 0 if parent is None else parent.header.index + 1
-        step = 0 if parent is None else parent.header.step + (header.kind == "step")
-        if header.index != index or header.parent_hash != get_head_hash(parent):
-            raise InvalidChainError(f"record {index} is missing or has the wrong parent_hash")
-        if header.step != step:
-            raise InvalidChainError(f"record {index} has step {header.step}, expected {step}")
-        if parent is not None and header.job_hash != parent.header.job_hash:
-            raise InvalidChainError(f"record {index} has a different job_hash than its parent")
-        if (header.kind == "setup") != (index == 0):
-            raise InvalidChainError(f"record {index} cannot have kind {header.kind!r}")
-        names = {"released", "state"} if header.kind in ("setup", "step") else {"released"}
-        if (
-            header.payload_digests.keys() - ({"gradient"} if header.kind == "step" else set())
-            != names
-        ):
-            raise InvalidChainError(f"record {index} must have the payloads {sorted(names)}")
+        check_link(parent, entry)
+        yield entry
         parent = entry
 
 

@@ -3,25 +3,38 @@
 import shutil
 import sqlite3
 import tempfile
-from collections.abc import Iterator, Sequence
+import threading
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import closing, contextmanager, suppress
+from itertools import islice, pairwise
 from pathlib import Path
+from typing import TypeVar
+
+import msgspec
 
 from duotrain.atomic_file import sync_path
-from duotrain.commit.chain import Entry, StoredChain, check_links, create_entry
+from duotrain.commit import queries
+from duotrain.commit.chain import Entry, StoredChain
 from duotrain.commit.errors import InvalidChainError
 from duotrain.commit.files import (
     add_checksum,
+    create_directory,
     create_disk_full_error,
-    remove_checksum,
+    quarantine_files,
     translate_os_errors,
 )
 from duotrain.errors import StorageError
 
 DATABASE_FILE_NAME = "chain.sqlite"
+REPLACEMENT_DIRECTORY_NAME = "replacement"
 FORMAT_VERSION = 1
 # A short write-ahead log is overwritten instead of extended, which halves the fsync time.
 WAL_CHECKPOINT_PAGE_COUNT = 64
+# The log shrinks to this size after a large transaction, such as the copy of a whole chain.
+MAX_IDLE_WAL_SIZE_BYTES = 1 << 20
+MAX_INTEGRITY_CHECK_SIZE_BYTES = 1 << 20
+
+Result = TypeVar("Result")
 
 _SCHEMA = f"""
 BEGIN;
@@ -71,37 +84,15 @@ def _has_schema(connection: sqlite3.Connection, path: Path) -> bool:
     return bool(version)
 
 
-def _select_metadata(connection: sqlite3.Connection, name: str) -> bytes:
-    """Return the content, or nothing if it is missing or corrupt."""
-    row = connection.execute("SELECT content FROM metadata WHERE name = ?", (name,)).fetchone()
-    return bytes(remove_checksum(row[0])) if row and isinstance(row[0], bytes) else b""
-
-
-def _select_chain(connection: sqlite3.Connection) -> StoredChain:
-    """Read one snapshot of the database and verify every record."""
-    with connection:
-        connection.execute("BEGIN")
-        rows = connection.execute("SELECT * FROM records ORDER BY record_index").fetchall()
-        retention_rows = connection.execute("SELECT prune_index FROM retention").fetchall()
-    entries: list[Entry] = []
-    for index, encoded, record_hash, committed_at, _ in rows:
-        entry = create_entry(encoded, committed_at)
-        if (index, record_hash) != (len(entries), entry.record_hash):
-            raise InvalidChainError(f"record {len(entries)} is missing or does not match its hash")
-        if not isinstance(committed_at, float):
-            raise InvalidChainError(f"record {index} has an invalid committed_at")
-        entries.append(entry)
-    check_links(None, entries)
-    # A record is written only after its parent is confirmed, so only the last flag matters.
-    confirmed_count = len(rows) - 1 if rows and not rows[-1][-1] else len(rows)
-    checkpoints = [entry.header.index for entry in entries if entry.header.kind == "checkpoint"]
-    if retention_rows not in [[(index,)] for index in (0, *checkpoints)]:
-        raise InvalidChainError("prune_index is not the index of a checkpoint record")
-    return StoredChain(entries, confirmed_count, int(retention_rows[0][0]))
-
-
 def read_chain(state_directory: Path) -> StoredChain:
-    """Read and verify a server's chain without modifying it. The server may be running."""
+    """Read and verify a server's whole chain without modifying it. The server may be running."""
+    return read_database(state_directory, queries.select_chain) or StoredChain([], 0, 0)
+
+
+def read_database(
+    state_directory: Path, select: Callable[[sqlite3.Connection], Result]
+) -> Result | None:
+    """Call `select` on one read-only snapshot. Return None if the database has no tables yet."""
     path = state_directory / DATABASE_FILE_NAME
     if not path.is_file():
         raise StorageError(
@@ -110,7 +101,7 @@ def read_chain(state_directory: Path) -> StoredChain:
         )
     with _translate_errors(path):
         try:
-            return _read_file(path, "ro")
+            return _read_file(path, "ro", select)
         except sqlite3.OperationalError as error:
             if error.sqlite_errorcode != sqlite3.SQLITE_READONLY_ROLLBACK:
                 raise
@@ -118,41 +109,92 @@ def read_chain(state_directory: Path) -> StoredChain:
         with tempfile.TemporaryDirectory() as directory:
             for suffix in ("", "-journal"):
                 shutil.copyfile(f"{path}{suffix}", Path(directory, f"{path.name}{suffix}"))
-            return _read_file(Path(directory, path.name), "rw")
+            return _read_file(Path(directory, path.name), "rw", select)
 
 
-def _read_file(path: Path, mode: str) -> StoredChain:
+def _read_file(
+    path: Path, mode: str, select: Callable[[sqlite3.Connection], Result]
+) -> Result | None:
     uri = f"{path.resolve().as_uri()}?mode={mode}"
     with closing(sqlite3.connect(uri, uri=True, isolation_level=None)) as connection:
-        return _select_chain(connection) if _has_schema(connection, path) else StoredChain([], 0, 0)
+        connection.execute("BEGIN")
+        return select(connection) if _has_schema(connection, path) else None
 
 
 class ChainDatabase:
-    """The writable database of a locked state directory. Use it from one thread at a time."""
+    """The writable database of a locked state directory.
+
+    Any thread may call `read_entries`. Use the other methods from one thread at a time.
+    """
 
     _connection: sqlite3.Connection
+    _read_connection: sqlite3.Connection
 
     def __init__(self, state_directory: Path) -> None:
         self._path = state_directory / DATABASE_FILE_NAME
         self.paths = [Path(f"{self._path}{suffix}") for suffix in ("", "-wal", "-shm", "-journal")]
+        self._read_lock = threading.RLock()
 
     def load_chain(self) -> StoredChain:
-        """Open or create the database. If this raises, the database is closed."""
+        """Open or create the database, and return the entries that may have a retained payload.
+
+        If this raises, the database is closed.
+        """
         with _translate_errors(self._path):
             # A killed process may have written a transaction that is readable but not durable.
             for path in [*filter(Path.exists, self.paths), self._path.parent]:
                 sync_path(path)
-            self._connection = sqlite3.connect(
-                self._path, isolation_level=None, check_same_thread=False
-            )
+            shutil.rmtree(self._path.with_name(REPLACEMENT_DIRECTORY_NAME), ignore_errors=True)
+            self._connection = self._open_connection()
             try:
-                return self._prepare_connection()
+                chain = self._prepare_connection()
+                self._read_connection = self._open_connection()
             except BaseException:
                 self._connection.close()
                 raise
+        return chain
+
+    def read_entries(self, start_index: int, stop_index: int) -> list[Entry]:
+        """Return the entries from `start_index` to `stop_index`, or to the first corrupt one.
+
+        Each matches its own hash and, if that record is readable, the next one's parent_hash.
+        """
+        entries: list[Entry] = []
+        with self._read_lock, suppress(InvalidChainError), _translate_errors(self._path):
+            connection = self._read_connection
+            entries.extend(queries.select_unlinked_entries(connection, start_index, stop_index + 1))
+        for count, (parent, child) in enumerate(pairwise(entries)):
+            if child.header.parent_hash != parent.record_hash:
+                return entries[:count]
+        return entries[: stop_index - start_index]
+
+    def replace_chain(
+        self, entries: Iterable[Entry], confirmed_count: int, prune_index: int
+    ) -> None:
+        """Write the whole chain to a new database, and only then move this one to damaged/."""
+        directory = self._path.with_name(REPLACEMENT_DIRECTORY_NAME)
+        with translate_os_errors(directory):
+            shutil.rmtree(directory, ignore_errors=True)
+            create_directory(directory)
+            replacement, remaining_entries = ChainDatabase(directory), iter(entries)
+            replacement.load_chain()
+            with closing(replacement):
+                confirmed_entries = islice(remaining_entries, confirmed_count)
+                replacement.write_records(0, confirmed_entries, True, prune_index)
+                replacement.write_records(confirmed_count, remaining_entries, False, prune_index)
+                replacement.write_pins(self.read_pins())
+            if replacement.paths[1].exists():  # Closing failed to move the log into the file.
+                raise create_disk_full_error(directory)
+            with self._read_lock:
+                self.close()
+                try:
+                    quarantine_files(self._path.parent, self.paths)
+                    replacement.paths[0].rename(self._path)
+                finally:
+                    self.load_chain()
 
     def write_records(
-        self, start_index: int, entries: Sequence[Entry], is_confirmed: bool, prune_index: int
+        self, start_index: int, entries: Iterable[Entry], is_confirmed: bool, prune_index: int
     ) -> None:
         """Replace the records from `start_index` on, in one durable transaction."""
         rows = (
@@ -170,7 +212,7 @@ class ChainDatabase:
 
     def read_pins(self) -> bytes:
         with suppress(InvalidChainError), _translate_errors(self._path):
-            return _select_metadata(self._connection, "pins")
+            return queries.select_metadata(self._connection, "pins")
         return b""
 
     def write_pins(self, content: bytes) -> None:
@@ -186,6 +228,8 @@ class ChainDatabase:
             )
 
     def close(self) -> None:
+        with self._read_lock:
+            self._read_connection.close()
         # Without a write-ahead log, the database is one file that read-only media can serve.
         with suppress(sqlite3.Error):
             self._connection.execute("PRAGMA busy_timeout = 0")
@@ -193,10 +237,15 @@ class ChainDatabase:
             self._connection.execute("PRAGMA journal_mode = DELETE")
         self._connection.close()
 
+    def _open_connection(self) -> sqlite3.Connection:
+        return sqlite3.connect(self._path, isolation_level=None, check_same_thread=False)
+
     def _prepare_connection(self) -> StoredChain:
         connection = self._connection
         has_schema = _has_schema(connection, self._path)
-        if connection.execute("PRAGMA quick_check(1)").fetchone() != ("ok",):
+        # Damage in a larger file appears in the background check, or when a read or write fails.
+        is_small = self._path.stat().st_size <= MAX_INTEGRITY_CHECK_SIZE_BYTES
+        if is_small and connection.execute("PRAGMA quick_check(1)").fetchone() != ("ok",):
             raise InvalidChainError(f"{self._path} fails SQLite's integrity check")
         connection.execute("PRAGMA synchronous = FULL")
         # SQLite reports a refused change only by its result. In another mode, FULL is not durable.
@@ -206,12 +255,14 @@ class ChainDatabase:
                 "use a state directory on a local file system."
             )
         connection.execute(f"PRAGMA wal_autocheckpoint = {WAL_CHECKPOINT_PAGE_COUNT}")
+        connection.execute(f"PRAGMA journal_size_limit = {MAX_IDLE_WAL_SIZE_BYTES}")
         if not has_schema:
             connection.executescript(_SCHEMA)
             sync_path(self._path.parent)
         connection.execute(_METADATA_SCHEMA)
-        _select_metadata(connection, "pins")
-        return _select_chain(connection)
+        with self._open_transaction("FULL"):
+            indexes = self._update_retained_indexes(queries.select_prune_index(connection))
+        return queries.select_retained_chain(connection, indexes)
 
     @contextmanager
     def _open_transaction(self, synchronous: str) -> Iterator[sqlite3.Connection]:
@@ -225,7 +276,13 @@ class ChainDatabase:
         self._connection.execute("INSERT OR REPLACE INTO metadata VALUES (?, ?)", row)
 
     def _update_prune_index(self, prune_index: int) -> None:
-        self._connection.execute(
-            "UPDATE retention SET prune_index = :index WHERE prune_index != :index",
-            {"index": prune_index},
-        )
+        query = "UPDATE retention SET prune_index = :index WHERE prune_index != :index"
+        if self._connection.execute(query, {"index": prune_index}).rowcount:
+            self._update_retained_indexes(prune_index)
+
+    def _update_retained_indexes(self, prune_index: int) -> queries.RetainedIndexes:
+        indexes = queries.select_retained_indexes(self._connection)
+        if indexes.prune_index != prune_index:
+            indexes = queries.advance_retained_indexes(self._connection, indexes, prune_index)
+            self._update_metadata(queries.RETAINED_INDEXES_NAME, msgspec.msgpack.encode(indexes))
+        return indexes

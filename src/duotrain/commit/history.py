@@ -1,9 +1,14 @@
 """Read-only access to a server's confirmed records, also while the server runs."""
 
+import sqlite3
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 from typing import NamedTuple
 
-from duotrain.commit.database import read_chain
+from duotrain.commit import queries
+from duotrain.commit.chain import Entry
+from duotrain.commit.database import read_chain, read_database
 from duotrain.commit.errors import InvalidChainError
 from duotrain.commit.record import Record, RosterEntry, decode_record
 from duotrain.errors import StorageError
@@ -30,15 +35,49 @@ class History(NamedTuple):
 
 def read_history(state_directory: Path) -> History:
     """Return the verified records that this server knows both servers to hold."""
-    try:
+    with _explain_invalid_chain(state_directory):
         chain = read_chain(state_directory)
+    return _create_history(chain.entries[: chain.confirmed_count])
+
+
+def read_history_ends(state_directory: Path) -> History:
+    """Return a history of only the first and the last confirmed record, in constant time."""
+
+    def select_ends(connection: sqlite3.Connection) -> list[Entry]:
+        count = queries.select_confirmed_count(connection)
+        return [queries.select_entry(connection, i) for i in sorted({0, count - 1}) if count]
+
+    with _explain_invalid_chain(state_directory):
+        return _create_history(read_database(state_directory, select_ends) or [])
+
+
+def read_commit_times(state_directory: Path, first_step: int) -> list[float]:
+    """Return the Unix time of each confirmed step from `first_step` on, without keeping records."""
+
+    def select_times(connection: sqlite3.Connection) -> list[float]:
+        count = queries.select_confirmed_count(connection)
+        # A step's record index is at least its step number.
+        return [
+            entry.committed_at
+            for entry in queries.select_entries(connection, first_step, count)
+            if entry.header.kind == "step" and entry.header.step >= first_step
+        ]
+
+    with _explain_invalid_chain(state_directory):
+        return read_database(state_directory, select_times) or []
+
+
+def _create_history(entries: list[Entry]) -> History:
+    items = [HistoryEntry(decode_record(e.encoded), e.record_hash, e.committed_at) for e in entries]
+    return History(items[0].record.roster if items else (), items)
+
+
+@contextmanager
+def _explain_invalid_chain(state_directory: Path) -> Iterator[None]:
+    try:
+        yield
     except InvalidChainError as error:
         raise StorageError(
             f"The chain in {state_directory} is invalid: {error}; "
-            "restart the server to copy it from the other server."
+            "run both servers until this one has copied the record from the other."
         ) from error
-    entries = [
-        HistoryEntry(decode_record(entry.encoded), entry.record_hash, entry.committed_at)
-        for entry in chain.entries[: chain.confirmed_count]
-    ]
-    return History(entries[0].record.roster if entries else (), entries)

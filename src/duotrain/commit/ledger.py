@@ -33,6 +33,7 @@ from duotrain.commit.host import Proposal
 from duotrain.commit.payload_store import RecoveryCallback
 from duotrain.commit.pins import MAX_PINNED_STEP_COUNT
 from duotrain.commit.record import (
+    EMPTY_CHAIN_HASH,
     PayloadName,
     Record,
     RecordKind,
@@ -210,6 +211,7 @@ class Ledger:
         return self._store.prune_index
 
     def get_record(self, index: int) -> Record:
+        """Return a confirmed record. If it is corrupt on disk, end the session for a repair."""
         return decode_record(self._get_entry(index).encoded)
 
     def get_record_hash(self, index: int) -> bytes:
@@ -217,11 +219,11 @@ class Ledger:
 
     def get_latest(self, *kinds: RecordKind) -> Record | None:
         """Return the newest record of any of `kinds`; ("setup", "step") has the newest state."""
-        entries = self._store.entries
-        for index in reversed(range(self.record_count)):
-            if entries[index].header.kind in kinds:
-                return self.get_record(index)
-        return None
+        retained = self._store.retained
+        candidates = reversed(retained.others.values()), reversed(retained.validations.values())
+        matches = (next((e for e in each if e.header.kind in kinds), None) for each in candidates)
+        entry = max(filter(None, matches), key=lambda match: match.header.index, default=None)
+        return None if entry is None else decode_record(entry.encoded)
 
     def get_replay_records(self, start_index: int) -> list[Record]:
         """Return the records from `start_index` on whose "released" payload is retained.
@@ -230,10 +232,11 @@ class Ledger:
         head: where pruned step records are missing, a checkpoint precedes the next step record.
         A silo that was interrupted in such a gap must resume at a checkpoint or at index 0.
         """
-        prune_index = self.prune_index
-        entries = self._store.entries[start_index : self.record_count]
-        retained = list(find_retained_payloads(entries, prune_index))
-        return [decode_record(e.encoded) for e, name in reversed(retained) if name == "released"]
+        return [
+            decode_record(entry.encoded)
+            for entry, name in reversed(self._list_retained_payloads())
+            if name == "released" and entry.header.index >= start_index
+        ]
 
     async def read_payload(self, record: Record, name: PayloadName) -> Words:
         """Return a payload as a read-only 1-D array. A recent one is returned without waiting.
@@ -248,10 +251,7 @@ class Ledger:
         if payload is not None:
             payload.flags.writeable = False
             return payload
-        entries = self._store.entries[record.index : self.record_count]
-        if (self._get_entry(record.index), name) in find_retained_payloads(
-            entries, self.prune_index
-        ):
+        if (self._get_entry(record.index), name) in self._list_retained_payloads():
             error = SessionError(f"The {name} payload of record {record.index} must be copied.")
             self._get_session().fail(error)
             raise error
@@ -288,19 +288,29 @@ class Ledger:
 
     def _is_consistent(self, head: SiloHead, session: Session) -> bool:
         # The helper may release a record that is still pending on the orchestrator.
-        entries = self._store.entries
-        if any(e.record_hash == head.record_hash for e in entries[head.index : head.index + 1]):
+        pending = self._store.get_pending()
+        if pending is not None and pending.record_hash == head.record_hash:
+            return True
+        if (
+            0 <= head.index < self.record_count
+            and self.get_record_hash(head.index) == head.record_hash
+        ):
             return True
         if head.rewind_hash is None or head.rewind_hash != session.machine.rewind_hash:
             return False
-        return head.rewind_hash == self.head_hash or any(
-            head.rewind_hash == entry.header.parent_hash for entry in entries
-        )
+        hashes = map(self.get_record_hash, reversed(range(self.record_count)))
+        return head.rewind_hash == EMPTY_CHAIN_HASH or head.rewind_hash in hashes
+
+    def _list_retained_payloads(self) -> list[tuple[Entry, PayloadName]]:
+        retained = self._store.retained
+        return list(find_retained_payloads(retained.list_entries(), retained.prune_index))
 
     def _get_entry(self, index: int) -> Entry:
-        if not 0 <= index < self.record_count:
-            raise IndexError(f"index {index} is outside the {self.record_count} confirmed records")
-        return self._store.entries[index]
+        try:
+            return self._store.get_entry(index)
+        except SessionError as error:
+            self._get_session().fail(error)
+            raise
 
     def _get_session(self) -> Session:
         if self._session is None:

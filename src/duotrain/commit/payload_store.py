@@ -42,7 +42,7 @@ class PayloadStore:
         self._staged: deque[_StagedPayload] = deque(maxlen=MAX_STAGED_PAYLOAD_COUNT)
         self._cached: deque[_StagedPayload] = deque(maxlen=CACHED_PAYLOAD_COUNT)
         self._appended_record_count = 0
-        self._retained_digests: set[bytes] | None = None
+        self._retained_digests: frozenset[bytes] | None = None
         # Guards the two queues and `_locked_digests`. It is never held during I/O.
         self._condition = threading.Condition()
         self._locked_digests: set[bytes] = set()
@@ -89,7 +89,7 @@ class PayloadStore:
     def are_intact(self, digests: Iterable[bytes]) -> bool:
         return self._intact_digests.issuperset(digests)
 
-    def set_retained_digests(self, digests: set[bytes] | None) -> None:
+    def set_retained_digests(self, digests: frozenset[bytes] | None) -> None:
         """Allow the removal of the other payloads that are not staged. None retains all."""
         with self._condition:
             self._retained_digests = digests

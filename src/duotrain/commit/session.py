@@ -18,6 +18,10 @@ from duotrain.ring.types import Words
 # Called as send(message, *arrays). It is synchronous and ordered, and never raises.
 SendFunction = Callable[..., None]
 
+# The background check of the stored records pauses after each batch, and after each whole pass.
+CHECK_BATCH_INTERVAL_SECONDS = 0.125
+CHECK_PASS_INTERVAL_SECONDS = 600.0
+
 
 class Session:
     """Created by `Ledger.open_session`. The coordinator uses only the first three methods.
@@ -43,7 +47,11 @@ class Session:
         self._error: BaseException | None = None
         self._request_count = self._probe_count = self._answered_probe_number = 0
         self.machine = CommitMachine(self, store, is_orchestrator)
-        self._task = asyncio.create_task(self._run_machine())
+        self._store = store
+        self._tasks = [
+            asyncio.create_task(self._fail_on_error(function))
+            for function in (self.machine.run_session, self._check_records)
+        ]
 
     def handle_message(self, message: LedgerMessage, payload: Words) -> None:
         """Accept a message from this session's connection. A closed session ignores it."""
@@ -132,9 +140,17 @@ class Session:
     def report_recovery(self, action: str, detail: str) -> None:
         self._on_recovery(action, detail)
 
-    async def _run_machine(self) -> None:
+    async def _check_records(self) -> None:
+        """Find corrupt old records while the peer still has them."""
+        await self.wait_until(lambda: self.machine.is_synchronized)
+        while True:
+            await asyncio.sleep(CHECK_BATCH_INTERVAL_SECONDS)
+            if await self.call_store(self._store.check_next_entries):
+                await asyncio.sleep(CHECK_PASS_INTERVAL_SECONDS)
+
+    async def _fail_on_error(self, function: Callable[[], Awaitable[None]]) -> None:
         try:
-            await self.machine.run_session()
+            await function()
         except Exception as error:
             self.fail(error)
 
@@ -142,5 +158,6 @@ class Session:
         if self._error is None:
             self._error = error
             self._events.clear()
-            self._task.cancel()
+            for task in self._tasks:
+                task.cancel()
             self._has_changed.set()

@@ -1,28 +1,28 @@
-"""A server's durable chain and payloads, mirrored in memory.
+"""A server's durable chain and payloads. Only records with a retained payload stay in memory.
 
 Methods that touch the disk block, and must run one at a time in the order of their calls. Each
 updates memory only after its write succeeds, so a failed or abandoned call leaves a consistent
 store. Other threads may read the confirmed entries at any time, because those never change.
+
+A corrupt database sets `damage` and ends the session. The next synchronization repairs it.
 """
 
 import time
-from collections.abc import Sequence
-from contextlib import ExitStack, suppress
+from collections.abc import Iterable, Iterator, Sequence
+from contextlib import ExitStack, contextmanager, suppress
+from itertools import chain
 
-from duotrain.commit.chain import (
-    Entry,
-    StoredChain,
-    check_links,
-    create_entry,
-    find_retained_digests,
-    find_retained_payloads,
-)
+from duotrain.commit.chain import Entry, StoredChain, create_entry, iterate_linked_entries
 from duotrain.commit.disk import ServerDisk
 from duotrain.commit.errors import DiskFullError, InvalidChainError, SessionError
 from duotrain.commit.payload_store import PayloadStore, RecoveryCallback
 from duotrain.commit.pins import Pin, decode_pins, encode_pins, find_open_pins, merge_pins
 from duotrain.commit.record import SERVER_NAMES, decode_record, find_release_seed
+from duotrain.commit.retention import RetainedEntries
+from duotrain.commit.spool import RecordSpool
 from duotrain.errors import StorageError
+
+READ_BATCH_ENTRY_COUNT = 256
 
 
 class Store:
@@ -43,27 +43,80 @@ class Store:
         self._on_recovery = on_recovery
         with ExitStack() as cleanup:
             cleanup.callback(disk.unlock)
-            self.entries, self.confirmed_count, self.prune_index = self._load_chain()
+            entries, confirmed_count, prune_index = self._load_chain()
             cleanup.callback(disk.database.close)
-            if self.entries:
-                self.check_ownership(self.entries[-1])
-            self._pins = decode_pins(disk.database.read_pins())
+            if entries:
+                self.check_ownership(entries[-1])
+            self._pending = next((e for e in entries if e.header.index >= confirmed_count), None)
+            confirmed_entries = (entry for entry in entries if entry is not self._pending)
+            self.retained = RetainedEntries().add_entries(confirmed_entries, prune_index)
+            self.stored_pins = decode_pins(disk.database.read_pins())
             self.payloads = PayloadStore(disk.payloads, on_recovery)
             self._cleanup = cleanup.pop_all()
         self._rewind_hash: bytes | None = None
-        # A superset of the confirmed entries that have a retained payload.
-        self._retained_entries = self.entries[: self.confirmed_count]
+        self.damage: str | None = None
+        self._next_check_index = 0
         # Until the chains are equal, an unreferenced file may belong to a record of the peer.
         self._is_synchronized = False
 
+    @property
+    def confirmed_count(self) -> int:
+        return self.retained.record_count
+
+    @property
+    def prune_index(self) -> int:
+        return self.retained.prune_index
+
     def get_head(self) -> Entry | None:
         """Return the newest confirmed entry."""
-        confirmed_count = self.confirmed_count
-        return self.entries[confirmed_count - 1] if confirmed_count else None
+        return self.retained.head
 
     def get_pending(self) -> Entry | None:
         """Return the entry that the orchestrator wrote and the helper has not acknowledged."""
-        return next(iter(self.entries[self.confirmed_count :]), None)
+        return self._pending
+
+    def get_entry(self, index: int) -> Entry:
+        """Return a confirmed entry. One without a retained payload is read from the database."""
+        if not 0 <= index < self.confirmed_count:
+            raise IndexError(f"index {index} is not below confirmed_count {self.confirmed_count}")
+        if entry := self.retained.find_entry(index):
+            return entry
+        if entries := self.read_entries(index, 1):
+            return entries[0]
+        raise self._create_damage_error()
+
+    def read_entries(self, start_index: int, count: int = READ_BATCH_ENTRY_COUNT) -> list[Entry]:
+        """Return up to `count` confirmed entries. They end before one that has no intact copy."""
+        stop_index = min(start_index + count, self.confirmed_count)
+        if not 0 <= start_index < stop_index:
+            return []
+        entries = self._disk.database.read_entries(start_index, stop_index)
+        if (next_index := start_index + len(entries)) < stop_index:
+            self.damage = f"record {next_index} is missing or corrupt"
+            if entry := self.retained.find_entry(next_index):
+                entries.append(entry)
+        return entries
+
+    def check_next_entries(self) -> bool:
+        """Verify the next batch of stored records. Return whether that completed a pass."""
+        self._next_check_index += len(self.read_entries(self._next_check_index))
+        if self.damage is not None:
+            raise self._create_damage_error()
+        if self._next_check_index >= self.confirmed_count:
+            self._next_check_index = 0
+        return self._next_check_index == 0
+
+    def create_spool(self, parent: Entry | None) -> RecordSpool:
+        return RecordSpool(self._disk.state_directory, parent)
+
+    def replace_chain(self, confirmed_entries: Iterable[Entry]) -> None:
+        """Repair `damage` by writing all the confirmed entries to a new database."""
+        entries = chain(confirmed_entries, filter(None, [self._pending]))
+        with self._guard_write():
+            self._disk.database.replace_chain(entries, self.confirmed_count, self.prune_index)
+            self._disk.database.write_pins(encode_pins(self.stored_pins))
+        self._on_recovery("repair_chain", str(self.damage))
+        self.damage = None
 
     def check_ownership(self, entry: Entry) -> None:
         """Raise StorageError unless this job and this server's storage key produced `entry`."""
@@ -83,7 +136,7 @@ class Store:
 
     def get_pins(self) -> list[Pin]:
         """Return the pins of the steps after the head."""
-        return self._find_open_pins(self._pins)
+        return self._find_open_pins(self.stored_pins)
 
     def pin_plan(self, step: int, row_counts: tuple[int, ...], revision: int) -> None:
         """Durably add a pin, unless `step` has committed or has a pin of at least `revision`."""
@@ -108,36 +161,37 @@ class Store:
         self.write_entries([entry], is_confirmed, self.prune_index)
         self.payloads.mark_appended(entry.header.payload_digests.values())
 
-    def write_entries(self, entries: Sequence[Entry], is_confirmed: bool, prune_index: int) -> None:
-        """Atomically replace what follows the confirmed head with `entries`."""
-        check_links(self.get_head(), entries)
-        if entries:
-            self.check_ownership(entries[-1])
-        prune_index = max(prune_index, self.prune_index)
-        with self.payloads.free_space_if_full():
+    def write_entries(self, entries: Iterable[Entry], is_confirmed: bool, prune_index: int) -> None:
+        """Atomically replace what follows the confirmed head with `entries`, read twice."""
+        linked_entries = iterate_linked_entries(self.get_head(), entries)
+        retained = self.retained.add_entries(linked_entries, prune_index)
+        if retained.head is not None:
+            self.check_ownership(retained.head)
+        with self._guard_write():
             self._disk.database.write_records(
-                self.confirmed_count, entries, is_confirmed, prune_index
+                self.confirmed_count, entries, is_confirmed, retained.prune_index
             )
-        self.entries[self.confirmed_count :] = entries
         if is_confirmed:
-            self._confirm_entries()
-        self.prune_index = prune_index
+            self.retained = retained
+        self._pending = None if is_confirmed else retained.head
         self._update_retention()
 
     def confirm_pending(self) -> None:
-        """Note that the helper holds the pending record. A full disk cannot undo that."""
-        entry = self.entries[-1]._replace(committed_at=time.time())
-        with suppress(DiskFullError), self.payloads.free_space_if_full():
+        """Note that the helper holds the pending record, if any. A full disk cannot undo that."""
+        if self._pending is None:
+            return
+        entry = self._pending._replace(committed_at=time.time())
+        with suppress(DiskFullError), self._guard_write():
             self._disk.database.mark_confirmed(entry.header.index, entry.committed_at)
-        self.entries[-1] = entry
-        self._confirm_entries()
+        self.retained = self.retained.add_entries([entry], self.prune_index)
+        self._pending = None
         self._update_retention()
 
     def prune_payloads(self, checkpoint_index: int) -> None:
         if checkpoint_index > self.prune_index:
-            with self.payloads.free_space_if_full():
+            with self._guard_write():
                 self._disk.database.write_prune_index(checkpoint_index)
-            self.prune_index = checkpoint_index
+            self.retained = self.retained.add_entries([], checkpoint_index)
             self._update_retention()
             self.payloads.remove_unreferenced_payloads()
 
@@ -150,8 +204,7 @@ class Store:
 
     def finish_synchronization(self) -> None:
         """Note that the peer holds every record of this store."""
-        if self.get_pending() is not None:
-            self.confirm_pending()
+        self.confirm_pending()
         self._is_synchronized = True
         self._update_retention()
         self.payloads.remove_unreferenced_payloads()
@@ -159,7 +212,6 @@ class Store:
     def close(self) -> None:
         with self._cleanup, suppress(StorageError):
             self.payloads.discard_staged_payloads()
-            self._update_retention()
             self.payloads.remove_unreferenced_payloads()
             self._disk.payloads.remove_spares()
 
@@ -171,9 +223,17 @@ class Store:
             self._on_recovery("set_aside_chain", str(error))
             return self._disk.database.load_chain()
 
-    def _confirm_entries(self) -> None:
-        self._retained_entries += self.entries[self.confirmed_count :]
-        self.confirmed_count = len(self.entries)
+    def _create_damage_error(self) -> SessionError:
+        return SessionError(f"The chain must be repaired from the other server: {self.damage}.")
+
+    @contextmanager
+    def _guard_write(self) -> Iterator[None]:
+        try:
+            with self.payloads.free_space_if_full():
+                yield
+        except InvalidChainError as error:
+            self.damage = str(error)
+            raise self._create_damage_error() from error
 
     def _find_open_pins(self, pins: Sequence[Pin]) -> list[Pin]:
         head = self.get_head()
@@ -181,24 +241,17 @@ class Store:
 
     def _find_plan(self, step: int) -> tuple[int, ...]:
         """Return the row counts of a recently committed step."""
-        entries = (self.entries[index] for index in reversed(range(self.confirmed_count)))
+        entries = map(self.get_entry, reversed(range(self.confirmed_count)))
         entry = next(e for e in entries if e.header.kind == "step" and e.header.step == step)
         return decode_record(entry.encoded).row_counts
 
     def _write_pins(self, pins: list[Pin]) -> None:
-        if pins != self._pins:
-            with self.payloads.free_space_if_full():
+        if pins != self.stored_pins:
+            with self._guard_write():
                 self._disk.database.write_pins(encode_pins(pins))
-            self._pins = pins
+            self.stored_pins = pins
 
     def _update_retention(self) -> None:
-        if not self._is_synchronized:
-            self.payloads.set_retained_digests(None)
-            return
-        retained = find_retained_payloads(self._retained_entries, self.prune_index)
-        entries_by_index = {entry.header.index: entry for entry, _ in retained}
-        self._retained_entries = list(reversed(entries_by_index.values()))
-        referenced_digests = set(find_retained_digests(self._retained_entries, self.prune_index))
-        if (pending := self.get_pending()) is not None:
-            referenced_digests.update(pending.header.payload_digests.values())
-        self.payloads.set_retained_digests(referenced_digests)
+        pending_digests = self._pending.header.payload_digests.values() if self._pending else ()
+        digests = self.retained.get_digests().union(pending_digests)
+        self.payloads.set_retained_digests(digests if self._is_synchronized else None)

@@ -3,23 +3,19 @@
 The agreed chain is the longer confirmed chain, of which the shorter must be a prefix, followed
 by the orchestrator's pending record if that extends it. Each server fetches what it lacks, stores
 the payloads first, and then writes all the records in one transaction. An interruption therefore
-leaves the old chain with all its payloads.
+leaves the old chain with all its payloads. A server that found its database corrupt first rewrites
+it, from its own intact records and the peer's copies of the others.
 """
 
 from collections.abc import Awaitable, Callable
+from contextlib import closing
 from itertools import islice
 from typing import TypeVar
 
 import msgspec
 import numpy as np
 
-from duotrain.commit.chain import (
-    Entry,
-    check_links,
-    create_entry,
-    find_retained_digests,
-    get_head_hash,
-)
+from duotrain.commit.chain import Entry, create_entry, find_retained_digests, get_head_hash
 from duotrain.commit.errors import InvalidChainError, SessionError
 from duotrain.commit.host import Delivery, Host
 from duotrain.commit.messages import (
@@ -30,16 +26,16 @@ from duotrain.commit.messages import (
     ChainSummary,
     ChainSynchronized,
 )
+from duotrain.commit.spool import RecordSpool, decode_entries, encode_entries
 from duotrain.commit.store import Store
 from duotrain.errors import HaltError
 from duotrain.ring.types import Words
 
-RECORD_BATCH_SIZE_BYTES = 2 << 20
+RECORD_BATCH_SIZE_BYTES = 1 << 20
 PAYLOAD_WINDOW_COUNT = 16
 """The most payloads that are requested and not yet stored, which bounds the memory of a copy."""
 
 Message = TypeVar("Message")
-_batch_decoder = msgspec.msgpack.Decoder(list[tuple[bytes, float]])
 
 
 async def create_summary(host: Host, store: Store) -> ChainSummary:
@@ -57,7 +53,7 @@ async def create_summary(host: Host, store: Store) -> ChainSummary:
         pending_committed_at=0.0 if pending is None else pending.committed_at,
         prune_index=store.prune_index,
         rewind_hash=rewind_hash,
-        pins=store.get_pins(),
+        pins=store.stored_pins,
     )
 
 
@@ -74,24 +70,14 @@ class Synchronization:
 
     async def merge_chains(self, own: ChainSummary, peer: ChainSummary) -> None:
         host, store = self._host, self._store
-        self._check_prefix(own, peer)
-        prune_index = max(own.prune_index, peer.prune_index)
-        try:
-            chain = await self._fetch_chain(own, peer)
-        except (InvalidChainError, msgspec.DecodeError) as error:
-            raise SessionError(f"The peer sent an invalid chain: {error}.") from error
-        if chain:
-            store.check_ownership(chain[-1])
-        confirmed_count = max(own.confirmed_count, peer.confirmed_count)
-        await self._fetch_payloads(find_retained_digests(chain, prune_index), confirmed_count)
+        if store.damage is not None:
+            with closing(store.create_spool(None)) as spool:
+                await self._repair_chain(spool)
+        await self._check_prefix(own, peer)
+        with closing(store.create_spool(store.get_head())) as spool:
+            await self._copy_chain(own, peer, spool)
 
-        # The sender of a pending record may confirm it only after the peer has stored it.
-        if own.pending_record is not None and len(chain) > confirmed_count:
-            await host.call_store(store.prune_payloads, prune_index)
-        else:
-            await self._write_chain(chain, prune_index)
-
-        head_hash = get_head_hash(chain[-1] if chain else None)
+        head_hash = get_head_hash(spool.head)
         is_rewinding = own.rewind_hash == peer.rewind_hash == head_hash
         await host.call_store(store.import_pins, peer.pins, head_hash if is_rewinding else None)
         host.send_message(ChainSynchronized(head_hash))
@@ -102,33 +88,71 @@ class Synchronization:
             raise SessionError("The peer synchronized to a different head record.")
         await host.call_store(store.finish_synchronization)
 
-    def _check_prefix(self, own: ChainSummary, peer: ChainSummary) -> None:
+    async def _repair_chain(self, spool: RecordSpool) -> None:
+        """The hash of the head, which is in memory, authenticates every record before it."""
+        host, store = self._host, self._store
+        while (index := spool.next_index) < store.confirmed_count:
+            entries = await host.call_store(store.read_entries, index)
+            entries = entries or (await self._fetch_entries(index))[: store.confirmed_count - index]
+            try:
+                await host.call_store(spool.append_entries, entries)
+            except InvalidChainError as error:
+                raise _create_fork_error(index) from error
+        if get_head_hash(spool.head) != get_head_hash(store.get_head()):
+            raise _create_fork_error(index - 1)
+        await host.call_store(store.replace_chain, spool)
+
+    async def _check_prefix(self, own: ChainSummary, peer: ChainSummary) -> None:
         """On the server with the longer chain, halt if the peer confirmed a different record."""
         if 0 < peer.confirmed_count <= own.confirmed_count:
-            entry = self._store.entries[peer.confirmed_count - 1]
+            entry = await self._host.call_store(self._store.get_entry, peer.confirmed_count - 1)
             if entry.record_hash != peer.head_hash:
-                raise HaltError(
-                    f"The two servers have different confirmed records at index "
-                    f"{entry.header.index}, so their state directories belong to different runs or "
-                    "to a fork; compare them with `duotrain audit` and restart one server with the "
-                    "right or an empty state directory."
-                )
+                raise _create_fork_error(entry.header.index)
 
-    async def _fetch_chain(self, own: ChainSummary, peer: ChainSummary) -> list[Entry]:
-        chain = self._store.entries[: own.confirmed_count]
-        while len(chain) < peer.confirmed_count:
-            self._host.send_message(ChainRecordsRequest(len(chain)))
-            message, payload = await self._receive_reply(ChainRecords)
-            batch = _batch_decoder.decode(payload.tobytes()[: message.size_bytes])
-            if not batch:
-                raise InvalidChainError(f"record {len(chain)} is missing")
-            _extend_chain(chain, [create_entry(*row) for row in batch])
+    async def _copy_chain(self, own: ChainSummary, peer: ChainSummary, spool: RecordSpool) -> None:
+        host, store = self._host, self._store
+        prune_index = max(own.prune_index, peer.prune_index)
+        try:
+            await self._fetch_chain(own, peer, spool)
+        except InvalidChainError as error:
+            raise _create_invalid_chain_error(error) from error
+        if spool.head is not None:
+            store.check_ownership(spool.head)
+        confirmed_count = max(own.confirmed_count, peer.confirmed_count)
+        retained = await host.call_store(store.retained.add_entries, spool, prune_index)
+        entries_by_digest = find_retained_digests(retained.list_entries(), prune_index)
+        await self._fetch_payloads(entries_by_digest, confirmed_count)
+
+        # The sender of a pending record may confirm it only after the peer has stored it.
+        if own.pending_record is not None and spool.next_index > confirmed_count:
+            await host.call_store(store.prune_payloads, prune_index)
+        else:
+            await self._write_chain(spool, prune_index)
+
+    async def _fetch_chain(self, own: ChainSummary, peer: ChainSummary, spool: RecordSpool) -> None:
+        while spool.next_index < peer.confirmed_count:
+            entries = await self._fetch_entries(spool.next_index)
+            await self._host.call_store(spool.append_entries, entries)
         for summary in (own, peer):
             if summary.pending_record is not None:
                 pending = create_entry(summary.pending_record, summary.pending_committed_at)
-                if pending.header.index == len(chain):
-                    _extend_chain(chain, [pending])
-        return chain
+                if pending.header.index == spool.next_index:
+                    await self._host.call_store(spool.append_entries, [pending])
+
+    async def _fetch_entries(self, start_index: int) -> list[Entry]:
+        """Return at least one of the peer's entries."""
+        self._host.send_message(ChainRecordsRequest(start_index))
+        message, payload = await self._receive_reply(ChainRecords)
+        try:
+            entries = decode_entries(payload.tobytes()[: message.size_bytes])
+        except (InvalidChainError, msgspec.DecodeError) as error:
+            raise _create_invalid_chain_error(error) from error
+        if not entries:
+            raise HaltError(
+                f"Neither server has an intact copy of record {start_index}; restore the state "
+                "directory of either server from a backup that has this record."
+            )
+        return entries
 
     async def _fetch_payloads(
         self, entries_by_digest: dict[bytes, Entry], confirmed_count: int
@@ -164,17 +188,17 @@ class Synchronization:
         if missing_digests:
             host.report_recovery("copy_payloads", f"copied {len(missing_digests)} payloads")
 
-    async def _write_chain(self, chain: list[Entry], prune_index: int) -> None:
+    async def _write_chain(self, spool: RecordSpool, prune_index: int) -> None:
         host, store = self._host, self._store
-        new_entries, pending = chain[store.confirmed_count :], store.get_pending()
-        if new_entries or pending is not None or prune_index > store.prune_index:
-            await host.call_store(store.write_entries, new_entries, True, prune_index)
-        if pending is not None and not any(e.encoded == pending.encoded for e in new_entries[:1]):
+        pending = store.get_pending()
+        if spool.entry_count or pending is not None or prune_index > store.prune_index:
+            await host.call_store(store.write_entries, spool, True, prune_index)
+        if pending is not None and pending.record_hash != spool.first_hash:
             host.report_recovery(
                 "discard_pending", f"discarded unconfirmed record {pending.header.index}"
             )
-        if new_entries:
-            host.report_recovery("copy_records", f"copied {len(new_entries)} records")
+        if spool.entry_count:
+            host.report_recovery("copy_records", f"copied {spool.entry_count} records")
 
     async def _receive_reply(self, expected_type: type[Message]) -> tuple[Message, Words]:
         while (delivery := await self._serve_peer()) is None:
@@ -191,7 +215,9 @@ class Synchronization:
         delivery = await self._receive_delivery()
         match delivery.message:
             case ChainRecordsRequest(start_index):
-                self._send_records(start_index)
+                encoded = await self._host.call_store(self._encode_records, start_index)
+                words = np.frombuffer(encoded + bytes(-len(encoded) % 8), dtype=np.int64)
+                self._host.send_message(ChainRecords(len(encoded)), words)
             case ChainPayloadRequest(digest):
                 payload = await self._host.call_store(self._store.payloads.read_payload, digest)
                 arrays = () if payload is None else (payload,)
@@ -202,18 +228,26 @@ class Synchronization:
                 return delivery
         return None
 
-    def _send_records(self, start_index: int) -> None:
-        batch, size_bytes = [], 0
-        for entry in self._store.entries[start_index : self._store.confirmed_count]:
-            batch.append((entry.encoded, entry.committed_at))
-            size_bytes += len(entry.encoded)
-            if size_bytes >= RECORD_BATCH_SIZE_BYTES:
-                break
-        encoded = msgspec.msgpack.encode(batch)
-        words = np.frombuffer(encoded + bytes(-len(encoded) % 8), dtype=np.int64)
-        self._host.send_message(ChainRecords(len(encoded)), words)
+    def _encode_records(self, start_index: int) -> bytes:
+        """Return the intact records from `start_index` on, up to RECORD_BATCH_SIZE_BYTES."""
+        batch: list[Entry] = []
+        size_bytes = 0
+        while entries := self._store.read_entries(start_index + len(batch)):
+            for entry in entries:
+                batch.append(entry)
+                size_bytes += len(entry.encoded)
+                if size_bytes >= RECORD_BATCH_SIZE_BYTES:
+                    return encode_entries(batch)
+        return encode_entries(batch)
 
 
-def _extend_chain(chain: list[Entry], entries: list[Entry]) -> None:
-    check_links(chain[-1] if chain else None, entries)
-    chain += entries
+def _create_invalid_chain_error(cause: Exception) -> SessionError:
+    return SessionError(f"The peer sent an invalid chain: {cause}.")
+
+
+def _create_fork_error(index: int) -> HaltError:
+    return HaltError(
+        f"The two servers have different confirmed records at index {index}, so their state "
+        "directories belong to different runs or to a fork; compare them with `duotrain audit` "
+        "and restart one server with the right or an empty state directory."
+    )

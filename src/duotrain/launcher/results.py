@@ -8,7 +8,7 @@ from typing import Any
 
 import numpy as np
 
-from duotrain.commit.history import read_history
+from duotrain.commit.history import read_commit_times, read_history_ends
 from duotrain.commit.record import SERVER_NAMES
 from duotrain.config.job import Job
 from duotrain.errors import ConfigError, HaltError, StorageError
@@ -24,9 +24,9 @@ def check_resumption(run: RunDirectory, job: Job, silo_names: list[str], stop_st
     for server_name in SERVER_NAMES:
         # A server replaces a missing or damaged log with a copy from the other server.
         with contextlib.suppress(StorageError):
-            history = read_history(run.path / server_name)
+            history = read_history_ends(run.path / server_name)
             check_same_run(history, run.path, job, silo_names)
-            committed_step = max(committed_step, len(history.get_steps()))
+            committed_step = max([committed_step, *(e.record.step for e in history.entries)])
     if stop_step < committed_step:
         raise ConfigError(
             f"--steps is {stop_step}, but {run.path} has already committed step {committed_step}; "
@@ -61,9 +61,8 @@ def collect_result(
                 f"{source_name} and {name} hold different models for step {final_step}; "
                 "run `duotrain audit` and `duotrain verify` on the run directory"
             )
-    steps = read_history(run.path / ORCHESTRATOR).get_steps()[first_step - 1 :]
-    commit_times = [entry.committed_at for entry in steps if entry.committed_at >= started_at]
-    result |= summarize_commit_times(commit_times)
+    commit_times = read_commit_times(run.path / ORCHESTRATOR, first_step)
+    result |= summarize_commit_times([time for time in commit_times if time >= started_at])
     replace_file(
         run.path / MODEL_FILE_NAME, (run.path / source_name / MODEL_FILE_NAME).read_bytes()
     )

@@ -1,0 +1,124 @@
+"""Verified reads from an open chain database. Corrupt content raises InvalidChainError."""
+
+import sqlite3
+from collections.abc import Iterator
+from typing import NamedTuple
+
+import msgspec
+
+from duotrain.commit.chain import Entry, StoredChain, create_entry, iterate_linked_entries
+from duotrain.commit.errors import InvalidChainError
+from duotrain.commit.files import remove_checksum
+from duotrain.commit.retention import RetainedEntries
+
+RETAINED_INDEXES_NAME = "retained_indexes"
+_MAX_INDEX = 2**62
+
+
+class RetainedIndexes(NamedTuple):
+    """The records before `prune_index` that may have a retained payload. It saves a full scan."""
+
+    prune_index: int = 0
+    validation_indexes: tuple[int, ...] = ()
+    other_indexes: tuple[int, ...] = ()
+
+
+def select_metadata(connection: sqlite3.Connection, name: str) -> bytes:
+    """Return the content, or nothing if it is missing or fails its checksum."""
+    row = connection.execute("SELECT content FROM metadata WHERE name = ?", (name,)).fetchone()
+    return bytes(remove_checksum(row[0])) if row and isinstance(row[0], bytes) else b""
+
+
+def select_unlinked_entries(
+    connection: sqlite3.Connection, start_index: int, stop_index: int = _MAX_INDEX
+) -> Iterator[Entry]:
+    """Yield consecutive entries that match their own hashes, at most to the end of the table."""
+    rows = connection.execute(
+        "SELECT record_index, record, record_hash, committed_at FROM records "
+        "WHERE record_index >= ? AND record_index < ? ORDER BY record_index",
+        (start_index, stop_index),
+    )
+    for index, (stored_index, encoded, record_hash, committed_at) in enumerate(rows, start_index):
+        entry = create_entry(encoded, committed_at)
+        if (stored_index, entry.header.index, record_hash) != (index, index, entry.record_hash):
+            raise InvalidChainError(f"record {index} is missing or does not match its hash")
+        if not isinstance(committed_at, float):
+            raise InvalidChainError(f"record {index} has an invalid committed_at")
+        yield entry
+
+
+def select_entry(connection: sqlite3.Connection, index: int) -> Entry:
+    for entry in select_unlinked_entries(connection, index, index + 1):
+        return entry
+    raise InvalidChainError(f"record {index} is missing")
+
+
+def select_entries(
+    connection: sqlite3.Connection, start_index: int, stop_index: int = _MAX_INDEX
+) -> Iterator[Entry]:
+    """Yield consecutive entries, of which each after the first is linked to its predecessor."""
+    entries, parent = select_unlinked_entries(connection, start_index, stop_index), None
+    if start_index and (parent := next(entries, None)) is not None:
+        yield parent
+    yield from iterate_linked_entries(parent, entries)
+
+
+def select_confirmed_count(connection: sqlite3.Connection) -> int:
+    # A record is written only after its parent is confirmed, so only the last flag matters.
+    query = "SELECT record_index, is_confirmed FROM records ORDER BY record_index DESC LIMIT 1"
+    row = connection.execute(query).fetchone()
+    return 0 if row is None else int(row[0]) + bool(row[1])
+
+
+def select_prune_index(connection: sqlite3.Connection) -> int:
+    match connection.execute("SELECT prune_index FROM retention").fetchall():
+        case [(int(index),)] if (
+            not index or select_entry(connection, index).header.kind == "checkpoint"
+        ):
+            return index
+    raise InvalidChainError("prune_index is not the index of a checkpoint record")
+
+
+def select_chain(connection: sqlite3.Connection) -> StoredChain:
+    """Read and verify every record."""
+    return _create_chain(connection, list(select_entries(connection, 0)))
+
+
+def select_retained_chain(connection: sqlite3.Connection, indexes: RetainedIndexes) -> StoredChain:
+    """Read and verify the records in `indexes`, and those from its `prune_index` on."""
+    old_indexes = sorted(indexes.validation_indexes + indexes.other_indexes)
+    entries = [select_entry(connection, index) for index in old_indexes]
+    return _create_chain(connection, [*entries, *select_entries(connection, indexes.prune_index)])
+
+
+def select_retained_indexes(connection: sqlite3.Connection) -> RetainedIndexes:
+    """Return the stored indexes, or those of an unpruned chain if there are none."""
+    content = select_metadata(connection, RETAINED_INDEXES_NAME)
+    return msgspec.msgpack.decode(content, type=RetainedIndexes) if content else RetainedIndexes()
+
+
+def advance_retained_indexes(
+    connection: sqlite3.Connection, indexes: RetainedIndexes, prune_index: int
+) -> RetainedIndexes:
+    """Return the indexes for a later `prune_index`, by a scan of the records in between."""
+    if prune_index < indexes.prune_index:
+        raise InvalidChainError(f"prune_index {prune_index} precedes {indexes.prune_index}")
+    old_entries = [select_entry(connection, index) for index in indexes.other_indexes]
+    retained = RetainedEntries().add_entries(old_entries, prune_index)
+    new_entries = select_entries(connection, indexes.prune_index, prune_index + 1)
+    retained = retained.add_entries(new_entries, prune_index)
+    if retained.record_count != prune_index + 1:
+        raise InvalidChainError(f"record {retained.record_count} is missing")
+    return RetainedIndexes(
+        prune_index,
+        (*indexes.validation_indexes, *retained.validations),
+        tuple(index for index in retained.others if index < prune_index),
+    )
+
+
+def _create_chain(connection: sqlite3.Connection, entries: list[Entry]) -> StoredChain:
+    confirmed_count = select_confirmed_count(connection)
+    record_count = entries[-1].header.index + 1 if entries else 0
+    if record_count - confirmed_count not in (0, 1):
+        raise InvalidChainError(f"record {record_count} is missing or has a wrong index")
+    return StoredChain(entries, confirmed_count, select_prune_index(connection))
