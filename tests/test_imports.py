@@ -16,6 +16,7 @@ LAYERS = [
     {"cli"},
     {"api", "report"},
     {"launcher", "preflight", "inference", "float_reference"},
+    {"target_trial"},
     {"inspection", "reference"},
     {"coordinator", "worker", "silo"},
     {"runtime"},

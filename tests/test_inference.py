@@ -46,16 +46,19 @@ JOBS = {
     "mixed": {},
     "numeric_only": {"columns": NUMERIC, "silo": "", "loss": "focal"},
     "categorical_only": {"columns": CATEGORICAL, "loss": "mse"},
+    "regression": {"loss": "mse", "loss_keys": ", target_mean = 3, target_std = 0.5"},
     "multiclass": {"loss": "cross_entropy", "output_width": 3},
     "module": {"silo": LAYERS + MODULE},
 }
 
 
-def create_job(columns=NUMERIC + CATEGORICAL, silo=LAYERS, loss="bce", output_width=1):
+def create_job(
+    columns=NUMERIC + CATEGORICAL, silo=LAYERS, loss="bce", output_width=1, loss_keys=""
+):
     return parse_job(f"""
         model.silo = [{silo}]
         model.server = [{{ type = "linear", out_features = {output_width} }}]
-        model.loss.type = "{loss}"
+        model.loss = {{ type = "{loss}"{loss_keys} }}
         training = {{ batch_size = 8, steps = 100 }}
         [data]
         label = "is_fraud"
@@ -140,7 +143,11 @@ def test_pytorch_agrees_with_predict(name, tmp_path, table):
     oracle = TorchModel(job, safetensors.torch.load_file(export_path))
     with torch.no_grad():
         logits = oracle(np.nan_to_num((numeric - statistics.mean) / statistics.std), categories)
-    expected = {"multiclass": logits.softmax(dim=1), "categorical_only": logits}
+    expected = {
+        "multiclass": logits.softmax(dim=1),
+        "categorical_only": logits,
+        "regression": 3 + 0.5 * logits,
+    }
     scores = predict_table(model_path, table)
     np.testing.assert_allclose(scores, expected.get(name, logits.sigmoid()), rtol=0, atol=2e-5)
 

@@ -1,5 +1,7 @@
 """Factories for layers of type "torch": suitable modules, and one for each reason to refuse."""
 
+import os
+
 import numpy as np
 import torch
 from torch import nn
@@ -27,6 +29,11 @@ class BatchCentering(nn.Linear):
 
 def create_in_place_activation(in_features, out_features):
     return nn.ELU(inplace=True)
+
+
+def create_from_environment(in_features, out_features):
+    activation = getattr(nn, os.environ["TEST_ACTIVATION"])
+    return nn.Sequential(nn.Linear(in_features, out_features), activation())
 
 
 def create_batch_norm(in_features, out_features):

@@ -152,8 +152,7 @@ def test_feature_matches_the_reference_across_restarts(tmp_path, name):
     assert result["model_digest"] != run.workspace.compute_reference_digest(steps=0)
 
 
-def test_torch_module_matches_the_reference_within_rounding(tmp_path):
-    """A module sums its rows in float64, so only the silos agree with each other bit for bit."""
+def test_torch_module_matches_the_reference_bit_for_bit(tmp_path):
     pytest.importorskip("torch")
     layer = {"type": "torch", "factory": "torch_modules:ResidualBlock", "out_features": 8}
     job = {"model": {"silo": [layer, RELU]}, "training": {"steps": 8}}
@@ -164,7 +163,22 @@ def test_torch_module_matches_the_reference_within_rounding(tmp_path):
     api.train_reference(workspace.job_path, workspace.data_directory, tmp_path / "reference")
     tensors = read_model(run.get_state_directory("bank-000") / "model.safetensors").tensors
     for name, expected in read_model(tmp_path / "reference" / "model.safetensors").tensors.items():
-        np.testing.assert_allclose(tensors[name], expected, rtol=0, atol=1e-6)
+        np.testing.assert_array_equal(tensors[name], expected)
+
+
+def test_silo_with_other_code_behind_a_torch_factory_is_refused(tmp_path, monkeypatch):
+    pytest.importorskip("torch")
+    layer = {"type": "torch", "factory": "torch_modules:create_from_environment", "out_features": 8}
+    job = {"model": {"silo": [layer, RELU]}, "training": {"steps": 8}}
+    monkeypatch.setenv("TEST_ACTIVATION", "GELU")
+    with start_run(create_workspace(tmp_path, (300, 60), job)) as run:
+        run.advance_to(3)
+        with monkeypatch.context() as patch:
+            patch.setenv("TEST_ACTIVATION", "Tanh")
+            copy_name = run.start_copy("bank-001")
+            for name in (copy_name, "orchestrator", "helper"):
+                run.wait_for_refusal(name, "torch factories compute different values")
+        run.finish_and_verify()
 
 
 def test_validation_files_add_to_the_held_out_rows(tmp_path):

@@ -22,7 +22,9 @@ from duotrain.cli.parameters import (
     StepsOption,
     ValidationOption,
 )
+from duotrain.concurrency import run_in_daemon_thread
 from duotrain.config.consortium import Address, Role, load_consortium, parse_address
+from duotrain.config.job import MseSpec
 from duotrain.config.job_file import load_job
 from duotrain.errors import ConfigError, DuotrainError
 from duotrain.internal_errors import get_first_error, install_error_handlers
@@ -160,11 +162,18 @@ def start_silo(
     options = _load_options(job, consortium, identity, state_directory, None, metrics)
     options = dataclasses.replace(options, allows_gradient_sharing=allows_gradient_sharing)
     _check_role(options, "silo")
-    _run_node(
-        options,
-        "silo",
-        lambda monitor: run_silo(options, data, validation, replica, processes, monitor),
-    )
+
+    async def run_checked_silo(monitor: Monitor) -> None:
+        if isinstance(options.job.model.loss, MseSpec):
+            from duotrain.target_trial import check_target_range
+
+            monitor.set_state("preparing")
+            await run_in_daemon_thread(
+                lambda: check_target_range(options.job, data, options.state_directory)
+            )
+        await run_silo(options, data, validation, replica, processes, monitor)
+
+    _run_node(options, "silo", run_checked_silo)
 
 
 def _load_options(

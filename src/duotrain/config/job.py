@@ -154,8 +154,17 @@ class CrossEntropySpec(_Spec, frozen=True, tag="cross_entropy"):
     weight: tuple[ClassWeight, ...] | None = None
 
 
-class MseSpec(_Spec, frozen=True, tag="mse"):
-    pass
+class MseSpec(_Spec, frozen=True, tag="mse", omit_defaults=True):
+    """The model fits (label - target_mean) / target_std. Defaults stay out of the job hash."""
+
+    target_mean: Annotated[float, Meta(ge=-1e12, le=1e12)] = 0.0
+    target_std: Annotated[float, Meta(ge=1e-12, le=1e12)] = 1.0
+
+    def __post_init__(self) -> None:
+        # `omit_defaults` compares floats by identity, so it would keep an explicit default.
+        for name, default in zip(self.__struct_fields__, self.__struct_defaults__, strict=True):
+            if getattr(self, name) == default:
+                msgspec.structs.force_setattr(self, name, default)
 
 
 LossSpec = BceSpec | FocalSpec | CrossEntropySpec | MseSpec

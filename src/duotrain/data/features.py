@@ -71,9 +71,13 @@ def transform_numbers(job: Job, values: Floats, location: ColumnLocation) -> Flo
 
 
 def check_labels(job: Job, labels: Floats, location: ColumnLocation) -> None:
-    if isinstance(job.model.loss, MseSpec):
-        is_valid = np.abs(labels) <= FEATURE_LIMIT
-        expected = f"a number of magnitude at most {FEATURE_LIMIT}"
+    if isinstance(loss := job.model.loss, MseSpec):
+        limit = FEATURE_LIMIT * loss.target_std
+        is_valid = np.abs(labels - loss.target_mean) <= limit
+        expected = (
+            f"a number within {limit:g} of {loss.target_mean:g} (for other labels, set "
+            "model.loss.target_mean and target_std to their mean and standard deviation)"
+        )
     elif isinstance(job.model.loss, CrossEntropySpec):
         class_count = job.get_output_width()
         is_valid = (labels >= 0) & (labels < class_count) & (labels == np.floor(labels))

@@ -49,10 +49,13 @@ def build_onnx_model(model: Model) -> onnx.ModelProto:
     for name, spec, width in iterate_layers(job):
         values = _add_layer(builder, name, spec, width, values)
     logits = builder.add_node("Identity", values, output="logits")
-    operators = {CrossEntropySpec: "Softmax", MseSpec: "Identity"}
-    scores = builder.add_node(
-        operators.get(type(job.model.loss), "Sigmoid"), logits, output="scores"
-    )
+    if isinstance(loss := job.model.loss, MseSpec):
+        scaled = builder.add_node("Mul", logits, builder.add_constant(loss.target_std))
+        mean = builder.add_constant(loss.target_mean)
+        scores = builder.add_node("Add", scaled, mean, output="scores")
+    else:
+        operator = "Softmax" if isinstance(loss, CrossEntropySpec) else "Sigmoid"
+        scores = builder.add_node(operator, logits, output="scores")
     outputs = [
         helper.make_tensor_value_info(name, TensorProto.DOUBLE, ["rows", job.get_output_width()])
         for name in (scores, logits)

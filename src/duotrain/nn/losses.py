@@ -16,6 +16,11 @@ from duotrain.config.job import BceSpec, CrossEntropySpec, FocalSpec, LossSpec, 
 from duotrain.ring.types import Floats
 
 
+def standardize_targets(spec: MseSpec, labels: Floats) -> Floats:
+    """Return the values that the model's output fits. At the defaults they equal `labels`."""
+    return (labels - spec.target_mean) / spec.target_std
+
+
 def compute_losses(spec: LossSpec, logits: Floats, labels: Floats) -> Floats:
     """Return the loss of each row. `logits` is [n, k] and `labels` is [n]."""
     if isinstance(spec, CrossEntropySpec):
@@ -26,7 +31,7 @@ def compute_losses(spec: LossSpec, logits: Floats, labels: Floats) -> Floats:
         return losses if spec.weight is None else losses * np.take(spec.weight, classes)
     outputs = logits[:, 0]
     if isinstance(spec, MseSpec):
-        return np.square(outputs - labels)
+        return np.square(outputs - standardize_targets(spec, labels))
     if isinstance(spec, BceSpec):
         positive_losses, negative_losses = _compute_softplus_pair(outputs)
         return spec.pos_weight * labels * positive_losses + (1.0 - labels) * negative_losses
@@ -45,7 +50,7 @@ def compute_loss_gradient(spec: LossSpec, logits: Floats, labels: Floats) -> Flo
         return gradient
     targets = labels[:, None]
     if isinstance(spec, MseSpec):
-        return 2.0 * (logits - targets)
+        return 2.0 * (logits - standardize_targets(spec, targets))
     complements, probabilities = _compute_sigmoid_pair(logits)
     if isinstance(spec, BceSpec):
         return (1.0 - targets) * probabilities - spec.pos_weight * targets * complements
@@ -56,12 +61,12 @@ def compute_loss_gradient(spec: LossSpec, logits: Floats, labels: Floats) -> Flo
 
 
 def compute_scores(spec: LossSpec, logits: Floats) -> Floats:
-    """Return [n, k] probabilities, or the predictions themselves for mean squared error."""
+    """Return [n, k] probabilities, or predictions in the label's unit for mean squared error."""
     if isinstance(spec, CrossEntropySpec):
         exponentials = exact_math.exp(_subtract_row_maxima(logits))
         return exponentials / _sum_columns(exponentials)
     if isinstance(spec, MseSpec):
-        return logits
+        return logits * spec.target_std + spec.target_mean
     return _compute_sigmoid_pair(logits)[1]
 
 

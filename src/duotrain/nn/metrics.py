@@ -17,7 +17,7 @@ from duotrain.nn.histograms import (
     count_logits,
     get_histogram_size,
 )
-from duotrain.nn.losses import compute_losses, compute_scores
+from duotrain.nn.losses import compute_losses, compute_scores, standardize_targets
 from duotrain.ring.types import Floats, Words
 
 # Each sum has 7 limbs of 30 bits: terms from 2**-60 to 2**150, over at most 2**33 rows.
@@ -43,9 +43,10 @@ def summarize_scores(job: Job, logits: Floats, labels: Floats) -> Words:
     terms = {"row_count": np.ones(len(labels)), "loss": compute_losses(loss, logits, labels)}
     ranked_columns: list[tuple[Floats, Words]] = []
     if isinstance(loss, MseSpec):
-        terms["absolute_error"] = np.abs(logits[:, 0] - labels)
-        terms["label"] = labels
-        terms["squared_label"] = np.square(labels)
+        targets = standardize_targets(loss, labels)
+        terms["absolute_error"] = np.abs(logits[:, 0] - targets)
+        terms["label"] = targets
+        terms["squared_label"] = np.square(targets)
     elif isinstance(loss, CrossEntropySpec):
         terms["correct"] = (logits.argmax(axis=1) == labels).astype(np.float64)
         probabilities = compute_scores(loss, logits)
@@ -74,7 +75,8 @@ def compute_metrics(job: Job, summary: Words) -> dict[str, float]:
         return metrics
     metrics["loss"] = float(sums["loss"] / row_count)
     if isinstance(job.model.loss, MseSpec):
-        metrics["mean_absolute_error"] = float(sums["absolute_error"] / row_count)
+        standardized_error = float(sums["absolute_error"] / row_count)
+        metrics["mean_absolute_error"] = standardized_error * job.model.loss.target_std
         label_variation = sums["squared_label"] - sums["label"] ** 2 / row_count
         # Each squared label was rounded to float64 and to the sums' resolution.
         if label_variation > sums["squared_label"] / 2**50 + row_count / 2**_SUM_FRACTION_BITS:

@@ -24,7 +24,7 @@ from duotrain.nn.scales import (
     plan_norm_check,
     plan_server_layers,
 )
-from duotrain.nn.silo_limits import ACTIVATION_FRACTION_BITS, GRADIENT_REMEDY
+from duotrain.nn.silo_limits import ACTIVATION_FRACTION_BITS, describe_remedy
 from duotrain.ring.fixed import decode_fixed
 from duotrain.ring.kernels import get_row_norms, round_shift
 from duotrain.ring.types import Floats, Words
@@ -55,37 +55,42 @@ class ServerModel:
             plan.gradient_bound,
         )
         weight_bound = self.optimizer.weight_bound * 2**weight_bits + 1
-        self._weight_limit = weight_limit
+        self._weight_limit, self._remedy = weight_limit, describe_remedy(job)
         self._weight_checks = [_plan_weight_checks(layer, weight_bound) for layer in plan.linears]
+        weight_remedy = describe_remedy(
+            job, "lower lr, add weight_decay or raise precision.weight_limit"
+        )
         self.weight_guards = [
             RangeCheck(
                 0,
                 f"the weights of {layer.name} exceed the norm limit {weight_limit}; "
-                "lower lr, add weight_decay or raise precision.weight_limit",
+                + weight_remedy,
             )
             for layer in plan.linears
         ]
         self.forward_guards = [
             RangeCheck(
-                0, f"the inputs of {layer.name} exceed their limit; lower lr or add weight_decay"
+                0,
+                f"the inputs of {layer.name} exceed their limit; "
+                + describe_remedy(job, "lower lr or add weight_decay"),
             )
             for layer in plan.activation_checks
         ]
         self.backward_guards = [
             RangeCheck(
                 math.floor(plan.gradient_sum_limit),
-                f"the batch's loss gradients exceed the server layers' limit; {GRADIENT_REMEDY}",
+                f"the batch's loss gradients exceed the server layers' limit; {self._remedy}",
             ),
             *(
                 RangeCheck(
-                    check.limit, f"the gradient of {layer.name} is too large; {GRADIENT_REMEDY}"
+                    check.limit, f"the gradient of {layer.name} is too large; {self._remedy}"
                 )
                 for layer, check in plan.gradient_checks.items()
             ),
         ]
         self.sum_guards = []
         if plan.sum_check is not None:
-            message = f"the server layers' gradient exceeds its norm limit; {GRADIENT_REMEDY}"
+            message = f"the server layers' gradient exceeds its norm limit; {self._remedy}"
             self.sum_guards.append(RangeCheck(plan.sum_check.limit, message))
 
     def create_state(self, weights: Floats) -> Words:
@@ -171,7 +176,7 @@ class ServerModel:
         norms = get_row_norms(words)
         if norms.max() > limit:
             raise RangeError(
-                f"a row's loss gradient exceeds the server layers' limit; {GRADIENT_REMEDY}"
+                f"a row's loss gradient exceeds the server layers' limit; {self._remedy}"
             )
         return words, norms.sum(keepdims=True)
 

@@ -16,7 +16,7 @@ import math
 
 import numpy as np
 
-from duotrain.config.job import Job
+from duotrain.config.job import Job, MseSpec
 from duotrain.data.rows import FEATURE_FRACTION_BITS
 from duotrain.errors import RangeError
 from duotrain.ring.kernels import get_row_maxima, get_row_norms, round_shift
@@ -26,11 +26,21 @@ ACTIVATION_FRACTION_BITS = FEATURE_FRACTION_BITS
 WEIGHT_FRACTION_BITS = 20
 ACTIVATION_ONE = 1 << ACTIVATION_FRACTION_BITS
 WEIGHT_NORM_LIMIT = 2**30
-GRADIENT_REMEDY = "raise precision.gradient_scale, lower lr or apply log1p to heavy-tailed columns"
+_GRADIENT_REMEDY = "raise precision.gradient_scale, lower lr or apply log1p to heavy-tailed columns"
 
 _ACTIVATION_NORM_LIMIT = 2**31 - 1
 _GRADIENT_NORM_LIMIT = 2**32
 _GRADIENT_SUM_LIMIT = 2**61
+
+
+def describe_remedy(job: Job, remedy: str = _GRADIENT_REMEDY) -> str:
+    """Return the advice of a range error. For `mse`, the usual cause is the scale of the label."""
+    if not isinstance(job.model.loss, MseSpec):
+        return remedy
+    return (
+        "set model.loss.target_mean and target_std to the label's mean and standard deviation, "
+        f"or {remedy}"
+    )
 
 
 def check_weights(name: str, weights: Words) -> None:
@@ -63,6 +73,7 @@ class BackwardPlan:
 
     def __init__(self, job: Job) -> None:
         self._batch_size = job.training.batch_size
+        self._remedy = describe_remedy(job)
         self._headroom_bits = job.get_headroom_bits()
         batch_bits = (self._batch_size - 1).bit_length()
         self.row_bits = min(24, 32 - batch_bits) - (job.get_gradient_scale().bit_length() - 1)
@@ -79,23 +90,22 @@ class BackwardPlan:
         """Limit the norm of each row's gradient at the layer `name`, and return the row maxima."""
         maxima = get_row_maxima(gradient)
         if _exceeds_norm(gradient, maxima, _GRADIENT_NORM_LIMIT << self._headroom_bits):
-            raise RangeError(f"a row's gradient at {name} exceeds its limit; {GRADIENT_REMEDY}")
+            raise RangeError(f"a row's gradient at {name} exceeds its limit; {self._remedy}")
         return maxima
 
     def check_products(self, name: str, input_maxima: Words | int, gradient_maxima: Words) -> None:
         """Limit each row's term of the gradient of a weight, and of a bias, whose input is 1.0."""
         factors = np.maximum(input_maxima, self.activation_one)
         if (gradient_maxima > _GRADIENT_SUM_LIMIT // self._batch_size // factors).any():
-            raise _create_sum_error(name)
+            raise self._create_sum_error(name)
 
     def check_sum(self, name: str, magnitude: float, row_count: int) -> None:
         """Limit a sum over `row_count` rows to their part of the batch's limit. NaN fails too."""
         if not magnitude <= _GRADIENT_SUM_LIMIT // self._batch_size * row_count:
-            raise _create_sum_error(name)
+            raise self._create_sum_error(name)
 
-
-def _create_sum_error(name: str) -> RangeError:
-    return RangeError(f"the weight gradient of {name} exceeds its limit; {GRADIENT_REMEDY}")
+    def _create_sum_error(self, name: str) -> RangeError:
+        return RangeError(f"the weight gradient of {name} exceeds its limit; {self._remedy}")
 
 
 def _exceeds_norm(matrix: Words, row_maxima: Words, limit: int) -> bool:

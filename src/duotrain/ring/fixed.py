@@ -17,7 +17,7 @@ def encode_fixed(floats: ArrayLike, fraction_bits: int) -> Words:
     if words is None:
         raise RangeError(
             f"a value is not finite or exceeds 2**{63 - fraction_bits}, the limit for "
-            f"{fraction_bits} fraction bits; lower the learning rate or rescale the input"
+            f"{fraction_bits} fraction bits; lower lr or apply data.log1p to large columns"
         )
     return words
 
