@@ -275,9 +275,8 @@ def test_models_and_scores_are_private_in_a_public_directory(tmp_path, table):
         write_result(tmp_path, {})
     finally:
         os.umask(previous_umask)
-    for name in [*names, model_path.name, "out.parquet"]:
+    for name in [*names, model_path.name, "out.parquet", "result.json"]:
         assert (tmp_path / name).stat().st_mode & 0o777 == 0o600
-    assert (tmp_path / "result.json").stat().st_mode & 0o777 == 0o644
 
 
 def test_warm_start_needs_the_same_columns_and_layers(model_path):

@@ -15,8 +15,7 @@ import msgspec
 import numpy as np
 import safetensors.numpy
 
-from duotrain.atomic_file import PUBLIC_MODE
-from duotrain.config.job import Job
+from duotrain.config.job import Job, MseSpec
 from duotrain.data.statistics import Statistics
 from duotrain.data.validation_split import SplitHistory
 from duotrain.errors import ConfigError
@@ -194,6 +193,12 @@ def read_warm_start(job: Job, shapes: Mapping[str, tuple[int, ...]]) -> dict[str
                 f"model.warm_start: {path} was trained with a different data.{key}; "
                 "declare the same input columns in the same order"
             )
+    trained_loss, loss = model.job.model.loss, job.model.loss
+    if isinstance(trained_loss, MseSpec) and isinstance(loss, MseSpec) and loss != trained_loss:
+        raise ConfigError(
+            f"model.warm_start: {path} predicts on another scale; in model.loss, set "
+            f"target_mean = {trained_loss.target_mean} and target_std = {trained_loss.target_std}"
+        )
     if unused_names := sorted(model.tensors.keys() - shapes.keys()):
         raise ConfigError(
             f"model.warm_start: the job has no layer for {unused_names[0]} of {path}; "
@@ -236,4 +241,4 @@ def write_outputs(
 def write_result(directory: Path, result: Mapping[str, object]) -> None:
     """Replace `directory`/result.json atomically and durably."""
     content = msgspec.json.format(msgspec.json.encode(result), indent=2)
-    replace_file(directory / RESULT_FILE_NAME, content + b"\n", PUBLIC_MODE)
+    replace_file(directory / RESULT_FILE_NAME, content + b"\n")

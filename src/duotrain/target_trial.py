@@ -109,5 +109,5 @@ def _find_failed_step(job: Job, data_path: Path, cache_directory: Path) -> int |
 
     job = replace(job, training=training)
     with ThreadPoolExecutor(1) as executor:
-        run = CentralRun(job, [SiloData(job, data_path, None, cache_directory)], executor)
+        run = CentralRun(job, {"trial": SiloData(job, data_path, None, cache_directory)}, executor)
         return asyncio.run(train_steps(run))

@@ -40,6 +40,7 @@ from duotrain.resources import get_core_count
 from duotrain.ring.allocator import tune_allocator
 from duotrain.ring.types import WORD_BYTES
 from duotrain.runtime.options import CACHE_DIRECTORY_NAME
+from duotrain.target_trial import check_target_range
 from duotrain.training.model import SplitModel
 from duotrain.training.silo_data import SiloData
 from duotrain.training.silo_profile import iterate_profile_lines, restore_baseline
@@ -186,6 +187,7 @@ class Preflight:
         cache_directory = options.state_directory / CACHE_DIRECTORY_NAME
         data = SiloData(self._job, options.data_path, options.validation_path, cache_directory)
         summary = data.scan_files()
+        check_target_range(self._job, options.data_path, options.state_directory)
         self._row_count = summary.row_count
         row_bytes = 4 * (len(self._job.data.column_names) + 2)
         self._prepared_bytes = row_bytes * (summary.row_count + summary.validation_row_count)
