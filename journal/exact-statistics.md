@@ -37,3 +37,18 @@ fused. The worst relative error over 1 million arguments each, against 80-bit lo
 | cos | -1,000 to 1,000 | 3.5e-16 |
 
 Plain Taylor coefficients were enough. A test pins a hash of the results; it has run only on x86-64.
+
+## Carries
+
+The servers added the banks' 32-bit digits word by word, and the banks received those sums. They
+depend on more than the total: a top digit is minus the number of banks with a negative total, and
+each carry depends on the banks' digits.
+
+| Option | Outcome |
+|---|---|
+| Each bank moves random multiples of 2^32 between its digits | On paper: hides a carry only statistically, and needs smaller digits and so a new record layout |
+| Residues modulo several primes | On paper: the number of wraps leaks in the same way |
+| **Chosen:** the servers propagate the carries with 10 exact truncations | The released words equal those of one table, and old records decode unchanged |
+
+A warm start keeps its file's statistics, so it now sums only the row count. Before, the sums of two
+runs differed by exactly those of the bank that had left.
