@@ -18,6 +18,7 @@ class CategoryEncoder:
 
     def __init__(self, spec: CategoricalSpec, hashes_canonical_text: bool = True) -> None:
         self.uses_canonical_text = hashes_canonical_text or spec.buckets is None
+        self.has_listed_values = spec.buckets is None
         self._buckets = spec.buckets
         self._other_index = len(spec.values or ())
         self._listed_indexes = index_listed_values(spec.values or ())
@@ -35,11 +36,14 @@ class CategoryEncoder:
 
     def encode_cells(self, cells: Iterable[object]) -> list[int]:
         """Return the category index of each cell, where None is null."""
-        texts = map(_convert_to_text, cells)
         if self._buckets is None:
-            return [self._find_listed_index(text) for text in texts]
+            return [self._find_listed_index(text) for text in map(_convert_to_text, cells)]
         normalize = normalize_category if self.uses_canonical_text else normalize_code
-        return [_hash_text(normalize(text)) % self._buckets for text in texts]
+        # An integer's text is canonical already, and integer IDs are most of the distinct cells.
+        texts = (
+            str(cell) if type(cell) is int else normalize(_convert_to_text(cell)) for cell in cells
+        )
+        return [_hash_text(text) % self._buckets for text in texts]
 
     def _find_listed_index(self, text: str) -> int:
         index = self._listed_indexes.get(normalize_code(text))

@@ -116,7 +116,7 @@ def decode_categories(
             for cell in cells
         ]
     positions: Words = pc.index_in(column, value_set=distinct_cells).to_numpy(zero_copy_only=False)
-    for position, cell in enumerate(cells):
+    for position, cell in enumerate(cells if encoder.has_listed_values else ()):
         if (listed_value := encoder.find_misspelled_value(cell)) is not None:
             raise location.create_error(
                 int(np.argmax(positions == position)),
