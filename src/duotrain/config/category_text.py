@@ -29,6 +29,8 @@ def normalize_code(value: str | int) -> str:
     Exports turn the code "007" into 7 or 7.0, and true into TRUE, so these spellings are equal.
     """
     text = str(value).strip()
+    if text.isascii() and text.isdigit():  # The most common form needs no regular expression.
+        return text.lstrip("0") or "0"
     if match := _INTEGER_TEXT.fullmatch(text):
         sign, digits = match[1], match[2].lstrip("0") or "0"
         return f"-{digits}" if sign == "-" and digits != "0" else digits
