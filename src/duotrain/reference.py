@@ -2,6 +2,7 @@
 
 import asyncio
 import functools
+import logging
 import tempfile
 from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -13,7 +14,7 @@ import numpy as np
 from duotrain.commit.record import PayloadName
 from duotrain.config.job import Job
 from duotrain.data.files import find_silo_files, find_validation_file, get_table_size
-from duotrain.errors import ConfigError
+from duotrain.errors import ConfigError, RangeError
 from duotrain.mpc.plain import PlainEngine, run_immediately
 from duotrain.nn.module_fingerprint import list_factories
 from duotrain.resources import get_core_count
@@ -23,7 +24,13 @@ from duotrain.training.aggregation import update_server_state
 from duotrain.training.model import SplitModel, Sum
 from duotrain.training.passes import COORDINATOR_PASSES, get_row_pass
 from duotrain.training.programs import run_parameter_program, split_update
-from duotrain.training.schedule import ChainHead, Kind, get_next_kind, get_stop_step
+from duotrain.training.schedule import (
+    ChainHead,
+    Kind,
+    describe_last_model,
+    get_next_kind,
+    get_stop_step,
+)
 from duotrain.training.silo_data import Chunk, SiloData
 from duotrain.training.silo_state import SiloState
 from duotrain.training.topology import split_chunks, split_evenly
@@ -241,12 +248,20 @@ async def _follow_schedule(
         if kind == "step":
             step += 1
             counts = plans[step - 1] if plans else layout.stream.get_wait_counts(step).tolist()
-            await run.train_step(step, debts, counts)
+            try:
+                await run.train_step(step, debts, counts)
+            except RangeError as error:
+                raise RangeError(f"{error}; {describe_last_model(step - 1)}") from None
             debts = layout.get_next_debts(step, debts, counts)
             if on_step is not None:
                 on_step(step)
         elif kind == "validation":
-            await run.validate(step)
+            try:
+                await run.validate(step)
+            except RangeError as error:
+                if step < stop_step:
+                    raise RangeError(f"{error}; {describe_last_model(step)}") from None
+                logging.getLogger(__name__).warning("no validation metrics, because %s", error)
             stop_step = step if run.silo_state.has_stopped else stop_step
         position = ChainHead(kind=kind, step=step, debts=debts)
     return position.step

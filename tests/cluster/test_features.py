@@ -294,8 +294,6 @@ def test_resuming_with_steps_gives_the_digest_of_each_stop_step(tmp_path):
 
 def test_export_interval_releases_the_model_only_at_its_multiples(tmp_path):
     workspace = create_workspace(tmp_path, (200, 40), {"training": {"export_interval": 8}})
-    with pytest.raises(ConfigError, match="export_interval"):
-        workspace.run_cluster(stop_step=5)
     with start_run(workspace) as run:
         run.advance_to(10)
         result_path = Path(run.get_state_directory("bank-000"), "result.json")

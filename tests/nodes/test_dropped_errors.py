@@ -114,7 +114,7 @@ def test_error_of_the_helpers_second_proposal_is_logged(tmp_path, read_logged_ty
         for attempt_id in (b"1" * 16, b"2" * 16):
             attempt = messages.Attempt(attempt_id, "setup", 0, 0, [b""], [0], [], [], [])
             inbox.put_nowait(messages.Propose(attempt))
-        helper = Helper(context, inbox, mock.MagicMock())
+        helper = Helper(context, inbox, mock.Mock(state_directory=None), mock.MagicMock())
         helper._find_parent = lambda attempt: ChainHead()
         await helper.run()
 

@@ -27,6 +27,7 @@ async def run_ready_tasks():
 def test_servers_stay_until_each_silo_has_acknowledged_finish(tmp_path):
     options = create_options(tmp_path, "orchestrator")
     ledger, peer, workers = mock.Mock(head_hash=HEAD_HASH), mock.Mock(), mock.Mock()
+    ledger.head.kind = "export"
     workers.get_unfinished_names.side_effect = list
 
     def finish_silos(shutdown):
@@ -81,7 +82,7 @@ def test_closed_session_reports_no_state(tmp_path, role, is_closed):
         if role == "orchestrator":
             node = Orchestrator(context, inbox, options, link)
         else:
-            node = Helper(context, inbox, link)
+            node = Helper(context, inbox, options, link)
         task = asyncio.create_task(node._report_status())
         await run_ready_tasks()
         assert not task.done()

@@ -68,9 +68,17 @@ def test_a_pause_only_adds_a_validation_and_an_export(job, pause_step):
     assert set(actual) - set(expected) <= {("validation", pause_step), ("export", pause_step)}
 
 
-def test_stop_step_is_the_last_step_or_a_multiple_of_export_interval():
+def test_stop_step_is_any_step_of_the_job():
     job = create_scheduled_job(export_interval=7)
-    assert [get_stop_step(job, step) for step in (None, 30, 0, 28)] == [30, 30, 0, 28]
-    for step, message in (-7, "0 to 30"), (35, "0 to 30"), (29, "export_interval"):
-        with pytest.raises(ConfigError, match=message):
+    assert [get_stop_step(job, step) for step in (None, 30, 0, 29)] == [30, 30, 0, 29]
+    for step in -7, 35:
+        with pytest.raises(ConfigError, match="0 to 30"):
             get_stop_step(job, step)
+
+
+@pytest.mark.parametrize(("step", "expected_kind"), [(10, "validation"), (11, "step")])
+def test_resumed_run_repeats_a_scheduled_validation_that_a_release_omitted(step, expected_kind):
+    job = create_scheduled_job(validation_interval=5)
+    position = ChainHead(kind="export", step=step, is_unvalidated_export=True)
+    assert get_next_kind(job, position, step, True) is None
+    assert get_next_kind(job, position, 30, True) == expected_kind

@@ -31,7 +31,11 @@ from duotrain.internal_errors import get_first_error, install_error_handlers
 from duotrain.monitoring.monitor import Monitor
 from duotrain.net.identity import load_identity
 from duotrain.ring.allocator import tune_allocator
-from duotrain.runtime.options import DEFAULT_LINGER_SECONDS, NodeOptions
+from duotrain.runtime.options import (
+    DEFAULT_ABSENCE_TIMEOUT_SECONDS,
+    DEFAULT_LINGER_SECONDS,
+    NodeOptions,
+)
 from duotrain.training.schedule import get_stop_step
 
 SERVER_ROLES: tuple[Role, Role] = ("orchestrator", "helper")
@@ -74,6 +78,15 @@ def start_orchestrator(
     identity: IdentityOption,
     state_directory: StateDirectoryOption,
     steps: StepsOption = None,
+    absence_timeout: Annotated[
+        float,
+        Option(
+            "--absence-timeout",
+            min=0,
+            metavar="SECONDS",
+            help="If --steps is the committed step, release without the banks that stay absent.",
+        ),
+    ] = DEFAULT_ABSENCE_TIMEOUT_SECONDS,
     linger: LingerOption = DEFAULT_LINGER_SECONDS,
     bind: BindOption = None,
     metrics: MetricsOption = None,
@@ -84,6 +97,7 @@ def start_orchestrator(
     options = _load_options(
         job, consortium, identity, state_directory, bind, metrics, steps, linger
     )
+    options = dataclasses.replace(options, absence_timeout_seconds=absence_timeout)
     _check_role(options, "orchestrator")
     _run_node(options, "orchestrator", lambda monitor: run_coordinator(options, 0, monitor))
 

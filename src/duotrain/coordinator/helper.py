@@ -3,29 +3,33 @@
 import asyncio
 import dataclasses
 import secrets
-from pathlib import Path
 from typing import Any
 
 from duotrain.commit.errors import SessionError
 from duotrain.concurrency import discard_futures, run_first
 from duotrain.coordinator.attempt import CoordinatorAttempt, ServerContext
 from duotrain.coordinator.record_stream import SiloLink
+from duotrain.coordinator.release_gate import ReleaseGate
+from duotrain.errors import RangeError
 from duotrain.monitoring.wait_report import WaitForwarder
 from duotrain.protocol import messages
 from duotrain.protocol.attempts import (
     admit_attempt,
     approve_attempt,
     check_succession,
-    get_chain_head,
     refuse_attempt,
 )
 from duotrain.protocol.failures import ProtocolViolation
 from duotrain.protocol.messages import NONCE_BYTES
+from duotrain.protocol.release_policy import allows_release, list_next_kinds
 from duotrain.runtime.links import SILENCE_TICK_SECONDS, ExclusiveLink
+from duotrain.runtime.options import NodeOptions
 from duotrain.training.plan_history import PLAN_REFUSAL, PlanHistory
-from duotrain.training.schedule import ChainHead, get_next_kind
+from duotrain.training.schedule import ChainHead
 
 MAX_OPEN_PROPOSAL_COUNT = 8
+APPROVAL_GRACE_SECONDS = 1.0
+"""The silos' report of early stopping may arrive after the proposal that follows from it."""
 
 
 @dataclasses.dataclass
@@ -44,10 +48,13 @@ class Helper:
         self,
         context: ServerContext,
         inbox: asyncio.Queue[Any],
+        options: NodeOptions,
         peer_link: ExclusiveLink,
-        state_directory: Path | None = None,
     ) -> None:
-        self._plans = PlanHistory(state_directory)
+        self._options = options
+        self._gate = ReleaseGate(context)
+        self._awaits_approval = False
+        self._plans = PlanHistory(options.state_directory)
         self._peer_link = peer_link
         self._context = context
         self._inbox = inbox
@@ -58,9 +65,13 @@ class Helper:
         context.workers.on_failure = context.peer.send
         context.silos.on_message = self._handle_silo_message
 
-    async def run(self) -> None:
+    async def run(self) -> messages.RunEnded:
+        """Return the end of the run that the orchestrator announces."""
+        self._context.silos.allow_early_welcome()  # A release may need only some of the silos.
         try:
-            await run_first(self._error, self._follow_orchestrator(), self._report_status())
+            work = self._error, self._follow_orchestrator(), self._report_status()
+            run_end: messages.RunEnded = await run_first(*work)
+            return run_end
         finally:
             for proposal in self._proposals.values():
                 proposal.task.cancel()
@@ -70,8 +81,14 @@ class Helper:
             self._has_stopped_early = True
             self._context.changes.notify()
 
-    def _get_missing_names(self) -> list[str]:
-        return self._context.workers.get_missing_names() + self._context.silos.get_unseen_names()
+    def _is_ready(self, attempt: messages.Attempt) -> bool:
+        """Only an export may commit before every silo has presented its head."""
+        silos = self._context.silos
+        has_silos = not silos.get_unseen_names() or (
+            attempt.kind == "export"
+            and any(index in silos.hellos for index in attempt.participants)
+        )
+        return has_silos and not self._context.workers.get_missing_names()
 
     async def _report_status(self) -> None:
         """The orchestrator decides who is named. Only its own silence is reported from here."""
@@ -79,7 +96,8 @@ class Helper:
         orchestrator_forwarder, silo_forwarder = WaitForwarder(), WaitForwarder()
         while True:
             missing_names = context.workers.get_down_names() + context.silos.get_unseen_names()
-            orchestrator_forwarder.send_names(missing_names, [context.peer])
+            own_names = [self._options.identity.name] if self._awaits_approval else []
+            orchestrator_forwarder.send_names(own_names + missing_names, [context.peer])
             silent_names = [context.peer.peer_name] if self._peer_link.is_silent else []
             if silent_names or silo_forwarder.sent_names:
                 connections = [link.connection for link in context.silos.iterate_links()]
@@ -90,7 +108,7 @@ class Helper:
                 context.report_state("recovering" if missing_names else "training")
             await asyncio.sleep(SILENCE_TICK_SECONDS)
 
-    async def _follow_orchestrator(self) -> None:
+    async def _follow_orchestrator(self) -> messages.RunEnded:
         while True:
             match await self._inbox.get():
                 case messages.Propose(attempt):
@@ -101,8 +119,19 @@ class Helper:
                     self._begin_attempt(attempt_id, head_hash)
                 case messages.Close(proposal_id):
                     self._close_proposals(proposal_id)
+                case messages.RunEnded() as run_end:
+                    self._check_run_end(run_end)
+                    return run_end
                 case message:
                     raise ProtocolViolation(f"the helper expects no {type(message).__name__}")
+
+    def _check_run_end(self, run_end: messages.RunEnded) -> None:
+        job, head = self._options.job, self._gate.get_head()
+        may_be_final = head.step == job.training.steps or job.validation.early_stopping is not None
+        expected = "export", run_end.step, run_end.record_hash
+        is_head = (head.kind, head.step, self._context.ledger.head_hash) == expected
+        if not is_head or (run_end.is_final and not may_be_final):
+            raise ProtocolViolation("the orchestrator's end of the run does not match the chain")
 
     def _open_proposal(self, attempt: messages.Attempt) -> None:
         """The open proposals form one chain, so no record has two of them at a time."""
@@ -123,7 +152,7 @@ class Helper:
                 refuse_attempt(attempt, "the attempt before it has not been accepted")
             return proposal.execution.next_head
         ledger = self._context.ledger
-        head = get_chain_head(ledger.head)
+        head = self._gate.get_head()
         if head.kind == "checkpoint":  # The orchestrator may not know yet that it has committed.
             step_id = ledger.get_record(head.record_index - 1).attempt
             return head._replace(attempt_ids=[step_id, *head.attempt_ids])
@@ -152,13 +181,12 @@ class Helper:
     async def _run_proposal(self, proposal: Proposal) -> None:
         context, attempt = self._context, proposal.attempt
         silos = context.silos
-        await context.changes.wait_until(lambda: not self._get_missing_names())
-        self._check_kind(attempt, proposal.parent)
+        await context.changes.wait_until(lambda: self._is_ready(attempt))
+        await self._check_kind(attempt, proposal.parent)
         silos.rules.check_plan(attempt, silos.validation_counts)
         if not admit_attempt(self._plans, silos.layout, attempt, context.ledger.head):
             context.peer.send(messages.Failure(attempt.id, PLAN_REFUSAL))
             return
-        await context.changes.wait_until(lambda: self._is_allowed(attempt))
         nonce = secrets.token_bytes(NONCE_BYTES)
         accepted = silos.rules.bind_proposal(attempt, nonce)
         proposal.execution = execution = CoordinatorAttempt(context, accepted)
@@ -168,28 +196,47 @@ class Helper:
             if await proposal.head_hash != context.ledger.head_hash:
                 raise SessionError("The orchestrator began an attempt on another head record.")
             await execution.commit_record(await execution.compute_record())
+        except RangeError:
+            if attempt.kind != "validation":
+                raise
+            return  # The orchestrator has the same verdict, and may release the model anyway.
         finally:
             execution.close()
         self._proposals.pop(attempt.id, None)
+        if attempt.kind == "export":
+            context.changes.notify()
 
-    def _check_kind(self, attempt: messages.Attempt, parent: ChainHead) -> None:
-        """The kind must be the next one of a run that continues, or of one that stops here."""
-        job, has_validation_rows = (
-            self._context.model.job,
-            any(self._context.silos.validation_counts),
-        )
-        if attempt.kind not in (
-            get_next_kind(job, parent, stop_step, has_validation_rows)
-            for stop_step in (job.training.steps, parent.step)
-        ):
+    async def _check_kind(self, attempt: messages.Attempt, parent: ChainHead) -> None:
+        """The kind must be the next one of a run that continues, or of an approved release."""
+        context = self._context
+        if parent.kind == "export":
+            await context.changes.wait_until(
+                lambda: context.ledger.record_count > parent.record_index
+            )
+            parent = self._gate.get_head()
+        self._gate.check_consent(attempt.kind, parent)
+        job, has_validation_rows = context.model.job, any(context.silos.validation_counts)
+        if attempt.kind not in list_next_kinds(job, parent, has_validation_rows, may_release=True):
             refuse_attempt(attempt, f"the job has no such record after a {parent.kind} record")
+        if attempt.kind not in list_next_kinds(job, parent, has_validation_rows, may_release=False):
+            await self._wait_for_approval(parent.step)
 
-    def _is_allowed(self, attempt: messages.Attempt) -> bool:
-        """The helper withholds its share of a model that the job does not release at this step."""
-        training = self._context.model.job.training
-        return (
-            attempt.kind != "export"
-            or attempt.step % (training.export_interval or 1) == 0
-            or attempt.step == training.steps
-            or self._has_stopped_early
-        )
+    async def _wait_for_approval(self, step: int) -> None:
+        """Without an approval this waits, because the operators restart at different times."""
+        context = self._context
+
+        def is_approved() -> bool:
+            approved_step = self._options.stop_step
+            return self._has_stopped_early or allows_release(context.model, step, approved_step)
+
+        if not await context.changes.wait_with_timeout(is_approved, APPROVAL_GRACE_SECONDS):
+            context.monitor.record_event(
+                "refusal",
+                reason=f"the orchestrator ends the run early, at step {step}; to approve the "
+                f"release of that model, restart the helper with --steps {step}",
+            )
+            self._awaits_approval = True
+            try:
+                await context.changes.wait_until(is_approved)
+            finally:
+                self._awaits_approval = False

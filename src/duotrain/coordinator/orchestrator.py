@@ -15,11 +15,11 @@ from duotrain.concurrency import discard_futures, run_all, run_first
 from duotrain.coordinator.attempt import CoordinatorAttempt, ServerContext
 from duotrain.coordinator.planner import Plan, StragglerPolicy
 from duotrain.coordinator.record_stream import SiloLink
+from duotrain.coordinator.release_gate import ReleaseGate
 from duotrain.coordinator.retry_policy import RetryPolicy
 from duotrain.errors import ConfigError, DuotrainError, RangeError
 from duotrain.monitoring.wait_report import WaitFilter, WaitForwarder
 from duotrain.protocol import messages
-from duotrain.protocol.attempts import get_chain_head
 from duotrain.protocol.failures import RunHalted
 from duotrain.runtime.links import ExclusiveLink, TrafficMeter
 from duotrain.runtime.options import NodeOptions
@@ -72,6 +72,10 @@ class Orchestrator:
         self._inbox = inbox
         self._job = options.job
         self._stop_step = get_stop_step(options.job, options.stop_step)
+        self._options = options
+        self._gate = ReleaseGate(context)
+        self._skips_to_export = False
+        self._absent_names: list[str] = []
         self._stragglers = StragglerPolicy(context, self._is_server_down)
         self._attempts: list[OpenAttempt] = []  # The running attempt, then its successors.
         self._checkpoint_seconds = 0.0  # The next step has run for this long when it begins.
@@ -90,6 +94,7 @@ class Orchestrator:
                 self._follow_helper(),
                 self._report_status(),
                 self._stragglers.run(),
+                self._omit_absent_silos(),
             )
         finally:
             self._drop_attempts()
@@ -101,25 +106,56 @@ class Orchestrator:
 
     async def _run_attempts(self) -> None:
         context, retries = self._context, RetryPolicy()
-        await context.changes.wait_until(lambda: not context.silos.get_unseen_names())
+        await context.changes.wait_until(
+            lambda: self._absent_names or not context.silos.get_unseen_names()
+        )
         await self._wait_for_subscriptions()
-        position = get_chain_head(context.ledger.head)
+        position = self._gate.get_head()
         if position.step > self._stop_step:
             raise ConfigError(
                 f"--steps is {self._stop_step}, but the run has committed {position.step} steps; "
                 "give at least that many, or start a new run"
             )
         while kind := await self._choose_next_kind(position):
+            self._gate.check_consent(kind, position)
             if not self._attempts:
                 self._open_attempt(kind, position)
             try:
-                position = get_chain_head(await self._run_attempt(self._attempts[0]))
+                await self._run_attempt(self._attempts[0])
+                position = self._gate.get_head()
                 retries.record_commit()
+            except RangeError as error:
+                if position.step < self._stop_step or kind == "export":
+                    raise
+                self._drop_attempts()
+                self._skip_to_export(f"without validation metrics, because {error}")
             except AttemptFailedError as error:
                 context.monitor.record_event("abort", step=position.step + 1, reason=str(error))
                 self._drop_attempts()
                 await asyncio.sleep(retries.record_failure(str(error)))
         await self._wait_for_export(position.record_index)
+
+    def _skip_to_export(self, detail: str) -> None:
+        self._skips_to_export = True
+        reason = f"the model of step {self._stop_step} is released {detail}"
+        self._context.monitor.record_event("warning", reason=reason)
+
+    async def _omit_absent_silos(self) -> None:
+        """Only the export, and no step, may commit without the absent silos' heads."""
+        options = self._options
+        self._absent_names = names = await self._gate.wait_for_absent_names(
+            options.stop_step, options.absence_timeout_seconds
+        )
+        self._skip_to_export(
+            f"without {', '.join(names)}, and without a new validation; only the banks that "
+            "are present have confirmed that the servers hold every committed step"
+        )
+        for attempt in self._attempts:
+            if attempt.kind != "export" and not attempt.failure.done():
+                attempt.failure.set_result(messages.Failure(b"", f"{names[0]} is absent"))
+        self._context.silos.allow_early_welcome()
+        self._context.changes.notify()
+        await asyncio.Event().wait()
 
     async def _wait_for_subscriptions(self) -> None:
         """A plan treats a silo as late until it subscribes, a round trip after its SessionConfig.
@@ -162,6 +198,8 @@ class Orchestrator:
         return self._get_next_kind(position)
 
     def _get_next_kind(self, position: ChainHead) -> Kind | None:
+        if self._skips_to_export:
+            return None if position.kind == "export" else "export"
         has_validation_rows = any(self._context.silos.validation_counts)
         return get_next_kind(self._job, position, self._stop_step, has_validation_rows)
 
@@ -213,7 +251,7 @@ class Orchestrator:
         if head.kind in ("step", "checkpoint") and (next_kind := self._get_next_kind(head)):
             self._open_attempt(next_kind, head)
 
-    async def _run_attempt(self, attempt: OpenAttempt) -> Record:
+    async def _run_attempt(self, attempt: OpenAttempt) -> None:
         outcome = await run_first(attempt.failure, self._compute_record(attempt))
         if isinstance(outcome, messages.Failure):
             raise (RangeError if outcome.is_final else AttemptFailedError)(outcome.reason)
@@ -226,8 +264,6 @@ class Orchestrator:
             self._stragglers.record_step_seconds(self._checkpoint_seconds + seconds)
             self._record_timing(execution)
         self._checkpoint_seconds = seconds if record.kind == "checkpoint" else 0.0
-        result: Record = record
-        return result
 
     async def _compute_record(self, attempt: OpenAttempt) -> tuple[CoordinatorAttempt, Record]:
         context = self._context
@@ -300,6 +336,9 @@ class Orchestrator:
                     for attempt in self._find_attempts(proposal_id):
                         attempt.acceptance.set_result(message)
                 case messages.Waiting(names):
+                    if self._context.peer.peer_name in set(names) - set(self._missing_at_helper):
+                        reason = f"this early end needs the helper's --steps {self._stop_step}"
+                        self._context.monitor.record_event("refusal", reason=reason)
                     self._missing_at_helper = names
                 case messages.Failure():
                     self._handle_failure(message)
@@ -309,7 +348,7 @@ class Orchestrator:
         return [
             name
             for name, links in zip(silos.names, silos.links, strict=True)
-            if all(link.applied.index < index for link in links)
+            if all(link.applied.index < index for link in links) and name not in self._absent_names
         ]
 
     def _get_down_server_names(self) -> list[str]:

@@ -38,6 +38,7 @@ from duotrain.runtime.links import SILENCE_TICK_SECONDS, ExclusiveLink, open_end
 from duotrain.runtime.mailbox import Mailboxes
 from duotrain.runtime.options import NodeOptions
 from duotrain.training.model import SplitModel
+from duotrain.training.schedule import describe_last_model
 
 PROGRESS_INTERVAL_SECONDS = 0.5
 
@@ -100,7 +101,13 @@ class Coordinator:
         try:
             loops = self._run_sessions(), self._check_links(), self._report_progress()
             await run_first(self._fatal_error, self._shutdown.run(), *loops)
-        except (RangeError, RunHalted) as error:
+        except RangeError as error:
+            reason = str(error)
+            if (head := self._ledger.head) is not None:
+                reason += f"; {describe_last_model(head.step)}, for `local` or for both servers"
+            self._broadcast(messages.Finish(reason))
+            raise RangeError(reason) from None
+        except RunHalted as error:
             self._broadcast(messages.Finish(str(error)))
             raise
 
@@ -216,7 +223,9 @@ class Coordinator:
             elif isinstance(message, messages.Opening):
                 key = "opening", message.name, message.part_index
                 self._mailboxes.put(message.attempt_id, key, (message.seed_hash, payload))
-            elif not isinstance(message, messages.Finish | messages.RunEnded):
+            elif not isinstance(message, messages.Finish | messages.RunEnded) or (
+                self._server_index and isinstance(message, messages.RunEnded)
+            ):
                 inbox.put_nowait(message)
             elif isinstance(message, messages.RunEnded) or message.reason is None:
                 self._shutdown.handle_peer_message(message)
@@ -277,4 +286,4 @@ class Coordinator:
             orchestrator = Orchestrator(context, inbox, self._options, self._peer)
             self._shutdown.record_end(await orchestrator.run())
         else:
-            await Helper(context, inbox, self._peer, self._options.state_directory).run()
+            self._shutdown.record_end(await Helper(context, inbox, self._options, self._peer).run())

@@ -60,7 +60,9 @@ class Shutdown:
 
     @property
     def has_ended(self) -> bool:
-        return self._run_end is not None and self._run_end.record_hash == self._ledger.head_hash
+        if self._run_end is None or self._run_end.record_hash != self._ledger.head_hash:
+            return False
+        return (head := self._ledger.head) is not None and head.kind == "export"
 
     def record_end(self, run_end: messages.RunEnded) -> None:
         """Only the orchestrator can tell from its arguments whether a stopped run resumes."""

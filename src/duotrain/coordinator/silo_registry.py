@@ -15,7 +15,7 @@ from duotrain.data.validation_split import resolve_split
 from duotrain.errors import HaltError
 from duotrain.net.connection import Connection
 from duotrain.protocol import messages
-from duotrain.protocol.attempts import AttemptRules
+from duotrain.protocol.attempts import AttemptRules, get_chain_head
 from duotrain.protocol.sharing import derive_silo_key
 from duotrain.ring.types import Words
 from duotrain.runtime.links import refuse_message
@@ -26,8 +26,8 @@ MAX_FEED_DELAY_SECONDS = 0.2
 
 
 class SiloRegistry:
-    """Nothing commits until every silo's head has been checked. No silo is welcomed before that,
-    unless the run has reached its end."""
+    """Only an export commits before every silo's head has been checked. The orchestrator welcomes
+    no silo before that, unless the run has reached its stop step."""
 
     def __init__(self, options: NodeOptions, source: ReleaseSource, changes: Notifier) -> None:
         self.names = names = [silo.name for silo in options.consortium.silos]
@@ -47,7 +47,7 @@ class SiloRegistry:
         self._is_complete = asyncio.Event()
         self._may_welcome = asyncio.Event()
         self._has_verification = asyncio.Event()
-        self._may_feed = False
+        self._may_feed = self._allows_early_welcome = False
         self._table_sizes: list[int] = []
         self._largest_first: list[int] = []
         self._setup_roster: tuple[RosterEntry, ...] = ()
@@ -55,14 +55,18 @@ class SiloRegistry:
             self._setup_roster = self._ledger.get_record(0).roster
             if [entry.name for entry in self._setup_roster] != names:
                 raise HaltError(
-                    "the consortium file lists other silos than this run began with; restore it, "
-                    "or export the model and warm-start a new run"
+                    "the consortium file lists other silos than this run began with; restore it. "
+                    "To continue with other banks, first release the model with the restored file "
+                    f"and --steps {get_chain_head(self._ledger.head).step} for both servers, "
+                    "which needs no absent bank, and then warm-start a new run"
                 )
 
     def allow_early_welcome(self) -> None:
         """Serve the committed records to a silo without waiting for the others."""
-        self._table_sizes = list(self._ledger.get_record(0).row_counts)
-        self._may_welcome.set()
+        self._allows_early_welcome = True
+        if self._setup_roster and self.hellos and not self._may_welcome.is_set():
+            sizes = list(self._ledger.get_record(0).row_counts)
+            self._create_layout(sizes, next(iter(self.hellos.values())))
 
     def allow_feeds(self) -> None:
         """Call when an attempt opens. Behind a replay, its announcement would delay the dealers."""
@@ -137,19 +141,26 @@ class SiloRegistry:
         self.hellos[link.silo_index] = link.hello
         if len(self.hellos) == len(self.names) and not self._is_complete.is_set():
             hellos = [self.hellos[index] for index in range(len(self.names))]
-            self._table_sizes = sizes = [hello.row_count for hello in hellos]
-            worker_count = len(self._options.consortium.helper.workers)
-            job, row_counts = self._options.job, dict(zip(self.names, sizes, strict=True))
-            split = resolve_split(job, row_counts, hellos[0].split_history)
-            self.layout = RunLayout(job, sizes, worker_count, split.segments)
-            self.rules = AttemptRules(self._options.create_model(), self.layout)
+            self._create_layout([hello.row_count for hello in hellos], hellos[0])
             file_counts = [hello.validation_row_count for hello in hellos]
             held_out_counts = self.layout.stream.get_validation_counts()
             self.validation_counts = np.add(held_out_counts, file_counts).tolist()
-            self._largest_first = sorted(range(len(sizes)), key=sizes.__getitem__, reverse=True)
             self._is_complete.set()
-            self._may_welcome.set()
+        elif self._allows_early_welcome:
+            self.allow_early_welcome()
         self._changes.notify()
+
+    def _create_layout(self, sizes: list[int], hello: messages.SiloHello) -> None:
+        if self._may_welcome.is_set():
+            return
+        self._table_sizes = sizes
+        worker_count = len(self._options.consortium.helper.workers)
+        job, row_counts = self._options.job, dict(zip(self.names, sizes, strict=True))
+        split = resolve_split(job, row_counts, hello.split_history)
+        self.layout = RunLayout(job, sizes, worker_count, split.segments)
+        self.rules = AttemptRules(self._options.create_model(), self.layout)
+        self._largest_first = sorted(range(len(sizes)), key=sizes.__getitem__, reverse=True)
+        self._may_welcome.set()
 
     def _is_checkpoint(self, index: int) -> bool:
         """A silo takes the index from the orchestrator. Index 0 stands for no checkpoint."""

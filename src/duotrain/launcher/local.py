@@ -103,14 +103,18 @@ class Launcher:
             self._run.acquire_lock() as lock_descriptor,
             reserve_addresses(2 * (1 + self.worker_count)) as addresses,
         ):
-            first_step = 1 + check_resumption(
-                self._run, self.job, list(self.silo_files), self.stop_step
+            committed_step, absent_names = check_resumption(
+                self._run, self.job, list(self.silo_files), self.options.stop_step
             )
+            if not absent_names:  # A silo that is slow to start is not left out of a release.
+                orchestrator = self._supervisor.nodes[0]
+                orchestrator.command = [*orchestrator.command, "--absence-timeout", "inf"]
             with ThreadPoolExecutor(MAX_SCAN_THREAD_COUNT) as executor:
                 list(executor.map(self._scan_small_files, self.silo_files))
-            write_consortium(self._run.consortium_path, self._create_consortium(addresses))
+            consortium = self._create_consortium(addresses, absent_names)
+            write_consortium(self._run.consortium_path, consortium)
             with self._supervisor.manage_processes(lock_descriptor):
-                return self._supervise_nodes(first_step, on_status)
+                return self._supervise_nodes(committed_step + 1, on_status)
 
     def request_stop(self) -> None:
         """Make `run` stop every node and raise RunStoppedError. Safe in a signal handler."""
@@ -180,7 +184,7 @@ class Launcher:
         names = [[get_replica_name(name, index) for index in indexes] for name in self.silo_files]
         return [[n for n in group if n in finished or not must_have_finished] for group in names]
 
-    def _create_consortium(self, addresses: list[Address]) -> Consortium:
+    def _create_consortium(self, addresses: list[Address], absent_names: list[str]) -> Consortium:
         def get_certificates(name: str) -> tuple[str, ...]:
             directory = self._run.get_identity_directory(name)
             if has_identity(directory):
@@ -188,13 +192,14 @@ class Launcher:
             return (generate_identity(name, directory).certificate,)
 
         # Threads overlap the six fsync calls of each new identity.
-        names = [*SERVER_NAMES, *self.silo_files]
+        silo_names = sorted([*self.silo_files, *absent_names])
+        names = [*SERVER_NAMES, *silo_names]
         with ThreadPoolExecutor() as executor:
             certificates = dict(zip(names, executor.map(get_certificates, names), strict=True))
         return Consortium(
             Server(ORCHESTRATOR, addresses[0], tuple(addresses[2::2]), certificates[ORCHESTRATOR]),
             Server(HELPER, addresses[1], tuple(addresses[3::2]), certificates[HELPER]),
-            tuple(Silo(name, certificates[name]) for name in self.silo_files),
+            tuple(Silo(name, certificates[name]) for name in silo_names),
         )
 
     def _create_nodes(self) -> list[Node]:

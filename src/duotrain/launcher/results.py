@@ -12,27 +12,40 @@ from duotrain.commit.history import read_commit_times, read_history_ends
 from duotrain.commit.record import SERVER_NAMES
 from duotrain.config.job import Job
 from duotrain.errors import ConfigError, HaltError, StorageError
+from duotrain.inspection.formatting import format_names
 from duotrain.inspection.step_log import check_same_run
 from duotrain.launcher.run_directory import ORCHESTRATOR, RunDirectory
 from duotrain.model_file import MODEL_FILE_NAME, RESULT_FILE_NAME, write_result
 from duotrain.output_file import replace_file
 
 
-def check_resumption(run: RunDirectory, job: Job, silo_names: list[str], stop_step: int) -> int:
-    """Return the last committed step. Refuse arguments that contradict a server's log."""
-    committed_step = 0
+def check_resumption(
+    run: RunDirectory, job: Job, silo_names: list[str], stop_step: int | None
+) -> tuple[int, list[str]]:
+    """Return the last committed step and the run's silos that have no data file.
+
+    Refuse arguments that contradict a server's log. Only a release may lack a silo's file.
+    """
+    committed_step, absent_names = 0, set[str]()
     for server_name in SERVER_NAMES:
         # A server replaces a missing or damaged log with a copy from the other server.
         with contextlib.suppress(StorageError):
             history = read_history_ends(run.path / server_name)
-            check_same_run(history, run.path, job, silo_names)
+            absent_names |= {silo.name for silo in history.roster}.difference(silo_names)
+            check_same_run(history, run.path, job, [*silo_names, *absent_names])
             committed_step = max([committed_step, *(e.record.step for e in history.entries)])
-    if stop_step < committed_step:
+    if absent_names and stop_step != committed_step:
+        raise ConfigError(
+            f"the data directory lacks {format_names(sorted(absent_names))}, unlike the run in "
+            f"{run.path}; pass the data that started it, or pass --steps {committed_step} to "
+            "release the last committed model and warm-start a new run from it"
+        )
+    if stop_step is not None and stop_step < committed_step:
         raise ConfigError(
             f"--steps is {stop_step}, but {run.path} has already committed step {committed_step}; "
             f"pass at least {committed_step}, or another --run-dir"
         )
-    return committed_step
+    return committed_step, sorted(absent_names)
 
 
 def collect_result(

@@ -290,7 +290,7 @@ class Monitor:
 def _print_events(party_name: str, entries: list[dict[str, Any]]) -> None:
     """Copy the events that an operator may have to act on to standard error."""
     for entry in entries:
-        if entry["event"] in ("refusal", "waiting", "stall", "recovery"):
+        if entry["event"] in ("refusal", "waiting", "stall", "recovery", "warning"):
             timestamp = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(entry["time"]))
             fields = " ".join(
                 f"{key}={value}" for key, value in entry.items() if key not in ("time", "event")

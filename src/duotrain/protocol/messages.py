@@ -93,6 +93,7 @@ class SiloHello(_Message, frozen=True):
     export_hash: bytes = b""
     applied_index: int = -1
     split_history: SplitHistory | None = None
+    allows_gradient_sharing: bool = False
     """From the warm-start file, if the job holds out rows. It determines the batches."""
 
 

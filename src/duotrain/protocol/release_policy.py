@@ -1,7 +1,12 @@
 """Promise P6: what a bank must allow, and at which steps the model may be released."""
 
+from collections.abc import Sequence
+
+from duotrain.config.job import Job
 from duotrain.errors import ConfigError
+from duotrain.protocol.failures import RunHalted
 from duotrain.training.model import SplitModel
+from duotrain.training.schedule import ChainHead, Kind, get_next_kind
 
 SHARING_OPTION = "--allow-gradient-sharing"
 
@@ -25,4 +30,45 @@ def check_gradient_sharing(model: SplitModel, is_allowed: bool) -> None:
             f"this job gives the other banks {' and '.join(disclosures)}, from which they can "
             f"recover this bank's rare rows, such as its fraud rows; {' and '.join(changes)} in "
             f"every party's job file, or pass {SHARING_OPTION} to accept this"
+        )
+
+
+def allows_release(model: SplitModel, step: int, approved_step: int | None) -> bool:
+    """Return whether the job or the helper's --steps, approved_step, allows a release at step.
+
+    Early stopping also allows one. Banks that accept each step's silo gradient leave the choice
+    to the orchestrator, unless the job restricts it with export_interval.
+    """
+    training = model.job.training
+    if step in (training.steps, approved_step):
+        return True
+    if training.export_interval is not None:
+        return step % training.export_interval == 0
+    return trains_silo_weights(model)
+
+
+def list_next_kinds(
+    job: Job, parent: ChainHead, has_validation_rows: bool, may_release: bool
+) -> set[Kind | None]:
+    """Return the kinds of record that may follow parent.
+
+    A release may omit its checkpoint and validation, which can fail or need an absent bank.
+    """
+    kinds = {get_next_kind(job, parent, job.training.steps, has_validation_rows)}
+    if may_release and parent.kind not in (None, "export"):
+        kinds |= {get_next_kind(job, parent, parent.step, has_validation_rows), "export"}
+    return kinds
+
+
+def check_rows_after_release(released_step: int, refusing_names: Sequence[str]) -> None:
+    """Raise RunHalted if a model is released and some banks do not allow gradient sharing.
+
+    With that model, a bank computes the next updates from its own logits. The model of step 0
+    is known from the job, so released_step 0 means no release.
+    """
+    if released_step and refusing_names:
+        raise RunHalted(
+            f"the model of step {released_step} has been released, so further rows of "
+            f"{', '.join(refusing_names[:5])} would be exposed to the other banks; end the run "
+            f"with --steps {released_step}, or have every bank pass {SHARING_OPTION}"
         )

@@ -17,10 +17,12 @@ from duotrain.protocol.attempts import (
     get_chain_head,
     refuse_attempt,
 )
+from duotrain.protocol.release_policy import check_rows_after_release
 from duotrain.protocol.sharing import TermSharing, derive_weight_seed, list_contributions
 from duotrain.ring.prg import Seed
 from duotrain.ring.types import Words
 from duotrain.runtime.mailbox import Mailbox
+from duotrain.runtime.options import NodeOptions
 from duotrain.silo.executor.group import ExecutorGroup
 from duotrain.silo.executor.messages import Prepare, Start
 from duotrain.silo.follower import SiloFollower
@@ -43,6 +45,7 @@ class SiloContext(NamedTuple):
     executors: ExecutorGroup
     fingerprints: FingerprintLog
     changes: Notifier
+    options: NodeOptions
     plans: PlanHistory
 
 
@@ -74,6 +77,7 @@ class SiloAttempt:
         await context.changes.wait_until(lambda: context.follower.index >= start_index)
         self._check_parent()
         if self._row_executors:
+            self._check_release()
             context.executors.memory.weights[:] = context.follower.state.encode_weights()
             seeds = [derive_weight_seed(key, attempt.id).key for key in context.silo_keys]
             context.executors.broadcast(Start(attempt.id, seeds))
@@ -137,6 +141,14 @@ class SiloAttempt:
                 record_index=attempt.index - 1, attempt_ids=attempt.parent_attempts
             )
         check_succession(attempt, head)
+
+    def _check_release(self) -> None:
+        """This silo sends no rows after early stopping, nor after a release without its consent."""
+        follower, options = self._context.follower, self._context.options
+        if follower.state.has_stopped:
+            refuse_attempt(self.attempt, "early stopping has ended the run")
+        if not options.allows_gradient_sharing:
+            check_rows_after_release(follower.released_step, [options.identity.name])
 
     def _get_term(self, name: Sum) -> Words:
         context, kind = self._context, self.attempt.kind

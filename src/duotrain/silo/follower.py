@@ -47,6 +47,8 @@ class SiloFollower:
         self._end_file = RunEndFile(state_directory, get_job_hash(model.job))
         self.export_hash = self._find_final_export_hash()
         """The hash of the record whose model is in the silo's files, or empty if unknown."""
+        self.released_step = 0
+        """The step of the newest export that this process has applied."""
         self.setup_sum = b""
         state_bytes = WORD_BYTES * model.get_sum_sizes("checkpoint")[Sum.SILO]
         self._snapshots = SnapshotStore(state_directory, state_bytes, consortium)
@@ -116,7 +118,7 @@ class SiloFollower:
 
     def _apply_export(self, record: Record, exported: Words) -> None:
         """A replay may write an older export over the final one."""
-        self.export_hash = b""
+        self.export_hash, self.released_step = b"", record.step
         self._end_file.remove()
         self.state.write_outputs(self._state_directory, exported, record.step)
         self.export_hash = compute_record_hash(record)

@@ -145,6 +145,7 @@ class Silo:
                     follower.export_hash,
                     follower.index,
                     split_history=follower.state.earlier_history if holds_out_rows else None,
+                    allows_gradient_sharing=self._options.allows_gradient_sharing,
                 )
                 await self._run_session(hello)
 
@@ -289,6 +290,7 @@ class Silo:
             executors,
             FingerprintLog(options.state_directory),
             self._changes,
+            options,
             PlanHistory(options.state_directory, is_durable=False),
         )
 
@@ -317,6 +319,10 @@ class Silo:
             case messages.Waiting(names):
                 self._status.record_names(connection.peer_name, names)
             case messages.Finish(None):
+                head = self._follower.heads.head
+                if head is None or head.record_hash != self._follower.export_hash:
+                    self._finish(ProtocolViolation("a server ended the run without a model"))
+                    return
                 self._digest_file.store_digest()
                 connection.send(messages.Finished())
                 self._finish(None)

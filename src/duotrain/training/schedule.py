@@ -15,6 +15,7 @@ class ChainHead(NamedTuple):
     """The end of the chain, or where it will be if the open attempts commit.
 
     attempt_ids has the last record's ID, after its parent's if it is an uncommitted checkpoint.
+    is_unvalidated_export is true for an export that no validation precedes.
     """
 
     record_index: int = -1
@@ -22,6 +23,7 @@ class ChainHead(NamedTuple):
     step: int = 0
     attempt_ids: Sequence[bytes] = (b"",)
     debts: Sequence[int] = ()
+    is_unvalidated_export: bool = False
 
 
 def get_next_kind(
@@ -40,6 +42,8 @@ def get_next_kind(
         "validation": has_validation_rows and (is_last or is_due(job.validation.interval)),
         "export": is_last or is_due(job.training.export_interval),
     }
+    if position.is_unvalidated_export and not is_last and due_kinds["validation"]:
+        return "validation"  # A release omitted it, and early stopping depends on it.
     for kind in _ORDER_AFTER_STEP[_ORDER_AFTER_STEP.index(position.kind) + 1 :]:
         if due_kinds.get(kind):
             return kind
@@ -47,18 +51,15 @@ def get_next_kind(
 
 
 def get_stop_step(job: Job, requested_step: int | None) -> int:
-    """Stopping releases the model, so a job with export_interval restricts where it may stop."""
-    last_step, interval = job.training.steps, job.training.export_interval
-    if requested_step is None or requested_step == last_step:
-        return last_step
-    if not 0 <= requested_step <= last_step:
+    last_step = job.training.steps
+    if requested_step is not None and not 0 <= requested_step <= last_step:
         raise ConfigError(
             f"--steps is {requested_step}, but the job has {last_step} steps; "
             f"give a value from 0 to {last_step}"
         )
-    if interval is not None and requested_step % interval:
-        raise ConfigError(
-            f"--steps is {requested_step}, but the job releases the model only at multiples of "
-            f"export_interval ({interval}); give such a multiple"
-        )
-    return requested_step
+    return last_step if requested_step is None else requested_step
+
+
+def describe_last_model(step: int) -> str:
+    """Return the remedy that every range error ends with."""
+    return f"to get the model of the last completed step, start again with --steps {step}"
