@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import os
+import shutil
 import signal
 import subprocess
 import time
@@ -14,7 +15,7 @@ import msgspec
 
 from duotrain.errors import DuotrainError
 from duotrain.exit_status import ERROR_PREFIX, EXIT_FINAL_FAILURE, EXIT_TRANSIENT_FAILURE
-from duotrain.monitoring.status_files import read_node_status, write_atomically
+from duotrain.monitoring.status_files import MAX_FILE_BYTES, read_node_status, write_atomically
 
 LOG_FILE = "node.log"
 STOP_TIMEOUT_SECONDS = 5.0
@@ -96,6 +97,7 @@ class Supervisor:
         for node in itertools.islice(
             self._status_read_order, min(STATUS_READS_PER_POLL, len(self.nodes))
         ):
+            _rotate_log(node.state_directory / LOG_FILE)
             status = read_node_status(node.state_directory)
             if status and node.process and status.process_id == node.process.pid:
                 node.child_process_ids = status.child_process_ids
@@ -190,11 +192,20 @@ class Supervisor:
                 self._written_process_ids = process_ids
 
 
+def _rotate_log(path: Path) -> None:
+    """At MAX_FILE_BYTES, move the content to `<path>.1`. The node keeps appending."""
+    with contextlib.suppress(OSError):
+        if path.stat().st_size >= MAX_FILE_BYTES:
+            shutil.copyfile(path, path.with_name(path.name + ".1"))
+            os.truncate(path, 0)
+
+
 def _read_last_error(node: Node) -> str:
     """Return the last error line in the node's log, or else its last line."""
     lines: list[str] = []
-    with contextlib.suppress(OSError), (node.state_directory / LOG_FILE).open("rb") as log_file:
-        log_file.seek(max(0, log_file.seek(0, os.SEEK_END) - LOG_TAIL_BYTES))
-        lines = log_file.read().decode(errors="replace").splitlines()
+    for name in f"{LOG_FILE}.1", LOG_FILE:
+        with contextlib.suppress(OSError), (node.state_directory / name).open("rb") as log_file:
+            log_file.seek(max(0, log_file.seek(0, os.SEEK_END) - LOG_TAIL_BYTES))
+            lines = log_file.read().decode(errors="replace").splitlines() or lines
     errors = [line.removeprefix(ERROR_PREFIX) for line in lines if line.startswith(ERROR_PREFIX)]
     return (errors or lines or ["its log is empty; check the free disk space"])[-1]
