@@ -139,7 +139,7 @@ async def test_the_payloads_of_one_record_are_written_concurrently(pair, monkeyp
 
 @pytest.mark.parametrize("value_count", [2, 1000])
 @run_with_pair
-async def test_staging_runs_two_records_ahead_of_the_commit(pair, value_count):
+async def test_staging_runs_three_records_ahead_of_the_commit(pair, value_count):
     """With 2 values, records share payloads, and threads stage the same payload at once."""
     random = Random(1)
 
@@ -149,7 +149,7 @@ async def test_staging_runs_two_records_ahead_of_the_commit(pair, value_count):
         stagings = [ledger.stage(payload) for ledger in pair.ledgers for payload in payloads]
         return dict(zip(names, await asyncio.gather(*stagings), strict=False))
 
-    staged_steps = [await stage_step(), await stage_step(), await stage_step()]
+    staged_steps = [await stage_step() for _ in range(3)]
     for index in range(30):
         attempt = index.to_bytes(16)
         seed_hashes = [compute_seed_hash(key, attempt) for key in STORAGE_KEYS]

@@ -15,6 +15,7 @@ from duotrain.commit.database import read_chain
 from duotrain.commit.errors import SessionError
 from duotrain.commit.history import read_commit_times, read_history, read_history_ends
 from duotrain.commit.messages import ChainCommit
+from duotrain.commit.payload_files import get_payload_path
 from duotrain.commit.record import compute_record_hash
 from duotrain.commit.silo_head import SiloHead
 from duotrain.errors import HaltError
@@ -115,7 +116,6 @@ async def test_a_restarted_ledger_answers_as_the_whole_chain_does(pair, seed):
 @run_with_pair
 async def test_a_corrupt_old_record_is_repaired_when_it_is_read(pair, damage, server_index):
     record = (await commit_and_prune(pair))[4]
-    await pair.ledgers[server_index].pin_plan(22, (2, 2))
     damage(pair.directories[server_index], record.index)
     head = SiloHead(record.index, record.step, compute_record_hash(record))
     with pytest.raises(SessionError, match="record 5 is missing or corrupt"):
@@ -124,7 +124,6 @@ async def test_a_corrupt_old_record_is_repaired_when_it_is_read(pair, damage, se
     await pair.ledgers[server_index].check_silo_head(head)
     assert (pair.directories[server_index] / "damaged/1/chain.sqlite").exists()
     await pair.restart()
-    assert pair.ledgers[server_index].get_pinned_plan(22) == (2, 2)
     await pair.commit_kinds("step")
     assert audit_directories(pair.directories).findings == []
 
@@ -144,6 +143,21 @@ async def test_the_background_check_repairs_different_records_on_both_servers(pa
         with suppress(SessionError):  # The other server's check may end this session too.
             await pair.connect()
     assert {action for _, action in pair.recoveries} == {"repair_chain"}
+    assert audit_directories(pair.directories).findings == []
+
+
+@run_with_pair
+async def test_the_background_check_finds_an_old_validations_corrupt_payload(pair, monkeypatch):
+    (record,) = await pair.commit_kinds("validation")
+    await commit_and_prune(pair, 1)
+    get_payload_path(pair.directories[0], record.payload_digests["released"]).write_bytes(b"x")
+    await pair.restart()
+    assert pair.recoveries == []
+    monkeypatch.setattr(session, "CHECK_BATCH_INTERVAL_SECONDS", 0)
+    await pair.connect()
+    with pytest.raises(SessionError, match="payload of record 1 must be copied"):
+        await asyncio.wait_for(pair.sessions[0].wait_for_failure(), 30)
+    await pair.connect()
     assert audit_directories(pair.directories).findings == []
 
 

@@ -50,7 +50,7 @@ INSERT INTO retention VALUES (0);
 PRAGMA user_version = {FORMAT_VERSION};
 COMMIT;
 """
-# A database without this table is valid: its content is recomputed, or copied from the peer.
+# A database without this table is valid: its content is then recomputed from the records.
 _METADATA_SCHEMA = "CREATE TABLE IF NOT EXISTS metadata (name TEXT PRIMARY KEY, content BLOB)"
 # SQLITE_ERROR means that a table or column of the fixed statements below does not exist.
 _CORRUPTION_CODES = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB, sqlite3.SQLITE_ERROR)
@@ -182,7 +182,6 @@ class ChainDatabase:
                 confirmed_entries = islice(remaining_entries, confirmed_count)
                 replacement.write_records(0, confirmed_entries, True, prune_index)
                 replacement.write_records(confirmed_count, remaining_entries, False, prune_index)
-                replacement.write_pins(self.read_pins())
             if replacement.paths[1].exists():  # Closing failed to move the log into the file.
                 raise create_disk_full_error(directory)
             with self._read_lock:
@@ -209,15 +208,6 @@ class ChainDatabase:
     def write_prune_index(self, prune_index: int) -> None:
         with self._open_transaction("FULL"):
             self._update_prune_index(prune_index)
-
-    def read_pins(self) -> bytes:
-        with suppress(InvalidChainError), _translate_errors(self._path):
-            return queries.select_metadata(self._connection, "pins")
-        return b""
-
-    def write_pins(self, content: bytes) -> None:
-        with self._open_transaction("FULL"):
-            self._update_metadata("pins", content)
 
     def mark_confirmed(self, index: int, committed_at: float) -> None:
         """Show a record to readers, without fsync: synchronization restores a lost mark."""

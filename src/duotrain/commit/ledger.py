@@ -17,7 +17,6 @@ On SessionError or DiskFullError, close the connection and reconnect. Other erro
 """
 
 import asyncio
-import time
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
@@ -31,7 +30,6 @@ from duotrain.commit.disk import ServerDisk
 from duotrain.commit.errors import PrunedPayloadError, SessionError
 from duotrain.commit.host import Proposal
 from duotrain.commit.payload_store import RecoveryCallback
-from duotrain.commit.pins import MAX_PINNED_STEP_COUNT
 from duotrain.commit.record import (
     EMPTY_CHAIN_HASH,
     PayloadName,
@@ -79,7 +77,6 @@ class Ledger:
         self._executor = ThreadPoolExecutor(max_workers=1, thread_name_prefix="ledger")
         self._payload_executor = ThreadPoolExecutor(PAYLOAD_THREAD_COUNT, "ledger-payload")
         self._session: Session | None = None
-        self._pin_revision = 0
 
     def close(self) -> None:
         """End the session, finish the write in progress and unlock the state directory."""
@@ -109,43 +106,12 @@ class Ledger:
         """Start to store `payload` durably. The future's result is its digest.
 
         It is not copied, so it becomes read-only, and no other view may modify it. The payloads of
-        the next two steps may be staged before the current record has committed.
+        the next three records may be staged before the current record has committed.
         """
         words = np.ascontiguousarray(payload, dtype=np.int64)
         words.flags.writeable = False
         stage_payload = partial(self._store.payloads.stage_payload, words.reshape(-1))
         return self._loop.run_in_executor(self._payload_executor, stage_payload)
-
-    def create_pin_revision(self) -> int:
-        """Return a revision that exceeds every earlier one. Only the orchestrator calls this.
-
-        The clock orders it after a pin that exists only in a backup.
-        """
-        revisions = [self._pin_revision, *(pin.revision for pin in self._store.get_pins())]
-        self._pin_revision = max(max(revisions) + 1, int(time.time() * 1e6))
-        return self._pin_revision
-
-    async def pin_plan(
-        self, step: int, row_counts: Iterable[SupportsInt], revision: int = 0
-    ) -> None:
-        """Return once this server durably holds `row_counts` as the plan of `step`.
-
-        Pin steps in order, with the same `revision` on both servers. A higher `revision` replaces
-        the step's pin and, if the plan differs, drops the later pins: pass one only if the step's
-        sum cannot have been released. For a committed step this does nothing.
-        """
-        self._get_session().check_open()
-        head, plan = self._store.get_head(), tuple(map(int, row_counts))
-        last_step = MAX_PINNED_STEP_COUNT + (0 if head is None else head.header.step)
-        if not 1 <= step <= last_step:
-            raise ValueError(f"step is {step}, but only steps 1 to {last_step} can be pinned")
-        await self._loop.run_in_executor(self._executor, self._store.pin_plan, step, plan, revision)
-        if self.get_pinned_plan(step) not in (None, plan):
-            raise SessionError(f"Step {step} is pinned to another plan than revision {revision}.")
-
-    def get_pinned_plan(self, step: int) -> tuple[int, ...] | None:
-        """Return the durably pinned row counts of `step`, unless it has committed."""
-        return next((pin.row_counts for pin in self._store.get_pins() if pin.step == step), None)
 
     def create_record(
         self,

@@ -4,8 +4,6 @@ from typing import get_args
 
 import msgspec
 
-from duotrain.commit.pins import Pin
-
 
 class _Message(msgspec.Struct, frozen=True, tag=True):
     """The tag is the class name."""
@@ -26,7 +24,6 @@ class ChainSummary(_Message, frozen=True):
     pending_committed_at: float
     prune_index: int
     rewind_hash: bytes | None
-    pins: list[Pin]
 
 
 class ChainRecordsRequest(_Message, frozen=True):

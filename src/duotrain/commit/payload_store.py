@@ -16,9 +16,9 @@ from duotrain.commit.record import compute_payload_digest
 from duotrain.ring.types import Words
 
 # A staged payload that no record names is removed after this many newer records or such payloads.
-# Both leave room for the record that is committing, two steps after it and the records between.
+# Both leave room for the record that is committing, three steps after it and the records between.
 MAX_STAGED_AGE_RECORD_COUNT = 8
-MAX_STAGED_PAYLOAD_COUNT = 16
+MAX_STAGED_PAYLOAD_COUNT = 20
 CACHED_PAYLOAD_COUNT = 6
 """The payloads of the newest records stay in memory."""
 
@@ -85,6 +85,10 @@ class PayloadStore:
                     self._files.sync_payload(digest)
                     self._intact_digests.add(digest)
         return missing_digests
+
+    def is_stored(self, digest: bytes) -> bool:
+        """Return whether a file has this name, and no read has found it corrupt."""
+        return digest in self._stored_digests
 
     def are_intact(self, digests: Iterable[bytes]) -> bool:
         return self._intact_digests.issuperset(digests)

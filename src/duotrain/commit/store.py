@@ -8,7 +8,7 @@ A corrupt database sets `damage` and ends the session. The next synchronization 
 """
 
 import time
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from itertools import chain
 
@@ -16,8 +16,7 @@ from duotrain.commit.chain import Entry, StoredChain, create_entry, iterate_link
 from duotrain.commit.disk import ServerDisk
 from duotrain.commit.errors import DiskFullError, InvalidChainError, SessionError
 from duotrain.commit.payload_store import PayloadStore, RecoveryCallback
-from duotrain.commit.pins import Pin, decode_pins, encode_pins, find_open_pins, merge_pins
-from duotrain.commit.record import SERVER_NAMES, decode_record, find_release_seed
+from duotrain.commit.record import SERVER_NAMES, find_release_seed
 from duotrain.commit.retention import RetainedEntries
 from duotrain.commit.spool import RecordSpool
 from duotrain.errors import StorageError
@@ -50,10 +49,8 @@ class Store:
             self._pending = next((e for e in entries if e.header.index >= confirmed_count), None)
             confirmed_entries = (entry for entry in entries if entry is not self._pending)
             self.retained = RetainedEntries().add_entries(confirmed_entries, prune_index)
-            self.stored_pins = decode_pins(disk.database.read_pins())
             self.payloads = PayloadStore(disk.payloads, on_recovery)
             self._cleanup = cleanup.pop_all()
-        self._rewind_hash: bytes | None = None
         self.damage: str | None = None
         self._next_check_index = 0
         # Until the chains are equal, an unreferenced file may belong to a record of the peer.
@@ -98,13 +95,28 @@ class Store:
         return entries
 
     def check_next_entries(self) -> bool:
-        """Verify the next batch of stored records. Return whether that completed a pass."""
-        self._next_check_index += len(self.read_entries(self._next_check_index))
+        """Verify the next batch of records and validation payloads. Return True after the last."""
+        entries = self.read_entries(self._next_check_index)
         if self.damage is not None:
             raise self._create_damage_error()
+        for header in (entry.header for entry in entries if entry.header.kind == "validation"):
+            if self.payloads.read_payload(header.payload_digests["released"]) is None:
+                raise SessionError(f"The released payload of record {header.index} must be copied.")
+        self._next_check_index += len(entries)
         if self._next_check_index >= self.confirmed_count:
             self._next_check_index = 0
         return self._next_check_index == 0
+
+    def find_missing_digests(self, digests: Iterable[bytes]) -> list[bytes]:
+        """Return the `digests` to copy. The background check reads old validations' files."""
+        old_digests = {
+            entry.header.payload_digests["released"]
+            for index, entry in self.retained.validations.items()
+            if index < self.prune_index
+        }
+        return self.payloads.find_missing_digests(
+            d for d in digests if d not in old_digests or not self.payloads.is_stored(d)
+        )
 
     def create_spool(self, parent: Entry | None) -> RecordSpool:
         return RecordSpool(self._disk.state_directory, parent)
@@ -114,7 +126,6 @@ class Store:
         entries = chain(confirmed_entries, filter(None, [self._pending]))
         with self._guard_write():
             self._disk.database.replace_chain(entries, self.confirmed_count, self.prune_index)
-            self._disk.database.write_pins(encode_pins(self.stored_pins))
         self._on_recovery("repair_chain", str(self.damage))
         self.damage = None
 
@@ -133,23 +144,6 @@ class Store:
                 f"{header.index} of the chain for {self._disk.state_directory}; use the identity "
                 "that started this run, or empty state directories for a new run."
             )
-
-    def get_pins(self) -> list[Pin]:
-        """Return the pins of the steps after the head."""
-        return self._find_open_pins(self.stored_pins)
-
-    def pin_plan(self, step: int, row_counts: tuple[int, ...], revision: int) -> None:
-        """Durably add a pin, unless `step` has committed or has a pin of at least `revision`."""
-        pin = Pin(step, row_counts, revision, self._rewind_hash)
-        self._write_pins(merge_pins(self.get_pins(), self._find_open_pins([pin])))
-
-    def import_pins(self, peer_pins: Sequence[Pin], rewind_hash: bytes | None) -> None:
-        """Durably merge the peer's pins. With `rewind_hash`, drop those from before that rewind."""
-        sides = [
-            [pin for pin in pins if rewind_hash in (None, pin.rewind_hash)]
-            for pins in (self.get_pins(), self._find_open_pins(peer_pins))
-        ]
-        self._write_pins(merge_pins(sides[self._server_index], sides[1 - self._server_index]))
 
     def append_record(self, encoded: bytes, is_confirmed: bool) -> None:
         """Durably append one record whose payloads are staged."""
@@ -199,8 +193,7 @@ class Store:
         """Suspend the removal of payloads, and return the approved rewind hash, if any."""
         self._is_synchronized = False
         self._update_retention()
-        self._rewind_hash = self._disk.read_rewind_hash()
-        return self._rewind_hash
+        return self._disk.read_rewind_hash()
 
     def finish_synchronization(self) -> None:
         """Note that the peer holds every record of this store."""
@@ -234,22 +227,6 @@ class Store:
         except InvalidChainError as error:
             self.damage = str(error)
             raise self._create_damage_error() from error
-
-    def _find_open_pins(self, pins: Sequence[Pin]) -> list[Pin]:
-        head = self.get_head()
-        return find_open_pins(pins, 0 if head is None else head.header.step, self._find_plan)
-
-    def _find_plan(self, step: int) -> tuple[int, ...]:
-        """Return the row counts of a recently committed step."""
-        entries = map(self.get_entry, reversed(range(self.confirmed_count)))
-        entry = next(e for e in entries if e.header.kind == "step" and e.header.step == step)
-        return decode_record(entry.encoded).row_counts
-
-    def _write_pins(self, pins: list[Pin]) -> None:
-        if pins != self.stored_pins:
-            with self._guard_write():
-                self._disk.database.write_pins(encode_pins(pins))
-            self.stored_pins = pins
 
     def _update_retention(self) -> None:
         pending_digests = self._pending.header.payload_digests.values() if self._pending else ()

@@ -44,7 +44,7 @@ async def create_summary(host: Host, store: Store) -> ChainSummary:
     pending = store.get_pending()
     if pending is not None:
         digests = pending.header.payload_digests.values()
-        if await host.call_store(store.payloads.find_missing_digests, digests):
+        if await host.call_store(store.find_missing_digests, digests):
             pending = None
     return ChainSummary(
         confirmed_count=store.confirmed_count,
@@ -53,7 +53,6 @@ async def create_summary(host: Host, store: Store) -> ChainSummary:
         pending_committed_at=0.0 if pending is None else pending.committed_at,
         prune_index=store.prune_index,
         rewind_hash=rewind_hash,
-        pins=store.stored_pins,
     )
 
 
@@ -78,8 +77,6 @@ class Synchronization:
             await self._copy_chain(own, peer, spool)
 
         head_hash = get_head_hash(spool.head)
-        is_rewinding = own.rewind_hash == peer.rewind_hash == head_hash
-        await host.call_store(store.import_pins, peer.pins, head_hash if is_rewinding else None)
         host.send_message(ChainSynchronized(head_hash))
         while self._peer_head_hash is None:
             if await self._serve_peer() is not None:
@@ -158,9 +155,7 @@ class Synchronization:
         self, entries_by_digest: dict[bytes, Entry], confirmed_count: int
     ) -> None:
         host, store = self._host, self._store
-        missing_digests = await host.call_store(
-            store.payloads.find_missing_digests, entries_by_digest
-        )
+        missing_digests = await host.call_store(store.find_missing_digests, entries_by_digest)
         # A checkpoint is the largest payload. Requested last, it would leave connections idle.
         missing_digests.sort(key=lambda item: entries_by_digest[item].header.kind != "checkpoint")
         unrequested_digests = iter(missing_digests)
