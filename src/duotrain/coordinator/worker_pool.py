@@ -99,6 +99,7 @@ class WorkerPool:
                 self._set_ready(index, is_paired)
             case messages.RunEnded():
                 self._has_finished[index] = True
+                connection.send(messages.Finish())
                 self._changes.notify()
             case messages.Failure():
                 self.on_failure(message)

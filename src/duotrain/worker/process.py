@@ -55,6 +55,9 @@ class Worker:
         self._traffic = TrafficMeter()
         self._is_paired = False
         self._end_file = RunEndFile(options.state_directory, get_job_hash(options.job))
+        self._has_ended = asyncio.Event()
+        if self._end_file.run_end is not None:
+            self._has_ended.set()
         self._result: asyncio.Future[None] = asyncio.get_running_loop().create_future()
 
     async def run(self) -> None:
@@ -64,15 +67,18 @@ class Worker:
         bind_address = self._options.bind or server.workers[self._index]
         await self._endpoint.listen(bind_address, roles, self._accept_connection)
         loops = [self._follow_coordinator()] + ([] if server_index else [self._connect_to_twin()])
-        if self._end_file.run_end is not None:
-            loops.append(wait_until_idle(self._is_needed, self._options.linger_seconds))
         try:
-            await run_first(self._result, *loops)
+            await run_first(self._result, self._linger_after_end(), *loops)
         finally:
             self._fail_attempts("the worker is stopping")
 
-    def _is_needed(self) -> bool:
-        return self._coordinator.is_connected or self._end_file.run_end is None
+    async def _linger_after_end(self) -> None:
+        """The coordinator awaits an acknowledgement without limit, so a lost one is sent again."""
+        await self._has_ended.wait()
+        await wait_until_idle(
+            lambda: self._coordinator.is_connected or not self._has_ended.is_set(),
+            self._options.linger_seconds,
+        )
 
     async def _follow_coordinator(self) -> None:
         server = self._options.consortium.servers[self._context.server_index]
@@ -159,11 +165,14 @@ class Worker:
             case messages.Progress(committed_step):
                 self._monitor.record_commit(committed_step)
                 self._end_file.remove()  # The coordinator's run has not ended.
+                self._has_ended.clear()
             case messages.RunEnded() if not self._result.done():
                 self._monitor.record_commit(message.step)
                 if message.is_final:
                     self._end_file.store(message)
+                self._has_ended.set()
                 self._coordinator.send(message)
+            case messages.Finish(None) if not self._result.done():
                 self._result.set_result(None)
             case messages.Finish(reason) if not self._result.done():
                 self._result.set_exception(HaltError(reason))
