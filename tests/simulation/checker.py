@@ -1,106 +1,176 @@
-"""Observes every node and checks promises P1, P2, P4 and P5 against an independent model."""
+"""Checks promises P1 to P5 on what the nodes store, send, report and apply."""
 
+import json
 from collections import defaultdict
-from typing import NamedTuple
 
-from duotrain.commit.record import EMPTY_CHAIN_HASH, Record
+import msgspec
 
-BATCH_SIZE = 12
-MODULUS = 2**61 - 1
+from duotrain.commit.record import EMPTY_CHAIN_HASH, Record, compute_record_hash
+from duotrain.reference import run_reference
+from simulation.scenario import BATCH_SIZE, get_root_directory
+from simulation.stored_chain import is_payload_durable, read_chain
 
-
-def compute_gradient(silo_index: int, step: int, row_count: int, silo_weight: int) -> int:
-    return row_count * (silo_weight * (silo_index + 3) + step) % MODULUS
-
-
-def update_weight(weight: int, gradient: int) -> int:
-    """An update that does not commute, so any skipped, doubled or reordered step changes it."""
-    return (weight * 31 + gradient + 1) % MODULUS
-
-
-class Reported(NamedTuple):
-    """A record that a server treated as saved, with the central model's state after it."""
-
-    record_hash: bytes
-    step: int
-    weight: int
-
-
-def list_required_digests(chain) -> list[bytes]:
-    """Return the payloads without which training or a silo's replay could not continue."""
-    headers = [entry.header for entry in chain.entries]
-    states = [h.payload_digests["state"] for h in headers if "state" in h.payload_digests]
-    exports = [h for h in headers if h.kind == "export"]
-    kept = [h for h in headers if h.kind in ("setup", "validation") or h.index >= chain.prune_index]
-    return states[-1:] + [header.payload_digests["released"] for header in kept + exports[-1:]]
+MIN_TESTED_PAYLOAD_BYTES = 64
+MAX_SIGN_BYTE_FRACTION = 0.4
+"""Small integers consist mostly of the bytes 0 and 255, and uniform words have 1 in 128."""
 
 
 class Checker:
-    def __init__(self):
-        self.violations = []
-        self.reported: list[Reported] = []
-        self._durable_hashes = (set(), set())
-        self._used_seeds = set()
-        self._contributions = defaultdict(dict)
+    """A record is reported once a server's log shows it as confirmed, or a silo is sent it."""
 
-    def require(self, condition: bool, message: str):
+    def __init__(self, job, record_event):
+        self.violations = []
+        self.reported_records: list[Record] = []
+        self.reported_hashes: list[bytes] = []
+        self.required_approvers = []
+        """The nodes that must approve a rewind before another record may be committed."""
+        self.restored_hashes = None
+        """The records in both servers' restored backups. Completing one is not a new commit."""
+        self._job = job
+        self._record_event = record_event
+        self._durable_hashes = (set(), set())
+        self._highest_reported_step = 0
+        self._fingerprints = set()
+        self._sums_by_step = defaultdict(set)
+        self._reference_sums = {}
+        self._rewound_steps = range(0)
+
+    @property
+    def reported_step(self):
+        return self.reported_records[-1].step if self.reported_records else 0
+
+    def require(self, condition, message: str):
         if not condition:
             self.violations.append(message)
+            self._record_event("VIOLATION", message)
 
     def is_complete(self, image) -> bool:
         """Whether training could continue from this disk alone, without losing a record."""
-        chain = image.chains[0]
-        hashes = [entry.record_hash for entry in chain.entries[: len(self.reported)]]
-        return (
-            not image.is_chain_corrupt
-            and hashes == [reported.record_hash for reported in self.reported]
-            and all(map(image.has_durable_payload, list_required_digests(chain)))
+        chain = read_chain(image, is_durable=True)
+        return chain.hashes[: len(self.reported_hashes)] == self.reported_hashes and all(
+            is_payload_durable(image, digest) for digest in chain.list_required_digests()
         )
 
-    def observe_durable_chain(self, node):
-        entries = node.image.chains[0].entries
-        self._durable_hashes[node.server_index].update(entry.record_hash for entry in entries)
+    def rewind_to(self, restored_hashes):
+        """Both servers were restored from backups. Return the hashes of the lost records."""
+        self.restored_hashes = restored_hashes
+        lost_hashes = [item for item in self.reported_hashes if item not in restored_hashes]
+        kept_count = len(self.reported_hashes) - len(lost_hashes)
+        del self.reported_hashes[kept_count:], self.reported_records[kept_count:]
+        if self._job.training.straggler_policy == "defer":  # These may now get other plans.
+            self._rewound_steps = range(self.reported_step + 1, self._job.training.steps + 1)
+        return lost_hashes
 
-    def observe_record_write(self, image, chain, new_entries):
-        new_digests = {d for entry in new_entries for d in entry.header.payload_digests.values()}
-        for digest in new_digests.intersection(list_required_digests(chain)):
-            is_durable = digest in image.payloads and digest not in image.unsynced_digests
-            self.require(is_durable, "P1: a record is written before its payload is fsynced")
+    def observe_full_disk(self, process, call):
+        self._record_event(f"disk full in {call}", process.node.name)
 
-    def observe_contribution(self, attempt: bytes, silo_index: int, row_count: int):
-        self._contributions[attempt][silo_index] = row_count
+    def observe_write(self, process):
+        """A transaction is written, so it can survive a crash."""
+        if process.node.is_coordinator:
+            image = process.disk.image
+            chain, old_chain = (read_chain(image, is_durable) for is_durable in (False, True))
+            new_digests = {
+                digest
+                for record, record_hash in zip(chain.records, chain.hashes, strict=True)
+                if record_hash not in old_chain.hashes
+                for digest in record.payload_digests.values()
+            }
+            self.require(
+                all(
+                    is_payload_durable(image, digest)
+                    or image.read_durable_file(f"payloads/{digest.hex()}") == b"corrupt!"
+                    for digest in new_digests.intersection(chain.list_required_digests())
+                ),
+                "P1: a record is written before its payload is fsynced",
+            )
 
-    def observe_masking(self, server_index: int, seed_hash: bytes):
-        key = (server_index, seed_hash)
-        self.require(key not in self._used_seeds, "P4: a mask seed covers a second attempt")
-        self._used_seeds.add(key)
+    def observe_fsync(self, process):
+        if process.node.is_coordinator and process.is_alive:
+            chain = read_chain(process.disk.image, is_durable=True)
+            self._durable_hashes[process.node.server_index].update(chain.hashes)
+            self._observe_confirmed(chain)
 
-    def observe_confirmed(self, record: Record, record_hash: bytes):
-        """Check a record that a server's Ledger shows as held by both servers."""
-        index = record.index
-        is_durable = all(record_hash in hashes for hashes in self._durable_hashes)
-        self.require(is_durable, f"P1: record {index} is reported before both servers fsynced it")
-        if index < len(self.reported):
-            is_same = self.reported[index].record_hash == record_hash
-            self.require(is_same, f"P1: reported record {index} was replaced")
+    def observe_transaction(self, process):
+        if process.node.is_coordinator and process.is_alive:
+            self.observe_fsync(process)
+            self._observe_confirmed(read_chain(process.disk.image, is_durable=False))
+
+    def observe_message(self, sender, receiver, message, payload: bytes):
+        name = type(message).__name__
+        if receiver.node.server_index is None:
+            for value in msgspec.structs.astuple(message):
+                if isinstance(value, Record):
+                    self._observe_report(value, compute_record_hash(value))
+        elif (
+            self._job.mode == "secure"
+            and sender.node.party_name != receiver.node.party_name
+            and len(payload) >= MIN_TESTED_PAYLOAD_BYTES
+        ):
+            sign_byte_count = payload.count(0) + payload.count(255)
+            is_uniform = sign_byte_count <= MAX_SIGN_BYTE_FRACTION * len(payload)
+            self.require(is_uniform, f"P3: {receiver.node.name} is sent plaintext in {name}")
+
+    def observe_commit(self, process, step):
+        """A node's status shows `step` as committed."""
+        is_saved = step <= self._highest_reported_step or not process.is_alive
+        self.require(is_saved, f"P1: {process.node.name} reports the uncommitted step {step}")
+
+    def observe_seed(self, process, seed):
+        if process.is_alive:
+            fingerprint = seed.get_fingerprint()
+            is_fresh = fingerprint not in self._fingerprints
+            self.require(is_fresh, f"P4: {process.node.name} uses a seed for a second time")
+            self._fingerprints.add(fingerprint)
+
+    def observe_sum(self, process, released, step):
+        """A silo, or the reference if `process` is None, applies the summed gradient of `step`."""
+        if process is None:
+            self._reference_sums[step] = released.tobytes()
+        elif process.is_alive:
+            sums = self._sums_by_step[step]
+            sums.add(released.tobytes())
+            is_unique = len(sums) == 1 or step in self._rewound_steps
+            self.require(is_unique, f"P2: silos have unmasked two different sums of step {step}")
+
+    def check_results(self, silos, output_directory):
+        """Compare each applied sum and each silo's model with the reference on the logged plans."""
+        plans = [record.row_counts for record in self.reported_records if record.kind == "step"]
+        self.require(len(plans) == self._job.training.steps, f"the log has {len(plans)} steps")
+        if self.violations:
             return
-        parent_hash, step, weight = (self.reported or [(EMPTY_CHAIN_HASH, 0, 0)])[-1]
-        if record.kind == "step":
-            step += 1
-            contributions = self._contributions[record.attempt]
-            plan = {silo: count for silo, count in enumerate(record.row_counts) if count}
-            is_full = contributions == plan and sum(plan.values()) == BATCH_SIZE
-            self.require(is_full, f"P5: step {step} has rows {contributions}, planned {plan}")
-            gradients = [compute_gradient(silo, step, plan[silo], weight) for silo in plan]
-            weight = update_weight(weight, sum(gradients))
-        is_successor = (index, record.parent_hash) == (len(self.reported), parent_hash)
-        self.require(is_successor, f"P2: record {index} does not follow the reported head")
-        self.require(record.step == step, f"P2: record {index} has step {record.step}, not {step}")
-        self.reported.append(Reported(record_hash, step, weight))
+        data_directory = get_root_directory() / "data"
+        expected = run_reference(self._job, data_directory, output_directory, plans=plans)
+        for step, expected_sum in self._reference_sums.items():
+            is_equal = expected_sum in self._sums_by_step[step]
+            self.require(is_equal, f"P2: the sum of step {step} differs from the reference's")
+        for node in silos:
+            result = json.loads(node.get_image().read_file("result.json") or "{}")
+            is_equal = all(result.get(key) == expected[key] for key in ("steps", "model_digest"))
+            self.require(is_equal, f"P2: the model of {node.name} differs from the reference's")
 
-    def observe_weight(self, name: str, index: int, record_hash: bytes, weight: int):
-        """Check a node's model, unless a rewind has abandoned the record."""
-        for reported in self.reported[index : index + 1]:
-            if reported.record_hash == record_hash:
-                is_equal = weight == reported.weight
-                self.require(is_equal, f"P2: {name} has the wrong weight after record {index}")
+    def _observe_confirmed(self, chain):
+        for index in range(chain.confirmed_count):
+            self._observe_report(chain.records[index], chain.hashes[index])
+
+    def _observe_report(self, record: Record, record_hash: bytes):
+        index, hashes = record.index, self.reported_hashes
+        if index < len(hashes):
+            self.require(hashes[index] == record_hash, f"P1: reported record {index} was replaced")
+            return
+        self._record_event(f"{record.kind} committed", f"{index} {record_hash.hex()[:8]}")
+        is_durable = all(record_hash in durable for durable in self._durable_hashes)
+        self.require(is_durable, f"P1: record {index} is reported before both servers fsynced it")
+        is_allowed = not self.required_approvers or record_hash in self.restored_hashes
+        self.require(is_allowed, "P1: an unapproved rewind continues")
+        parent = len(hashes), hashes[-1] if hashes else EMPTY_CHAIN_HASH
+        is_successor = (index, record.parent_hash) == parent
+        self.require(is_successor, f"P2: record {index} does not follow the reported head")
+        step = self.reported_step + (record.kind == "step")
+        self.require(record.step == step, f"P2: record {index} has step {record.step}, not {step}")
+        is_full = record.kind != "step" or sum(record.row_counts) == BATCH_SIZE
+        self.require(is_full, f"P5: step {step} has the row counts {record.row_counts}")
+        if record.debts:
+            self._record_event("rows deferred", str(record.debts))
+        self.reported_records.append(record)
+        hashes.append(record_hash)
+        self._highest_reported_step = max(self._highest_reported_step, step)

@@ -1,198 +1,264 @@
 """Fault injection. Each schedule enables a random subset of the faults."""
 
-from dataclasses import replace
+from collections import Counter
+from collections.abc import Callable
+from dataclasses import dataclass
 
-from duotrain.commit.silo_head import find_current_slot
-from simulation.checker import list_required_digests
-from simulation.disks import CORRUPT_PAYLOAD, DiskImage
-from simulation.runtime import Trigger
-from simulation.world import WRONG_STORAGE_KEY, Node, World
+from duotrain.commit.silo_head import HEAD_FILE_NAME, find_current_slot
+from simulation.disk_image import DiskImage
+from simulation.stored_chain import (
+    DATABASE_PATH,
+    get_payload_path,
+    is_payload_durable,
+    read_chain,
+)
+from simulation.world import Node, World
+
+TRIGGER_PROBABILITY = 0.1
+
+
+@dataclass
+class Trigger:
+    """A fault that starts at a random one of the node's points whose name contains `pattern`."""
+
+    start_fault: Callable[[str], None]
+    pattern: str
+    probability: float
 
 
 class FaultInjector:
     def __init__(self, world: World):
-        self.world, self.random = world, world.random
+        self.world, self.random, self.checker = world, world.random, world.checker
+        self._triggers = {}
+        self._point_counts = Counter()
+        world.on_point = self._reach_point
         faults = [
-            *[self.interrupt_at_point] * 4,
+            *[self.interrupt_at_point] * 5,
             self.interrupt_commit,
             self.interrupt_now,
             self.partition_one_way,
             self.fill_disk,
+        ]
+        disk_faults = [
             self.damage_server_disk,
             self.corrupt_payload,
             self.damage_silo_disk,
+            self.damage_worker_disk,
             self.use_wrong_key,
+            # A stale copy of one server plus a restored peer would be a restore of both servers.
+            self.random.choice([self.start_duplicate, self.restore_both_servers]),
         ]
-        # A stale copy of one server plus a restored peer would be a restore of both servers.
-        faults.append(self.random.choice([self.use_duplicate, self.restore_both_servers]))
-        self.faults = [fault for fault in faults if self.random.random() < 0.7] or faults
+        self._faults = [fault for fault in faults if self.random.random() < 0.7] or faults
+        self._disk_faults = [fault for fault in disk_faults if self.random.random() < 0.7]
+
+    @property
+    def is_run_ending(self):
+        """Nodes may exit from now on, and nothing can repair a disk without them."""
+        return self.checker.reported_step == self.world.job.training.steps
 
     def inject_fault(self):
-        node = self.random.choice(self.world.get_nodes())
-        if node.server_index is None or self.world.checker.is_complete(node.image):
-            node.backups.append(self.create_backup(node))
-        for server in self.world.servers:
-            server.backups = [backup for backup in server.backups if not self.is_fork(backup)]
-        self.random.choice(self.faults)()
-
-    def is_fork(self, backup):
-        """Whether backup has confirmed a record that both servers lost before its report."""
-        chain = backup.chains[0]
-        pairs = zip(
-            chain.entries[: chain.confirmed_count], self.world.checker.reported, strict=False
-        )
-        return any(entry.record_hash != reported.record_hash for entry, reported in pairs)
-
-    def create_backup(self, node):
-        # If the orchestrator loses its copy of a record that the helper failed to fsync, a backup
-        # that revives the record is a fork. Forks halt the run by design, so they are left out.
-        image = replace(node.image, failed_chain=None) if node.server_index == 1 else node.image
-        return image.create_crash_image(self.random, is_power_loss=True)
+        world = self.world
+        for node in self.random.sample(world.coordinators + world.silos, k=2):
+            image = node.get_image().copy()
+            if not node.is_coordinator or self.checker.is_complete(image):
+                # If the orchestrator loses its copy of a record that the helper failed to fsync, a
+                # backup that revives the record is a fork. Forks halt the run by design.
+                if node.server_index == 1:
+                    image.discard_failed_transactions()
+                node.backups.append(image.create_crash_image(self.random, is_power_loss=True))
+        for node in world.coordinators:
+            node.backups = [backup for backup in node.backups if not self._is_fork(backup)]
+        self.random.choice(self._faults + ([] if self.is_run_ending else self._disk_faults))()
 
     def stop_faults(self):
-        world = self.world
-        world.network.blocked_until.clear()
-        for node in world.get_nodes():
-            node.full_until, node.process.trigger = 0.0, None
-            if node.server_index is not None and node not in world.active_servers:
-                node.is_retired = True
-                world.crash_node(node)
-
-    def choose_node(self):
-        return self.random.choice(self.world.servers * 2 + self.world.silos)
+        self._triggers.clear()
+        self.stop_duplicate()
 
     def interrupt(self, node, point):
-        action = self.random.choice(["kill", "power loss", "pause", "disconnect", "cancel"])
-        if action in ("kill", "power loss"):
-            self.world.crash_node(node, is_power_loss=action == "power loss")
-        elif action == "pause":
-            node.process.pause(self.random.uniform(0.01, 0.5))
-        elif action == "cancel" and node.server_index is not None:
-            node.process.schedule(0, node.program.cancel_attempt)
+        action = self.random.choice(["kill", "power loss", "pause", "disconnect"])
+        if not node.is_running:
+            return
+        self.world.record_event(f"{action} at {point}", node.name)
+        if action == "pause":
+            node.process.pause(self._draw_duration())
+        elif action == "disconnect":
+            connections = list(node.process.connections)
+            for connection in self.random.choice([connections, self._choose_some(connections)]):
+                connection.abort(is_silent=self.random.random() < 0.5)
         else:
-            action = "disconnect"
-            for connection in list(node.process.connections):
-                connection.close(is_silent=self.random.random() < 0.5)
-        self.world.count_event(f"{action} at {point}", node.name)
-
-    def create_trigger(self, node, max_point_count, point_suffix=""):
-        point_count = self.random.randint(1, max_point_count)
-        return Trigger(point_count, lambda point: self.interrupt(node, point), point_suffix)
+            self.world.crash_node(node, is_power_loss=action == "power loss")
 
     def interrupt_now(self):
-        self.interrupt(self.choose_node(), "a random time")
+        self.interrupt(self._choose_node(), "a random time")
 
     def interrupt_at_point(self):
-        node = self.choose_node()
-        node.process.trigger = self.create_trigger(node, 25)
+        self._set_interruption(self._choose_node(), "", TRIGGER_PROBABILITY)
 
     def interrupt_commit(self):
-        node = self.random.choice(self.world.servers)
-        node.process.trigger = self.create_trigger(node, 3, "write_records")
+        self._set_interruption(self.random.choice(self.world.coordinators), " transaction ", 0.4)
 
     def partition_one_way(self):
-        link = (self.choose_node().name, self.choose_node().name)
-        duration_seconds = self.random.uniform(0.05, 0.8)
-        self.world.network.blocked_until[link] = self.world.loop.time() + duration_seconds
-        self.world.count_event("partition", str(link))
+        world, node = self.world, self._choose_node()
+        others = [other for other in world.get_nodes() if other is not node]
+        heal_time = world.scheduler.now + self._draw_duration()
+        is_outbound = self.random.random() < 0.5
+        for other in self.random.choice([others, self._choose_some(others)]):
+            link = (node, other) if is_outbound else (other, node)
+            world.network.blocked_until[link] = heal_time
+            world.record_event("partition", f"{link[0].name} -> {link[1].name} to {heal_time:.3f}")
 
     def fill_disk(self):
-        node = self.choose_node()
+        node = self.random.choice(self.world.coordinators * 2 + self.world.silos)
 
         def start_fault(point):
-            node.full_until = self.world.loop.time() + self.random.uniform(0.001, 0.3)
+            node.full_until = self.world.scheduler.now + self.random.uniform(0.001, 0.3)
 
-        node.process.trigger = Trigger(self.random.randint(1, 25), start_fault)
-
-    def choose_redundant_server(self):
-        """Return a server whose disk may be lost because every copy of its peer is complete."""
-        node = self.random.choice(self.world.servers)
-        peers = [other for other in self.world.servers if other.server_index != node.server_index]
-        is_redundant = len(peers) == 1 and self.world.checker.is_complete(peers[0].image)
-        return node if is_redundant and not self.world.required_approvers else None
+        self._triggers[node] = Trigger(start_fault, "before ", 0.3)
 
     def damage_server_disk(self):
-        if (node := self.choose_redundant_server()) is not None:
+        if (node := self._choose_redundant_server()) is not None:
             self.world.crash_node(node)
             damage = self.random.choice(["old", "empty", "corrupt"])
             if damage == "corrupt":
-                node.image.is_chain_corrupt = True
+                node.image.write_file(DATABASE_PATH, self.random.randbytes(4096))
             else:
-                node.image = (
-                    self.random.choice(node.backups).copy() if damage == "old" else DiskImage()
-                )
-            self.world.count_event(f"{damage} server disk", node.name)
+                node.image = self.random.choice(node.backups if damage == "old" else [DiskImage()])
+                node.image = node.image.copy()
+            self.world.record_event(f"{damage} server disk", node.name)
             if self.random.random() < 0.5:
-                self.world.start_node(node, trigger=self.create_trigger(node, 12))
+                self._set_interruption(node, "", TRIGGER_PROBABILITY)
 
     def corrupt_payload(self):
-        if (node := self.choose_redundant_server()) is None:
+        if (node := self._choose_redundant_server()) is None or not node.is_running:
             return
-        digests = list_required_digests(node.image.chains[-1])
+        digests = read_chain(node.get_image(), is_durable=False).list_required_digests()
         # The peer cannot supply the payloads of a record that it has not received yet.
-        peer_image = self.world.get_active_server(1 - node.server_index).image
-        if digests := list(filter(peer_image.has_durable_payload, digests)):
-            node.image.payloads[self.random.choice(digests)] = CORRUPT_PAYLOAD
-            self.world.count_event("corrupt payload", node.name)
+        peer_image = self.world.coordinators[1 - node.server_index].get_image()
+        if digests := [digest for digest in digests if is_payload_durable(peer_image, digest)]:
+            node.process.disk.corrupt_file(get_payload_path(self.random.choice(digests)))
+            self.world.record_event("corrupt payload", node.name)
+            if self.random.random() < 0.5:
+                self.world.crash_node(node)
 
     def damage_silo_disk(self):
         # Without the head of any silo that saw the lost records, nothing can demand a rewind.
-        node, approvers = self.random.choice(self.world.silos), self.world.required_approvers
-        if not approvers or any(silo in approvers for silo in self.world.silos if silo is not node):
-            if node in approvers:
-                approvers.remove(node)
+        if not self.checker.required_approvers:
+            node = self.random.choice(self.world.silos)
             self.world.crash_node(node)
-            corrupt = DiskImage(slots=[self.random.randbytes(120), b""])
+            corrupt = DiskImage()
+            for path in node.image.files:
+                corrupt.write_file(path, self.random.randbytes(120))
             node.image = self.random.choice([*node.backups, corrupt]).copy()
-            self.world.count_event("damaged silo disk", node.name)
+            self.world.record_event("damaged silo disk", node.name)
+
+    def damage_worker_disk(self):
+        node = self.random.choice(self.world.workers)
+        self.world.crash_node(node, is_power_loss=True)
+        node.image = DiskImage()
+        self.world.record_event("empty worker disk", node.name)
 
     def use_wrong_key(self):
-        node = self.choose_redundant_server()
-        if node is not None and self.world.checker.reported:
+        node = self._choose_redundant_server()
+        if node is not None and self.checker.reported_records:
             self.world.crash_node(node)
             if self.random.random() < 0.5:
                 node.image = DiskImage()
-            self.world.start_node(node, storage_key=WRONG_STORAGE_KEY)
+            self.world.start_node(node, has_wrong_key=True)
 
-    def use_duplicate(self):
-        """Start a second copy of a server, or switch the server's address between its copies."""
+    def start_duplicate(self):
+        """Start a second copy of a coordinator, and make some nodes reconnect to either copy."""
         world = self.world
-        if len(world.servers) == 2:
-            if (original := self.choose_redundant_server()) is None:
+        if len(world.coordinators) == 2:
+            if (original := self._choose_redundant_server()) is None:
                 return
-            if original.server_index == 1:
-                original.image.failed_chain = None  # For the same reason as in create_backup.
-            image = self.random.choice([*original.backups, original.image]).copy()
-            world.servers.append(Node(f"{original.name}-copy", original.server_index, image))
-            world.start_node(world.servers[2])
-        server_index = world.servers[2].server_index
-        copies = [world.servers[server_index], world.servers[2]]
-        copies.remove(world.active_servers[server_index])
-        world.active_servers[server_index] = copies[0]
-        world.count_event(f"duplicate of server {server_index}", copies[0].name)
-        peer = self.random.choice([world.servers[1 - server_index], *world.silos])
-        for connection in list(peer.process.connections):
-            connection.close(is_silent=True)
+            image = self.random.choice([*original.backups, original.get_image()]).copy()
+            if original.server_index == 1:  # For the same reason as in inject_fault.
+                image.discard_failed_transactions()
+                original.image.discard_failed_transactions()
+                original.process.disk.image.discard_failed_transactions()
+            name, server_index = original.name, original.server_index
+            world.coordinators.append(Node(f"{name}-copy", name, server_index, image=image))
+            world.start_node(world.coordinators[2])
+        world.record_event(f"duplicate {world.coordinators[2].party_name}")
+        for connection in list(self._choose_node().process.connections):
+            connection.abort(is_silent=True)
+
+    def stop_duplicate(self):
+        coordinators = self.world.coordinators
+        if len(coordinators) == 3:
+            node = coordinators.pop()
+            if self.random.random() < 0.5:
+                node, coordinators[node.server_index] = coordinators[node.server_index], node
+            self.world.record_event("duplicate stopped", node.name)
+            node.has_finished = True
+            self.world.crash_node(node)
 
     def restore_both_servers(self):
-        world, reported = self.world, self.world.checker.reported
-        if world.has_restored_both:
+        world, checker = self.world, self.checker
+        if checker.restored_hashes is not None:
             return
-        world.has_restored_both = True
-        for node in world.servers:
+        restored_hashes = set()
+        for node in world.coordinators:
             world.crash_node(node)
-            node.image = self.random.choice(node.backups).copy()
-            node.backups = [DiskImage()]
-        held_hashes = {
-            e.record_hash for node in world.servers for e in node.image.chains[0].entries
-        }
-        world.restored_hashes = held_hashes
-        lost_hashes = [item.record_hash for item in reported if item.record_hash not in held_hashes]
-        del reported[len(reported) - len(lost_hashes) :]
-        for node in world.silos:
-            slot = find_current_slot(node.image.read_slots(is_durable=True))
-            if slot is not None and slot.head.record_hash in lost_hashes:
-                world.required_approvers.append(node)
-        if world.required_approvers:
-            world.required_approvers += world.servers
-        world.count_event("both servers restored", f"{len(lost_hashes)} records lost")
+            node.image, node.backups = self.random.choice(node.backups).copy(), [DiskImage()]
+            restored_hashes.update(read_chain(node.image, is_durable=True).hashes)
+        lost_hashes = checker.rewind_to(restored_hashes)
+
+        def has_seen_lost_record(node):
+            slot = find_current_slot(node.get_image().read_durable_file(HEAD_FILE_NAME))
+            return slot is not None and slot.head.record_hash in lost_hashes
+
+        # The servers continue once they have heard from one replica of each silo.
+        unaware_names = {n.party_name for n in world.silos if not has_seen_lost_record(n)}
+        witnesses = [node for node in world.silos if node.party_name not in unaware_names]
+        if witnesses:
+            names = [node.party_name for node in witnesses]
+            checker.required_approvers += world.coordinators
+            checker.required_approvers += [n for n in witnesses if names.count(n.party_name) == 1]
+        world.record_event("both servers restored", f"{len(lost_hashes)} records lost")
+
+    def _reach_point(self, process, name):
+        """A point is chosen less often the more often it occurs, so rare ones get their faults."""
+        node = process.node
+        self._point_counts[node, name] += 1
+        if len(self.world.coordinators) == 3 and self.is_run_ending:
+            self.stop_duplicate()
+        trigger = self._triggers.get(node)
+        if trigger is not None and trigger.pattern in name and process.is_alive:
+            count_per_record = self._point_counts[node, name] / (
+                len(self.checker.reported_records) + 1
+            )
+            if self.random.random() * max(1, count_per_record) < trigger.probability:
+                del self._triggers[node]
+                trigger.start_fault(name)
+
+    def _set_interruption(self, node, pattern, probability):
+        self._triggers[node] = Trigger(
+            lambda name: self.interrupt(node, name), pattern, probability
+        )
+
+    def _is_fork(self, backup):
+        """Whether backup has confirmed a record that both servers lost before its report."""
+        chain = read_chain(backup, is_durable=True)
+        pairs = zip(
+            chain.hashes[: chain.confirmed_count], self.checker.reported_hashes, strict=False
+        )
+        return any(stored != reported for stored, reported in pairs)
+
+    def _choose_node(self):
+        world = self.world
+        groups = [world.coordinators, world.workers, world.silos]
+        return self.random.choice(self.random.choices(groups, [2, 1, 1])[0])
+
+    def _choose_some(self, items):
+        return self.random.sample(items, k=min(len(items), self.random.randint(1, 2)))
+
+    def _draw_duration(self):
+        return self.random.uniform(0.01, self.random.choice([0.2, 0.5, 2.5]))
+
+    def _choose_redundant_server(self):
+        """Return a server whose disk may be lost because its only peer is complete."""
+        node = self.random.choice(self.world.coordinators)
+        peers = [n for n in self.world.coordinators if n.server_index != node.server_index]
+        is_redundant = len(peers) == 1 and self.checker.is_complete(peers[0].get_image())
+        return node if is_redundant and not self.checker.required_approvers else None

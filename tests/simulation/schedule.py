@@ -1,22 +1,24 @@
-"""One fault schedule: a phase with faults, then a phase in which training must progress."""
+"""One fault schedule: a phase with faults, then a phase in which the run must end by itself."""
 
-import asyncio
+import contextlib
+import gc
+import io
+import tempfile
 from collections import Counter
+from pathlib import Path
 from typing import NamedTuple
-from unittest import mock
 
-from duotrain.commit import synchronization
-from duotrain.commit.payload_store import MAX_STAGED_PAYLOAD_COUNT
-from simulation.checker import list_required_digests
+from duotrain.runtime.options import DEFAULT_LINGER_SECONDS
 from simulation.faults import FaultInjector
-from simulation.runtime import SimulatedLoop
+from simulation.scenario import get_root_directory
+from simulation.seams import install_seams
+from simulation.stored_chain import read_chain
 from simulation.world import World
 
-FAULT_COUNT = 30
-LIVENESS_STEP_COUNT = 5
-LIVENESS_TIMEOUT_SECONDS = 20
-# A synchronization shows its records before it removes files.
-SETTLING_SECONDS = 1
+MAX_FAULT_COUNT = 16
+PROGRESS_TIMEOUT_SECONDS = 1.5
+LIVENESS_TIMEOUT_SECONDS = 90
+MAX_UNREFERENCED_PAYLOAD_COUNT = 10
 
 
 class Outcome(NamedTuple):
@@ -25,59 +27,89 @@ class Outcome(NamedTuple):
     trace: list[str]
 
 
-def run_schedule(seed: int) -> Outcome:
-    """Run the schedule that `seed` determines."""
-    # Small batches make a copy of a short chain take several requests.
-    with (
-        mock.patch.multiple(synchronization, RECORD_BATCH_SIZE_BYTES=1000, PAYLOAD_WINDOW_COUNT=3),
-        asyncio.Runner(loop_factory=SimulatedLoop) as runner,
-    ):
-        return runner.run(_run_phases(seed))
+def run_schedule(seed: int, is_verbose: bool = False) -> Outcome:
+    """Run the schedule that `seed` determines. With `is_verbose`, trace each message and point."""
+    # The time of a garbage collection depends on earlier schedules, and it runs finalizers.
+    gc.disable()
+    try:
+        with (
+            tempfile.TemporaryDirectory(dir=get_root_directory()) as directory,
+            contextlib.redirect_stderr(io.StringIO()),
+        ):
+            return _run_world(World(seed, Path(directory), is_verbose))
+    finally:
+        gc.collect(0)
+        gc.enable()
 
 
-async def _run_phases(seed: int) -> Outcome:
-    world = World(seed)
-    checker, injector = world.checker, FaultInjector(world)
-    world.loop.set_exception_handler(lambda _, context: checker.violations.append(repr(context)))
-    for node in world.random.sample(world.get_nodes(), k=len(world.get_nodes())):
-        world.start_node(node)
-    mean_gap_seconds = world.random.choice([0.03, 0.1, 0.2])
-    for _ in range(FAULT_COUNT):
-        await asyncio.sleep(world.random.expovariate(1 / mean_gap_seconds))
-        if not checker.violations:
-            injector.inject_fault()
+def _run_world(world: World) -> Outcome:
+    with install_seams(world), contextlib.closing(world):
+        for node in world.random.sample(world.get_nodes(), k=len(world.get_nodes())):
+            world.start_node(node)
+        _inject_faults(world)
+        _wait_for_end(world)
+        if not world.checker.violations:
+            world.checker.check_results(world.silos, world.directory / "reference")
+            _check_server_disks(world)
+        return Outcome(world.checker.violations.copy(), world.counters.copy(), world.trace.copy())
 
+
+def _inject_faults(world: World):
+    """Each fault follows a random step, so that faults reach every part of the run."""
+    random, checker, injector = world.random, world.checker, FaultInjector(world)
+    last_step = world.job.training.steps
+    steps = [random.randint(0, last_step) for _ in range(random.randint(1, MAX_FAULT_COUNT))]
+    for step in sorted(steps):
+        world.scheduler.run_until(
+            lambda step=step: checker.violations or checker.reported_step >= step,
+            PROGRESS_TIMEOUT_SECONDS,
+        )
+        mean_gap_seconds = random.choice([3, 10, 30]) * world.network.latency_seconds
+        if world.scheduler.run_until(
+            lambda: checker.violations, random.expovariate(1 / mean_gap_seconds)
+        ):
+            return
+        injector.inject_fault()
+    world.scheduler.run_until(lambda: checker.violations, PROGRESS_TIMEOUT_SECONDS)
     injector.stop_faults()
-    world.stop_step = (checker.reported[-1].step if checker.reported else 0) + LIVENESS_STEP_COUNT
-    deadline = world.loop.time() + LIVENESS_TIMEOUT_SECONDS
-    while not checker.violations and not _has_converged(world):
-        checker.require(world.loop.time() < deadline, "no progress after the faults stopped")
-        await asyncio.sleep(0.05)
-    if not checker.violations:
-        await asyncio.sleep(SETTLING_SECONDS)
-        _check_disk_use(world)
-    outcome = Outcome(checker.violations.copy(), world.counters.copy(), world.trace.copy())
-    for node in world.get_nodes():
-        node.is_retired = True
-        node.process.terminate(closes_connections=False)
-    return outcome
 
 
-def _has_converged(world: World) -> bool:
-    """Whether every node has reached the stop step, and holds every reported record."""
-    reported = world.checker.reported
-    if not reported or reported[-1].step < world.stop_step:
-        return False
-    head_hash, _, weight = reported[-1]
-    return all(node.process.is_alive for node in world.get_nodes()) and (
-        all(node.program.ledger.head_hash == head_hash for node in world.active_servers)
-        and all((n.program.head_hash, n.program.weight) == (head_hash, weight) for n in world.silos)
+def _wait_for_end(world: World):
+    checker, nodes = world.checker, world.get_nodes()
+
+    def has_ended():
+        return checker.violations or all(node.has_finished for node in nodes)
+
+    def has_only_late_replicas():
+        return world.coordinators[0].has_finished and all(
+            node.has_finished or world.is_late_replica(node) for node in nodes
+        )
+
+    run_until = world.scheduler.run_until
+    has_stopped = run_until(
+        lambda: checker.violations or has_only_late_replicas(), LIVENESS_TIMEOUT_SECONDS
     )
+    if has_stopped and not run_until(has_ended, 2 * DEFAULT_LINGER_SECONDS):
+        # The one case that needs an operator, as "The end of a run" in docs/recovery.md says.
+        world.record_event("coordinators restarted for a late replica")
+        for node in world.coordinators:
+            node.has_finished = False
+            world.start_node(node)
+        run_until(has_ended, LIVENESS_TIMEOUT_SECONDS)
+    if not has_ended():
+        statuses = {n.name: n.monitor.get_status() for n in nodes if not n.has_finished}
+        states = "; ".join(
+            f"{name} is {status.state} {list(status.waiting_since)}"
+            for name, status in statuses.items()
+        )
+        checker.require(False, f"the run does not end after step {checker.reported_step}: {states}")
 
 
-def _check_disk_use(world: World) -> None:
-    for node in world.active_servers:
-        # Files are removed at the next staging, so the previous state may remain.
-        limit = len(list_required_digests(node.image.chains[-1])) + MAX_STAGED_PAYLOAD_COUNT + 1
-        file_count = len(node.image.payloads)
+def _check_server_disks(world: World):
+    for node in world.coordinators:
+        chain = read_chain(node.image, is_durable=True)
+        is_equal = chain.hashes == world.checker.reported_hashes
+        world.checker.require(is_equal, f"P1: {node.name} has exited without the whole chain")
+        file_count = sum(path.startswith("payloads/") for path in node.image.files)
+        limit = len(chain.list_required_digests()) + MAX_UNREFERENCED_PAYLOAD_COUNT
         world.checker.require(file_count <= limit, f"{node.name} has {file_count} payload files")

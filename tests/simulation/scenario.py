@@ -1,0 +1,127 @@
+"""The job and the deployment of one schedule, and the central reference's result for them."""
+
+import atexit
+import base64
+import functools
+import os
+import shutil
+import tempfile
+from dataclasses import dataclass
+from pathlib import Path
+from random import Random
+
+import tomli_w
+
+from cluster_harness import create_table, write_silos
+from duotrain.config.consortium import Address, Consortium, Server, Silo
+from duotrain.config.job import Job
+from duotrain.config.job_file import parse_job
+
+TABLE_SIZES = (60, 30, 15)
+SILO_NAMES = tuple(f"bank-{index:03}" for index in range(len(TABLE_SIZES)))
+SERVER_NAMES = ("orchestrator", "helper")
+BATCH_SIZE = 8
+
+_RELU = {"type": "relu"}
+_OPTIMIZERS = {"sgd": {"lr": 0.05, "momentum": 0.9}, "adam": {"lr": 0.01}}
+
+
+def _create_linear(width):
+    return {"type": "linear", "out_features": width}
+
+
+# The silo layers and the server layers.
+_MODELS = {
+    "linear": ([_create_linear(3), _RELU], [_create_linear(1)]),
+    "fused": ([_create_linear(3), _RELU], [_create_linear(2), _RELU, _create_linear(1)]),
+    "server-only": ([], [_create_linear(1)]),
+    "silo-only": ([_create_linear(1)], []),
+}
+
+
+@dataclass(frozen=True)
+class Scenario:
+    mode: str
+    model: str
+    optimizer: str
+    straggler_policy: str
+    step_count: int
+    checkpoint_interval: int
+    validation_interval: int | None
+    export_interval: int | None
+    has_clipping: bool
+    worker_count: int
+    replica_counts: tuple[int, ...]
+    has_small_limits: bool
+    """Whether the tiny model is divided into several routes, tasks and messages, as a large one."""
+
+    @classmethod
+    def draw(cls, random: Random):
+        """Options that cost more processor time have lower weights."""
+
+        def choose(weights):
+            return random.choices(list(weights), list(weights.values()))[0]
+
+        return cls(
+            mode=choose({"secure": 4, "plaintext": 1}),
+            model=choose({"linear": 5, "fused": 3, "server-only": 1, "silo-only": 1}),
+            optimizer=choose({"sgd": 9, "adam": 1}),
+            straggler_policy=choose({"wait": 1, "defer": 1}),
+            step_count=random.randint(4, 7),
+            checkpoint_interval=random.randint(2, 3),
+            validation_interval=choose({None: 3, 3: 1}),
+            export_interval=choose({None: 3, 2: 1}),
+            has_clipping=choose({False: 9, True: 1}),
+            worker_count=choose({1: 3, 2: 2, 3: 1}),
+            replica_counts=tuple(choose({1: 4, 2: 1}) for _ in SILO_NAMES),
+            has_small_limits=choose({False: 3, True: 1}),
+        )
+
+    def create_job(self) -> Job:
+        silo_layers, server_layers = _MODELS[self.model]
+        training = {
+            "batch_size": BATCH_SIZE,
+            "steps": self.step_count,
+            "optimizer": {"type": self.optimizer, **_OPTIMIZERS[self.optimizer]},
+            "straggler_policy": self.straggler_policy,
+            "min_contributing_silos": 2,
+            "checkpoint_interval": self.checkpoint_interval,
+            "export_interval": self.export_interval,
+            "max_grad_norm": 0.5 if self.has_clipping else None,
+        }
+        job = {
+            "mode": self.mode,
+            "data": {"label": "is_fraud", "numeric": ["f0", "f1"]},
+            "model": {"silo": silo_layers, "server": server_layers},
+            "training": {key: value for key, value in training.items() if value is not None},
+        }
+        if self.validation_interval:
+            job["data"]["validation_fraction"] = 0.1
+            job["validation"] = {"interval": self.validation_interval}
+        return parse_job(tomli_w.dumps(job), "job")
+
+    def create_consortium(self) -> Consortium:
+        """The addresses are only keys of the simulated network, and no certificate is parsed."""
+
+        def create_certificates(name):
+            body = base64.b64encode(name.encode()).decode()
+            return (f"-----BEGIN CERTIFICATE-----{body}-----END CERTIFICATE-----",)
+
+        def create_server(name):
+            address, *workers = (
+                Address(f"{name}.invalid", port) for port in range(1, self.worker_count + 2)
+            )
+            return Server(name, address, tuple(workers), create_certificates(name))
+
+        silos = tuple(Silo(name, create_certificates(name)) for name in SILO_NAMES)
+        return Consortium(*map(create_server, SERVER_NAMES), silos)
+
+
+@functools.cache
+def get_root_directory() -> Path:
+    """Return a directory, in memory if possible, whose subdirectory `data` has the tables."""
+    parent = "/dev/shm" if os.access("/dev/shm", os.W_OK) else None
+    directory = Path(tempfile.mkdtemp(prefix="duotrain-simulation-", dir=parent)).resolve()
+    atexit.register(shutil.rmtree, directory, ignore_errors=True)
+    write_silos(directory / "data", create_table(sum(TABLE_SIZES)), TABLE_SIZES)
+    return directory

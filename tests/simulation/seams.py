@@ -1,0 +1,119 @@
+"""Everything that the simulation substitutes, except the endpoint and the monitor."""
+
+import contextlib
+import itertools
+import os
+import random
+import secrets
+import sys
+import threading
+import time
+from unittest import mock
+
+from duotrain import internal_errors
+from duotrain.commit.fingerprints import FingerprintLog
+from duotrain.coordinator.record_stream import SiloLink
+from duotrain.training import silo_data
+from duotrain.training.silo_state import SiloState
+from simulation.disk import list_disk_substitutes
+from simulation.process import get_current_process, leave_process
+from simulation.scenario import get_root_directory
+
+SCALED_CONSTANTS = {
+    "duotrain.commit.synchronization.RECORD_BATCH_SIZE_BYTES": 1000,
+    "duotrain.commit.synchronization.PAYLOAD_WINDOW_COUNT": 3,
+    "duotrain.silo.snapshots.MIN_STATE_BYTES": 0,
+    "duotrain.silo.snapshots.MIN_INTERVAL_SECONDS": 0.1,
+}
+"""Thresholds that a tiny model and a short chain would never reach."""
+
+SMALL_LIMITS = {
+    "duotrain.training.topology.ROUTE_ROW_COUNT": 2,
+    "duotrain.training.programs.MIN_TASK_COLUMN_COUNT": 2,
+    "duotrain.training.programs.MIN_ADAM_TASK_COLUMN_COUNT": 4,
+    "duotrain.silo.executor.attempt.MATERIAL_MESSAGE_BYTES": 256,
+}
+"""Like SCALED_CONSTANTS, but costly, so they apply only if `Scenario.has_small_limits`."""
+
+_tables = {}
+
+
+def _substitute_in_process(owner, name, substitute):
+    """Only a node's code calls `substitute(process, ...)`. Other callers get the original."""
+    original = getattr(owner, name)
+
+    def call_function(*arguments, **keywords):
+        if process := get_current_process():
+            return substitute(process, *arguments, **keywords)
+        return original(*arguments, **keywords)
+
+    return owner, name, call_function
+
+
+def _observe_method(owner, name, observe):
+    original = getattr(owner, name)
+
+    def call_method(self, *arguments):
+        observe(get_current_process(), *arguments)
+        return original(self, *arguments)
+
+    return owner, name, call_method
+
+
+def _share_tables(name):
+    """Read each data file once per job, without a child process."""
+    original = getattr(silo_data, name)
+
+    def load_table(job, path, *arguments, isolate):
+        statistics = arguments[:-1]
+        key = name, path, *((item.mean.tobytes(), item.std.tobytes()) for item in statistics)
+        if key not in _tables:
+            cache_directory = get_root_directory() / f"cache-{os.getpid()}"
+            with leave_process():
+                _tables[key] = original(job, path, *statistics, cache_directory, isolate=False)
+        return _tables[key]
+
+    return silo_data, name, load_table
+
+
+def _report_error(error):
+    if process := get_current_process():
+        process.report_error(error)
+    return ""
+
+
+@contextlib.contextmanager
+def install_seams(world):
+    numbers = itertools.count()
+    substitutes = [
+        *list_disk_substitutes(),
+        *(
+            _substitute_in_process(time, name, lambda process: process.time() + 1e9)
+            for name in ("time", "monotonic", "perf_counter")
+        ),
+        *(
+            _substitute_in_process(*target, lambda process, size: process.random.randbytes(size))
+            for target in ((secrets, "token_bytes"), (os, "urandom"))
+        ),
+        _substitute_in_process(random, "random", lambda process: process.random.random()),
+        _substitute_in_process(
+            threading.Thread, "start", lambda process, self: process.run_in_executor(None, self.run)
+        ),
+        _share_tables("scan_table"),
+        _share_tables("open_table"),
+        _observe_method(FingerprintLog, "append_seed", world.checker.observe_seed),
+        _observe_method(SiloState, "apply_step", world.checker.observe_sum),
+        (internal_errors, "describe_internal_error", _report_error),
+        # The order of a set of links must not depend on memory addresses.
+        (SiloLink, "__hash__", lambda self: vars(self).setdefault("number", next(numbers))),
+        # The nodes replace these hooks, and the end of the context restores them.
+        (threading, "excepthook", threading.excepthook),
+        (sys, "unraisablehook", sys.unraisablehook),
+    ]
+    constants = SCALED_CONSTANTS | (SMALL_LIMITS if world.scenario.has_small_limits else {})
+    with contextlib.ExitStack() as stack:
+        for target, value in constants.items():
+            stack.enter_context(mock.patch(target, value))
+        for owner, name, substitute in substitutes:
+            stack.enter_context(mock.patch.object(owner, name, substitute))
+        yield

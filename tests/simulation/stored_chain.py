@@ -1,0 +1,68 @@
+"""Reads a server's chain from a disk image, without the production storage code."""
+
+import functools
+import sqlite3
+from contextlib import closing
+from typing import NamedTuple
+
+from blake3 import blake3
+
+from duotrain.commit.record import Record, decode_record, hash_encoded_record
+from simulation.disk_image import DiskImage
+
+DATABASE_PATH = "chain.sqlite"
+
+
+class Chain(NamedTuple):
+    records: list[Record]
+    hashes: list[bytes]
+    confirmed_count: int
+    prune_index: int
+
+    def list_required_digests(self) -> list[bytes]:
+        """Return the payloads without which training or a silo's replay could not continue."""
+        records = self.records
+        states = [record for record in records if "state" in record.payload_digests]
+        exports = [record for record in records if record.kind == "export"]
+        kept = [
+            record
+            for record in records
+            if record.kind in ("setup", "validation") or record.index >= self.prune_index
+        ]
+        digests = [record.payload_digests["released"] for record in kept + exports[-1:]]
+        for record in states[-1:]:
+            digests += [item for name, item in record.payload_digests.items() if name != "released"]
+        return digests
+
+
+def read_chain(image: DiskImage, is_durable: bool) -> Chain:
+    """A missing or corrupt database has no records."""
+    read_file = image.read_durable_file if is_durable else image.read_file
+    return _parse_database(read_file(DATABASE_PATH))
+
+
+def get_payload_path(digest: bytes) -> str:
+    return f"payloads/{digest.hex()}"
+
+
+def is_payload_durable(image: DiskImage, digest: bytes) -> bool:
+    return blake3(image.read_durable_file(get_payload_path(digest))).digest() == digest
+
+
+@functools.lru_cache(maxsize=64)
+def _parse_database(content: bytes) -> Chain:
+    with closing(sqlite3.connect(":memory:")) as connection:
+        try:
+            # Bytes 18 and 19 select the write-ahead log, which a database in memory cannot have.
+            connection.deserialize(content[:18] + b"\1\1" + content[20:])
+            query = "SELECT record, is_confirmed FROM records ORDER BY record_index"
+            rows = connection.execute(query).fetchall()
+            (prune_index,) = connection.execute("SELECT prune_index FROM retention").fetchone()
+        except sqlite3.DatabaseError:
+            return Chain([], [], 0, 0)
+    return Chain(
+        [decode_record(encoded) for encoded, _ in rows],
+        [hash_encoded_record(encoded) for encoded, _ in rows],
+        len(rows) - 1 if rows and not rows[-1][1] else len(rows),
+        prune_index,
+    )
