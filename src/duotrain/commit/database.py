@@ -209,9 +209,9 @@ class ChainDatabase:
         with self._open_transaction("FULL"):
             self._update_prune_index(prune_index)
 
-    def mark_confirmed(self, index: int, committed_at: float) -> None:
-        """Show a record to readers, without fsync: synchronization restores a lost mark."""
-        with self._open_transaction("NORMAL") as connection:
+    def mark_confirmed(self, index: int, committed_at: float, should_sync: bool = False) -> None:
+        """Show a record to readers. Synchronization restores a mark that was lost without fsync."""
+        with self._open_transaction("FULL" if should_sync else "NORMAL") as connection:
             connection.execute(
                 "UPDATE records SET is_confirmed = 1, committed_at = ? WHERE record_index = ?",
                 (committed_at, index),

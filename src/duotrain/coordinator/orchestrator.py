@@ -244,7 +244,7 @@ class Orchestrator:
 
     def _open_successor(self) -> None:
         """Keep two attempts open, not counting checkpoints."""
-        execution = self._attempts[-1].execution
+        execution = self._attempts[-1].execution if self._attempts else None
         if execution is None or sum(item.kind != "checkpoint" for item in self._attempts) >= 2:
             return
         head = execution.next_head
