@@ -131,3 +131,30 @@ def test_stopped_run_resumes_and_workers_report_its_step_and_pass_the_audit(work
         assert run_cli("audit", *directories).returncode == 0
         for directory in directories:
             assert [path.name for path in directory.glob("*.lock")] == ["state.lock"]
+
+
+@pytest.mark.parametrize("late_name", ["replica", "helper", "orchestrator/worker-0"])
+def test_restarted_orchestrator_awaits_a_node_that_missed_the_end(workspace, late_name):
+    with runner.create_run(workspace) as run:
+        run.nodes["orchestrator"].flags |= {"linger": 0, "rejoin-timeout": None}
+        run.start_nodes(*run.nodes)
+        replica_name = run.start_copy("bank-001", replica=1)
+        run.nodes[replica_name].is_supervised = True
+        run.advance_to(3)
+        run.wait_until(lambda: run.get_reported_step(replica_name) == 3, "the replica's replay")
+        if late_name == "replica":
+            run.stop_nodes(late_name := replica_name)
+        else:
+            run.control.add_kill(late_name, "before receive RunEnded")
+            run.nodes[late_name].is_supervised = False
+        run.control.set_step_limit(None)
+        wait_for_exits(run, "bank-000", "bank-001")
+        awaited_name = late_name.partition(".")[0]
+        run.wait_until_awaited(awaited_name)
+        with run.take_offline("orchestrator"):
+            (run.get_state_directory("orchestrator") / "status.json").unlink()
+        run.wait_until_awaited(awaited_name)
+        assert run.nodes["orchestrator"].process.poll() is None
+        run.start_nodes(late_name)
+        finish_run(run)
+        assert read_result(run, replica_name) == workspace.run_reference()

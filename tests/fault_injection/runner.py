@@ -263,6 +263,7 @@ class FaultRun:
             self.nodes[party.name].flags["allow-gradient-sharing"] = True
             return
         add_node(party.name, role, bind=party.address)
+        self.nodes[party.name].flags["rejoin-timeout"] = 0  # The runner stops the remaining nodes.
         for index, address in enumerate(party.workers):
             add_node(f"{party.name}/worker-{index}", "worker", index=index, bind=address)
 

@@ -27,7 +27,7 @@ async def run_ready_tasks():
 def test_servers_stay_until_each_silo_has_acknowledged_finish(tmp_path):
     options = create_options(tmp_path, "orchestrator")
     ledger, peer, workers = mock.Mock(head_hash=HEAD_HASH), mock.Mock(), mock.Mock()
-    ledger.head.kind = "export"
+    ledger.head.kind, workers.links = "export", []
     workers.get_unfinished_names.side_effect = list
 
     def finish_silos(shutdown):

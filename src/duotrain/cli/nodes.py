@@ -34,6 +34,7 @@ from duotrain.ring.allocator import tune_allocator
 from duotrain.runtime.options import (
     DEFAULT_ABSENCE_TIMEOUT_SECONDS,
     DEFAULT_LINGER_SECONDS,
+    DEFAULT_REJOIN_TIMEOUT_SECONDS,
     NodeOptions,
 )
 from duotrain.training.schedule import get_stop_step
@@ -69,6 +70,15 @@ LingerOption = Annotated[
         help="After the run has ended, how long to wait for a late node.",
     ),
 ]
+RejoinTimeoutOption = Annotated[
+    float,
+    Option(
+        "--rejoin-timeout",
+        min=0,
+        metavar="SECONDS",
+        help="After the run has ended, how long to wait for a node that is known to be down.",
+    ),
+]
 
 
 def start_orchestrator(
@@ -88,6 +98,7 @@ def start_orchestrator(
         ),
     ] = DEFAULT_ABSENCE_TIMEOUT_SECONDS,
     linger: LingerOption = DEFAULT_LINGER_SECONDS,
+    rejoin_timeout: RejoinTimeoutOption = DEFAULT_REJOIN_TIMEOUT_SECONDS,
     bind: BindOption = None,
     metrics: MetricsOption = None,
 ) -> None:
@@ -97,7 +108,9 @@ def start_orchestrator(
     options = _load_options(
         job, consortium, identity, state_directory, bind, metrics, steps, linger
     )
-    options = dataclasses.replace(options, absence_timeout_seconds=absence_timeout)
+    options = dataclasses.replace(
+        options, absence_timeout_seconds=absence_timeout, rejoin_timeout_seconds=rejoin_timeout
+    )
     _check_role(options, "orchestrator")
     _run_node(options, "orchestrator", lambda monitor: run_coordinator(options, 0, monitor))
 
@@ -113,6 +126,7 @@ def start_helper(
         Option("--steps", min=0, help="Approve an early end, with a release, at this step."),
     ] = None,
     linger: LingerOption = DEFAULT_LINGER_SECONDS,
+    rejoin_timeout: RejoinTimeoutOption = DEFAULT_REJOIN_TIMEOUT_SECONDS,
     bind: BindOption = None,
     metrics: MetricsOption = None,
 ) -> None:
@@ -122,6 +136,7 @@ def start_helper(
     options = _load_options(
         job, consortium, identity, state_directory, bind, metrics, steps, linger
     )
+    options = dataclasses.replace(options, rejoin_timeout_seconds=rejoin_timeout)
     _check_role(options, "helper")
     _run_node(options, "helper", lambda monitor: run_coordinator(options, 1, monitor))
 

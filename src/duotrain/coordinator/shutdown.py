@@ -2,17 +2,20 @@
 
 The orchestrator stores the end and tells the helper, and each coordinator tells its workers. They
 store it and acknowledge. The process that committed the export waits for these acknowledgements
-without limit, as a step would. Any other wait ends after linger_seconds without progress, because
-the awaited node may have exited before a restart, or may be a replica that is gone for good.
+without limit, as a step would. A spare replica, or after a restart a server process that has not
+acknowledged, is awaited for rejoin_timeout_seconds, because it may be gone for good. Any other wait
+ends after linger_seconds without progress, because the awaited node has probably exited.
 """
 
 import asyncio
+import math
 from typing import Any
 
 from duotrain.commit.ledger import Ledger
 from duotrain.commit.record import RosterEntry
 from duotrain.concurrency import Notifier, run_first
 from duotrain.config.job_file import get_job_hash
+from duotrain.coordinator.pending_nodes import PendingNodes
 from duotrain.coordinator.record_stream import SiloLink
 from duotrain.coordinator.silo_registry import SiloRegistry
 from duotrain.coordinator.worker_pool import WorkerPool
@@ -55,6 +58,7 @@ class Shutdown:
         self._initial_head_hash: bytes | None = None
         self._has_peer_message = False
         self._has_progressed = False
+        self._pending = PendingNodes(options.state_directory)
         self._seen_replicas: set[tuple[str, int]] = set()
         self._finished_replicas: set[tuple[str, int]] = set()
 
@@ -66,6 +70,7 @@ class Shutdown:
 
     def record_end(self, run_end: messages.RunEnded) -> None:
         """Only the orchestrator can tell from its arguments whether a stopped run resumes."""
+        self._update_pending_nodes()
         if run_end.is_final or self._is_orchestrator:
             self._file.store(run_end)
         self._run_end = run_end
@@ -88,7 +93,10 @@ class Shutdown:
             self._changes.notify()
 
     def add_replica(self, connection: Connection) -> None:
-        self._seen_replicas.add(_get_replica_key(connection))
+        name, index = key = _get_replica_key(connection)
+        self._seen_replicas.add(key)
+        if index and self._is_orchestrator and not self.has_ended:  # Either may be the spare.
+            self._pending.keys |= {key, (name, 0)}
 
     def has_model(self, silo: Connection) -> bool:
         """Such a silo is told to finish without a session, since the helper may have exited."""
@@ -134,14 +142,46 @@ class Shutdown:
             self._workers.set_run_end(self._run_end if self.has_ended else None)
             return self.has_ended and not self._get_awaited_names()
 
-        await self._changes.wait_until(lambda: self.has_ended)
+        await run_first(self._changes.wait_until(lambda: self.has_ended), self._track_nodes())
         await run_first(
+            self._track_nodes(self._options.rejoin_timeout_seconds),
             self._changes.wait_until(is_complete),
             wait_until_idle(self._is_active, self._options.linger_seconds),
             self._report_status(),
         )
+        self._update_pending_nodes()
         if self._is_orchestrator:
             self._peer.send(messages.Finish())
+
+    async def _track_nodes(self, timeout_seconds: float = math.inf) -> None:
+        """Run until cancelled. After timeout_seconds, no node counts as pending."""
+        loop = asyncio.get_running_loop()
+        deadline = loop.time() + timeout_seconds
+        while True:
+            if self._pending.keys and loop.time() >= deadline:
+                self._pending.keys.clear()
+                self._changes.notify()
+            self._update_pending_nodes()
+            await asyncio.sleep(POLL_SECONDS)
+
+    def _update_pending_nodes(self) -> None:
+        keys = {(self._workers.get_name(index), 0) for index in range(len(self._workers.links))}
+        keys |= {(self._options.consortium.helper.name, 0)} if self._is_orchestrator else set()
+        if self.has_ended:
+            keys -= {(name, 0) for name in self._get_unacknowledged_names()}
+            self._pending.keys -= keys | self._finished_replicas
+        elif self._has_committed():
+            self._pending.keys |= keys
+        self._pending.store_changes()
+
+    def _has_committed(self) -> bool:
+        return self._initial_head_hash not in (None, self._ledger.head_hash)
+
+    def _get_unacknowledged_names(self) -> list[str]:
+        names = self._workers.get_unfinished_names()
+        if self._is_orchestrator and not self._has_peer_message:
+            names.append(self._options.consortium.helper.name)
+        return names
 
     def _record_progress(self, connection: Connection) -> None:
         """A finished replica that keeps being restarted does not prolong the wait for others."""
@@ -150,14 +190,11 @@ class Shutdown:
 
     def _is_active(self) -> bool:
         has_progressed, self._has_progressed = self._has_progressed, False
-        if has_progressed or not self.has_ended:
+        if has_progressed or self._pending.keys or not self.has_ended:
             return True
         if not self._is_orchestrator and self._peer.is_connected and not self._has_peer_message:
             return True
-        is_unacknowledged = bool(self._workers.get_unfinished_names()) or (
-            self._is_orchestrator and not self._has_peer_message
-        )
-        return is_unacknowledged and self._initial_head_hash not in (None, self._ledger.head_hash)
+        return bool(self._get_unacknowledged_names()) and self._has_committed()
 
     def _get_awaited_names(self) -> list[str]:
         consortium, names = self._options.consortium, self._workers.get_unfinished_names()
@@ -165,7 +202,8 @@ class Shutdown:
             names.append(consortium.servers[self._is_orchestrator].name)
         if self._is_orchestrator:
             finished_names = {name for name, _ in self._finished_replicas}
-            finished_names -= {name for name, _ in self._seen_replicas - self._finished_replicas}
+            known_replicas = self._seen_replicas | self._pending.keys
+            finished_names -= {name for name, _ in known_replicas - self._finished_replicas}
             names += [silo.name for silo in consortium.silos if silo.name not in finished_names]
         return names
 

@@ -244,6 +244,8 @@ class Launcher:
         command = [*self.options.command_prefix, role]
         if role == "silo":  # The operator of a local run holds every bank's file.
             command.append(SHARING_OPTION)
+        elif role in SERVER_NAMES:  # The launcher stops every node that outlives the run.
+            command += ["--rejoin-timeout", "0"]
         for name, value in flags.items():
             if value is not None:
                 command += [f"--{name}", str(value)]

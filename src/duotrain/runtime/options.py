@@ -13,6 +13,7 @@ CACHE_DIRECTORY_NAME = "cache"
 """The subdirectory of a silo's state directory that holds its scanned and prepared rows."""
 
 DEFAULT_LINGER_SECONDS = 10.0
+DEFAULT_REJOIN_TIMEOUT_SECONDS = 60.0
 DEFAULT_ABSENCE_TIMEOUT_SECONDS = 10.0
 
 
@@ -35,6 +36,8 @@ class NodeOptions:
     """How long a node that knows that its run has ended waits for other nodes without progress."""
     endpoint_type: type[Endpoint] = Endpoint
     """The node's only access to the network. The simulation substitutes it."""
+    rejoin_timeout_seconds: float = DEFAULT_REJOIN_TIMEOUT_SECONDS
+    """How long a coordinator waits after the end for a node that is known not to have finished."""
     absence_timeout_seconds: float = DEFAULT_ABSENCE_TIMEOUT_SECONDS
     """How long an orchestrator that starts at its stop_step waits for a further silo."""
     allows_gradient_sharing: bool = False

@@ -1,0 +1,30 @@
+"""A coordinator's memory, across restarts, of the nodes that have yet to learn the run's end."""
+
+import contextlib
+from pathlib import Path
+
+import msgspec
+
+from duotrain.commit.files import add_checksum, read_checked_file
+
+PENDING_NODES_FILE_NAME = "pending-nodes.v1"
+
+NodeKey = tuple[str, int]
+"""A silo's name and replica index, or a server process's name and 0."""
+
+
+class PendingNodes:
+    """The file only lengthens a wait, so it is not fsynced, and a corrupt one counts as empty."""
+
+    def __init__(self, state_directory: Path) -> None:
+        self.keys: set[NodeKey] = set()
+        self._path = state_directory / PENDING_NODES_FILE_NAME
+        with contextlib.suppress(OSError, msgspec.DecodeError):
+            self.keys = msgspec.msgpack.decode(read_checked_file(self._path), type=set[NodeKey])
+        self._stored_keys = set(self.keys)
+
+    def store_changes(self) -> None:
+        if self.keys != self._stored_keys:
+            self._stored_keys = set(self.keys)
+            with contextlib.suppress(OSError):
+                self._path.write_bytes(add_checksum(msgspec.msgpack.encode(self.keys)))
