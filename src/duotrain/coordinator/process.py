@@ -36,6 +36,7 @@ from duotrain.ring.types import Words
 from duotrain.runtime.disk_space import retry_while_disk_is_full, wait_for_disk_space
 from duotrain.runtime.links import SILENCE_TICK_SECONDS, ExclusiveLink, open_endpoint
 from duotrain.runtime.mailbox import Mailboxes
+from duotrain.runtime.module_record import check_module_record
 from duotrain.runtime.options import NodeOptions
 from duotrain.training.model import SplitModel
 from duotrain.training.schedule import describe_last_model
@@ -57,6 +58,7 @@ async def run_coordinator(options: NodeOptions, server_index: int, monitor: Moni
         ),
     )
     with contextlib.closing(ledger):
+        check_module_record(state_directory, options.job, has_records=ledger.record_count > 0)
         async with open_endpoint(options, monitor) as endpoint:
             await Coordinator(options, model, server_index, ledger, endpoint, monitor).run()
 

@@ -1,0 +1,32 @@
+"""Keeps a run from resuming with other code behind its `torch` factories."""
+
+from pathlib import Path
+
+from duotrain.commit.files import add_checksum, read_checked_file, translate_os_errors
+from duotrain.config.job import Job
+from duotrain.errors import ConfigError
+from duotrain.nn.module_fingerprint import compute_module_fingerprint, list_factories
+from duotrain.output_file import replace_file
+
+MODULE_FINGERPRINT_FILE_NAME = "module-fingerprint"
+
+
+def check_module_record(state_directory: Path, job: Job, has_records: bool) -> None:
+    """Compare the job's modules with those that the log was written with, or record them.
+
+    A missing or corrupt file is replaced; the handshake still compares with the other server.
+    """
+    fingerprint = compute_module_fingerprint(job).encode()
+    if not fingerprint:
+        return
+    path = state_directory / MODULE_FINGERPRINT_FILE_NAME
+    with translate_os_errors(path):
+        recorded = bytes(read_checked_file(path)) if has_records and path.exists() else b""
+    if not recorded:
+        replace_file(path, add_checksum(fingerprint))
+    elif recorded != fingerprint:
+        raise ConfigError(
+            f"the code of {' or '.join(list_factories(job))} computes other values than it did "
+            f"when the run in {state_directory} started; restore that code and its PyTorch "
+            "version, or start a new run"
+        )

@@ -1,0 +1,113 @@
+"""Jobs and model files with a `torch` layer: whose code runs, and that it is the same code."""
+
+import os
+import sys
+
+import numpy as np
+import pytest
+import torch
+from torch import nn
+
+from duotrain import api
+from duotrain.config.job_file import parse_job
+from duotrain.errors import ConfigError
+from duotrain.nn.module_fingerprint import compute_module_fingerprint
+from duotrain.nn.silo_model import create_silo_model
+
+FACTORY = "bank_encoder:create_encoder"
+SOURCE = """
+from torch import nn
+
+def create_encoder(in_features, out_features):
+    return nn.Sequential(nn.Linear(in_features, 32), nn.{}(), nn.Linear(32, out_features))
+"""
+JOB = f"""
+data = {{ label = "y", numeric = ["a", "b"] }}
+model.silo = [{{ type = "torch", factory = "{FACTORY}", out_features = 8 }}]
+model.server = [{{ type = "linear", out_features = 1 }}]
+training = {{ batch_size = 1000, steps = 8, optimizer = {{ type = "adam", lr = 0.01 }} }}
+"""
+RUN_ARGUMENTS = ("job.toml", "--data-dir=data", "--run-dir=run")
+
+
+@pytest.fixture
+def install_factory(tmp_path, monkeypatch):
+    """Write the job and two silos' files, and return a function that replaces the factory."""
+    (tmp_path / "job.toml").write_text(JOB)
+    for name in ("data", "code"):
+        (tmp_path / name).mkdir()
+    for name, row_count in (("alpha", 1700), ("beta", 400)):
+        features = np.random.default_rng(row_count).normal(size=(row_count, 2))
+        rows = np.column_stack([features, features[:, 0] > 0])
+        np.savetxt(tmp_path / f"data/{name}.csv", rows, delimiter=",", header="a,b,y", comments="")
+    monkeypatch.syspath_prepend(tmp_path / "code")
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path / "code"), prepend=os.pathsep)
+
+    def write_factory(activation):
+        source = SOURCE.format(activation)
+        # Python validates cached bytecode by the source's size and whole-second timestamp.
+        (tmp_path / "code/bank_encoder.py").write_text(source + "\n" * (activation == "Tanh"))
+        sys.modules.pop("bank_encoder", None)
+
+    write_factory("GELU")
+    yield write_factory
+    sys.modules.pop("bank_encoder", None)
+
+
+def test_model_file_runs_only_a_named_and_unchanged_factory(invoke, install_factory):
+    api.train_reference("job.toml", "data", "out")
+    install_factory("GELU")
+    commands = [
+        ("predict", "out", "data/beta.csv", "-o", "s.csv"),
+        ("export", "out", "-o", "m.onnx"),
+    ]
+    for command in commands:
+        assert f"pass --factory {FACTORY}" in invoke(*command).get_error()
+        assert f"pass --factory {FACTORY}" in invoke(*command, "--factory=a:b").get_error()
+    with pytest.raises(ConfigError, match="factories="):
+        api.predict_file("out", "data/beta.csv", "s.csv")
+    with pytest.raises(ConfigError, match="factories="):
+        api.export_model("out", "m.onnx")
+    assert invoke("export", "out", "-o", "copy.safetensors").exit_status == 0
+    assert "bank_encoder" not in sys.modules
+    for command in commands:
+        assert invoke(*command, "--factory", FACTORY).exit_status == 0
+    install_factory("Tanh")
+    for command in [*commands, ("predict", "copy.safetensors", "data/beta.csv", "-o", "s.csv")]:
+        assert "computes other values" in invoke(*command, "--factory", FACTORY).get_error()
+
+
+def test_run_verifies_and_does_not_resume_with_other_code(invoke, install_factory):
+    assert invoke("local", *RUN_ARGUMENTS, "--workers=1").exit_status == 0
+    assert invoke("verify", *RUN_ARGUMENTS).exit_status == 0
+    install_factory("Tanh")
+    assert "computes other values" in invoke("verify", *RUN_ARGUMENTS).get_error()
+    outcome = invoke("local", *RUN_ARGUMENTS, "--workers=1")
+    assert outcome.exit_status == 2
+    assert "computes other values" in outcome.stderr
+
+
+def test_fingerprint_tells_similar_modules_apart(install_factory, monkeypatch):
+    def compute_fingerprint(activation):
+        def create_encoder(in_features, out_features):
+            last = nn.Linear(32, out_features)
+            nn.init.zeros_(last.weight)
+            return nn.Sequential(nn.Linear(in_features, 32), activation, last)
+
+        monkeypatch.setattr("bank_encoder.create_encoder", create_encoder)
+        return compute_module_fingerprint(parse_job(JOB))
+
+    activations = [nn.GELU(), nn.GELU("tanh"), nn.Tanh(), nn.ReLU(), nn.ReLU6(), nn.LeakyReLU()]
+    assert len(set(map(compute_fingerprint, activations))) == len(activations)
+    assert compute_fingerprint(nn.Sequential(nn.ReLU())) == compute_fingerprint(nn.ReLU())
+
+
+def test_modules_use_one_thread_and_the_api_restores_the_count(invoke, install_factory):
+    torch.set_num_threads(3)
+    counts = set()
+    api.train_reference(
+        "job.toml", "data", "out", on_step=lambda step: counts.add(torch.get_num_threads())
+    )
+    assert (counts, torch.get_num_threads()) == ({1}, 3)
+    create_silo_model(parse_job(JOB))
+    assert torch.get_num_threads() == 1
