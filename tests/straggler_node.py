@@ -5,7 +5,8 @@ and stops itself at the given point of that attempt. While the file `plan` exist
 proposes the row counts in it. While `delay-<party>` exists, that silo subscribes with a delay.
 While `block-<party>` exists, that silo's main process opens no connection to the servers' workers,
 and while `block-helper-<party>` exists, none to the helper's coordinator. A node that starts while
-`no_heartbeat_timeout` exists never closes a silent connection.
+`no_heartbeat_timeout` exists never closes a silent connection. While `skip_helper_check` exists, the
+helper accepts any row counts.
 """
 
 import asyncio
@@ -25,6 +26,7 @@ from duotrain.net import heartbeats
 from duotrain.net.connection import Connection
 from duotrain.net.endpoint import Endpoint
 from duotrain.protocol import messages
+from duotrain.training.run_layout import RunLayout
 from fault_injection.hooks import wrap_function
 from fault_injection.node import run_node
 
@@ -99,6 +101,13 @@ def install_plan_override(directory: Path) -> None:
         return plan._replace(row_counts=counts, links=links)
 
 
+def install_check_override(directory: Path) -> None:
+    @wrap_function(RunLayout, "check_counts")
+    def check_counts(original, *arguments):
+        if not (directory / "skip_helper_check").exists():
+            original(*arguments)
+
+
 if __name__ == "__main__":
     control_directory, role = Path(sys.argv[1]), sys.argv[4]
     if (control_directory / "no_heartbeat_timeout").exists():
@@ -112,4 +121,6 @@ if __name__ == "__main__":
         # default.
         lateness.MIN_TIMEOUT_SECONDS = 0.4
         install_plan_override(control_directory)
+    elif role == "helper":
+        install_check_override(control_directory)
     sys.exit(run_node(*sys.argv[1:]))

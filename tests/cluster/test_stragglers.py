@@ -347,13 +347,18 @@ def test_paused_server_causes_no_abort_and_no_silo_is_named(tmp_path):
         ("wait", [0, 384, 240, 144]),
     ],
 )
-def test_silos_refuse_a_plan_outside_the_bounds(tmp_path, remedy, row_counts):
+@pytest.mark.parametrize("role", ["helper", "silo"])
+def test_silos_refuse_a_plan_outside_the_bounds(tmp_path, remedy, row_counts, role):
     with start_run(tmp_path, remedy, 60) as run:
         names = [name for name, count in zip(run.silo_names, row_counts, strict=True) if count]
+        if role == "helper":
+            names = ["helper"]
+        else:
+            (run.control.directory / "skip_helper_check").touch()
         (run.control.directory / "plan").write_text(json.dumps(row_counts))
         run.control.set_step_limit(None)
-        for name in names:
-            run.nodes[name].is_supervised = False
+        for node in run.nodes.values():
+            node.is_supervised = False
         failed_names = run.wait_until(
             lambda: [name for name in names if run.nodes[name].process.poll()], "refusal"
         )
