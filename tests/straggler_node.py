@@ -5,8 +5,8 @@ and stops itself at the given point of that attempt. While the file `plan` exist
 proposes the row counts in it. While `delay-<party>` exists, that silo subscribes with a delay.
 While `block-<party>` exists, that silo's main process opens no connection to the servers' workers,
 and while `block-helper-<party>` exists, none to the helper's coordinator. A node that starts while
-`no_heartbeat_timeout` exists never closes a silent connection. While `skip_helper_check` exists, the
-helper accepts any row counts.
+`no_heartbeat_timeout` exists never closes a silent connection.
+While `skip_helper_check` exists, the helper accepts any row counts.
 """
 
 import asyncio
