@@ -52,7 +52,10 @@ def test_early_end_needs_both_operators_and_no_rows_follow_without_every_consent
 
         set_flags(run, SERVERS, steps=None)
         run.start_nodes(*run.nodes)
-        line = run.expect_failures(*run.nodes)[0]
+        for name in ("orchestrator/worker-0", "helper/worker-0"):  # They may connect too late.
+            run.nodes[name].is_supervised = False
+        line = run.expect_failures(*SERVERS, *run.silo_names)[0]
+        run.stop_nodes(*run.nodes)
         assert "bank-001" in line
         assert "--allow-gradient-sharing" in line
         assert list_kinds(run, 6) == []
@@ -60,6 +63,32 @@ def test_early_end_needs_both_operators_and_no_rows_follow_without_every_consent
         set_flags(run, ["bank-001"], allow_gradient_sharing=True)
         run.start_nodes(*run.nodes)
         assert run.finish() == workspace.run_reference()
+
+
+@pytest.mark.parametrize("bug", ["ignore_consent_at_orchestrator", "ignore_consent_at_servers"])
+def test_helper_and_silo_each_refuse_rows_after_a_release(tmp_path, bug):
+    with create_run(create_workspace(tmp_path, (200, 100), PRIVATE_JOB), planted_bug=bug) as run:
+        set_flags(run, ["bank-001"], allow_gradient_sharing=None)
+        set_flags(run, SERVERS, steps=2)
+        run.start_nodes(*run.nodes)
+        run.finish()
+        set_flags(run, SERVERS, steps=None)
+        run.start_nodes(*run.nodes)
+        for node in run.nodes.values():
+            node.is_supervised = False
+        assert "step 2 has been released" in run.wait_for_failure("bank-001")
+        assert list_kinds(run, 3) == []
+
+
+def test_helper_and_silos_refuse_an_end_without_a_release(tmp_path):
+    workspace = create_workspace(tmp_path, (200, 100))
+    with start_run(workspace, planted_bug="end_run_without_export") as run:
+        run.control.set_step_limit(None)
+        for node in run.nodes.values():
+            node.is_supervised = False
+        assert "does not match the chain" in run.wait_for_failure("helper")
+        for name in run.silo_names:
+            assert re.search("without a model|does not match", run.wait_for_failure(name))
 
 
 def test_early_stopping_needs_no_option(tmp_path):

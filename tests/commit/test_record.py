@@ -14,6 +14,7 @@ from duotrain.commit.record import (
     RosterEntry,
     check_mask_seeds,
     compute_payload_digest,
+    compute_position_tag,
     compute_record_hash,
     compute_seed_hash,
     decode_record,
@@ -118,3 +119,14 @@ def test_only_a_version_1_record_releases_the_seed_of_the_server_state():
         record = replace(SETUP, attempt=b"x", seed_hashes=(seed.get_fingerprint(), b""))
         assert find_release_seed(KEYS[0], record, 0) == seed
         assert find_release_seed(KEYS[1], record, 0) is None
+
+
+@pytest.mark.parametrize("position", [(2, "step", 1), (1, "export", 1), (1, "step", 2)])
+def test_a_record_cannot_use_the_attempt_of_another_position(position):
+    def check_tag(tag):
+        step = replace(STEP, attempt=b"a" * 32 + tag)
+        check_links(convert_to_entry(SETUP), [convert_to_entry(step)])
+
+    check_tag(compute_position_tag(1, "step", 1))
+    with pytest.raises(InvalidChainError, match="attempt ID of another record"):
+        check_tag(compute_position_tag(*position))

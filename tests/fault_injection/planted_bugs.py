@@ -1,11 +1,15 @@
 """Deliberate bugs, applied in every node process, which the history checks must detect."""
 
+import asyncio
 import os
 
 from duotrain.commit.database import ChainDatabase
 from duotrain.commit.machine import CommitMachine
 from duotrain.commit.messages import ChainAcknowledgement
+from duotrain.coordinator.orchestrator import Orchestrator
 from duotrain.coordinator.planner import StragglerPolicy
+from duotrain.coordinator.release_gate import ReleaseGate
+from duotrain.protocol import messages
 from duotrain.silo.attempt import SiloAttempt
 from duotrain.training.silo_state import SiloState
 from fault_injection.hooks import wrap_function
@@ -61,6 +65,32 @@ def upload_wrong_checkpoint() -> None:
         return term
 
 
+def ignore_consent_at_orchestrator() -> None:
+    """The silos ignore it too, so that only the helper can refuse."""
+    SiloAttempt._check_release = lambda attempt: None
+
+    @wrap_function(ReleaseGate, "check_consent")
+    def check_consent(original, gate, kind, parent):
+        if gate._context.server_index:
+            original(gate, kind, parent)
+
+
+def ignore_consent_at_servers() -> None:
+    ReleaseGate.check_consent = lambda gate, kind, parent: None
+
+
+def end_run_without_export() -> None:
+    @wrap_function(Orchestrator, "_choose_next_kind")
+    async def choose_next_kind(original, orchestrator, position):
+        if position.step < AFFECTED_STEP:
+            return await original(orchestrator, position)
+        context = orchestrator._context
+        for link in context.silos.iterate_links():
+            link.connection.send(messages.Finish())
+        context.peer.send(messages.RunEnded(context.ledger.head_hash, position.step, False))
+        return await asyncio.Event().wait()
+
+
 PLANTED_BUGS = {
     plant.__name__: plant
     for plant in (
@@ -70,5 +100,8 @@ PLANTED_BUGS = {
         skip_silo,
         double_step,
         upload_wrong_checkpoint,
+        ignore_consent_at_orchestrator,
+        ignore_consent_at_servers,
+        end_run_without_export,
     )
 }

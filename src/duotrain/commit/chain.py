@@ -6,8 +6,10 @@ from typing import NamedTuple
 from duotrain.commit.errors import InvalidChainError
 from duotrain.commit.record import (
     EMPTY_CHAIN_HASH,
+    TAGGED_ATTEMPT_BYTES,
     PayloadName,
     RecordHeader,
+    compute_position_tag,
     decode_header,
     hash_encoded_record,
 )
@@ -56,6 +58,9 @@ def check_link(parent: Entry | None, entry: Entry) -> None:
         raise InvalidChainError(f"record {index} has step {header.step}, expected {step}")
     if parent is not None and header.job_hash != parent.header.job_hash:
         raise InvalidChainError(f"record {index} has a different job_hash than its parent")
+    tag = compute_position_tag(index, header.kind, step)
+    if len(header.attempt) == TAGGED_ATTEMPT_BYTES and not header.attempt.endswith(tag):
+        raise InvalidChainError(f"record {index} has the attempt ID of another record")
     if (header.kind == "setup") != (index == 0):
         raise InvalidChainError(f"record {index} cannot have kind {header.kind!r}")
     names = {"released", "state"} if header.kind in ("setup", "step") else {"released"}

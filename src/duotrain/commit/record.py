@@ -19,6 +19,9 @@ SERVER_NAMES = ("orchestrator", "helper")
 HASH_SIZE_BYTES = 32
 # The parent_hash of record 0, and the head hash of an empty chain.
 EMPTY_CHAIN_HASH = bytes(HASH_SIZE_BYTES)
+POSITION_TAG_BYTES = 8
+TAGGED_ATTEMPT_BYTES = 40
+"""The size of an attempt ID with a position tag. Stored IDs of 32 bytes have none."""
 _HASH_CONTEXT = "duotrain record hash version 1"
 
 
@@ -98,6 +101,15 @@ def compute_record_hash(record: Record) -> bytes:
 def compute_payload_digest(payload: Words) -> bytes:
     """Return the BLAKE3 hash of the payload's words in row-major order."""
     return blake3(np.ascontiguousarray(payload).reshape(-1).view(np.uint8).data).digest()
+
+
+def compute_position_tag(index: int, kind: RecordKind, step: int) -> bytes:
+    """Return the end of an attempt ID, which is valid for one record only.
+
+    The mask seeds derive from the ID, so a copied record that moves or relabels an attempt cannot
+    make a server release that attempt's seeds.
+    """
+    return blake3(_encoder.encode((index, kind, step))).digest(POSITION_TAG_BYTES)
 
 
 def derive_mask_seed(storage_key: bytes, attempt: bytes) -> Seed:

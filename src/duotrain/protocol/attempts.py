@@ -12,7 +12,7 @@ from typing import NoReturn
 import msgspec
 from blake3 import blake3
 
-from duotrain.commit.record import Record
+from duotrain.commit.record import Record, compute_position_tag
 from duotrain.config.job_file import get_job_hash
 from duotrain.net.frames import PROTOCOL_VERSION
 from duotrain.protocol.failures import ProtocolViolation
@@ -37,10 +37,11 @@ class AttemptRules:
         self._run_digest = blake3(msgspec.msgpack.encode(run)).digest()
 
     def bind_proposal(self, proposal: Attempt, helper_nonce: bytes) -> Attempt:
-        """Return the attempt. Its ID is the orchestrator's nonce, then a hash of everything."""
+        """Return the attempt. Its ID is the proposal's nonce, a hash of everything, and a tag."""
         content = msgspec.msgpack.encode((self._run_digest, helper_nonce, proposal))
         digest = blake3(content, derive_key_context=_ID_CONTEXT).digest(NONCE_BYTES)
-        return msgspec.structs.replace(proposal, id=proposal.id + digest)
+        tag = compute_position_tag(proposal.index, proposal.kind, proposal.step)
+        return msgspec.structs.replace(proposal, id=proposal.id + digest + tag)
 
     def check_announcement(self, announcement: Announce, helper_key: Seed) -> None:
         """Raise ProtocolViolation unless the helper has accepted exactly this attempt."""

@@ -4,7 +4,7 @@ No field holds a value that promise P3 protects. Payloads are additive shares or
 except in plaintext mode.
 """
 
-from typing import Literal
+from typing import Annotated, Literal
 
 import msgspec
 
@@ -19,6 +19,9 @@ NONCE_BYTES = 16
 """An attempt ID starts with the orchestrator's nonce. attempts.py derives the rest."""
 
 OpeningName = Literal["released", "state", "gradient", "verdict"]
+
+PrintableText = Annotated[str, msgspec.Meta(pattern=r"\A[^\x00-\x1f\x7f-\x9f]*\Z")]
+"""Text that the receiver prints. A control character could forge a log line."""
 
 
 class _Message(msgspec.Struct, frozen=True, tag=True):
@@ -139,14 +142,14 @@ class Failure(_Message, frozen=True):
     """The attempt cannot finish. Toward the orchestrator, which retries it unless is_final."""
 
     attempt_id: bytes
-    reason: str
+    reason: PrintableText
     is_final: bool = False
 
 
 class Finish(_Message, frozen=True):
     """Exit, with an error if reason is set. Away from the orchestrator."""
 
-    reason: str | None = None
+    reason: PrintableText | None = None
 
 
 class Finished(_Message, frozen=True):
@@ -199,7 +202,7 @@ class Waiting(_Message, frozen=True):
     """Helper to orchestrator: its workers that are down, and the silos that have not connected.
     Orchestrator to helper, and either to silos: the parties that training waits for."""
 
-    names: list[str]
+    names: list[PrintableText]
 
 
 # Between a coordinator and its workers
