@@ -1,0 +1,61 @@
+# Column profiles
+
+## Problem
+
+One bank's file could have another vocabulary, an all-null column, amounts in cents or no positive
+label. Every cell was valid, so `check` passed and the model was worse. A numeric column that was
+null throughout training kept its random initial weights, and a later value moved the score.
+
+## Where the profile comes from
+
+The scan reads every cell anyway. Null counts, means and deviations come from its exact moments.
+Categories are counted per distinct cell of a batch, and only a batch's 64 most frequent cells
+enter the ranking, which bounds memory at any cardinality.
+
+The first version scanned 8 million `fraud-team` rows in 16.0 to 17.1 CPU s, against 14.6 to 16.2
+for the release. The counting was not the main cost: a profile of the scan showed the normalization
+of each distinct cell at the top. Integers now skip it, and hashed columns skip the search for
+misspellings. CPU seconds of both passes, alternately on a loaded 32-core machine, from
+`benchmarks/data_loading.py --rows 8000000 --silos 4 --concurrency 4`:
+
+| Profile | Release | Now |
+|---|---|---|
+| `fraud-team` | 32.2, 34.4, 30.4 | 27.6, 27.5, 26.3 |
+| `benchmark` | 18.9, 19.0, 17.3 | 17.9, 18.0, 17.8 |
+
+In a `many-silos` run with 24 silos, the median silo's unique memory was 38.32 to 38.43 MB with the
+profile and 38.31 to 38.37 MB with its imports and calls removed.
+
+## What a bank is compared with
+
+The consortium's statistics are a poor baseline: of two banks, the one in cents has a standard
+deviation of 4,045 and the consortium 4,078. The setup record releases exact sums, so a bank
+subtracts its own and compares with the rest, whose deviation is 123. No message changes. Summing
+category counts across banks would find more, but would release something new, so it is not done.
+
+Logs get no cell values, because they often go to a collector. `profile.json` has mode 0600.
+
+## Thresholds
+
+1,000 random samples per size from 5,492 card transactions with 29 heavy-tailed columns, each
+compared with the whole table. Samples with a warning:
+
+| Rows | Unchanged, any column | Amount in cents | The same with `log1p`, distance 2 | Distance 1.5 |
+|---|---|---|---|---|
+| 4 | 652 | 839 | 726 | 906 |
+| 10 | 72 | 962 | 736 | 889 |
+| 30 | 0 | 1,000 | 673 | 955 |
+| 100 | 0 | 1,000 | 748 | 1,000 |
+| 1,000 | 0 | 1,000 | 975 | 1,000 |
+
+The first guess was 100 values and a distance of 2 standard deviations. It missed a quarter of the
+`log1p` cases, so the limits are 30 values and 1.5. None of 300 synthetic banks, each with shifted
+features, got a numeric warning. 159 of them had no positive label, and were told so. Real banks may
+differ more, which is why a finding does not stop a run.
+
+## A column without training values
+
+Zeroing its weights would change the digest. A list of such columns in the model file would need
+code in every consumer, a user's PyTorch script included. A standard deviation of 1e300 rounds any
+value to the feature 0 everywhere, and training saw 0 before too. A constant column keeps 1, which
+is documented. A categorical column has no shared count, so only the warning covers it.
