@@ -36,6 +36,16 @@ silence looks the same during an outage. No option was both simple and safe:
 
 Nothing is lost: the run ends only once another replica of the bank has the model.
 
+### Waiting longer for a node that is known to be down
+
+After faults near the end, 2 of 47 checked runs left a spare replica or the helper waiting. Reading the
+code gave two causes: the orchestrator waited only 10 s for a replica, and after its own restart it knew
+of no replica and of no missing acknowledgement. Those runs were not reproduced one by one.
+
+A longer `--linger` would delay every restart of a finished node. So each coordinator now keeps the nodes
+that have yet to learn the end in `pending-nodes.v1`, and waits up to 60 s for those alone. A retired
+replica delays the servers' exit once, and no bank's. A node that is down for longer still waits.
+
 ## Wrong guesses
 
 - "This process committed the export" was first tested as "the head has changed since start-up". An

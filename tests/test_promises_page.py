@@ -8,7 +8,7 @@ ROOT_DIRECTORY = Path(__file__).parents[1]
 
 def test_each_promise_names_existing_tests():
     sections = (ROOT_DIRECTORY / "docs" / "promises.md").read_text().split("\n## ")[1:]
-    assert [section[:2] for section in sections[:5]] == ["P1", "P2", "P3", "P4", "P5"]
+    assert [section[:2] for section in sections[:7]] == [f"P{number}" for number in range(1, 8)]
     for section in sections:
         node_ids = re.findall(r"`(tests/[\w/]+\.py)(?:::(\w+))?`", section)
         assert node_ids, section

@@ -8,7 +8,7 @@ import numpy as np
 import pyarrow as pa
 import pytest
 
-from cluster_harness import create_table, create_workspace
+from cluster_harness import create_table, create_workspace, run_cli
 from duotrain.errors import ConfigError, DuotrainError, RangeError
 from fault_injection import runner
 from fault_injection.runner import create_run, start_run
@@ -194,4 +194,6 @@ def test_local_run_releases_the_model_without_a_removed_data_file(tmp_path):
     (workspace.data_directory / "bank-000.parquet").unlink()
     with pytest.raises(ConfigError, match=r"lacks bank-000.*--steps 3"):
         workspace.run_cluster()
-    assert workspace.run_cluster(stop_step=3)["model_digest"] == expected_digest
+    outcome = run_cli("local", *workspace.get_arguments(), "--steps", 3)
+    assert expected_digest in outcome.stdout
+    assert "warning: the model of step 3 is released without bank-000" in outcome.stderr

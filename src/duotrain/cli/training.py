@@ -2,6 +2,7 @@
 
 import signal
 import sys
+import time
 from pathlib import Path
 from typing import Annotated, Any
 
@@ -26,6 +27,7 @@ from duotrain.inspection.step_log import read_table_sizes
 from duotrain.launcher.local import Launcher, LocalOptions
 from duotrain.launcher.run_directory import ORCHESTRATOR
 from duotrain.model_file import MODEL_FILE_NAME
+from duotrain.monitoring.status_files import read_events
 
 MAX_WORKER_COUNT = 64
 
@@ -120,7 +122,7 @@ def verify_run(
 
 def run_launcher(options: LocalOptions) -> dict[str, Any]:
     """Run a launcher with a progress display. SIGINT, SIGTERM and SIGHUP stop it cleanly."""
-    launcher = Launcher(options)
+    launcher, started_at = Launcher(options), time.time()
     # A signal that the caller ignores, as nohup does with SIGHUP, stays ignored.
     previous_handlers = {
         number: signal.signal(number, lambda *_: launcher.request_stop())
@@ -142,10 +144,18 @@ def run_launcher(options: LocalOptions) -> dict[str, Any]:
             result = launcher.run(show_status)
         # A silo without rows in the first step may have compared its data later.
         warning_printer.print_new_warnings()
+        print_release_warnings(options.run_directory / ORCHESTRATOR, started_at)
         return result
     finally:
         for number, handler in previous_handlers.items():
             signal.signal(number, handler)
+
+
+def print_release_warnings(state_directory: Path, started_at: float) -> None:
+    """Show what a release since the Unix time started_at has omitted."""
+    for event in read_events(state_directory):
+        if event["event"] == "warning" and event["time"] >= started_at:
+            print(f"warning: {event['reason']}", file=sys.stderr)
 
 
 def print_silos(table_sizes: dict[str, int]) -> None:

@@ -24,6 +24,7 @@ _REQUIRED_KEYS_BY_EVENT = {
     "caught_up": ("party", "seconds"),
     "refusal": ("reason",),
     "stall": ("party", "seconds"),
+    "warning": ("reason",),
 }
 
 State = Literal[
