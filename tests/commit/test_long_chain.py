@@ -3,6 +3,7 @@
 import asyncio
 import shutil
 import sqlite3
+import sys
 from contextlib import closing, suppress
 from random import Random
 
@@ -220,3 +221,12 @@ async def test_any_overwritten_page_is_repaired(pair, server_index):
             await use_chain()
         pair.close()
         assert audit_directories(pair.directories).findings == []
+
+
+@run_with_pair
+async def test_commits_intern_no_file_name(pair, monkeypatch):
+    """Each new interned string brings the next reallocation of Python's table of them nearer."""
+    names, intern = [], sys.intern
+    monkeypatch.setattr(sys, "intern", lambda name: names.append(name) or intern(name))
+    await commit_and_prune(pair)
+    assert names == []

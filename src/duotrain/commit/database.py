@@ -30,6 +30,8 @@ REPLACEMENT_DIRECTORY_NAME = "replacement"
 FORMAT_VERSION = 1
 # A short write-ahead log is overwritten instead of extended, which halves the fsync time.
 WAL_CHECKPOINT_PAGE_COUNT = 64
+# Appends and sequential reads use few pages twice.
+CACHE_PAGE_COUNT = 32
 # The log shrinks to this size after a large transaction, such as the copy of a whole chain.
 MAX_IDLE_WAL_SIZE_BYTES = 1 << 20
 MAX_INTEGRITY_CHECK_SIZE_BYTES = 1 << 20
@@ -149,6 +151,8 @@ class ChainDatabase:
             try:
                 chain = self._prepare_connection()
                 self._read_connection = self._open_connection()
+                for connection in self._connection, self._read_connection:
+                    connection.execute(f"PRAGMA cache_size = {CACHE_PAGE_COUNT}")
             except BaseException:
                 self._connection.close()
                 raise

@@ -20,12 +20,12 @@ DAMAGED_DIRECTORY_NAME = "damaged"
 _quarantine_lock = threading.Lock()
 
 
-def create_disk_full_error(path: Path) -> DiskFullError:
+def create_disk_full_error(path: Path | str) -> DiskFullError:
     return DiskFullError(f"The disk that holds {path} is full; free some space to continue.")
 
 
 @contextmanager
-def translate_os_errors(path: Path) -> Iterator[None]:
+def translate_os_errors(path: Path | str) -> Iterator[None]:
     """Raise DiskFullError or StorageError, naming `path`, in place of an OSError."""
     try:
         yield

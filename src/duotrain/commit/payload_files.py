@@ -2,7 +2,12 @@
 
 Removed files are kept as spares and overwritten, because an fsync that allocates no blocks is
 several times faster (journal/commit-storage.md).
+
+Paths that are built for every payload are strings. pathlib interns each file name, and that makes
+the process grow with the step count (journal/long-chains.md).
 """
+
+# ruff: noqa: PTH104, PTH108, PTH118, PTH202
 
 import os
 import threading
@@ -23,12 +28,21 @@ MAX_SPARE_COUNT = 64
 
 
 def get_payload_path(state_directory: Path, digest: bytes) -> Path:
-    return state_directory / PAYLOAD_DIRECTORY_NAME / digest.hex()
+    return Path(_format_path(state_directory, digest.hex()))
+
+
+def _format_path(state_directory: Path, file_name: str) -> str:
+    return os.path.join(state_directory, PAYLOAD_DIRECTORY_NAME, file_name)
+
+
+def _remove_file(path: str) -> None:
+    with suppress(FileNotFoundError):
+        os.unlink(path)
 
 
 def read_payload_file(state_directory: Path, digest: bytes) -> Words | None:
     """Return the file's unverified words, or None if it is missing."""
-    path = get_payload_path(state_directory, digest)
+    path = _format_path(state_directory, digest.hex())
     with translate_os_errors(path), suppress(FileNotFoundError):
         return np.fromfile(path, dtype=np.int64)
     return None
@@ -43,7 +57,7 @@ class PayloadFiles:
     def __init__(self, state_directory: Path) -> None:
         self._state_directory = state_directory
         self.directory = state_directory / PAYLOAD_DIRECTORY_NAME
-        self._spare_sizes: dict[Path, int] = {}
+        self._spare_sizes: dict[str, int] = {}
         self._spare_lock = threading.Lock()
 
     def load_digests(self) -> set[bytes]:
@@ -51,7 +65,7 @@ class PayloadFiles:
         with translate_os_errors(self.directory):
             create_directory(self.directory)
             self._spare_sizes = {
-                path: path.stat().st_size for path in self.directory.glob("spare-*")
+                str(path): path.stat().st_size for path in self.directory.glob("spare-*")
             }
             pattern = "[0-9a-f]" * (2 * HASH_SIZE_BYTES)
             return {bytes.fromhex(path.name) for path in self.directory.glob(pattern)}
@@ -61,7 +75,7 @@ class PayloadFiles:
 
     def write_payload(self, digest: bytes, payload: Words) -> None:
         """Durably store a payload that no intact file holds yet."""
-        path = get_payload_path(self._state_directory, digest)
+        path = _format_path(self._state_directory, digest.hex())
         with translate_os_errors(path):
             try:
                 self._recycle_spare(path, payload.nbytes)
@@ -72,7 +86,7 @@ class PayloadFiles:
                     os.fsync(file.fileno())
                 sync_path(self.directory)
             except OSError:
-                path.unlink(missing_ok=True)
+                _remove_file(path)
                 raise
 
     def sync_payload(self, digest: bytes) -> None:
@@ -83,11 +97,11 @@ class PayloadFiles:
             sync_path(self.directory)
 
     def remove_payload(self, digest: bytes) -> None:
-        path = get_payload_path(self._state_directory, digest)
+        path = _format_path(self._state_directory, digest.hex())
         with translate_os_errors(path), suppress(FileNotFoundError):
-            spare = self.directory / f"spare-{uuid4().hex}"
-            size_bytes = path.stat().st_size
-            path.rename(spare)
+            spare = _format_path(self._state_directory, f"spare-{uuid4().hex}")
+            size_bytes = os.path.getsize(path)
+            os.rename(path, spare)
             with self._spare_lock:
                 self._spare_sizes[spare] = size_bytes
             self.remove_spares(MAX_SPARE_COUNT)
@@ -103,13 +117,13 @@ class PayloadFiles:
             while len(self._spare_sizes) > kept_count:
                 spare = next(iter(self._spare_sizes))
                 del self._spare_sizes[spare]
-                spare.unlink(missing_ok=True)
+                _remove_file(spare)
 
-    def _recycle_spare(self, path: Path, size_bytes: int) -> None:
+    def _recycle_spare(self, path: str, size_bytes: int) -> None:
         with self._spare_lock:
             for spare, spare_size_bytes in self._spare_sizes.items():
                 if spare_size_bytes == size_bytes:
                     del self._spare_sizes[spare]
                     with suppress(FileNotFoundError):
-                        spare.rename(path)
+                        os.rename(spare, path)
                     return
