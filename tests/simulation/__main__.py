@@ -1,6 +1,7 @@
 """Run fault schedules of the production nodes: `PYTHONPATH=tests python -m simulation`."""
 
 import argparse
+import contextlib
 import functools
 import sys
 import time
@@ -8,13 +9,15 @@ from collections import Counter
 from multiprocessing import get_context
 
 from duotrain.resources import get_core_count
+from simulation.mutants import MUTANTS, apply_mutant
 from simulation.scenario import get_root_directory
 from simulation.schedule import run_schedule
 
 
-def run_timed_schedule(is_verbose, seed):
+def run_timed_schedule(options, seed):
     start_time = time.process_time()
-    return seed, run_schedule(seed, is_verbose), time.process_time() - start_time
+    with apply_mutant(MUTANTS[options.mutant]) if options.mutant else contextlib.nullcontext():
+        return seed, run_schedule(seed, options.verbose), time.process_time() - start_time
 
 
 def main() -> int:
@@ -24,9 +27,10 @@ def main() -> int:
     parser.add_argument("--processes", type=int, default=get_core_count())
     parser.add_argument("--verbose", action="store_true", help="trace each message and disk call")
     parser.add_argument("--counters", action="store_true", help="print each event's count")
+    parser.add_argument("--mutant", choices=MUTANTS, metavar="NAME", help="apply a deliberate bug")
     options = parser.parse_args()
     seeds = range(options.first_seed, options.first_seed + options.count)
-    run_seed = functools.partial(run_timed_schedule, options.verbose)
+    run_seed = functools.partial(run_timed_schedule, options)
     counters, failure_count, cpu_seconds = Counter(), 0, 0.0
     # The children inherit the directory, and this process removes it.
     get_root_directory()

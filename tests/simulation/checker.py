@@ -7,8 +7,9 @@ import msgspec
 
 from duotrain.commit.record import EMPTY_CHAIN_HASH, Record, compute_record_hash
 from duotrain.reference import run_reference
+from simulation.disk_image import CORRUPT_CONTENT
 from simulation.scenario import BATCH_SIZE, get_root_directory
-from simulation.stored_chain import is_payload_durable, read_chain
+from simulation.stored_chain import get_payload_path, is_payload_durable, read_chain
 
 MIN_TESTED_PAYLOAD_BYTES = 64
 MAX_SIGN_BYTE_FRACTION = 0.4
@@ -75,14 +76,11 @@ class Checker:
                 if record_hash not in old_chain.hashes
                 for digest in record.payload_digests.values()
             }
-            self.require(
-                all(
-                    is_payload_durable(image, digest)
-                    or image.read_durable_file(f"payloads/{digest.hex()}") == b"corrupt!"
-                    for digest in new_digests.intersection(chain.list_required_digests())
-                ),
-                "P1: a record is written before its payload is fsynced",
-            )
+            for digest in sorted(new_digests.intersection(chain.list_required_digests())):
+                content = image.read_durable_file(get_payload_path(digest))
+                is_durable = content == CORRUPT_CONTENT or is_payload_durable(image, digest)
+                self.require(is_durable, "P1: a record is written before its payload is fsynced")
+                self.require(self._is_masked(content), f"P3: {process.node.name} stores plaintext")
 
     def observe_fsync(self, process):
         if process.node.is_coordinator and process.is_alive:
@@ -96,19 +94,14 @@ class Checker:
             self._observe_confirmed(read_chain(process.disk.image, is_durable=False))
 
     def observe_message(self, sender, receiver, message, payload: bytes):
-        name = type(message).__name__
         if receiver.node.server_index is None:
             for value in msgspec.structs.astuple(message):
                 if isinstance(value, Record):
                     self._observe_report(value, compute_record_hash(value))
-        elif (
-            self._job.mode == "secure"
-            and sender.node.party_name != receiver.node.party_name
-            and len(payload) >= MIN_TESTED_PAYLOAD_BYTES
-        ):
-            sign_byte_count = payload.count(0) + payload.count(255)
-            is_uniform = sign_byte_count <= MAX_SIGN_BYTE_FRACTION * len(payload)
-            self.require(is_uniform, f"P3: {receiver.node.name} is sent plaintext in {name}")
+        elif sender.node.party_name != receiver.node.party_name and not self._is_masked(payload):
+            self.require(
+                False, f"P3: {receiver.node.name} gets plaintext in {type(message).__name__}"
+            )
 
     def observe_commit(self, process, step):
         """A node's status shows `step` as committed."""
@@ -142,11 +135,18 @@ class Checker:
         expected = run_reference(self._job, data_directory, output_directory, plans=plans)
         for step, expected_sum in self._reference_sums.items():
             is_equal = expected_sum in self._sums_by_step[step]
-            self.require(is_equal, f"P2: the sum of step {step} differs from the reference's")
+            message = f"P2 or P5: the sum of step {step} differs from the reference's"
+            self.require(is_equal, message)
         for node in silos:
             result = json.loads(node.get_image().read_file("result.json") or "{}")
             is_equal = all(result.get(key) == expected[key] for key in ("steps", "model_digest"))
             self.require(is_equal, f"P2: the model of {node.name} differs from the reference's")
+
+    def _is_masked(self, payload: bytes):
+        """A coarse test. tests/privacy/ has the exact ones."""
+        if self._job.mode == "plaintext" or len(payload) < MIN_TESTED_PAYLOAD_BYTES:
+            return True
+        return payload.count(0) + payload.count(255) <= MAX_SIGN_BYTE_FRACTION * len(payload)
 
     def _observe_confirmed(self, chain):
         for index in range(chain.confirmed_count):

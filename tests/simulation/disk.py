@@ -14,7 +14,7 @@ import os
 import re
 import sqlite3
 
-from simulation.disk_image import DiskImage, File
+from simulation.disk_image import CORRUPT_CONTENT, DiskImage, File
 from simulation.process import Process, get_current_process
 
 # The versions of a database replace its journals, and no node reads what it has set aside.
@@ -40,8 +40,8 @@ class Disk:
         return self.image.copy()
 
     def corrupt_file(self, path: str):
-        self._write_real_file(path, b"corrupt!")
-        self.image.write_file(path, b"corrupt!")
+        self._write_real_file(path, CORRUPT_CONTENT)
+        self.image.write_file(path, CORRUPT_CONTENT)
 
     def close_descriptors(self):
         for descriptor, inode in self.descriptors.items():

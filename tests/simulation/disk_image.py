@@ -3,6 +3,8 @@
 from dataclasses import dataclass, field
 from random import Random
 
+CORRUPT_CONTENT = b"corrupt!"
+
 
 @dataclass(eq=False)
 class File:

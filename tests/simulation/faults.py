@@ -1,5 +1,6 @@
 """Fault injection. Each schedule enables a random subset of the faults."""
 
+import math
 from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -24,17 +25,21 @@ class Trigger:
     start_fault: Callable[[str], None]
     pattern: str
     probability: float
+    max_count: float = math.inf
+    """A point that the node has reached more often does not start the fault."""
 
 
 class FaultInjector:
-    def __init__(self, world: World):
+    def __init__(self, world: World, fault_names=()):
         self.world, self.random, self.checker = world, world.random, world.checker
         self._triggers = {}
         self._point_counts = Counter()
         world.on_point = self._reach_point
         faults = [
             *[self.interrupt_at_point] * 5,
+            self.interrupt_at_new_point,
             self.interrupt_commit,
+            self.interrupt_silo_before_commit,
             self.interrupt_now,
             self.partition_one_way,
             self.fill_disk,
@@ -50,6 +55,10 @@ class FaultInjector:
         ]
         self._faults = [fault for fault in faults if self.random.random() < 0.7] or faults
         self._disk_faults = [fault for fault in disk_faults if self.random.random() < 0.7]
+        if fault_names:
+            selected = [getattr(self, name) for name in fault_names]
+            self._faults = [fault for fault in selected if fault in faults] or [self.interrupt_now]
+            self._disk_faults = [fault for fault in selected if fault not in faults]
 
     @property
     def is_run_ending(self):
@@ -94,8 +103,27 @@ class FaultInjector:
     def interrupt_at_point(self):
         self._set_interruption(self._choose_node(), "", TRIGGER_PROBABILITY)
 
+    def interrupt_at_new_point(self):
+        """Late in a run, the new points are those of a recovery, of the export and of the end."""
+        node = self._choose_node()
+        self._set_interruption(node, "", 0.3)
+        self._triggers[node].max_count = 1
+
     def interrupt_commit(self):
         self._set_interruption(self.random.choice(self.world.coordinators), " transaction ", 0.4)
+
+    def interrupt_silo_before_commit(self):
+        """The sum is complete, and the retry may get a plan without that silo."""
+        server, silo = (
+            self.random.choice(self.world.coordinators),
+            self.random.choice(self.world.silos),
+        )
+
+        def start_fault(point):
+            for node in self.random.choice([[silo], [silo, server]]):
+                self.interrupt(node, "a server's payload write")
+
+        self._triggers[server] = Trigger(start_fault, "payloads/", 0.5)
 
     def partition_one_way(self):
         world, node = self.world, self._choose_node()
@@ -203,6 +231,8 @@ class FaultInjector:
             node.image, node.backups = self.random.choice(node.backups).copy(), [DiskImage()]
             restored_hashes.update(read_chain(node.image, is_durable=True).hashes)
         lost_hashes = checker.rewind_to(restored_hashes)
+        for node in self.random.choice([world.silos, []]):  # Then only their head files remember.
+            world.crash_node(node)
 
         def has_seen_lost_record(node):
             slot = find_current_slot(node.get_image().read_durable_file(HEAD_FILE_NAME))
@@ -225,10 +255,9 @@ class FaultInjector:
             self.stop_duplicate()
         trigger = self._triggers.get(node)
         if trigger is not None and trigger.pattern in name and process.is_alive:
-            count_per_record = self._point_counts[node, name] / (
-                len(self.checker.reported_records) + 1
-            )
-            if self.random.random() * max(1, count_per_record) < trigger.probability:
+            count = self._point_counts[node, name]
+            weight = min(1, (len(self.checker.reported_records) + 1) / count)
+            if count <= trigger.max_count and self.random.random() < weight * trigger.probability:
                 del self._triggers[node]
                 trigger.start_fault(name)
 

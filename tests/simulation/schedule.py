@@ -27,8 +27,11 @@ class Outcome(NamedTuple):
     trace: list[str]
 
 
-def run_schedule(seed: int, is_verbose: bool = False) -> Outcome:
-    """Run the schedule that `seed` determines. With `is_verbose`, trace each message and point."""
+def run_schedule(seed: int, is_verbose=False, fault_names=(), **scenario_fields) -> Outcome:
+    """Run the schedule that `seed` determines. With `is_verbose`, trace each message and point.
+
+    `fault_names`, which are methods of FaultInjector, and `scenario_fields` override its choices.
+    """
     # The time of a garbage collection depends on earlier schedules, and it runs finalizers.
     gc.disable()
     try:
@@ -36,17 +39,18 @@ def run_schedule(seed: int, is_verbose: bool = False) -> Outcome:
             tempfile.TemporaryDirectory(dir=get_root_directory()) as directory,
             contextlib.redirect_stderr(io.StringIO()),
         ):
-            return _run_world(World(seed, Path(directory), is_verbose))
+            world = World(seed, Path(directory), is_verbose, scenario_fields)
+            return _run_world(world, fault_names)
     finally:
         gc.collect(0)
         gc.enable()
 
 
-def _run_world(world: World) -> Outcome:
+def _run_world(world: World, fault_names) -> Outcome:
     with install_seams(world), contextlib.closing(world):
         for node in world.random.sample(world.get_nodes(), k=len(world.get_nodes())):
             world.start_node(node)
-        _inject_faults(world)
+        _inject_faults(world, FaultInjector(world, fault_names))
         _wait_for_end(world)
         if not world.checker.violations:
             world.checker.check_results(world.silos, world.directory / "reference")
@@ -54,9 +58,9 @@ def _run_world(world: World) -> Outcome:
         return Outcome(world.checker.violations.copy(), world.counters.copy(), world.trace.copy())
 
 
-def _inject_faults(world: World):
+def _inject_faults(world: World, injector: FaultInjector):
     """Each fault follows a random step, so that faults reach every part of the run."""
-    random, checker, injector = world.random, world.checker, FaultInjector(world)
+    random, checker = world.random, world.checker
     last_step = world.job.training.steps
     steps = [random.randint(0, last_step) for _ in range(random.randint(1, MAX_FAULT_COUNT))]
     for step in sorted(steps):

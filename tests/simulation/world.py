@@ -5,7 +5,7 @@ import functools
 import re
 import traceback
 from collections import Counter
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 from random import Random
 
@@ -79,10 +79,10 @@ class ObservedMonitor(Monitor):
 
 
 class World:
-    def __init__(self, seed: int, directory: Path, is_verbose: bool):
+    def __init__(self, seed: int, directory: Path, is_verbose: bool, scenario_fields):
         self.random = Random(seed)
         self.directory = directory
-        self.scenario = scenario = Scenario.draw(self.random)
+        self.scenario = scenario = replace(Scenario.draw(self.random), **scenario_fields)
         self.job, self.consortium = scenario.create_job(), scenario.create_consortium()
         self.scheduler = Scheduler()
         self.counters, self.trace = Counter(), [str(scenario)]

@@ -1,0 +1,255 @@
+"""Deliberate bugs, each a replacement of source text in functions of the production code."""
+
+import contextlib
+import inspect
+import pkgutil
+import textwrap
+import types
+from collections.abc import Mapping
+from typing import NamedTuple
+
+
+class Edit(NamedTuple):
+    function_name: str
+    """The module below `duotrain`, a colon, and the function's qualified name."""
+    old_text: str
+    new_text: str
+
+
+class Mutant(NamedTuple):
+    expected_violation: str
+    edits: list[Edit]
+    focus: Mapping = types.MappingProxyType({})
+    """Arguments of `run_schedule` with which fewer schedules reach the bug."""
+
+
+_APPEND = "await self._host.call_store(self._store.append_record, proposal.encoded, True)"
+_ACKNOWLEDGE = "self._host.send_message(ChainAcknowledgement(proposal.record_hash))"
+_COMMIT = "await self._context.ledger.commit(record)"
+_ACCEPT_RECORD = "commit.silo_head:SiloHeadStore.accept_record"
+_COMMIT_RECORD = "coordinator.attempt:CoordinatorAttempt.commit_record"
+_IS_CONSISTENT = "commit.ledger:Ledger._is_consistent"
+_APPLY_STEP = "self.state.apply_step(released, record.step)"
+_APPLY_RELEASE = "silo.follower:SiloFollower.apply_release"
+_REPLAY_A_STEP = Edit(
+    "coordinator.record_stream:SiloLink.feed_records",
+    "subscription.applied.index + 1",
+    "max(0, subscription.applied.index)",
+)
+# The servers send shares of an uncommitted sum, and a silo applies it to a spare state.
+_SEND_SUM_EARLY = """if (self.attempt.kind, payload_name) == ("step", "released"):
+        share = masked * self._context.server_index - self._draw_storage_mask(payload_name, size)
+        header = messages.ReleasedHalf(b"early%c" % self.attempt.step + self.attempt.id)
+        for link in self._context.silos.iterate_links():
+            link.is_subscribed and link.connection.send(header, share)
+    """
+_UNMASK_EARLY = """if (key := getattr(message, "attempt_id", b"")).startswith(b"early"):
+                if (share := vars(inbox).setdefault(key.hex(), payload)) is not payload:
+                    type(self._follower.state)(self._model).apply_step(share + payload, key[5])
+            """
+
+MUTANTS = {
+    "acknowledge_before_fsync": Mutant(
+        "before both servers fsynced it",
+        [
+            Edit("commit.machine:CommitMachine._follow_commit", _ACKNOWLEDGE, "pass"),
+            Edit(
+                "commit.machine:CommitMachine._follow_commit", _APPEND, f"{_ACKNOWLEDGE}; {_APPEND}"
+            ),
+        ],
+    ),
+    "skip_record_fsync": Mutant(
+        "before both servers fsynced it",
+        [Edit("commit.database:ChainDatabase.write_records", '"FULL"', '"NORMAL"')],
+    ),
+    "skip_payload_fsync": Mutant(
+        "before its payload is fsynced",
+        [
+            Edit(
+                "commit.payload_files:PayloadFiles.write_payload", "os.fsync(file.fileno())", "pass"
+            )
+        ],
+    ),
+    "skip_payload_directory_fsync": Mutant(
+        "before its payload is fsynced",
+        [
+            Edit(
+                "commit.payload_files:PayloadFiles.write_payload",
+                "sync_path(self.directory)",
+                "pass",
+            )
+        ],
+    ),
+    "trust_unsynced_chain_after_restart": Mutant(
+        "before both servers fsynced it",
+        [
+            Edit("commit.database:ChainDatabase.load_chain", "sync_path(path)", "pass"),
+            Edit("commit.database:ChainDatabase._prepare_connection", "= FULL", "= NORMAL"),
+        ],
+        {"fault_names": ["interrupt_commit"]},
+    ),
+    "skip_copying_payloads": Mutant(
+        "before its payload is fsynced",
+        [
+            Edit(
+                "commit.synchronization:Synchronization._fetch_payloads",
+                "host, store =",
+                "return; _ =",
+            )
+        ],
+    ),
+    "report_an_uncommitted_step": Mutant(
+        "reports the uncommitted step",
+        [
+            Edit(
+                _COMMIT_RECORD,
+                _COMMIT,
+                f"self._context.monitor.record_commit(record.step); {_COMMIT}",
+            )
+        ],
+    ),
+    "release_an_uncommitted_record": Mutant(
+        "before both servers fsynced it",
+        [
+            Edit(
+                _COMMIT_RECORD,
+                _COMMIT,
+                "[link.connection.send(messages.Release(record, self._release_seed.key))"
+                f" for link in self._context.silos.iterate_links()]; {_COMMIT}",
+            )
+        ],
+    ),
+    "release_a_sum_under_a_plan_that_can_change": Mutant(
+        "two different sums",
+        [
+            Edit(
+                "coordinator.attempt:CoordinatorAttempt.store_sum",
+                "await self._stage(",
+                _SEND_SUM_EARLY + "await self._stage(",
+            ),
+            Edit(
+                "silo.process:Silo._run_session",
+                "if isinstance(",
+                _UNMASK_EARLY + "elif isinstance(",
+            ),
+        ],
+        {
+            "fault_names": ["interrupt_silo_before_commit"],
+            "straggler_policy": "defer",
+            "mode": "secure",
+            "model": "linear",
+            "replica_counts": (1, 1, 1),
+        },
+    ),
+    "commit_a_step_twice": Mutant(
+        "has step 2, not 3",
+        [
+            Edit(
+                "commit.ledger:Ledger.create_record",
+                '(kind == "step")',
+                '(kind == "step" and head.header.step < 2)',
+            ),
+            Edit("commit.chain:check_link", "header.step != step", "False"),
+        ],
+    ),
+    "replay_a_step_twice": Mutant("out of order", [_REPLAY_A_STEP]),
+    "apply_a_step_twice": Mutant(
+        "differs from the reference's",
+        [
+            Edit(
+                _APPLY_RELEASE,
+                _APPLY_STEP,
+                f"{_APPLY_STEP}; record.step == 2 and {_APPLY_STEP}",
+            )
+        ],
+    ),
+    "derive_attempt_from_record_count": Mutant(
+        "P4",
+        [
+            Edit(
+                "coordinator.orchestrator:OpenAttempt.__init__",
+                "secrets.token_bytes(messages.NONCE_BYTES)",
+                "(position.record_index + 1).to_bytes(messages.NONCE_BYTES)",
+            ),
+            Edit("coordinator.helper:Helper._run_proposal", "secrets.token_bytes(", "bytes("),
+        ],
+    ),
+    "derive_release_seed_without_attempt": Mutant(
+        "P4", [Edit("commit.record:derive_release_seed", ", attempt)", ")")]
+    ),
+    "reuse_a_silo_seed": Mutant(
+        "P4", [Edit("ring.prg:Seed.generate", "secrets.token_bytes(", "bytes(")]
+    ),
+    "store_a_payload_without_mask": Mutant(
+        "P3",
+        [
+            Edit(
+                "coordinator.attempt:CoordinatorAttempt._draw_storage_mask",
+                "draw_words(size)",
+                "draw_words(size) * 0",
+            )
+        ],
+    ),
+    "skip_a_silo": Mutant(
+        "P5",
+        [
+            Edit(
+                "silo.attempt:SiloAttempt._get_term",
+                "return total",
+                'return total * (kind != "step" or context.silo_index != 1)',
+            )
+        ],
+    ),
+    "ignore_silo_heads": Mutant(
+        "unapproved rewind",
+        [
+            Edit(_IS_CONSISTENT, "pending = self", "return True; pending = self"),
+            Edit(_ACCEPT_RECORD, "if known is not None", "if False"),
+        ],
+        {"fault_names": ["restore_both_servers"]},
+    ),
+    "rewind_without_server_approval": Mutant(
+        "unapproved rewind",
+        [Edit(_IS_CONSISTENT, " or head.rewind_hash != session.machine.rewind_hash", "")],
+        {"fault_names": ["restore_both_servers"]},
+    ),
+    "skip_storage_key_check": Mutant(
+        "wrong storage key",
+        [Edit("commit.store:Store.check_ownership", "header = entry.header", "return")],
+        {"fault_names": ["use_wrong_key"]},
+    ),
+    "exit_before_the_acknowledgement_arrives": Mutant(
+        "does not end",
+        [
+            Edit(
+                "worker.process:Worker._handle_coordinator_message",
+                "self._has_ended.set()",
+                "self._result.set_result(None)",
+            )
+        ],
+        {"fault_names": ["interrupt_at_new_point"], "worker_count": 3, "mode": "plaintext"},
+    ),
+}
+
+
+@contextlib.contextmanager
+def apply_mutant(mutant: Mutant):
+    """Replace each function's code object, so that every reference to the function is affected."""
+    sources = {}
+    for function_name, old_text, new_text in mutant.edits:
+        function = inspect.unwrap(pkgutil.resolve_name(f"duotrain.{function_name}"))
+        function = getattr(function, "__func__", function)
+        source = sources.get(function) or textwrap.dedent(inspect.getsource(function))
+        count = source.count(old_text)
+        assert count == 1, f"{function_name} has {old_text!r} {count} times; update the mutant"
+        sources[function] = source.replace(old_text, new_text)
+    with contextlib.ExitStack() as stack:
+        for function, source in sources.items():
+            stack.callback(setattr, function, "__code__", function.__code__)
+            constants = compile(source, f"<mutant of {function.__qualname__}>", "exec").co_consts
+            function.__code__ = next(
+                code
+                for code in constants
+                if isinstance(code, types.CodeType) and code.co_name == function.__name__
+            )
+        yield
