@@ -48,8 +48,10 @@ class Checker:
     def is_complete(self, image) -> bool:
         """Whether training could continue from this disk alone, without losing a record."""
         chain = read_chain(image, is_durable=True)
-        return chain.hashes[: len(self.reported_hashes)] == self.reported_hashes and all(
-            is_payload_durable(image, digest) for digest in chain.list_required_digests()
+        return (
+            chain.has_intact_hashes
+            and chain.hashes[: len(self.reported_hashes)] == self.reported_hashes
+            and all(is_payload_durable(image, digest) for digest in chain.list_required_digests())
         )
 
     def rewind_to(self, restored_hashes):

@@ -5,6 +5,7 @@ from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass
 
+from duotrain.commit.record import encode_record, hash_encoded_record
 from duotrain.commit.silo_head import HEAD_FILE_NAME, find_current_slot
 from simulation.disk_image import DiskImage
 from simulation.stored_chain import (
@@ -47,6 +48,7 @@ class FaultInjector:
         disk_faults = [
             self.damage_server_disk,
             self.corrupt_payload,
+            self.corrupt_record,
             self.damage_silo_disk,
             self.damage_worker_disk,
             self.use_wrong_key,
@@ -167,6 +169,17 @@ class FaultInjector:
             self.world.record_event("corrupt payload", node.name)
             if self.random.random() < 0.5:
                 self.world.crash_node(node)
+
+    def corrupt_record(self):
+        """Overwrite the stored hash of one record, which follows the record in the database."""
+        node, records = self._choose_redundant_server(), self.checker.reported_records
+        if node is not None and records:
+            self.world.crash_node(node, is_power_loss=True)
+            encoded = encode_record(self.random.choice(records))
+            row = encoded + hash_encoded_record(encoded)
+            content = node.image.read_file(DATABASE_PATH).replace(row, row[:-4] + b"\xff" * 4)
+            node.image.write_file(DATABASE_PATH, content, is_database=True)
+            self.world.record_event("corrupt record", node.name)
 
     def damage_silo_disk(self):
         # Without the head of any silo that saw the lost records, nothing can demand a rewind.

@@ -12,6 +12,7 @@ from unittest import mock
 
 from duotrain import internal_errors
 from duotrain.commit.fingerprints import FingerprintLog
+from duotrain.commit.silo_head import SiloHeadStore
 from duotrain.coordinator.record_stream import SiloLink
 from duotrain.training import silo_data
 from duotrain.training.silo_state import SiloState
@@ -84,6 +85,9 @@ def _report_error(error):
 
 @contextlib.contextmanager
 def install_seams(world):
+    def count_event(name):
+        return lambda process, *arguments: world.record_event(name, process.node.name)
+
     numbers = itertools.count()
     substitutes = [
         *list_disk_substitutes(),
@@ -103,6 +107,8 @@ def install_seams(world):
         _share_tables("open_table"),
         _observe_method(FingerprintLog, "append_seed", world.checker.observe_seed),
         _observe_method(SiloState, "apply_step", world.checker.observe_sum),
+        _observe_method(SiloState, "load_checkpoint", count_event("silo state loaded")),
+        _observe_method(SiloHeadStore, "resume_after", count_event("silo resumed from a snapshot")),
         (internal_errors, "describe_internal_error", _report_error),
         # The order of a set of links must not depend on memory addresses.
         (SiloLink, "__hash__", lambda self: vars(self).setdefault("number", next(numbers))),

@@ -18,6 +18,7 @@ class Chain(NamedTuple):
     hashes: list[bytes]
     confirmed_count: int
     prune_index: int
+    has_intact_hashes: bool = True
 
     def list_required_digests(self) -> list[bytes]:
         """Return the payloads without which training or a silo's replay could not continue."""
@@ -55,14 +56,16 @@ def _parse_database(content: bytes) -> Chain:
         try:
             # Bytes 18 and 19 select the write-ahead log, which a database in memory cannot have.
             connection.deserialize(content[:18] + b"\1\1" + content[20:])
-            query = "SELECT record, is_confirmed FROM records ORDER BY record_index"
+            query = "SELECT record, record_hash, is_confirmed FROM records ORDER BY record_index"
             rows = connection.execute(query).fetchall()
             (prune_index,) = connection.execute("SELECT prune_index FROM retention").fetchone()
         except sqlite3.DatabaseError:
             return Chain([], [], 0, 0)
+    hashes = [hash_encoded_record(row[0]) for row in rows]
     return Chain(
-        [decode_record(encoded) for encoded, _ in rows],
-        [hash_encoded_record(encoded) for encoded, _ in rows],
-        len(rows) - 1 if rows and not rows[-1][1] else len(rows),
+        [decode_record(row[0]) for row in rows],
+        hashes,
+        len(rows) - 1 if rows and not rows[-1][2] else len(rows),
         prune_index,
+        hashes == [row[1] for row in rows],
     )

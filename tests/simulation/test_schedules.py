@@ -9,8 +9,48 @@ import pytest
 
 from simulation.schedule import run_schedule
 
-BATCH_COUNT = 12
+BATCH_COUNT = 20
 BATCH_SCHEDULE_COUNT = 50
+MAX_COVERAGE_SCHEDULE_COUNT = 400
+SERVER_NAMES = ["orchestrator", "helper"]
+REPAIRS = ["copy_records", "copy_payloads", "set_aside_chain", "set_aside_payload", "repair_chain"]
+INTERRUPTIONS = ["kill", "power loss", "pause", "disconnect"]
+POINTS = ["send", "receive", "before fsync", "after fsync"] + [
+    f"{moment} transaction" for moment in ("before", "during", "after")
+]
+# Prefixes of event names, and arguments of run_schedule that make them more frequent.
+COVERAGE = {
+    "interruptions": ([f"{action} at {point}" for action in INTERRUPTIONS for point in POINTS], {}),
+    "features": (
+        [
+            *(f"{kind} committed" for kind in ("checkpoint", "validation", "export")),
+            *(f"duplicate {name}" for name in SERVER_NAMES),
+            *(f"disk full in {call}" for call in ("create", "transaction", "write")),
+            "abort",
+            "halt for rewind",
+            "partition",
+            "rows deferred",
+            "silo resumed from a snapshot",
+            "silo state loaded",
+            "wrong key refused",
+        ],
+        {},
+    ),
+    "repairs": (
+        [
+            *(f"{repair} on {name}" for repair in REPAIRS for name in SERVER_NAMES),
+            *(f"{damage} server disk" for damage in ("old", "empty", "corrupt")),
+        ],
+        {"fault_names": ["damage_server_disk", "corrupt_payload", "corrupt_record"]},
+    ),
+    "discarded decision": (
+        ["discard_pending on orchestrator"],
+        {
+            "fault_names": ["interrupt_commit", "start_duplicate", "damage_server_disk"],
+            "mode": "plaintext",
+        },
+    ),
+}
 
 
 @pytest.mark.parametrize("batch_index", range(BATCH_COUNT))
@@ -18,6 +58,22 @@ def test_schedules_keep_the_promises(batch_index):
     for seed in range(batch_index * BATCH_SCHEDULE_COUNT, (batch_index + 1) * BATCH_SCHEDULE_COUNT):
         violations = run_schedule(seed).violations
         assert not violations, f"replay with `python -m simulation --first-seed {seed}`"
+
+
+@pytest.mark.parametrize("name", COVERAGE)
+def test_schedules_reach_the_rare_branches(name):
+    missing_events, focus = COVERAGE[name]
+    for seed in range(MAX_COVERAGE_SCHEDULE_COUNT):
+        outcome = run_schedule(seed, **focus)
+        assert not outcome.violations, seed
+        missing_events = [
+            prefix
+            for prefix in missing_events
+            if not any(event.startswith(prefix) for event in outcome.counters)
+        ]
+        if not missing_events:
+            break
+    assert missing_events == []
 
 
 def test_a_seed_determines_the_whole_trace():
