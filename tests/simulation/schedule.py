@@ -55,7 +55,8 @@ def _run_world(world: World, fault_names) -> Outcome:
         if not world.checker.violations:
             world.checker.check_results(world.silos, world.directory / "reference")
             _check_server_disks(world)
-        return Outcome(world.checker.violations.copy(), world.counters.copy(), world.trace.copy())
+        trace = [line.replace(str(world.directory), "") for line in world.trace]
+        return Outcome(world.checker.violations.copy(), world.counters.copy(), trace)
 
 
 def _inject_faults(world: World, injector: FaultInjector):

@@ -20,7 +20,10 @@ POINTS = ["send", "receive", "before fsync", "after fsync"] + [
 ]
 # Prefixes of event names, and arguments of run_schedule that make them more frequent.
 COVERAGE = {
-    "interruptions": ([f"{action} at {point}" for action in INTERRUPTIONS for point in POINTS], {}),
+    "interruptions": (
+        [f"{action} at {point}" for action in INTERRUPTIONS for point in POINTS],
+        {"fault_names": ["interrupt_at_point"] * 3 + ["interrupt_commit"], "model": "silo-only"},
+    ),
     "features": (
         [
             *(f"{kind} committed" for kind in ("checkpoint", "validation", "export")),

@@ -72,7 +72,7 @@ class ObservedMonitor(Monitor):
         node, world = self._process.node, self._world
         if self._process.is_alive:
             name = f"{fields['action']} on {self.role}" if event == "recovery" else event
-            world.record_event(name, f"{node.name} {fields}".replace(str(world.directory), ""))
+            world.record_event(name, f"{node.name} {fields}")
             is_serving = fields.get("state") in ("training", "waiting") and self.committed_step
             is_allowed = not (is_serving and node.has_wrong_key)
             world.checker.require(is_allowed, "a server with the wrong storage key is serving")
