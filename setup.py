@@ -20,8 +20,12 @@ setup(
             depends=list_native_files("*.h"),
             include_dirs=[np.get_include()],
             # No -march flag: the instruction set is selected at run time. -fno-trapping-math
-            # lets loops with floating-point comparisons vectorize and changes no result.
-            extra_compile_args=["-O3", "-g0", "-Wextra", "-fno-trapping-math"],
+            # and -fno-math-errno let floating-point loops vectorize and change no result.
+            # -ffp-contract=off rounds each product, so all instruction sets give the same bits.
+            extra_compile_args=[
+                *("-O3", "-g0", "-Wextra"),
+                *("-fno-trapping-math", "-fno-math-errno", "-ffp-contract=off"),
+            ],
         )
     ]
 )

@@ -134,8 +134,9 @@ INLINE void multiply_float_tile(const Vector *a, const Vector *b, DepthBlock blo
     }
     for (ptrdiff_t index = 0; index < block.depth; index++) {
         FOR_EACH_TILE_VECTOR(row, vector, TILE_VECTORS) {
-            sums[row][vector] += *(const AliasedFloat *)get_packed_element(a, block, row, index) *
-                                 (FloatVector)b[vector * block.strip_size + index];
+            sums[row][vector] = multiply_add(
+                *(const AliasedFloat *)get_packed_element(a, block, row, index),
+                (FloatVector)b[vector * block.strip_size + index], sums[row][vector]);
         }
     }
     FOR_EACH_TILE_VECTOR(row, vector, TILE_VECTORS) {

@@ -6,6 +6,19 @@
 /* Loads and stores through these types need only word alignment. */
 typedef word Vector __attribute__((vector_size(8 * LANE_COUNT), aligned(8), may_alias));
 typedef double FloatVector __attribute__((vector_size(8 * LANE_COUNT), aligned(8), may_alias));
+typedef int64_t SignedVector __attribute__((vector_size(8 * LANE_COUNT), aligned(8), may_alias));
+
+/* Returns left * right + sum. It is fused on some instruction sets only, so it is for exact results.
+ * The compiler fuses nothing else: see -ffp-contract in setup.py. */
+INLINE FloatVector multiply_add(double left, FloatVector right, FloatVector sum) {
+#if LANE_COUNT == 8
+    return _mm512_fmadd_pd(_mm512_set1_pd(left), right, sum);
+#elif LANE_COUNT == 4
+    return _mm256_fmadd_pd(_mm256_set1_pd(left), right, sum);
+#else
+    return left * right + sum;
+#endif
+}
 
 #if LANE_COUNT == 4
 /* AVX2 has no 64-bit multiplication. `low` sums the products of the low halves, and `cross` sums
