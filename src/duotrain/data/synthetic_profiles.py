@@ -2,7 +2,7 @@
 
 import json
 import textwrap
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 # One epoch of 60 million rows at a batch size of 4,096.
 _BENCHMARK_STEP_COUNT = 14649
@@ -24,6 +24,8 @@ class Profile:
     pos_weight: float = 1.0
     validation_fraction: float = 0.0
     has_raw_columns: bool = False
+    merchant_bucket_count: int = 12288
+    max_grad_norm: float | None = None
 
     @property
     def numeric_names(self) -> list[str]:
@@ -49,12 +51,15 @@ PROFILES = {
         64, (256, 512), (128,), optimizer='{ type = "adam", lr = 0.001 }', has_raw_columns=True
     ),
 }
+PROFILES["wide"] = replace(PROFILES["fraud-team"], merchant_bucket_count=125_000, max_grad_norm=1.0)
 
-_RAW_COLUMNS_TEXT = f"""\
+
+def _format_raw_columns(profile: Profile) -> str:
+    return f"""\
 log1p = ["amount"]
 
 [data.categorical]
-merchant = {{ buckets = 12288, embedding_dim = 8 }}
+merchant = {{ buckets = {profile.merchant_bucket_count}, embedding_dim = 8 }}
 country = {{ buckets = 512, embedding_dim = 4 }}
 channel = {{ values = {json.dumps(CHANNELS)} }}
 """
@@ -65,6 +70,7 @@ def format_job(name: str, profile: Profile, seed: int, steps: int) -> str:
     numeric = textwrap.fill(
         ", ".join(map(json.dumps, profile.numeric_names)), 96, subsequent_indent="  "
     )
+    clipping = "" if profile.max_grad_norm is None else f"max_grad_norm = {profile.max_grad_norm}\n"
     return f"""\
 name = "{name}"
 seed = {seed}
@@ -75,7 +81,7 @@ numeric = [
   {numeric},
 ]
 validation_fraction = {profile.validation_fraction}
-{_RAW_COLUMNS_TEXT if profile.has_raw_columns else ""}
+{_format_raw_columns(profile) if profile.has_raw_columns else ""}
 [model]
 silo = [
 {_format_hidden_layers(profile.silo_widths)}]
@@ -88,7 +94,7 @@ loss = {{ type = "bce", pos_weight = {profile.pos_weight} }}
 batch_size = {profile.batch_size}
 steps = {steps}
 optimizer = {profile.optimizer}
-straggler_policy = "wait"
+{clipping}straggler_policy = "wait"
 """
 
 
