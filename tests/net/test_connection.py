@@ -197,7 +197,7 @@ async def test_full_queue_stops_reading_until_receive_is_called(network, monkeyp
 
 @run_on_network
 async def test_backlog_past_the_limit_closes_the_connection(network, monkeypatch):
-    monkeypatch.setattr(stream, "MAX_BACKLOG_BYTES", 2**20)
+    monkeypatch.setattr(stream, "MAX_QUEUED_BYTES", 2**20)
     client, _ = await network.create_pair()
     for _ in range(100):
         client.send(Tensor(), np.zeros(MEBIBYTE_WORDS, np.int64))

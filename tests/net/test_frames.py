@@ -90,6 +90,6 @@ def test_fuzzed_input_raises_only_protocol_errors_that_quote_nothing():
             content[index : index + removed_count] = inserted
         outcome = classify_outcome(bytes(content), generator)
         outcomes["version" if outcome.startswith("the protocol versions") else outcome] += 1
-    # Success, the version error, two oversized errors and three malformed errors: each has one
+    # Success, the version error, two oversized errors and four malformed errors: each has one
     # fixed text, so none depends on the input.
-    assert len(outcomes) == 7
+    assert len(outcomes) == 8

@@ -141,8 +141,9 @@ class SimulatedConnection:
         self.bytes_sent = self.bytes_received = self.silent_tick_count = 0
         self._endpoint, self._network = endpoint, endpoint.network
         self._handler = self._handler_error = None
-        self._in_flight, self._queue = deque(), deque()
+        self._in_flight, self._queue, self._bulk_queue = deque(), deque(), deque()
         self._queue_changed, self._closed = asyncio.Event(), asyncio.Event()
+        self._bulk_queue_shrunk = asyncio.Event()
         self._network.connection_count += 1
         self._number = self._network.connection_count
         self.process.connections[self] = self._network.open_connections[self] = None
@@ -151,7 +152,45 @@ class SimulatedConnection:
         """The order of a set of connections must not depend on memory addresses."""
         return self._number
 
+    @property
+    def queued_bytes(self):
+        return sum(len(header) + len(payload) for _, _, (_, header, payload) in self._bulk_queue)
+
     def send(self, message, *arrays):
+        if frame := self._encode_frame(message, arrays):
+            self._transmit(self.peer._receive_frame, *frame)
+
+    def send_bulk(self, message, *arrays):
+        """The message leaves after a random delay, during which `send` overtakes it."""
+        if frame := self._encode_frame(message, arrays):
+            self._bulk_queue.append((message, arrays, frame))
+            network = self._network
+            delay = network.draw_latency() * network.random.choice([0, 1, 1, 4, 10])
+            network.scheduler.call_later(delay, self.process.call_soon, self._transmit_bulk)
+
+    def discard_bulk(self, is_obsolete):
+        self._bulk_queue = deque(item for item in self._bulk_queue if not is_obsolete(item[0]))
+        self._bulk_queue_shrunk.set()
+
+    async def wait_for_capacity(self, max_queued_bytes=0):
+        """The default is 0, so that a tiny model reaches it."""
+        while self.queued_bytes > max_queued_bytes:
+            self._bulk_queue_shrunk.clear()
+            await self._bulk_queue_shrunk.wait()
+
+    async def drain(self):
+        await self.wait_for_capacity(0)
+
+    def _transmit_bulk(self):
+        if self._bulk_queue:
+            message, arrays, frame = self._bulk_queue.popleft()
+            payload = b"".join([array.tobytes() for array in arrays])
+            assert payload == frame[2], f"an array of {message} changed after send_bulk"
+            self._transmit(self.peer._receive_frame, *frame)
+            self._bulk_queue_shrunk.set()
+
+    def _encode_frame(self, message, arrays):
+        """Return None if the message is dropped."""
         assert all(array.dtype == np.int64 for array in arrays)
         name = type(message).__name__
         if not self.is_closed:
@@ -161,10 +200,8 @@ class SimulatedConnection:
             payload = b"".join([array.tobytes() for array in arrays])
             self.bytes_sent += len(header) + len(payload)
             self._network.on_message(self.process, self.peer.process, message, payload)
-            self._transmit(self.peer._receive_frame, name, header, payload)
-
-    async def drain(self):
-        """The simulated kernel accepts every message at once."""
+            return name, header, payload
+        return None
 
     async def receive(self):
         while not self._queue:
@@ -186,6 +223,8 @@ class SimulatedConnection:
 
     def close(self):
         self._queue.clear()
+        while self._bulk_queue:
+            self._transmit_bulk()
         self._end_stream(ConnectionClosed("closed"), is_silent=False)
 
     def refuse(self, reason):
@@ -205,6 +244,7 @@ class SimulatedConnection:
             del self.process.connections[self], self._network.open_connections[self]
             self._queue_changed.set()
             self._closed.set()
+            self.discard_bulk(lambda _: True)
             if isinstance(error, PeerRefused):
                 self._endpoint.on_refusal(error.reason)
             if not is_silent:

@@ -20,6 +20,7 @@ __all__ = ["Connection", "ConnectionClosed", "MessageHandler"]
 
 MAX_QUEUE_BYTES = 64 * 2**20
 MAX_QUEUE_LENGTH = 4096
+SEND_CAPACITY_BYTES = 16 * 2**20
 
 MessageHandler: TypeAlias = Callable[[Any, Words], object]
 
@@ -74,6 +75,11 @@ class Connection:
         """The TLS bytes read from the kernel."""
         return self.stream.bytes_received
 
+    @property
+    def queued_bytes(self) -> int:
+        """The bytes of ordinary and bulk messages that wait to enter the kernel."""
+        return self.stream.queued_bytes
+
     def send(self, message: msgspec.Struct, *arrays: Words) -> None:
         """Send `message`, with the concatenation of `arrays` in C order as its payload.
 
@@ -82,9 +88,25 @@ class Connection:
         """
         self.stream.write(frames.encode_message(message, arrays))
 
+    def send_bulk(self, message: msgspec.Struct, *arrays: Words) -> None:
+        """Like `send`, but any later `send` may overtake `message`, even in mid-payload.
+
+        It overtakes no earlier message of either class. The arrays are not copied, so the caller
+        must not modify them afterwards.
+        """
+        self.stream.write_bulk(message, *frames.encode_content(message, arrays))
+
+    def discard_bulk(self, is_obsolete: Callable[[Any], bool]) -> None:
+        """Drop each bulk message that is not completely sent and that `is_obsolete` selects."""
+        self.stream.discard_bulk(is_obsolete)
+
+    async def wait_for_capacity(self, max_queued_bytes: int = SEND_CAPACITY_BYTES) -> None:
+        """Wait until `queued_bytes` is at most `max_queued_bytes`, or the connection is lost."""
+        await self.stream.wait_flushed(max_queued_bytes)
+
     async def drain(self) -> None:
         """Wait until everything sent is in the kernel, or the connection is lost."""
-        await self.stream.wait_flushed()
+        await self.wait_for_capacity(0)
 
     async def receive(self) -> tuple[Any, Words]:
         """Return the next message and its 1-D payload. Cancellation loses no message."""

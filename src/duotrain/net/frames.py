@@ -5,7 +5,11 @@ A frame is a 10-byte little-endian prefix, a header and a payload:
     version: u8 | kind: u8 | header_bytes: u32 | payload_bytes: u32
 
 The header of a MESSAGE is a MessagePack-encoded struct, and that of a REFUSAL is UTF-8 text.
-Only a MESSAGE has a payload, which is an array of int64 words.
+The payload of a MESSAGE is an array of int64 words.
+
+A message can also be split, so that other frames overtake it. BULK_START has its header and
+announces `payload_bytes` without carrying them, and each FRAGMENT carries the next part.
+BULK_CANCEL discards the incomplete message. At most one message is incomplete at a time.
 """
 
 import struct
@@ -33,6 +37,9 @@ class FrameKind(IntEnum):
     MESSAGE = 1
     HEARTBEAT = 2
     REFUSAL = 3
+    BULK_START = 4
+    FRAGMENT = 5
+    BULK_CANCEL = 6
 
 
 class Frame(NamedTuple):
@@ -44,29 +51,43 @@ class Frame(NamedTuple):
 
 
 HEARTBEAT_FRAME = PREFIX.pack(PROTOCOL_VERSION, FrameKind.HEARTBEAT, 0, 0)
+BULK_CANCEL_FRAME = PREFIX.pack(PROTOCOL_VERSION, FrameKind.BULK_CANCEL, 0, 0)
 _KINDS = frozenset(FrameKind)
+_PAYLOAD_KINDS = frozenset({FrameKind.MESSAGE, FrameKind.BULK_START, FrameKind.FRAGMENT})
 
 
 def encode_message(message: msgspec.Struct, arrays: Sequence[Words]) -> list[bytes | memoryview]:
     """Return a MESSAGE frame as non-empty parts. Large contiguous arrays are not copied."""
-    header = msgspec.msgpack.encode(message)
-    views = [_view_bytes(array) for array in arrays if array.size]
+    header, views = encode_content(message, arrays)
     payload_bytes = sum(map(len, views))
-    if len(header) > MAX_HEADER_BYTES or payload_bytes > MAX_PAYLOAD_BYTES:
-        raise NetworkError(
-            f"cannot send {type(message).__name__}: {_describe_excess(len(header))}; "
-            "reduce batch_size or the model's size, or add workers"
-        )
-    head = PREFIX.pack(PROTOCOL_VERSION, FrameKind.MESSAGE, len(header), payload_bytes) + header
+    head = encode_head(FrameKind.MESSAGE, header, payload_bytes)
     if len(head) + payload_bytes <= _TLS_RECORD_BYTES:
         return [b"".join([head, *views])]
     return [head, *views]
 
 
+def encode_content(
+    message: msgspec.Struct, arrays: Sequence[Words]
+) -> tuple[bytes, list[memoryview]]:
+    """Return a header and a payload's non-empty parts. Raise NetworkError above the limits."""
+    header = msgspec.msgpack.encode(message)
+    views = [_view_bytes(array) for array in arrays if array.size]
+    if len(header) > MAX_HEADER_BYTES or sum(map(len, views)) > MAX_PAYLOAD_BYTES:
+        raise NetworkError(
+            f"cannot send {type(message).__name__}: {_describe_excess(len(header))}; "
+            "reduce batch_size or the model's size, or add workers"
+        )
+    return header, views
+
+
+def encode_head(kind: FrameKind, header: bytes, payload_bytes: int) -> bytes:
+    """Return a frame's prefix and header."""
+    return PREFIX.pack(PROTOCOL_VERSION, kind, len(header), payload_bytes) + header
+
+
 def encode_refusal(reason: str) -> bytes:
     """Return a REFUSAL frame."""
-    header = reason[:MAX_REASON_LENGTH].encode(errors="replace")
-    return PREFIX.pack(PROTOCOL_VERSION, FrameKind.REFUSAL, len(header), 0) + header
+    return encode_head(FrameKind.REFUSAL, reason[:MAX_REASON_LENGTH].encode(errors="replace"), 0)
 
 
 def decode_message(decoder: msgspec.msgpack.Decoder[Any], header: bytearray) -> Any:
@@ -92,24 +113,32 @@ class FrameDecoder:
 
     def __init__(self) -> None:
         self._prefix = memoryview(bytearray(PREFIX.size))
+        self._is_reading_prefix = True
         self._frame: Frame | None = None
         self._next_buffers: list[memoryview] = []
+        self._bulk_frame: Frame | None = None
+        self._bulk_offset = 0
         self.buffer = self._prefix
 
     def advance(self, byte_count: int) -> Frame | None:
-        """Account for `byte_count` bytes written into `buffer`. Return a frame that they end."""
+        """Account for `byte_count` bytes written into `buffer`. Return a frame that they end.
+
+        A split message is returned as one MESSAGE frame, after its last fragment.
+        """
         if byte_count < len(self.buffer):
             self.buffer = self.buffer[byte_count:]
             return None
-        if self._frame is None:
-            self._frame = self._allocate_frame()
+        if self._is_reading_prefix:
+            self._frame = self._start_frame()
+        self._is_reading_prefix = not self._next_buffers
         if self._next_buffers:
             self.buffer = self._next_buffers.pop()
             return None
         frame, self._frame, self.buffer = self._frame, None, self._prefix
         return frame
 
-    def _allocate_frame(self) -> Frame:
+    def _start_frame(self) -> Frame | None:
+        """Queue the buffers for the frame of the prefix. Return the frame that they complete."""
         version, kind, header_bytes, payload_bytes = PREFIX.unpack(self._prefix)
         if version != PROTOCOL_VERSION:
             raise ProtocolError(
@@ -120,8 +149,10 @@ class FrameDecoder:
             raise _create_malformed_error("unknown frame kind")
         if header_bytes > MAX_HEADER_BYTES or payload_bytes > MAX_PAYLOAD_BYTES:
             raise ProtocolError(f"oversized frame: {_describe_excess(header_bytes)}")
-        if payload_bytes % WORD_BYTES or (payload_bytes and kind != FrameKind.MESSAGE):
+        if payload_bytes % WORD_BYTES or (payload_bytes and kind not in _PAYLOAD_KINDS):
             raise _create_malformed_error("invalid payload length")
+        if kind >= FrameKind.BULK_START:
+            return self._start_bulk_frame(kind, header_bytes, payload_bytes)
         header = bytearray(header_bytes)
         payload = np.empty(payload_bytes // WORD_BYTES, np.int64)
         if payload_bytes:
@@ -129,6 +160,28 @@ class FrameDecoder:
         if header_bytes:
             self._next_buffers.append(memoryview(header))
         return Frame(kind, header, payload)
+
+    def _start_bulk_frame(self, kind: int, header_bytes: int, payload_bytes: int) -> Frame | None:
+        frame, start = self._bulk_frame, self._bulk_offset
+        if kind == FrameKind.BULK_START and frame is None and header_bytes and payload_bytes:
+            payload = np.empty(payload_bytes // WORD_BYTES, np.int64)
+            self._bulk_frame = Frame(FrameKind.MESSAGE, bytearray(header_bytes), payload)
+            self._bulk_offset = 0
+            self._next_buffers.append(memoryview(self._bulk_frame.header))
+            return None
+        if kind == FrameKind.BULK_START or frame is None or header_bytes:
+            raise _create_malformed_error("unexpected part of a split message")
+        if kind == FrameKind.BULK_CANCEL:
+            self._bulk_frame = None
+            return None
+        self._bulk_offset = end = start + payload_bytes
+        if not start < end <= frame.payload.nbytes:
+            raise _create_malformed_error("invalid fragment length")
+        self._next_buffers.append(frame.payload.data.cast("B")[start:end])
+        if end < frame.payload.nbytes:
+            return None
+        self._bulk_frame = None
+        return frame
 
 
 def _view_bytes(array: Words) -> memoryview:

@@ -7,6 +7,8 @@ import functools
 import os
 import resource
 import socket
+import struct
+import sys
 from pathlib import Path
 
 from duotrain.config.consortium import Address, is_loopback_host
@@ -18,6 +20,8 @@ CONNECT_TIMEOUT_SECONDS = 1.5
 # TCP repeats a lost SYN only after 1 s (RFC 6298), which is half of the time for a recovery.
 CONNECT_INTERVAL_SECONDS = 0.15
 LISTEN_BACKLOG = 4096
+# tcpi_pacing_rate and tcpi_notsent_bytes of `struct tcp_info` in linux/tcp.h, since Linux 4.6.
+_TCP_INFO = struct.Struct("=104xQ32xI")
 
 
 def configure_socket(sock: socket.socket, peer_host: str) -> None:
@@ -32,6 +36,28 @@ def configure_socket(sock: socket.socket, peer_host: str) -> None:
         # Other links keep the system's algorithm.
         with contextlib.suppress(OSError):
             sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"reno")
+
+
+def read_send_state(sock: socket.socket) -> tuple[int, int]:
+    """Return TCP's sending rate in bytes per second, and the bytes that it has not yet sent.
+
+    Both are 0 on a system that does not report them.
+    """
+    if sys.platform == "linux":
+        with contextlib.suppress(OSError, struct.error):
+            info = sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
+            return _TCP_INFO.unpack(info)
+    return 0, 0
+
+
+def set_unsent_limit(sock: socket.socket, byte_count: int) -> None:
+    """Make `sock` unwritable while it has `byte_count` unsent bytes. 0 removes the limit.
+
+    Unacknowledged bytes do not count, so the limit does not restrict the TCP window. Linux wakes
+    a writer at half of the limit.
+    """
+    with contextlib.suppress(OSError):
+        sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, byte_count)
 
 
 async def connect_socket(address: Address) -> socket.socket:

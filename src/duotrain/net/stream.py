@@ -4,14 +4,21 @@ import asyncio
 import contextlib
 import socket
 from collections import deque
-from collections.abc import Iterable
-from typing import Protocol
+from collections.abc import Callable, Iterable
+from typing import Any, Protocol
 
+from duotrain.net.bulk_queue import BulkQueue
 from duotrain.net.errors import ConnectionClosed, PeerRefused, ProtocolError
-from duotrain.net.sockets import describe_os_error
+from duotrain.net.frames import BULK_CANCEL_FRAME
+from duotrain.net.sockets import describe_os_error, read_send_state, set_unsent_limit
 from duotrain.net.tls import CHUNK_BYTES, RECORD_OVERHEAD_BYTES, TlsContext, TlsSession
 
-MAX_BACKLOG_BYTES = 2**30
+MAX_QUEUED_BYTES = 2**30
+# Bulk data enters the kernel only while its unsent bytes take less than this at TCP's current rate.
+# That is the longest delay that it adds to an ordinary message (journal/send-priorities.md).
+UNSENT_SECONDS = 0.004
+MIN_UNSENT_BYTES = 32 * 1024
+MAX_UNSENT_BYTES = 2 * 2**20
 # RFC 8446, section 5.5, allows one AES-GCM key 2**24.5 full records, or 2**38.5 bytes. OpenSSL does
 # not count them and the binding lacks SSL_key_update, so the stream ends and its client reconnects.
 MAX_BYTES_PER_KEY = 2**38
@@ -32,7 +39,10 @@ class StreamConsumer(Protocol):
 class TlsStream:
     """Owns a socket. Writes go to the kernel at once, and what it rejects waits in a backlog.
 
-    A closed stream lingers: it flushes the backlog, sends FIN and discards input until the peer's
+    Bulk messages wait unencrypted, because TLS records cannot be reordered. They are written in
+    fragments while there is no backlog and the kernel has few unsent bytes.
+
+    A closed stream lingers: it flushes both queues, sends FIN and discards input until the peer's
     FIN. Closing a socket with unread input would send RST and lose the last frames or TLS alert.
     """
 
@@ -53,13 +63,21 @@ class TlsStream:
         self._input_buffer = context.input_buffer
         self._loop = asyncio.get_running_loop()
         self._backlog: deque[memoryview] = deque()
+        self._bulk_queue = BulkQueue()
+        self._unsent_limit = 0
         self._is_writable = True
+        self._is_awaiting_writability = False
         self._handshake_ended = asyncio.Event()
-        self._backlog_flushed = asyncio.Event()
+        self._queue_shrunk = asyncio.Event()
         self._released = asyncio.Event()
         self.resume_reading()
         if not context.is_server:
             self._advance_handshake()
+
+    @property
+    def queued_bytes(self) -> int:
+        """The bytes of the backlog and the bulk queue."""
+        return self.backlog_bytes + self._bulk_queue.byte_count
 
     async def wait_established(self) -> None:
         """Wait for the TLS handshake. Raise ConnectionClosed if it fails."""
@@ -67,11 +85,11 @@ class TlsStream:
         if self.error is not None:
             raise self.error
 
-    async def wait_flushed(self) -> None:
-        """Wait until the backlog is in the kernel or has been discarded."""
-        while self._backlog:
-            self._backlog_flushed.clear()
-            await self._backlog_flushed.wait()
+    async def wait_flushed(self, max_queued_bytes: int) -> None:
+        """Wait until all but `max_queued_bytes` are in the kernel or have been discarded."""
+        while self.queued_bytes > max_queued_bytes:
+            self._queue_shrunk.clear()
+            await self._queue_shrunk.wait()
 
     async def wait_released(self) -> None:
         """Wait until the socket is closed."""
@@ -82,25 +100,22 @@ class TlsStream:
 
         The write that reaches MAX_BYTES_PER_KEY is delivered, and closes the stream.
         """
-        if self.error is not None or not self._is_writable:
-            return
-        if self.backlog_bytes > MAX_BACKLOG_BYTES:
-            self.abort(f"it left more than {MAX_BACKLOG_BYTES} bytes unread")
-            return
-        pending_bytes = 0
-        for part in parts:
-            for offset in range(0, len(part), CHUNK_BYTES):
-                chunk = part[offset : offset + CHUNK_BYTES]
-                self.session.encrypt(chunk)
-                pending_bytes += len(chunk) + RECORD_OVERHEAD_BYTES
-                if pending_bytes >= CHUNK_BYTES // 2:
-                    self._send_output()
-                    pending_bytes = 0
-        if pending_bytes:
-            self._send_output()
-        if self.bytes_sent + self.backlog_bytes >= MAX_BYTES_PER_KEY:
-            reason = f"the TLS key for {self.peer_label} has reached its usage limit"
-            self.close(ConnectionClosed(reason))
+        if self._admit_write():
+            self._encrypt_parts(parts)
+            self._finish_write()
+
+    def write_bulk(self, message: Any, header: bytes, views: list[memoryview]) -> None:
+        """Queue an encoded `message` behind all other output. Do nothing on a closed stream."""
+        if self._admit_write():
+            self._bulk_queue.append(message, header, views)
+            self._flush_queues()
+
+    def discard_bulk(self, is_obsolete: Callable[[Any], bool]) -> None:
+        """Remove the bulk messages that `is_obsolete` selects, even one that is partly sent."""
+        if self._bulk_queue.byte_count:
+            if self._bulk_queue.discard(is_obsolete):
+                self._encrypt_parts([BULK_CANCEL_FRAME])
+            self._flush_queues()
 
     def pause_reading(self) -> None:
         """Leave input in the kernel, so that TCP flow control stops the peer."""
@@ -121,8 +136,9 @@ class TlsStream:
         self.error = error
         self._handshake_ended.set()
         self.resume_reading()
-        if not self._backlog:
-            self._send_fin()
+        if isinstance(error, PeerRefused):
+            self._bulk_queue.clear()
+        self._finish_write()
         self._consumer.handle_close(error)
 
     def abort(self, cause: str) -> None:
@@ -130,6 +146,7 @@ class TlsStream:
         if not self.is_released:
             self.pause_reading()
             self._stop_writing()
+            self._update_writer()
             self.is_released = True
             self._socket.close()
             # The cycle collector does not see the size of OpenSSL's buffers, and would keep them.
@@ -168,9 +185,74 @@ class TlsStream:
     def _advance_handshake(self) -> bool:
         self.is_established = self.session.advance_handshake()
         self._send_output()
+        self._finish_write()
         if self.is_established:
             self._handshake_ended.set()
         return self.is_established
+
+    def _admit_write(self) -> bool:
+        if self.error is None and self.queued_bytes > MAX_QUEUED_BYTES:
+            self.abort(f"it left more than {MAX_QUEUED_BYTES} bytes unread")
+        return self.error is None and self._is_writable
+
+    def _encrypt_parts(self, parts: Iterable[bytes | memoryview]) -> None:
+        pending_bytes = 0
+        for part in parts:
+            for offset in range(0, len(part), CHUNK_BYTES):
+                chunk = part[offset : offset + CHUNK_BYTES]
+                self.session.encrypt(chunk)
+                pending_bytes += len(chunk) + RECORD_OVERHEAD_BYTES
+                if pending_bytes >= CHUNK_BYTES // 2:
+                    self._send_output()
+                    pending_bytes = 0
+        if pending_bytes:
+            self._send_output()
+
+    def _flush_queues(self) -> None:
+        self._flush_backlog()
+        if self._bulk_queue.byte_count and not self._backlog:
+            self._send_fragments()
+        self._finish_write()
+
+    def _send_fragments(self) -> None:
+        """Fill the kernel's unsent queue up to its limit."""
+        limit, unsent_bytes = self._measure_unsent_queue()
+        free_bytes = limit - unsent_bytes
+        while free_bytes >= limit // 4 and self._bulk_queue.byte_count and not self._backlog:
+            parts = self._bulk_queue.pop_frames(min(free_bytes, CHUNK_BYTES) // 8 * 8)
+            free_bytes -= sum(map(len, parts))
+            self._encrypt_parts(parts)
+
+    def _measure_unsent_queue(self) -> tuple[int, int]:
+        """Return the limit for the kernel's unsent bytes, and their number."""
+        bytes_per_second, unsent_bytes = read_send_state(self._socket)
+        limit = int(bytes_per_second * UNSENT_SECONDS) if bytes_per_second else MAX_UNSENT_BYTES
+        return min(max(limit, MIN_UNSENT_BYTES), MAX_UNSENT_BYTES), unsent_bytes
+
+    def _finish_write(self) -> None:
+        """Update everything that depends on the queues: the writer, the waiters and the FIN."""
+        if self.error is None and self.bytes_sent + self.backlog_bytes >= MAX_BYTES_PER_KEY:
+            reason = f"the TLS key for {self.peer_label} has reached its usage limit"
+            self.close(ConnectionClosed(reason))
+        if self._bulk_queue.byte_count and not self._backlog:
+            self._set_unsent_limit(self._measure_unsent_queue()[0])
+        self._update_writer()
+        if self.error is not None and not self.queued_bytes:
+            self._send_fin()
+
+    def _update_writer(self) -> None:
+        has_output = self.queued_bytes > 0
+        if has_output and not self._is_awaiting_writability:
+            self._loop.add_writer(self._socket.fileno(), self._flush_queues)
+        elif self._is_awaiting_writability and not has_output:
+            self._loop.remove_writer(self._socket.fileno())
+        if self._is_awaiting_writability:
+            self._queue_shrunk.set()
+        self._is_awaiting_writability = has_output
+
+    def _set_unsent_limit(self, byte_count: int) -> None:
+        self._unsent_limit = byte_count
+        set_unsent_limit(self._socket, byte_count)
 
     def _send_output(self) -> None:
         output = self.session.take_output()
@@ -180,13 +262,14 @@ class TlsStream:
         if not self._backlog:
             output = self._send_bytes(output)
         if output and self._is_writable:
-            if not self._backlog:
-                self._loop.add_writer(self._socket.fileno(), self._flush_backlog)
             self._backlog.append(memoryview(bytes(output)))
             self.backlog_bytes += len(output)
 
     def _send_bytes(self, ciphertext: memoryview) -> memoryview:
         """Return the part of `ciphertext` that the kernel did not take."""
+        if self._unsent_limit:
+            # The limit only sets the time of a wake-up. It must not reject encrypted bytes.
+            self._set_unsent_limit(0)
         try:
             byte_count = self._socket.send(ciphertext)
         except BlockingIOError:
@@ -209,18 +292,12 @@ class TlsStream:
                 self._backlog[0] = remainder
                 return
             self._backlog.popleft()
-        self._loop.remove_writer(self._socket.fileno())
-        self._backlog_flushed.set()
-        if self.error is not None:
-            self._send_fin()
 
     def _stop_writing(self) -> None:
         self._is_writable = False
-        if self._backlog:
-            self._loop.remove_writer(self._socket.fileno())
-            self._backlog.clear()
-            self.backlog_bytes = 0
-            self._backlog_flushed.set()
+        self._backlog.clear()
+        self.backlog_bytes = 0
+        self._bulk_queue.clear()
 
     def _send_fin(self) -> None:
         with contextlib.suppress(OSError):
