@@ -64,6 +64,7 @@ def install_pause_points(directory: Path, party_name: str) -> None:
             os.kill(os.getpid(), signal.SIGSTOP)
 
     @wrap_function(Connection, "send")
+    @wrap_function(Connection, "send_bulk")
     def send(original, connection, message, *arrays):
         if isinstance(message, messages.Subscribe) and (directory / f"delay-{party_name}").exists():
             time.sleep(SUBSCRIBE_DELAY_SECONDS)

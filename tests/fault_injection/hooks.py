@@ -51,10 +51,10 @@ def describe_message(message: Any) -> str:
     return name
 
 
-def wrap_function(owner: object, name: str) -> Callable[[Callable[..., Any]], None]:
+def wrap_function(owner: object, name: str) -> Callable[[Callable[..., Any]], Any]:
     """Replace `owner.name` by the decorated function, which gets the original first."""
 
-    def install_wrapper(wrapper: Callable[..., Any]) -> None:
+    def install_wrapper(wrapper: Callable[..., Any]) -> Callable[..., Any]:
         original = getattr(owner, name)
 
         @functools.wraps(original)
@@ -62,6 +62,7 @@ def wrap_function(owner: object, name: str) -> Callable[[Callable[..., Any]], No
             return wrapper(original, *arguments, **keywords)
 
         setattr(owner, name, call_wrapper)
+        return wrapper
 
     return install_wrapper
 
@@ -106,6 +107,7 @@ class Hooks:
 
     def _hook_connections(self) -> None:
         @wrap_function(Connection, "send")
+        @wrap_function(Connection, "send_bulk")
         def send(original, connection, message, *arrays):
             name = type(message).__name__
             with self._surround_with_points(f"send {describe_message(message)}"):

@@ -223,6 +223,7 @@ def _raise_exceptions(recorder: Recorder) -> None:
         return words
 
     @wrap_function(Connection, "send")
+    @wrap_function(Connection, "send_bulk")
     def send(original, connection, message, *arrays):
         if arrays:
             raise_if_due("send", arrays)
