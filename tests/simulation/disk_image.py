@@ -65,10 +65,12 @@ class DiskImage:
     def read_file(self, path: str) -> bytes:
         return self.files[path].versions[-1] if path in self.files else b""
 
+    def has_durable_name(self, path: str) -> bool:
+        return path in self.files and self.files[path] is self.durable_files.get(path)
+
     def read_durable_file(self, path: str) -> bytes:
         """Return the content that every power loss preserves, or nothing."""
-        file = self.files.get(path)
-        return file.versions[0] if file and file is self.durable_files.get(path) else b""
+        return self.files[path].versions[0] if self.has_durable_name(path) else b""
 
     def discard_failed_transactions(self):
         for file in self.files.values():

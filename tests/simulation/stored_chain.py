@@ -47,7 +47,9 @@ def get_payload_path(digest: bytes) -> str:
 
 
 def is_payload_durable(image: DiskImage, digest: bytes) -> bool:
-    return blake3(image.read_durable_file(get_payload_path(digest))).digest() == digest
+    """A payload may be empty, so a missing file does not count as an empty one."""
+    path = get_payload_path(digest)
+    return image.has_durable_name(path) and blake3(image.read_durable_file(path)).digest() == digest
 
 
 @functools.lru_cache(maxsize=64)
