@@ -4,14 +4,13 @@ import asyncio
 import functools
 import logging
 import tempfile
-from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from itertools import accumulate, pairwise
 from pathlib import Path
 
 import numpy as np
 
-from duotrain.commit.record import PayloadName
 from duotrain.config.job import Job
 from duotrain.data.files import find_silo_files, find_validation_file, get_table_size
 from duotrain.errors import ConfigError, RangeError
@@ -20,10 +19,10 @@ from duotrain.nn.module_fingerprint import list_factories
 from duotrain.resources import get_core_count
 from duotrain.ring.allocator import tune_allocator
 from duotrain.ring.types import Words
-from duotrain.training.aggregation import update_server_state
 from duotrain.training.model import SplitModel, Sum
-from duotrain.training.passes import COORDINATOR_PASSES, get_row_pass
-from duotrain.training.programs import run_parameter_program, split_update
+from duotrain.training.passes import get_row_pass
+from duotrain.training.plain_ports import PlainPort, PlainRowPort
+from duotrain.training.programs import TaskContext, update_state
 from duotrain.training.schedule import (
     ChainHead,
     Kind,
@@ -41,65 +40,15 @@ MIN_ISOLATED_FILE_BYTES = 2**25
 """A larger file is read by a child process, because readers in threads contend for the GIL."""
 
 
-class PlainAggregator:
-    """sum_rows maps the row weights to each chunk's terms."""
-
-    def __init__(
-        self,
-        model: SplitModel,
-        kind: Kind,
-        step: int,
-        stored: dict[PayloadName, Words],
-        sum_rows: Callable[[Words], Iterable[dict[Sum, Words]]] = lambda weights: (),
-    ) -> None:
-        sizes = model.get_sum_sizes(kind)
-        self.payloads: dict[PayloadName, Words] = {}
-        self._sums = {name: np.zeros(sizes.get(name, 0), np.int64) for name in Sum}
-        self._model = model
-        self._stored = stored
-        self._sum_rows = sum_rows
-        self._run = functools.partial(run_parameter_program, PlainEngine(), model, kind, step)
-
-    async def load(self, payload_name: PayloadName) -> Words | None:
-        return self._stored.get(payload_name)
-
-    async def run_update(
-        self, state: Words, load_gradient: Callable[[], Awaitable[Words]]
-    ) -> Words:
-        row_weights = state[:1]
-        if state.size:
-            updated = await self._run("update", np.vstack([state, await load_gradient()]))
-            state, row_weights = split_update(self._model, updated)
-        for terms in self._sum_rows(row_weights.ravel()):
-            for name, term in terms.items():
-                self._sums[name] += term
-        return state
-
-    async def get_sum(self, name: Sum) -> Words:
-        return self._sums[name]
-
-    async def run_program(self, name: str, operands: Words) -> Words:
-        return await self._run(name, operands)
-
-    async def open_verdict(self, bits: Words) -> Words:
-        return bits
-
-    async def store(self, payload_name: PayloadName, value: Words) -> None:
-        self.payloads[payload_name] = value
-
-    async def store_sum(self, payload_name: PayloadName, name: Sum, size: int) -> None:
-        self.payloads[payload_name] = self._sums[name][:size]
-
-
 class CentralRun:
     """Treats the silos' files as one table, in order of silo name."""
 
     def __init__(
         self, job: Job, silos: Mapping[str, SiloData], executor: ThreadPoolExecutor
     ) -> None:
-        self.model = SplitModel(job, prefers_fusing=False)
+        self.model = SplitModel(job, worker_count=0, prefers_fusing=False)
         self.silo_state = SiloState(self.model)
-        self._stored: dict[PayloadName, Words] = {"state": self.silo_state.create_server_state()}
+        self._stored: dict[str, Words] = {"state": self.silo_state.create_server_state()}
         self._step = 0
         self._silos = list(silos.values())
         self._executor = executor
@@ -113,8 +62,11 @@ class CentralRun:
 
     async def compute_server_state(self) -> Words:
         """Return the server weights and the optimizer's state after the newest step."""
-        aggregator = PlainAggregator(self.model, "export", self._step, self._stored)
-        return await update_server_state(aggregator, self.model)
+        if not self.model.shards:
+            return self._stored["state"]
+        context = TaskContext(self.model, "export", self._step, 0)
+        port = PlainPort(self.model, "export", self._stored)
+        return await update_state(context, PlainEngine(), port)
 
     async def train_step(self, step: int, debts: Sequence[int], counts: Sequence[int]) -> None:
         self.layout.check_counts(step, debts, counts, is_logged=True)
@@ -123,48 +75,44 @@ class CentralRun:
             stream.get_rows(step, index, int(silo_debts[index]), count) - stream.offsets[index]
             for index, count in enumerate(counts)
         ]
-        payloads = await self._run_pass("step", step, indexes)
-        self._stored, self._step = payloads, step
-        self.silo_state.apply_step(payloads["released"], step)
+        port = await self._run_pass("step", step, indexes)
+        self._stored, self._step = port.get_step_values(), step
+        self.silo_state.apply_step(port.get_released(), step)
 
     async def validate(self, step: int) -> None:
         stream = self.layout.stream
         indexes = [silo.get_validation_indexes(stream, i) for i, silo in enumerate(self._silos)]
-        payloads = await self._run_pass("validation", step, indexes)
-        self.silo_state.apply_validation(payloads["released"], step)
+        port = await self._run_pass("validation", step, indexes)
+        self.silo_state.apply_validation(port.get_released(), step)
 
     def write_outputs(self, directory: Path, step: int) -> dict[str, object]:
         exported = self.model.server.get_exported_rows(run_immediately(self.compute_server_state()))
         return self.silo_state.write_outputs(directory, exported.ravel(), step)
 
-    async def _run_pass(
-        self, kind: Kind, step: int, local_indexes: Sequence[Words]
-    ) -> dict[PayloadName, Words]:
+    async def _run_pass(self, kind: Kind, step: int, local_indexes: Sequence[Words]) -> PlainPort:
         model, weights = self.model, self.silo_state.encode_weights()
         silo_indexes = np.repeat(np.arange(len(self._silos)), list(map(len, local_indexes)))
         row_indexes = np.concatenate(local_indexes)
 
-        def run_chunk(server_weights: Words, span: slice) -> dict[Sum, Words]:
-            terms: dict[Sum, Words] = {}
+        def run_chunk(server_weights: Sequence[Words], span: slice) -> dict[Sum, Words]:
+            rows = PlainRowPort(server_weights)
             chunk = self._read_chunk(silo_indexes[span], row_indexes[span])
-            add_sum = functools.partial(terms.__setitem__, Sum.SILO)
+            add_sum = functools.partial(rows.terms.__setitem__, Sum.SILO)
             owner = row_pass.own_rows(model, weights, chunk, step, add_sum)
             if model.has_server_layers:
                 engine = PlainEngine(owner)
-                program = row_pass.run_rows(engine, model, server_weights, len(chunk.indexes))
-                if parts := run_immediately(program):
-                    terms[Sum.SERVER] = np.concatenate(parts)
+                run_immediately(row_pass.run_rows(engine, model, rows, len(chunk.indexes)))
             next(owner, None)  # Runs what the owner does after its last input.
-            return terms
+            return rows.terms
 
-        def sum_rows(server_weights: Words) -> Iterable[dict[Sum, Words]]:
+        def sum_rows(server_weights: Sequence[Words]) -> Iterable[dict[Sum, Words]]:
             spans = self._split_rows(list(map(len, local_indexes)))
             return self._executor.map(functools.partial(run_chunk, server_weights), spans)
 
         row_pass = get_row_pass(model, kind)
-        aggregator = PlainAggregator(model, kind, step, self._stored, sum_rows)
-        await COORDINATOR_PASSES[kind](aggregator, model)
-        return aggregator.payloads
+        port = PlainPort(model, kind, self._stored, sum_rows)
+        await port.run_tasks(step)
+        return port
 
     def _split_rows(self, row_counts: Sequence[int]) -> list[slice]:
         """Return the chunks of a pass, given each silo's row count.

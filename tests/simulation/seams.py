@@ -30,8 +30,9 @@ SCALED_CONSTANTS = {
 
 SMALL_LIMITS = {
     "duotrain.training.topology.ROUTE_ROW_COUNT": 2,
-    "duotrain.training.programs.MIN_TASK_COLUMN_COUNT": 2,
-    "duotrain.training.programs.MIN_ADAM_TASK_COLUMN_COUNT": 4,
+    "duotrain.training.model.MIN_SHARD_SIZE": 2,
+    "duotrain.training.model.MIN_ADAM_SHARD_SIZE": 4,
+    "duotrain.training.model.MIN_SILO_PART_SIZE": 4,
     "duotrain.silo.executor.attempt.MATERIAL_MESSAGE_BYTES": 256,
 }
 """Like SCALED_CONSTANTS, but costly, so they apply only if `Scenario.has_small_limits`."""

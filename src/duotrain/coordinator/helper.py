@@ -25,6 +25,7 @@ from duotrain.protocol.release_policy import allows_release, list_next_kinds
 from duotrain.runtime.links import SILENCE_TICK_SECONDS, ExclusiveLink
 from duotrain.runtime.options import NodeOptions
 from duotrain.training.plan_history import PLAN_REFUSAL, PlanHistory
+from duotrain.training.programs import UPDATE_KINDS
 from duotrain.training.schedule import ChainHead
 
 MAX_OPEN_PROPOSAL_COUNT = 8
@@ -36,7 +37,7 @@ APPROVAL_GRACE_SECONDS = 1.0
 class Proposal:
     attempt: messages.Attempt
     parent: ChainHead
-    head_hash: asyncio.Future[bytes]
+    begin: asyncio.Future[messages.Begin]
     execution: CoordinatorAttempt | None = None
     task: asyncio.Task[None] = dataclasses.field(init=False)
 
@@ -61,6 +62,7 @@ class Helper:
         self._proposals: dict[bytes, Proposal] = {}
         self._error: asyncio.Future[None] = asyncio.get_running_loop().create_future()
         self._has_stopped_early = False
+        self._cache_id = b""
         self._awaited_by_orchestrator: list[str] = []
         context.workers.on_failure = context.peer.send
         context.silos.on_message = self._handle_silo_message
@@ -115,8 +117,8 @@ class Helper:
                     self._open_proposal(attempt)
                 case messages.Waiting(names):
                     self._awaited_by_orchestrator = names
-                case messages.Begin(attempt_id, head_hash):
-                    self._begin_attempt(attempt_id, head_hash)
+                case messages.Begin() as begin:
+                    self._begin_attempt(begin)
                 case messages.Close(proposal_id):
                     self._close_proposals(proposal_id)
                 case messages.RunEnded() as run_end:
@@ -141,6 +143,7 @@ class Helper:
             refuse_attempt(attempt, f"{len(self._proposals)} other attempts are open")
         parent = self._find_parent(attempt)
         check_succession(attempt, parent)
+        self._check_cache_id(attempt)
         proposal = Proposal(attempt, parent, asyncio.get_running_loop().create_future())
         proposal.task = asyncio.create_task(self._run_proposal(proposal))
         proposal.task.add_done_callback(self._check_task)
@@ -158,19 +161,32 @@ class Helper:
             return head._replace(attempt_ids=[step_id, *head.attempt_ids])
         return head
 
-    def _begin_attempt(self, attempt_id: bytes, head_hash: bytes) -> None:
+    def _check_cache_id(self, attempt: messages.Attempt) -> None:
+        """The workers' newest results are valid, and the log if no open attempt supersedes it."""
+        is_log_current = all(
+            other.attempt.kind not in UPDATE_KINDS
+            or other.attempt.index < self._context.ledger.record_count
+            for other in self._proposals.values()
+        )
+        valid_ids = [self._cache_id] * bool(self._cache_id) + [b""] * is_log_current
+        if attempt.cache_id not in (valid_ids if attempt.kind in UPDATE_KINDS else [b""]):
+            refuse_attempt(attempt, "its cache_id does not name the newest server state")
+
+    def _begin_attempt(self, begin: messages.Begin) -> None:
+        attempt_id = begin.attempt_id
         proposal = self._proposals.get(attempt_id[:NONCE_BYTES])
         execution = proposal and proposal.execution
         if not proposal or not execution or execution.attempt.id != attempt_id:
             raise ProtocolViolation("the orchestrator began an attempt that is not open")
-        if proposal.head_hash.done() or proposal.attempt.index != self._context.ledger.record_count:
+        if proposal.begin.done() or proposal.attempt.index != self._context.ledger.record_count:
             refuse_attempt(proposal.attempt, "the orchestrator began it out of order")
-        proposal.head_hash.set_result(head_hash)
+        proposal.begin.set_result(begin)
 
     def _close_proposals(self, proposal_id: bytes) -> None:
         """Close the proposal, if it is open, and all that depend on it."""
         while proposal_id in self._proposals:
             self._proposals.popitem()[1].task.cancel()
+            self._cache_id = b""
 
     def _check_task(self, task: asyncio.Task[None]) -> None:
         if self._error.done():
@@ -190,12 +206,16 @@ class Helper:
         nonce = secrets.token_bytes(NONCE_BYTES)
         accepted = silos.rules.bind_proposal(attempt, nonce)
         proposal.execution = execution = CoordinatorAttempt(context, accepted)
+        if attempt.kind in UPDATE_KINDS:
+            self._cache_id = accepted.id
+        execution.start()
         try:
             approval = approve_attempt(silos.silo_key, accepted.id)
-            context.peer.send(messages.Accept(attempt.id, nonce, approval))
-            if await proposal.head_hash != context.ledger.head_hash:
+            context.peer.send(messages.Accept(attempt.id, nonce, approval, execution.seed_hash))
+            begin = await proposal.begin
+            if begin.head_hash != context.ledger.head_hash:
                 raise SessionError("The orchestrator began an attempt on another head record.")
-            await execution.commit_record(await execution.compute_record())
+            await execution.commit_record(await execution.compute_record(begin.seed_hash))
         except RangeError:
             if attempt.kind != "validation":
                 raise

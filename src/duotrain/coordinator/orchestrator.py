@@ -1,8 +1,8 @@
 """The orchestrator's side of a session: it opens, retries and commits one attempt after another.
 
-While an attempt runs, its successor is announced, so that silos can send material ahead. The
-successor is dropped whenever its parent is. A checkpoint changes no state, so its successor runs
-beside it and only commits after it.
+Up to three attempts are open: one commits, the next runs on its results, and the silos send
+material ahead for the third. An attempt is dropped whenever its parent is. A checkpoint changes no
+state, so its successor runs beside it and only commits after it.
 """
 
 import asyncio
@@ -23,10 +23,12 @@ from duotrain.protocol import messages
 from duotrain.protocol.failures import RunHalted
 from duotrain.runtime.links import ExclusiveLink, TrafficMeter
 from duotrain.runtime.options import NodeOptions
-from duotrain.training.programs import list_parameter_tasks
+from duotrain.training.programs import UPDATE_KINDS, list_parameter_tasks
 from duotrain.training.schedule import ChainHead, Kind, get_next_kind, get_stop_step
 from duotrain.training.topology import choose_dealers
 
+PIPELINE_DEPTH = 3
+"""Open attempts. There is one less if plans can change, because no step then runs ahead."""
 STATUS_INTERVAL_SECONDS = 0.1
 SUBSCRIPTION_GRACE_SECONDS = 1.2
 EXPORT_GRACE_SECONDS = 1.0
@@ -81,6 +83,7 @@ class Orchestrator:
         self._checkpoint_seconds = 0.0  # The next step has run for this long when it begins.
         self._missing_at_helper: list[str] = []
         self._is_export_overdue = False
+        self._cache_id = b""
         self._traffic = TrafficMeter()
         context.workers.on_failure = self._handle_failure
         context.silos.on_message = self._handle_silo_message
@@ -218,7 +221,7 @@ class Orchestrator:
         while (plan := find_plan()) is None:
             await context.changes.wait_for_change()
         attempt.unfinished_links = set(plan.links)
-        task_count = len(list_parameter_tasks(context.model, kind))
+        task_costs = [task.cost for task in list_parameter_tasks(context.model, kind)]
         counts = plan.row_counts or [0] * len(context.silos.names)
         row_counts = {link.silo_index: counts[link.silo_index] for link in plan.links}
         proposal = messages.Attempt(
@@ -230,22 +233,27 @@ class Orchestrator:
             list(row_counts),
             plan.row_counts,
             list(position.debts),
-            choose_dealers(context.silos.layout.routes, row_counts, task_count),
+            choose_dealers(row_counts, task_costs),
+            self._cache_id if kind in UPDATE_KINDS else b"",
         )
         context.peer.send(messages.Propose(proposal))
         acceptance = await attempt.acceptance
         accepted = context.silos.rules.bind_proposal(proposal, acceptance.nonce)
         announcement = messages.Announce(accepted, acceptance.nonce, acceptance.approval)
         attempt.execution = CoordinatorAttempt(context, accepted)
+        attempt.execution.start()
+        if kind in UPDATE_KINDS:
+            self._cache_id = accepted.id
         for link in plan.links:
             link.connection.send(announcement)
         self._open_successor()
         return attempt.execution
 
     def _open_successor(self) -> None:
-        """Keep two attempts open, not counting checkpoints."""
+        """Keep the pipeline full. Checkpoints do not count."""
+        depth = PIPELINE_DEPTH if self._context.model.has_final_plans else PIPELINE_DEPTH - 1
         execution = self._attempts[-1].execution if self._attempts else None
-        if execution is None or sum(item.kind != "checkpoint" for item in self._attempts) >= 2:
+        if execution is None or sum(item.kind != "checkpoint" for item in self._attempts) >= depth:
             return
         head = execution.next_head
         if head.kind in ("step", "checkpoint") and (next_kind := self._get_next_kind(head)):
@@ -261,14 +269,16 @@ class Orchestrator:
         execution.close()
         seconds = execution.seconds_by_phase["commit"]
         if record.kind == "step":
-            self._stragglers.record_step_seconds(self._checkpoint_seconds + seconds)
+            self._stragglers.record_step(record.attempt, self._checkpoint_seconds + seconds)
             self._record_timing(execution)
         self._checkpoint_seconds = seconds if record.kind == "checkpoint" else 0.0
 
     async def _compute_record(self, attempt: OpenAttempt) -> tuple[CoordinatorAttempt, Record]:
         context = self._context
         execution = await attempt.opening
-        context.peer.send(messages.Begin(execution.attempt.id, context.ledger.head_hash))
+        context.peer.send(
+            messages.Begin(execution.attempt.id, context.ledger.head_hash, execution.seed_hash)
+        )
         self._open_successor()
 
         async def wait_for_silos() -> None:
@@ -283,7 +293,8 @@ class Orchestrator:
         remedy = self._stragglers.wait_for_remedy(
             attempt.kind, attempt.position, cast("Plan", attempt.plan), attempt.unfinished_links
         )
-        outcome = await run_first(run_all([execution.compute_record(), wait_for_silos()]), remedy)
+        record = execution.compute_record(attempt.acceptance.result().seed_hash)
+        outcome = await run_first(run_all([record, wait_for_silos()]), remedy)
         if isinstance(outcome, str):
             raise AttemptFailedError(outcome)
         return execution, outcome[0]
@@ -297,6 +308,7 @@ class Orchestrator:
                 for link in attempt.plan.links:
                     link.connection.send(messages.Close(attempt.execution.attempt.id))
         self._attempts.clear()
+        self._cache_id = b""
 
     def _find_attempts(self, attempt_id: bytes) -> list[OpenAttempt]:
         """An empty ID matches every attempt."""
@@ -307,8 +319,9 @@ class Orchestrator:
         for attempt in self._find_attempts(failure.attempt_id):
             attempt.fail(failure)
             # Aborting a checkpoint would drop the step beside it, and so retry a final failure.
-            if failure.is_final and self._attempts[0].kind == "checkpoint":
-                self._attempts[0].fail(failure)
+            index = self._attempts.index(attempt)
+            if failure.is_final and index and self._attempts[index - 1].kind == "checkpoint":
+                self._attempts[index - 1].fail(failure)
 
     def _handle_disconnection(self, link: SiloLink) -> None:
         self._stragglers.remove_link(link)

@@ -1,6 +1,7 @@
 """The orchestrator's choice of who serves an attempt, and when to retry without a late silo."""
 
 import asyncio
+import math
 import statistics
 from collections import defaultdict, deque
 from collections.abc import Callable, Collection
@@ -31,6 +32,7 @@ VALIDATION_TIMEOUT_FRACTION = 0.25
 
 SLOWNESS_WINDOW_STEPS = 5
 MIN_SLOWNESS = 2.0
+MAX_TIMED_ATTEMPT_COUNT = 8
 
 RETAINED_STEP_COUNT = 16
 """More steps than can be open at once, because an abort plans each of them again."""
@@ -51,9 +53,9 @@ class StragglerPolicy:
         self._silos = context.silos
         self._detector = LatenessDetector(context.ledger, is_server_down)
         self._plans = PlanHistory()
-        self._start_time = 0.0
+        self._last_done_time = math.inf
         self._retry_counts: dict[int, int] = {}  # For the running attempt's parent index only.
-        self._done_seconds: dict[SiloLink, float] = {}
+        self._done_times: dict[bytes, dict[SiloLink, float]] = {}
         self._done_ratios: defaultdict[SiloLink, deque[float]] = defaultdict(
             lambda: deque([0.0], maxlen=SLOWNESS_WINDOW_STEPS)
         )
@@ -61,16 +63,26 @@ class StragglerPolicy:
     async def run(self) -> None:
         await self._detector.run()
 
-    def record_step_seconds(self, seconds: float) -> None:
+    def record_step(self, attempt_id: bytes, seconds: float) -> None:
+        """A step that runs ahead of its parent's commit starts when the parent's silos are done."""
         self._detector.record_step(seconds)
-        if median_seconds := statistics.median_low(self._done_seconds.values() or [0.0]):
-            for link, done_seconds in self._done_seconds.items():
-                if len(self._silos.links[link.silo_index]) > 1:
-                    self._done_ratios[link].append(done_seconds / median_seconds)
+        done_times = self._done_times.pop(attempt_id, {})
+        start_time = asyncio.get_running_loop().time() - seconds
+        if self._context.model.has_final_plans:
+            start_time = min(start_time, self._last_done_time)
+        self._last_done_time = max(done_times.values(), default=math.inf)
+        median_seconds = statistics.median_low(done_times.values() or [0.0]) - start_time
+        for link, done_time in done_times.items():
+            replicas = self._silos.links[link.silo_index]
+            if median_seconds > 0 and len(replicas) > 1 and link in replicas:
+                self._done_ratios[link].append((done_time - start_time) / median_seconds)
 
     def handle_message(self, link: SiloLink, message: Any) -> None:
         if isinstance(message, messages.Done):
-            self._done_seconds[link] = asyncio.get_running_loop().time() - self._start_time
+            done_times = self._done_times.setdefault(message.attempt_id, {})
+            done_times[link] = asyncio.get_running_loop().time()
+            if len(self._done_times) > MAX_TIMED_ATTEMPT_COUNT:
+                del self._done_times[next(iter(self._done_times))]
         elif isinstance(message, messages.Subscribe):
             self._detector.add_link(link)
             # If the replica has restarted, a Ping makes its half-open connection fail at once.
@@ -93,7 +105,6 @@ class StragglerPolicy:
 
     def remove_link(self, link: SiloLink) -> None:
         self._detector.remove_link(link)
-        self._done_seconds.pop(link, None)
         self._done_ratios.pop(link, None)
 
     def find_plan(self, kind: Kind, position: ChainHead) -> Plan | None:
@@ -123,8 +134,7 @@ class StragglerPolicy:
         doubles the time before the next, so work that blocks every replica still completes.
         """
         detector, step_seconds = self._detector, self._detector.step_seconds
-        self._start_time, start_clock = asyncio.get_running_loop().time(), detector.clock_seconds
-        self._done_seconds.clear()
+        start_clock = detector.clock_seconds
         retry_count = self._retry_counts.get(position.record_index, 0)
         next_probe_seconds = self._get_first_probe_seconds(plan)
         try:

@@ -31,6 +31,7 @@ from duotrain.monitoring.wait_report import RECONNECTION_GRACE_SECONDS
 from duotrain.net.connection import Connection
 from duotrain.net.endpoint import Endpoint
 from duotrain.protocol import messages
+from duotrain.protocol.data_messages import ReleasedPart
 from duotrain.protocol.failures import RunHalted
 from duotrain.ring.types import Words
 from duotrain.runtime.disk_space import retry_while_disk_is_full, wait_for_disk_space
@@ -223,8 +224,9 @@ class Coordinator:
             if isinstance(message, LEDGER_MESSAGE_TYPES):
                 router.handle_message(connection, cast("LedgerMessage", message), payload)
             elif isinstance(message, messages.Opening):
-                key = "opening", message.name, message.part_index
-                self._mailboxes.put(message.attempt_id, key, (message.seed_hash, payload))
+                self._mailboxes.put(message.attempt_id, ("opening", message.name), payload)
+            elif isinstance(message, ReleasedPart):
+                self._mailboxes.put(message.attempt_id, "released", (message, payload))
             elif not isinstance(message, messages.Finish | messages.RunEnded) or (
                 self._server_index and isinstance(message, messages.RunEnded)
             ):
@@ -259,7 +261,8 @@ class Coordinator:
         if (head := self._ledger.head) is not None:
             self._monitor.record_commit(head.step)
         storage_key = self._options.identity.storage_key
-        source = ReleaseSource(self._ledger, storage_key, self._server_index)
+        has_silo_weights = self._model.silo.layout.size > 0
+        source = ReleaseSource(self._ledger, storage_key, self._server_index, has_silo_weights)
         self._silos = silos = SiloRegistry(self._options, source, self._changes)
         if head and head.kind == "export" and head.step == self._options.job.training.steps:
             silos.allow_early_welcome()
@@ -276,7 +279,6 @@ class Coordinator:
             self._changes,
             self._fingerprints,
             self._monitor,
-            {},
         )
         if not self._shutdown.has_ended:
             has_ended = self._changes.wait_until(lambda: self._shutdown.has_ended)

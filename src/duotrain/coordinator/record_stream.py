@@ -1,12 +1,16 @@
 """One silo connection at a coordinator, and the stream of committed records that it gets."""
 
 import asyncio
-from typing import NamedTuple
+import contextlib
+import functools
 from weakref import WeakValueDictionary
+
+import msgspec
 
 from duotrain.commit.errors import PrunedPayloadError
 from duotrain.commit.ledger import Ledger
-from duotrain.commit.record import find_release_seed
+from duotrain.commit.record import Record, find_release_seed
+from duotrain.concurrency import run_first
 from duotrain.net.connection import Connection
 from duotrain.protocol import messages
 from duotrain.protocol.failures import ProtocolViolation
@@ -15,43 +19,41 @@ from duotrain.ring.types import Words
 
 WINDOW_RECORD_COUNT = 8
 """The most records in flight to one silo, so a stalled silo holds a bounded amount of memory."""
-
-
-class PreparedRelease(NamedTuple):
-    message: messages.Release
-    half: Words
+MAX_LIVE_LAG_COUNT = 4
+"""A silo that is at most this many records behind still holds the sums that the workers sent."""
 
 
 class ReleaseSource:
     """Reads confirmed records for the silos, once for all that are at the same record."""
 
-    def __init__(self, ledger: Ledger, storage_key: bytes, server_index: int) -> None:
+    def __init__(
+        self, ledger: Ledger, storage_key: bytes, server_index: int, workers_send_sums: bool
+    ) -> None:
         self.ledger = ledger
+        self.workers_send_sums = workers_send_sums
         self._storage_key = storage_key
         self._server_index = server_index
-        self._cache: dict[int, PreparedRelease] = {}
+        self._halves: dict[int, Words] = {}
         # One lock per index, so that a replay never delays the newest record.
         self._read_locks: WeakValueDictionary[int, asyncio.Lock] = WeakValueDictionary()
+        self.get_release = functools.lru_cache(2 * WINDOW_RECORD_COUNT)(self._create_release)
 
-    def get_half(self, payload: Words) -> Words:
-        return payload[get_half(len(payload), self._server_index)]
+    async def read_half(self, record: Record) -> Words:
+        if record.index not in self._halves:
+            async with self._read_locks.setdefault(record.index, asyncio.Lock()):
+                if record.index not in self._halves:
+                    payload = await self.ledger.read_payload(record, "released")
+                    self._halves[record.index] = payload[get_half(len(payload), self._server_index)]
+                if len(self._halves) > 2 * WINDOW_RECORD_COUNT:
+                    del self._halves[next(iter(self._halves))]
+        return self._halves[record.index]
 
-    async def read_release(self, index: int) -> PreparedRelease:
-        if index not in self._cache:
-            async with self._read_locks.setdefault(index, asyncio.Lock()):
-                if index not in self._cache:
-                    self._cache[index] = await self._prepare_release(index)
-                if len(self._cache) > 2 * WINDOW_RECORD_COUNT:
-                    del self._cache[next(iter(self._cache))]
-        return self._cache[index]
-
-    async def _prepare_release(self, index: int) -> PreparedRelease:
+    def _create_release(self, index: int) -> messages.Release:
         record = self.ledger.get_record(index)
         seed = find_release_seed(self._storage_key, record, self._server_index)
         if seed is None:
             raise ProtocolViolation(f"record {index} does not name this server's release seed")
-        half = self.get_half(await self.ledger.read_payload(record, "released"))
-        return PreparedRelease(messages.Release(record, seed.key), half)
+        return messages.Release(record, seed.key, has_payload=False)
 
 
 class SiloLink:
@@ -67,7 +69,8 @@ class SiloLink:
         self._source = source
         self._next_index = 0
         self._unacknowledged_count = 0
-        self._early_attempt_id = b""
+        self._first_live_index = 0
+        self._requests: asyncio.Queue[int] = asyncio.Queue(1)
         self._wakeup = asyncio.Event()
 
     @property
@@ -83,43 +86,49 @@ class SiloLink:
         if self._next_index < self._source.ledger.record_count:
             self.wake()
 
-    def send_early(self, attempt: messages.Attempt, payload: Words) -> None:
-        """Send the masked sum while the servers commit it. It is useless without their seeds."""
-        is_at_head = self._next_index == attempt.index and self.applied.index == attempt.index - 1
-        if self.is_subscribed and is_at_head:
-            self.connection.send(messages.ReleasedHalf(attempt.id), self._source.get_half(payload))
-            self._early_attempt_id = attempt.id  # If the send raised, the feed sends the half.
+    def request_half(self, index: int) -> None:
+        """A silo asks for one payload at a time, of a record that it has been sent."""
+        if self._requests.full() or not 0 <= index < self._source.ledger.record_count:
+            self.connection.refuse(f"the request for the payload of record {index} is not valid")
+        else:
+            self._requests.put_nowait(index)
 
     async def feed_records(self, subscription: messages.Subscribe) -> None:
         """Send the confirmed records in order, until the silo must subscribe again."""
-        ledger, start_index = self._source.ledger, subscription.applied.index + 1
-        try:
-            self._next_index = start_index
-            if start_index < subscription.checkpoint_index:
-                for record in ledger.get_replay_records(start_index):
-                    is_skipped = record.kind not in ("setup", "validation")
-                    if record.index < subscription.checkpoint_index and not is_skipped:
-                        await self._send_record(record.index)
-                await self._send_record(subscription.checkpoint_index, is_skipping=True)
-                self._next_index = subscription.checkpoint_index + 1
-            while True:
-                await self._send_record(self._next_index)
-                self._next_index += 1
-        except PrunedPayloadError:
-            return
+        self._first_live_index = self._source.ledger.record_count
+        with contextlib.suppress(PrunedPayloadError):
+            await run_first(self._send_records(subscription), self._answer_requests())
+
+    async def _answer_requests(self) -> None:
+        while True:
+            record = self._source.get_release(await self._requests.get()).record
+            self.connection.send(messages.ReleasedHalf(), await self._source.read_half(record))
+
+    async def _send_records(self, subscription: messages.Subscribe) -> None:
+        self._next_index = start_index = subscription.applied.index + 1
+        if start_index < subscription.checkpoint_index:
+            for record in self._source.ledger.get_replay_records(start_index):
+                is_skipped = record.kind not in ("setup", "validation")
+                if record.index < subscription.checkpoint_index and not is_skipped:
+                    await self._send_record(record.index)
+            await self._send_record(subscription.checkpoint_index, is_skipping=True)
+            self._next_index = subscription.checkpoint_index + 1
+        while True:
+            await self._send_record(self._next_index)
+            self._next_index += 1
 
     async def _send_record(self, index: int, is_skipping: bool = False) -> None:
         """A silo needs a checkpoint's payload only if it skips the steps before it."""
-        ledger = self._source.ledger
+        source, ledger = self._source, self._source.ledger
         while index >= ledger.record_count or self._unacknowledged_count >= WINDOW_RECORD_COUNT:
             self._wakeup.clear()
             await self._wakeup.wait()
-        release = await self._source.read_release(index)
-        attempt_id = release.message.record.attempt
-        if release.message.record.kind == "checkpoint" and not is_skipping:
-            self.connection.send(messages.ReleasedHalf(attempt_id))
-        elif attempt_id != self._early_attempt_id:
-            self.connection.send(messages.ReleasedHalf(attempt_id), release.half)
-        self._early_attempt_id = b""
+        release = source.get_release(index)
+        is_live = index >= max(self._first_live_index, ledger.record_count - MAX_LIVE_LAG_COUNT)
+        has_sum = release.record.kind == "step" and is_live and source.workers_send_sums
+        if has_sum or (release.record.kind == "checkpoint" and not is_skipping):
+            self.connection.send(release)
+        else:
+            half = await source.read_half(release.record)
+            self.connection.send(msgspec.structs.replace(release, has_payload=True), half)
         self._unacknowledged_count += 1
-        self.connection.send(release.message)

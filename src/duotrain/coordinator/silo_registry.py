@@ -178,6 +178,9 @@ class SiloRegistry:
             elif type(message) is messages.Ping:
                 connection.send(messages.Pong())
                 return
+            elif type(message) is messages.PayloadRequest:
+                link.request_half(message.index)
+                return
             elif not isinstance(message, messages.Done | messages.Failure | messages.Pong):
                 refuse_message(connection, message)
                 return

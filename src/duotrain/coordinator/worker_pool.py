@@ -6,7 +6,7 @@ from typing import Any
 
 from duotrain.concurrency import Notifier
 from duotrain.net.connection import Connection
-from duotrain.protocol import messages
+from duotrain.protocol import data_messages, messages
 from duotrain.ring.types import Words
 from duotrain.runtime.links import ExclusiveLink, refuse_message
 from duotrain.runtime.mailbox import Mailboxes
@@ -34,7 +34,7 @@ class WorkerPool:
         return [self.get_name(index) for index, ready in enumerate(self._is_ready) if not ready]
 
     def get_down_names(self) -> list[str]:
-        """Unlike get_missing_names, this omits a worker that only lacks its twin."""
+        """Unlike get_missing_names, this omits a worker that only lacks another worker."""
         return [
             self.get_name(index)
             for index, link in enumerate(self.links)
@@ -84,13 +84,10 @@ class WorkerPool:
 
     def _handle(self, connection: Connection, index: int, message: Any, payload: Words) -> None:
         match message:
-            case messages.PartialSum(attempt_id, name, half_index):
-                self._mailboxes.put(attempt_id, (name, half_index), (index, payload))
-            case messages.Weights(attempt_id):
-                self._mailboxes.put(attempt_id, "weights", (message, payload))
-            case messages.TaskOutput(attempt_id, task_index, row_count):
-                output = payload.reshape(row_count, -1)
-                self._mailboxes.put(attempt_id, ("task", task_index), output)
+            case data_messages.ResultShare(attempt_id, name, shard_index):
+                self._mailboxes.put(attempt_id, name, (shard_index, payload))
+            case data_messages.ReleasedPart(attempt_id):
+                self._mailboxes.put(attempt_id, "released", (message, payload))
             case messages.Traffic(bytes_by_link, row_round_count, parameter_round_count):
                 self.bytes_by_link.update(bytes_by_link)
                 new_counts = row_round_count, parameter_round_count

@@ -22,7 +22,6 @@ import numpy as np
 from duotrain.mpc.engine import Engine, T
 from duotrain.nn.layers import Linear, Relu, Tape
 from duotrain.nn.scales import WEIGHT_NORM_BITS, ServerPlan, get_outgoing_limit
-from duotrain.ring.types import Words
 
 
 @dataclass(frozen=True)
@@ -32,17 +31,19 @@ class FusedLayers:
     output: Linear
     ring_bits: int
 
-    async def compute_input_gradients(
-        self, tape: Tape[T], folded_weights: T, inputs: T
-    ) -> tuple[T, T]:
-        """Return u and the masked signs s."""
+    async def compute_signs(self, tape: Tape[T], inputs: T) -> T:
+        """Return s, masked."""
         engine = tape.engine
         preactivations = await self.hidden.forward(tape, inputs)
-        signs = await engine.mask(await engine.is_positive(preactivations, self.relu.bit_count))
+        return await engine.mask(await engine.is_positive(preactivations, self.relu.bit_count))
+
+    def compute_input_gradients(self, tape: Tape[T], folded_weights: T, signs: T) -> T:
+        """Return u."""
         bias_factors = np.zeros(self.hidden.in_features + 1, np.int64)
         bias_factors[-1] = 2**self.output.unit_shift
-        products = engine.matmul(signs, self.hidden.get_matrix(folded_weights).T)
-        return products + tape.weights[-1:] * bias_factors, signs
+        products = tape.engine.matmul(signs, self.hidden.get_matrix(folded_weights).T)
+        gradients: T = products + tape.weights[-1:] * bias_factors
+        return gradients
 
     async def sum_terms(self, tape: Tape[T], inputs: T, signs: T, loss_gradient: T) -> list[T]:
         """Return t at the indexes of W, zeros at those of v, and the output bias's gradient."""
@@ -52,41 +53,31 @@ class FusedLayers:
         output_bias_term = engine.matmul(tape.unit.T, loss_gradient).reshape((1,))
         return [weight_terms, bias_terms, bias_terms * 0, output_bias_term]
 
-    def get_parameter_indexes(self, units: slice) -> Words:
-        """Return the flat indexes of some hidden units' W and v, then that of the output bias.
-
-        The methods below take any such selection, so that it can be a task of its own.
-        """
-        indexes = np.arange(self.output.indexes.stop)
-        return np.append(indexes[:-1].reshape(-1, self.hidden.out_features)[:, units], indexes[-1])
-
     async def expand_terms(self, engine: Engine[T], weights: T, terms: T) -> T:
-        """Turn the batch sum of `sum_terms` into the gradient."""
-        weights, terms = await engine.gather(
-            engine.mask(weights), engine.extend(terms, self.ring_bits)
-        )
-        masked_terms = await engine.mask(terms)
-        (matrix, column), (products, _) = (
-            self._split_parameters(weights),
-            self._split_parameters(masked_terms),
-        )
+        """Turn a shard of the batch sum of `sum_terms` into the gradient. weights is masked."""
+        terms = await engine.extend(terms, self.ring_bits)
+        matrix, column, _ = self._split_shard(weights)
+        products, _, _ = self._split_shard(await engine.mask(terms))
         return engine.concatenate(
             [
                 engine.multiply(products, column).reshape((-1,)),
                 engine.multiply(products, matrix).sum(0),
-                terms[-1:] * 2**self.output.unit_shift,
+                self._split_shard(terms)[2] * 2**self.output.unit_shift,
             ]
         )
 
     async def fold_weights(self, engine: Engine[T], weights: T) -> T:
-        """Return W * v at the indexes of W, and zeros after it."""
-        matrix, column = self._split_parameters(await engine.mask(weights))
-        zeros = weights[-1 - column.shape[1] :] * 0
+        """Return W * v at the indexes of a masked shard's W, and zeros after it."""
+        matrix, column, _ = self._split_shard(weights)
+        zeros = weights[math.prod(matrix.shape) :] * 0
         return engine.concatenate([engine.multiply(matrix, column).reshape((-1,)), zeros])
 
-    def _split_parameters(self, parameters: T) -> tuple[T, T]:
-        rows = parameters[:-1].reshape((self.hidden.in_features + 2, -1))
-        return rows[:-1], rows[-1:]
+    def _split_shard(self, parameters: T) -> tuple[T, T, T]:
+        """Return some hidden units' W and v, and the output bias if the shard has it."""
+        row_count = self.hidden.in_features + 2
+        size = parameters.shape[0] // row_count * row_count
+        rows = parameters[:size].reshape((row_count, -1))
+        return rows[:-1], rows[-1:], parameters[size:]
 
 
 def fuse_layers(plan: ServerPlan) -> FusedLayers | None:

@@ -4,7 +4,6 @@ Linear and ReLU layers commute with a positive factor on a row, if its bias inpu
 too. So the owner scales each row to the same norm, and a heavy tail costs no range.
 """
 
-import itertools
 import math
 from typing import NamedTuple
 
@@ -13,18 +12,17 @@ import numpy as np
 from duotrain.config.job import Job
 from duotrain.errors import ConfigError, RangeError
 from duotrain.mpc.engine import Engine, T
-from duotrain.nn.layers import Linear, Tape, drop_bits
+from duotrain.nn.layers import Tape
 from duotrain.nn.optimizers.server import ServerOptimizer
 from duotrain.nn.scales import (
     WEIGHT_NORM_BITS,
     NormCheck,
     get_outgoing_limit,
     get_weight_fraction_bits,
-    plan_exact_norm_checks,
-    plan_norm_check,
     plan_server_layers,
 )
 from duotrain.nn.silo_limits import ACTIVATION_FRACTION_BITS, describe_remedy
+from duotrain.nn.weight_checks import WeightChecks, count_positive, sum_row_squares
 from duotrain.ring.fixed import decode_fixed
 from duotrain.ring.kernels import get_row_norms, round_shift
 from duotrain.ring.types import Floats, Words
@@ -38,7 +36,7 @@ class RangeCheck(NamedTuple):
 
 
 class ServerModel:
-    """Guard values are in this order: weights, activations, row gradients, the gradient sum."""
+    """The range checks are in this order: weights, activations, row gradients, gradient sum."""
 
     def __init__(self, job: Job, input_width: int, needs_cut_gradient: bool) -> None:
         self.input_width = input_width
@@ -56,7 +54,7 @@ class ServerModel:
         )
         weight_bound = self.optimizer.weight_bound * 2**weight_bits + 1
         self._weight_limit, self._remedy = weight_limit, describe_remedy(job)
-        self._weight_checks = [_plan_weight_checks(layer, weight_bound) for layer in plan.linears]
+        self.weight_checks = WeightChecks(plan.linears, weight_bound)
         weight_remedy = describe_remedy(
             job, "lower lr, add weight_decay or raise precision.weight_limit"
         )
@@ -102,21 +100,6 @@ class ServerModel:
             )
         return self.optimizer.create_state(weights)
 
-    async def measure_weights(self, engine: Engine[T], weights: T) -> T:
-        """Return the value of each weight guard: the count of norms above their limits."""
-        weights = await engine.mask(weights)
-        branches = []
-        for layer, (incoming, outgoing) in zip(self.plan.linears, self._weight_checks, strict=True):
-            matrix = layer.get_matrix(weights)
-            branches += [_compute_excess(engine, matrix.T, check) for check in incoming]
-            branches.append(_compute_excess(engine, matrix, outgoing))
-        excesses = iter(await engine.gather(*branches))
-        vectors = [
-            engine.concatenate(list(itertools.islice(excesses, len(incoming) + 1)))
-            for incoming, _ in self._weight_checks
-        ]
-        return await _count_positive(engine, vectors)
-
     async def measure_activations(self, tape: Tape[T]) -> list[T]:
         """Return these rows' terms of the forward guards."""
         checks = self.plan.activation_checks
@@ -125,13 +108,16 @@ class ServerModel:
             for layer, inputs in zip(self.plan.linears, tape.linear_inputs, strict=True)
             if layer in checks
         ]
-        return [await _count_positive(tape.engine, excesses)] if excesses else []
+        if not excesses:
+            return []
+        sizes = [excess.shape[0] for excess in excesses]
+        return [await count_positive(tape.engine, tape.engine.concatenate(excesses), sizes)]
 
     async def measure_gradients(self, tape: Tape[T]) -> list[T]:
         """Return these rows' terms of the backward guards, but for the first."""
         gradients = {operands.layer: operands.output_gradient for operands in tape.linear_operands}
         branches = [
-            _sum_row_squares(tape.engine, gradients[layer].reshape((1, -1)), check)
+            sum_row_squares(tape.engine, gradients[layer].reshape((1, -1)), check)
             for layer, check in self.plan.gradient_checks.items()
         ]
         return await tape.engine.gather(*branches)
@@ -140,11 +126,12 @@ class ServerModel:
         """Return the term of the sum guard for a row of elements of the gradient's batch sum."""
         if self.plan.sum_check is None:
             raise ValueError("measure_gradient_sum needs a plan with a sum_check")
-        return await _sum_row_squares(engine, gradient_sum, self.plan.sum_check)
+        return await sum_row_squares(engine, gradient_sum, self.plan.sum_check)
 
-    def get_exported_rows(self, state: Words) -> Words:
+    def get_exported_rows(self, state: T) -> T:
         """Return the master weights' rows. The optimizer's other rows would reveal gradients."""
-        return state[:2]
+        rows: T = state[:2]
+        return rows
 
     def decode_exported(self, exported: Words) -> Floats:
         return self.optimizer.decode_weights(exported.reshape(2, self.layout.size))
@@ -185,32 +172,5 @@ class ServerModel:
         return np.multiply(gradient, decode_fixed(unit, fraction_bits))
 
 
-def _plan_weight_checks(layer: Linear, weight_bound: float) -> tuple[list[NormCheck], NormCheck]:
-    """Return the checks on each unit's weights, and that on the weights that leave each input.
-
-    The first bound every weight, so the second needs no rounding.
-    """
-    limit, input_count, unit_count = 2**WEIGHT_NORM_BITS, layer.in_features + 1, layer.out_features
-    return (
-        plan_exact_norm_checks(limit, weight_bound * math.sqrt(input_count), input_count),
-        plan_norm_check(get_outgoing_limit(layer), limit * math.sqrt(unit_count), unit_count),
-    )
-
-
-async def _sum_row_squares(engine: Engine[T], matrix: T, check: NormCheck) -> T:
-    return engine.sum_squares(await engine.mask(await drop_bits(engine, matrix, check.shift)), 1)
-
-
 async def _compute_excess(engine: Engine[T], matrix: T, check: NormCheck) -> T:
-    return engine.add_constant(await _sum_row_squares(engine, matrix, check), -check.limit)
-
-
-async def _count_positive(engine: Engine[T], vectors: list[T]) -> T:
-    """Count each vector's positive elements, with one comparison for all."""
-    bits = await engine.is_positive(engine.concatenate(vectors), 63)
-    counts, start = [], 0
-    for vector in vectors:
-        stop = start + vector.shape[0]
-        counts.append(bits[start:stop].reshape((1, -1)).sum(1))
-        start = stop
-    return engine.concatenate(counts)
+    return engine.add_constant(await sum_row_squares(engine, matrix, check), -check.limit)

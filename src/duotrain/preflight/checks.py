@@ -34,7 +34,7 @@ from duotrain.preflight.measurements import (
 )
 from duotrain.preflight.prediction import SpeedModel
 from duotrain.preflight.step_cost import measure_step_cost
-from duotrain.protocol.messages import Message
+from duotrain.protocol.data_messages import Message
 from duotrain.protocol.release_policy import check_gradient_sharing
 from duotrain.resources import get_core_count
 from duotrain.ring.allocator import tune_allocator

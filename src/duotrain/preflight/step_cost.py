@@ -12,20 +12,29 @@ import numpy as np
 
 from duotrain.data.rows import Rows
 from duotrain.mpc.dealer import DealerEngine
-from duotrain.mpc.lazy_array import LazyArray, evaluate_part
+from duotrain.mpc.engine import Shape
+from duotrain.mpc.lazy_array import LazyArray
 from duotrain.mpc.plain import run_immediately
 from duotrain.mpc.server import ServerEngine
 from duotrain.mpc.tensors import DealerMasked, Masked, Secret, Shared
 from duotrain.ring.prg import Seed, Stream
 from duotrain.ring.types import WORD_BYTES, Words
 from duotrain.ring.wire import FULL_RING, Ring
+from duotrain.training.dealer_ports import DealerParameterPort, DealerRowPort
 from duotrain.training.model import SplitModel, Sum
 from duotrain.training.passes import get_row_pass
-from duotrain.training.programs import ParameterTask, list_parameter_tasks, run_parameter_program
+from duotrain.training.programs import (
+    ParameterPort,
+    ParameterTask,
+    TaskContext,
+    list_parameter_tasks,
+)
+from duotrain.training.shards import Shard
 from duotrain.training.silo_data import Chunk
 from duotrain.training.topology import CHUNK_ROW_COUNT
 
 _REPEAT_COUNT = 3
+_NAMES = {"run_shard": "update", "check_ranges": "compare_guards"}
 
 
 @dataclass
@@ -88,7 +97,9 @@ def measure_step_cost(model: SplitModel) -> StepCost:
     chunk_costs = [_measure_chunk(model, row_count) for _ in range(_REPEAT_COUNT)]
     program_costs: dict[str, Cost] = {}
     for task in list_parameter_tasks(model, "step"):
-        _add_parameter_task(program_costs.setdefault(task.program_name, Cost()), model, task)
+        _add_parameter_task(
+            program_costs.setdefault(_NAMES.get(task.program.__name__, ""), Cost()), model, task
+        )
     fastest = min(chunk_costs, key=lambda cost: cost.silo_seconds + cost.server_seconds)
     sizes, ring = model.get_sum_sizes("step"), model.get_ring("step")
     return StepCost(
@@ -97,7 +108,8 @@ def measure_step_cost(model: SplitModel) -> StepCost:
         programs=program_costs,
         server_sum_bytes=WORD_BYTES * ring.count_packed_words((sizes.get(Sum.SERVER, 0),)),
         silo_sum_bytes=WORD_BYTES * sizes.get(Sum.SILO, 0),
-        weight_bytes=WORD_BYTES * ring.count_packed_words((model.row_weight_count,)),
+        weight_bytes=WORD_BYTES
+        * ring.count_packed_words((model.count_weight_rows("step") * model.server.layout.size,)),
     )
 
 
@@ -109,7 +121,7 @@ def _measure_chunk(model: SplitModel, row_count: int) -> Cost:
         np.zeros(row_count),
     )
     silo_weights = model.silo.encode_weights(model.silo.create_initial_weights())
-    zeros = np.zeros(model.row_weight_count, np.int64)
+    zeros = np.zeros(model.server.layout.size, np.int64)
     row_pass, ring = get_row_pass(model, "step"), model.get_ring("step")
     owner = row_pass.own_rows(
         model, silo_weights, Chunk(rows, np.arange(row_count)), 1, lambda _: None
@@ -121,7 +133,8 @@ def _measure_chunk(model: SplitModel, row_count: int) -> Cost:
         dealer, server = _create_engines(cost, ring)
         mask: Secret = DealerMasked(LazyArray.from_words(zeros))
         dealer_start_time = time.thread_time()
-        offsets = run_immediately(program(dealer, model, mask, row_count))
+        port = DealerRowPort([mask, mask])
+        run_immediately(program(dealer, model, port, row_count))
         cost.early_upload_bytes = _count_bytes(dealer.take_independent_material())
         cost.early_silo_seconds = time.thread_time() - dealer_start_time
         widths = [model.server.plan.output_width, model.server.input_width]
@@ -133,10 +146,13 @@ def _measure_chunk(model: SplitModel, row_count: int) -> Cost:
                 dealer.take_output_decoder()
             with contextlib.suppress(StopIteration):
                 inputs = owner.send(np.zeros((row_count, widths[phase]), np.int64))
-        for offset in offsets:
-            evaluate_part(offset.to_shared().part)
+        port.add_offsets(
+            {name: zeros[:size].copy() for name, size in model.get_sum_sizes("step").items()}
+        )
         server_start_time = time.thread_time()
-        run_immediately(program(server, model, Masked(zeros, zeros, 1), row_count))
+        run_immediately(
+            program(server, model, DealerRowPort([Masked(zeros, zeros, 1)] * 2), row_count)
+        )
         cost.server_seconds = time.thread_time() - server_start_time
         cost.round_count = server.round_count
     total_seconds = time.thread_time() - start_time
@@ -144,19 +160,42 @@ def _measure_chunk(model: SplitModel, row_count: int) -> Cost:
     return cost
 
 
+class _ZeroPort:
+    """A server's `ParameterPort` whose inputs are zeros."""
+
+    async def load(self, name: str, shape: Shape) -> Secret:
+        return Shared(np.zeros(shape, np.int64))
+
+    async def get_sum(self, name: Sum, size: int) -> Secret:
+        return Shared(np.zeros(size, np.int64))
+
+    def add_term(self, name: Sum, term: Secret, indexes: Words | None = None) -> None:
+        pass
+
+    def store(self, name: str, value: Secret) -> None:
+        pass
+
+    async def publish_weights(self, row_index: int, weights: Secret) -> Secret:
+        zeros = np.zeros(weights.shape, np.int64)
+        return Masked(zeros, zeros, 1)
+
+
 def _add_parameter_task(cost: Cost, model: SplitModel, task: ParameterTask) -> None:
-    def time_program(engine: DealerEngine | ServerEngine, operands: Secret) -> float:
+    def time_program(engine: DealerEngine | ServerEngine, port: ParameterPort[Secret]) -> float:
         start_time = time.thread_time()
-        run_immediately(
-            run_parameter_program(engine, model, "step", 2, task.program_name, operands)
-        )
+        run_immediately(task.program(TaskContext(model, "step", 2, task.part_index), engine, port))
         return time.thread_time() - start_time
+
+    def draw_mask(row_index: int, shard: Shard | None) -> Words:
+        return np.zeros(shard.size if shard else 0, np.int64)
 
     dealer, server = _create_engines(cost)
     cost.task_count += 1
-    cost.early_silo_seconds += time_program(dealer, Shared(LazyArray.from_zeros(task.shape)))
+    cost.early_silo_seconds += time_program(
+        dealer, DealerParameterPort(model, task.part_index, draw_mask)
+    )
     cost.early_upload_bytes += _count_bytes(dealer.take_independent_material())
-    cost.server_seconds += time_program(server, Shared(np.zeros(task.shape, np.int64)))
+    cost.server_seconds += time_program(server, _ZeroPort())
     cost.round_count = max(cost.round_count, server.round_count)
 
 

@@ -66,11 +66,9 @@ class AttemptRules:
             is_valid = attempt.participants in ([index] for index in range(len(layout.routes)))
         if not is_valid:
             refuse_attempt(attempt, "its participants do not match its row_counts")
-        if len(attempt.dealers) != len(list_parameter_tasks(self._model, attempt.kind)) or not all(
-            silo_index in attempt.participants and 0 <= route < len(layout.routes[silo_index])
-            for silo_index, route in attempt.dealers
-        ):
-            refuse_attempt(attempt, "its dealers are not one participant's route per task")
+        task_count = len(list_parameter_tasks(self._model, attempt.kind))
+        if len(attempt.dealers) != task_count or not {*attempt.dealers} <= {*attempt.participants}:
+            refuse_attempt(attempt, "its dealers are not one participant per task")
 
     def get_head_after(self, attempt: Attempt) -> ChainHead:
         """Return where the chain will end if the attempt commits."""

@@ -1,20 +1,17 @@
-"""How a silo shares its term of a sum, and how the servers' storage masks are derived."""
+"""How a silo shares its terms of the sums, and how the servers' masks are derived."""
 
 from collections.abc import Sequence
 
 import numpy as np
-from msgspec.structs import replace
 
 from duotrain.commit.record import PayloadName
 from duotrain.config.job import Job
 from duotrain.config.job_file import get_job_hash
-from duotrain.mpc.engine import Shape
-from duotrain.net.connection import Connection
-from duotrain.protocol.messages import Attempt, Contribution
+from duotrain.protocol.messages import Attempt
 from duotrain.ring.prg import Seed, Stream
 from duotrain.ring.types import Words
-from duotrain.ring.wire import Ring
-from duotrain.training.model import Sum
+from duotrain.training.model import SILO_TERM_SUMS, SplitModel, Sum, SumPart
+from duotrain.training.shards import Shard, join_shards
 
 
 def get_computing_servers(job: Job) -> range:
@@ -26,52 +23,18 @@ def get_half(size: int, server_index: int) -> slice:
     return slice(size // 2, size) if server_index else slice(0, size // 2)
 
 
-def list_contributions(
-    job: Job, attempt: Attempt, silo_index: int, sum_sizes: dict[Sum, int]
-) -> list[Sum]:
-    """Return the sums to which a participant contributes. Only the first shares the setup state."""
+def list_contributors(job: Job, attempt: Attempt, name: Sum) -> list[int]:
+    """Return the silos that send a term of a sum. Only the first shares the setup state."""
+    if name is Sum.SILO:
+        return attempt.participants
     if attempt.kind == "setup":
-        has_server_term = silo_index == attempt.participants[0]
-    else:
-        has_server_term = job.mode == "secure"
-    return [name for name in sum_sizes if name is Sum.SILO or has_server_term]
+        return attempt.participants[:1]
+    return attempt.participants if job.mode == "secure" and name in SILO_TERM_SUMS else []
 
 
-class TermSharing:
-    """Shares one term of a sum. Server j gets half j as words, and the other half as a seed.
-
-    The seeds do not depend on the term, so they go out early, and each server's other half of the
-    whole sum is ready before the last silo has finished.
-    """
-
-    def __init__(
-        self, job: Job, header: Contribution, seed: Seed, connections: Sequence[Connection]
-    ) -> None:
-        self._is_plaintext = job.mode == "plaintext"
-        self._header = header
-        self._seeds = [seed.derive(server_index) for server_index in range(2)]
-        self._connections = connections
-
-    def send_seeds(self) -> None:
-        for index, seed in enumerate([] if self._is_plaintext else self._seeds):
-            self._connections[index].send(
-                replace(self._header, half_index=1 - index, seed=seed.key)
-            )
-
-    def send_words(self, term: Words, ring: Ring) -> None:
-        for index in range(2):
-            header, half = replace(self._header, half_index=index), term[get_half(len(term), index)]
-            if self._is_plaintext:
-                self._connections[0].send(header, half)
-            else:
-                pad = Stream(self._seeds[1 - index]).draw_words(half.shape)
-                self._connections[index].send(header, ring.pack(np.subtract(half, pad, out=pad)))
-
-
-def read_share(message: Contribution, payload: Words, shape: Shape, ring: Ring) -> Words:
-    if message.seed:
-        return Stream(Seed(message.seed)).draw_words(shape)
-    return ring.unpack(payload, shape)
+def draw_term_pad(seed: Seed, part: SumPart) -> Words:
+    """Return the share of a silo's term that the part's secondary server expands from seed."""
+    return Stream(seed.derive(f"{part.name.name} {part.part_index}")).draw_words(part.size)
 
 
 def derive_payload_seed(mask_seed: Seed, name: PayloadName) -> Seed:
@@ -88,9 +51,24 @@ def derive_weight_seed(silo_key: Seed, attempt_id: bytes) -> Seed:
     return silo_key.derive("row weights", attempt_id)
 
 
-def draw_mask_sum(job: Job, payload_seeds: Sequence[Seed], size: int) -> Words:
-    """Return the first size words of a payload's whole mask, from both servers' seeds."""
-    mask = Stream(payload_seeds[0]).draw_words(size)
-    for server_index in get_computing_servers(job)[1:]:
-        mask += Stream(payload_seeds[server_index]).draw_words(size)
-    return mask
+def draw_weight_mask(
+    model: SplitModel, seeds: Sequence[Seed], row_index: int, shard: Shard | None = None
+) -> Words:
+    """Return the sum of the seeds' masks on a row of weights, or on one shard of it."""
+    row_seeds = [seed.derive(f"row {row_index}") for seed in seeds]
+    if shard is None:
+        return join_shards(model.shards, draw_sum(row_seeds, model.server.layout.size))
+    return draw_sum(row_seeds, shard.size, shard.offset)
+
+
+def draw_released_mask(job: Job, release_seeds: Sequence[Seed], size: int) -> Words:
+    """Return the first size words of the mask on a payload "released", from the servers' seeds."""
+    servers = get_computing_servers(job)
+    return draw_sum([derive_payload_seed(release_seeds[j], "released") for j in servers], size)
+
+
+def draw_sum(seeds: Sequence[Seed], size: int, start_index: int = 0) -> Words:
+    total = Stream(seeds[0], start_index).draw_words(size)
+    for seed in seeds[1:]:
+        np.add(total, Stream(seed, start_index).draw_words(size), out=total)
+    return total

@@ -9,7 +9,7 @@ from typing import Self, SupportsIndex
 import numpy as np
 from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 
-from duotrain.ring.types import Words
+from duotrain.ring.types import WORD_BYTES, Words
 
 SEED_BYTES = 32
 FINGERPRINT_BYTES = 16
@@ -20,6 +20,7 @@ Label = str | bytes | SupportsIndex
 # journal/pseudorandom-generator.md). The tag is never computed. The nonce can be constant because
 # each key produces one stream.
 _MODE = modes.GCM(bytes(12))
+_FIRST_COUNTER = 2  # GCM's counter for its first block of text (NIST SP 800-38D, section 7.1).
 _ZERO_BYTES = memoryview(bytes(1 << 16))
 
 
@@ -57,9 +58,14 @@ class Stream:
 
     __slots__ = ("_encryptor",)
 
-    def __init__(self, seed: Seed) -> None:
-        key = _compute_keyed_hash(seed, b"stream", SEED_BYTES)
-        self._encryptor = Cipher(algorithms.AES(key), _MODE).encryptor()
+    def __init__(self, seed: Seed, start_index: int = 0) -> None:
+        """The first word drawn is word start_index of the keystream."""
+        cipher = algorithms.AES(_compute_keyed_hash(seed, b"stream", SEED_BYTES))
+        block_index, skipped_count = divmod(start_index, 2)
+        counter = (_FIRST_COUNTER + block_index).to_bytes(16)
+        self._encryptor = Cipher(cipher, modes.CTR(counter) if start_index else _MODE).encryptor()
+        if skipped_count:
+            self._encryptor.update(_ZERO_BYTES[:WORD_BYTES])
 
     def draw_words(self, shape: int | tuple[int, ...]) -> Words:
         """Return the next words of the keystream as a new writable array."""

@@ -12,7 +12,8 @@ from duotrain.monitoring.monitor import Monitor
 from duotrain.net.connection import Connection, MessageHandler
 from duotrain.net.endpoint import Endpoint
 from duotrain.nn.module_fingerprint import compute_module_fingerprint
-from duotrain.protocol.messages import Message, Ping, Pong
+from duotrain.protocol.data_messages import Message
+from duotrain.protocol.messages import Ping, Pong
 from duotrain.ring.types import Words
 from duotrain.runtime.options import NodeOptions
 

@@ -1,5 +1,6 @@
 """A silo's part of one attempt: it selects rows, directs its executors and shares their sums."""
 
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -18,16 +19,23 @@ from duotrain.protocol.attempts import (
     refuse_attempt,
 )
 from duotrain.protocol.release_policy import check_rows_after_release
-from duotrain.protocol.sharing import TermSharing, derive_weight_seed, list_contributions
+from duotrain.protocol.sharing import derive_weight_seed, list_contributors
 from duotrain.ring.prg import Seed
 from duotrain.ring.types import Words
 from duotrain.runtime.mailbox import Mailbox
 from duotrain.runtime.options import NodeOptions
 from duotrain.silo.executor.group import ExecutorGroup
-from duotrain.silo.executor.messages import Prepare, Start
+from duotrain.silo.executor.messages import Prepare, Start, TaskInput
 from duotrain.silo.follower import SiloFollower
-from duotrain.training.model import SplitModel, Sum
+from duotrain.silo.released_sums import ReleasedSums
+from duotrain.silo.term_sharing import TermSharing
+from duotrain.training.model import SILO_TERM_SUMS, SplitModel, Sum
 from duotrain.training.plan_history import PLAN_REFUSAL, PlanHistory
+from duotrain.training.programs import (
+    compute_silo_squares,
+    list_parameter_tasks,
+    takes_dealer_input,
+)
 from duotrain.training.run_layout import RunLayout
 from duotrain.training.silo_data import SiloData
 from duotrain.training.topology import split_evenly
@@ -47,51 +55,108 @@ class SiloContext(NamedTuple):
     changes: Notifier
     options: NodeOptions
     plans: PlanHistory
+    sums: ReleasedSums
 
 
 class SiloAttempt:
-    def __init__(self, context: SiloContext, attempt: messages.Attempt) -> None:
+    """earlier holds the attempts that are open at this silo when this one is announced."""
+
+    def __init__(
+        self, context: SiloContext, attempt: messages.Attempt, earlier: Sequence["SiloAttempt"]
+    ) -> None:
         self.attempt = attempt
         self.executor_events = Mailbox()
-        self.has_started = False
+        self.has_started = self.has_sent_terms = False
         self._context = context
+        self._earlier = [other for other in earlier if other.attempt.kind != "checkpoint"]
         self._sum_sizes = context.model.get_sum_sizes(attempt.kind)
         self._row_executors: list[int] = []
+        self._clip_executor: int | None = None
+
+    def close(self) -> None:
+        self.has_started = self.has_sent_terms = True
+        self._earlier = []
 
     async def run(self, orchestrator: Connection) -> None:
         context, attempt = self._context, self.attempt
+        # Material follows the parent's activations, while the servers work on those.
+        await context.changes.wait_until(lambda: all(other.has_started for other in self._earlier))
         indexes = self._select_rows()
         if not admit_attempt(context.plans, context.layout, attempt, context.follower.record):
             orchestrator.send(messages.Failure(attempt.id, PLAN_REFUSAL))
             return
         self._prepare_executors(indexes)
-        connections = await context.executors.first.get_connections(0)
-        seed = context.fingerprints.generate_seed().derive(attempt.id)
-        job, silo_index = context.model.job, context.silo_index
-        sharings = {}
-        for name in list_contributions(job, attempt, silo_index, self._sum_sizes):
-            header = messages.Contribution(attempt.id, silo_index, name, 0, b"")
-            sharings[name] = TermSharing(job, header, seed.derive(name), connections)
-            sharings[name].send_seeds()
-        start_index = attempt.index - len(attempt.parent_attempts)
-        await context.changes.wait_until(lambda: context.follower.index >= start_index)
-        self._check_parent()
-        if self._row_executors:
-            self._check_release()
-            context.executors.memory.weights[:] = context.follower.state.encode_weights()
-            seeds = [derive_weight_seed(key, attempt.id).key for key in context.silo_keys]
-            context.executors.broadcast(Start(attempt.id, seeds))
+        root_seed = context.fingerprints.generate_seed().derive(attempt.id)
+        collectors = await context.executors.first.get_collector_connections()
+        sharing = TermSharing(context.model, attempt, root_seed, collectors)
+        sharing.send_seeds()
+        await self._start_rows()
         self.has_started = True
         context.changes.notify()
-        for name in Sum:
-            for _ in self._row_executors:
+        state_digest = b""
+        for name in SILO_TERM_SUMS:
+            for _ in self._row_executors if name is not Sum.ROW_CHECKS else ():
                 await self.executor_events.get(name)
-            if name in sharings:
-                ring = context.model.get_ring(attempt.kind, name)
-                sharings[name].send_words(self._get_term(name), ring)
-            if name is Sum.SERVER:
+            contributors = list_contributors(context.model.job, attempt, name)
+            if name in self._sum_sizes and context.silo_index in contributors:
+                sharing.send_words(name, self._get_term(name))
+            if name is Sum.ROW_CHECKS:
                 state_digest = self._compute_state_digest()  # While the servers backpropagate.
+        self.has_sent_terms = True
+        context.changes.notify()
+        if self._clip_executor is not None:
+            await self._send_silo_squares(self._clip_executor)
         orchestrator.send(messages.Done(attempt.id, state_digest))
+
+    async def _start_rows(self) -> None:
+        """Wait for the parent's commit, or run one step ahead of it."""
+        context, attempt, follower = self._context, self.attempt, self._context.follower
+        start_index, parent_id = (
+            attempt.index - len(attempt.parent_attempts),
+            attempt.parent_attempts[0],
+        )
+        await context.changes.wait_until(
+            lambda: follower.index >= start_index or self._can_run_ahead()
+        )
+        if follower.index >= start_index:
+            self._check_parent()
+        if not self._row_executors:
+            return
+        self._check_release()
+        masked = context.sums.find_sum(parent_id) if follower.index < start_index else None
+        context.executors.memory.weights[:] = (
+            follower.state.encode_weights()
+            if masked is None
+            else follower.prepare_step(parent_id, masked)
+        )
+        context.executors.broadcast(Start(attempt.id))
+        if attempt.kind == "step":
+            context.sums.newest_step = attempt.step
+
+    def _can_run_ahead(self) -> bool:
+        """Any retry of the parent step gives the same weights, provided that its plan is final."""
+        context, attempt = self._context, self.attempt
+        record, parent_id = context.follower.record, attempt.parent_attempts[0]
+        if attempt.kind != "step" or not context.model.has_final_plans:
+            return False
+        if record is None or record.step != attempt.step - 2:
+            return False
+        if not all(other.has_sent_terms for other in self._earlier):
+            return False
+        if not context.model.silo.layout.size:
+            return any((o.attempt.id, o.attempt.kind) == (parent_id, "step") for o in self._earlier)
+        masked = context.sums.find_sum(parent_id)
+        return masked is not None and masked.step == attempt.step - 1 and masked.can_unmask()
+
+    async def _send_silo_squares(self, executor_index: int) -> None:
+        """Give the dealer of the clip factor its input."""
+        context, attempt_id = self._context, self.attempt.id
+        while not (masked := context.sums.find_sum(attempt_id)) or not masked.can_unmask(False):
+            await context.changes.wait_for_change()
+        words = masked.words[: context.model.silo.layout.size]
+        silo_sum = context.follower.unmask_payload(words, masked.get_seeds())
+        command = TaskInput(attempt_id, compute_silo_squares(context.model, silo_sum).tolist())
+        context.executors.executors[executor_index].send_command(command)
 
     def _select_rows(self) -> Words:
         """Return local row indexes, after checking the orchestrator's plan against the job."""
@@ -114,23 +179,28 @@ class SiloAttempt:
         return np.empty(0, np.int64)
 
     def _prepare_executors(self, indexes: Words) -> None:
-        attempt, executors = self.attempt, self._context.executors
+        context, attempt, executors = self._context, self.attempt, self._context.executors
+        seeds = [derive_weight_seed(key, attempt.id).key for key in context.silo_keys]
         commands = [
-            Prepare(attempt.id, attempt.kind, attempt.step, {}, {}) for _ in executors.executors
+            Prepare(attempt.id, attempt.kind, attempt.step, seeds, {}, [])
+            for _ in executors.executors
         ]
         for route, span in enumerate(split_evenly(len(indexes), executors.route_count)):
             if span.stop > span.start:
                 commands[route % executors.count].row_indexes[route] = indexes[span].tobytes()
-        for task_index, (silo_index, route) in enumerate(attempt.dealers):
-            if silo_index == self._context.silo_index:
-                commands[route % executors.count].parameter_routes[task_index] = route
+        tasks = list_parameter_tasks(context.model, attempt.kind)
+        own_tasks = [i for i, dealer in enumerate(attempt.dealers) if dealer == context.silo_index]
+        for ordinal, task_index in enumerate(own_tasks):
+            commands[ordinal % executors.count].task_indexes.append(task_index)
+            if takes_dealer_input(context.model, tasks[task_index]):
+                self._clip_executor = ordinal % executors.count
         self._row_executors = [
             index for index, command in enumerate(commands) if command.row_indexes
         ]
         for index, (executor, command) in enumerate(
             zip(executors.executors, commands, strict=True)
         ):
-            if index == 0 or command.row_indexes or command.parameter_routes:
+            if index == 0 or command.row_indexes or command.task_indexes:
                 executor.send_command(command)
 
     def _check_parent(self) -> None:

@@ -3,6 +3,7 @@
 import contextlib
 from collections.abc import Sequence
 from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
@@ -21,15 +22,23 @@ from duotrain.model_file import MODEL_FILE_NAME, RESULT_FILE_NAME
 from duotrain.nn.metrics import compute_metrics, get_curve
 from duotrain.protocol import messages
 from duotrain.protocol.failures import ProtocolViolation
-from duotrain.protocol.sharing import derive_payload_seed, draw_mask_sum
+from duotrain.protocol.sharing import draw_released_mask
 from duotrain.ring.prg import Seed
 from duotrain.ring.types import WORD_BYTES, Words
 from duotrain.runtime.run_end import RunEndFile
+from duotrain.silo.released_sums import MaskedSum
 from duotrain.silo.snapshots import Snapshot, SnapshotStore
 from duotrain.training.model import SplitModel, Sum
 from duotrain.training.silo_state import SiloState
 
 VALIDATION_FILE_NAME = "validation.jsonl"
+
+
+class _PreparedStep(NamedTuple):
+    attempt_id: bytes
+    seeds: list[Seed]
+    masked: Words
+    released: Words
 
 
 class SiloFollower:
@@ -42,6 +51,7 @@ class SiloFollower:
         self.own_summary: tuple[bytes, Words] | None = None
         """The attempt ID and this silo's term of the newest validation that it took part in."""
         self._job = model.job
+        self._prepared: _PreparedStep | None = None
         self._state_directory = state_directory
         self._verified_checkpoint_index = 0
         self._end_file = RunEndFile(state_directory, get_job_hash(model.job))
@@ -73,26 +83,44 @@ class SiloFollower:
     def get_report(self) -> messages.Applied:
         return messages.Applied(self.index, self._verified_checkpoint_index, self.state.has_stopped)
 
-    def apply_release(self, releases: Sequence[messages.Release], halves: Sequence[Words]) -> None:
-        """Apply a record that both servers have released."""
-        record = releases[0].record
-        if releases[1].record != record:
-            raise HaltError(
-                f"the servers released different records at index {record.index}; "
-                "compare their state directories with `duotrain audit`"
-            )
-        seeds = [Seed(release.mask_seed) for release in releases]
+    def prepare_step(self, attempt_id: bytes, masked: MaskedSum) -> Words:
+        """Return the encoded weights after the next step, which has not committed yet."""
+        if self._prepared is None or self._prepared.attempt_id != attempt_id:
+            seeds = masked.get_seeds()
+            released = self.unmask_payload(masked.words, seeds)
+            self._prepared = _PreparedStep(attempt_id, seeds, masked.words, released)
+        return self.state.prepare_step(self._prepared.released, masked.step)
+
+    def unmask_payload(self, masked: Words, seeds: Sequence[Seed]) -> Words:
+        mask = draw_released_mask(self._job, seeds, len(masked))
+        return np.subtract(masked, mask, out=mask)
+
+    def apply_release(self, releases: Sequence[messages.Release], masked: Words | None) -> None:
+        """Apply a record that both servers have released. Without masked, verify a checkpoint."""
+        record, seeds = releases[0].record, [Seed(release.mask_seed) for release in releases]
         check_mask_seeds(record, seeds)
-        released = np.concatenate(halves)
-        is_computed = record.kind == "checkpoint" and record.index == self.index + 1
-        if (
-            not is_computed
-            and compute_payload_digest(released) != record.payload_digests["released"]
-        ):
+        if masked is None:
+            self.heads.accept_record(record)
+            self._verify_checkpoint(record, seeds)
+        else:
+            released = self._get_released(record, masked, seeds)
+            self.heads.accept_record(record)
+            self._apply_payload(record, released)
+        self.record = record
+
+    def _get_released(self, record: Record, masked: Words, seeds: list[Seed]) -> Words:
+        """Check the payload, and any sum of this attempt on which the next step already runs."""
+        prepared, self._prepared = self._prepared, None
+        if compute_payload_digest(masked) != record.payload_digests["released"]:
             raise ProtocolViolation(f"the released payload does not match record {record.index}")
-        self.heads.accept_record(record)
-        payload_seeds = [derive_payload_seed(seed, "released") for seed in seeds]
-        released -= draw_mask_sum(self._job, payload_seeds, len(released))
+        if prepared is None or prepared.attempt_id != record.attempt:
+            return self.unmask_payload(masked, seeds)
+        has_same_words = prepared.masked is masked or np.array_equal(prepared.masked, masked)
+        if not has_same_words or prepared.seeds != seeds[: len(prepared.seeds)]:
+            raise ProtocolViolation(f"the workers' sum does not match record {record.index}")
+        return prepared.released
+
+    def _apply_payload(self, record: Record, released: Words) -> None:
         match record.kind:
             case "setup":
                 self.setup_sum = released.tobytes()
@@ -100,8 +128,6 @@ class SiloFollower:
             case "step":
                 self._save_snapshot_if_due()
                 self.state.apply_step(released, record.step)
-            case "checkpoint" if is_computed:
-                self._verify_checkpoint(record, payload_seeds)
             case "checkpoint":
                 self.state.load_checkpoint(released)
             case "validation":
@@ -109,7 +135,6 @@ class SiloFollower:
                 self._log_validation(record, released)
             case "export":
                 self._apply_export(record, released)
-        self.record = record
 
     def _save_snapshot_if_due(self) -> None:
         if self.record is not None and self.record.kind == "step" and self._snapshots.is_due():
@@ -125,10 +150,10 @@ class SiloFollower:
         if record.step == self._job.training.steps or self.state.has_stopped:
             self._end_file.store(messages.RunEnded(self.export_hash, record.step, is_final=True))
 
-    def _verify_checkpoint(self, record: Record, payload_seeds: Sequence[Seed]) -> None:
+    def _verify_checkpoint(self, record: Record, seeds: Sequence[Seed]) -> None:
         """Compute the stored payload from this silo's state, and compare it with the record."""
         payload = self.state.create_checkpoint()
-        payload += draw_mask_sum(self._job, payload_seeds, len(payload))
+        payload += draw_released_mask(self._job, seeds, len(payload))
         if compute_payload_digest(payload) != record.payload_digests["released"]:
             raise HaltError(
                 f"this silo's state differs from the checkpoint of step {record.step}; "

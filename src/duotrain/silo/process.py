@@ -44,6 +44,8 @@ from duotrain.silo.executor.messages import (
 )
 from duotrain.silo.follower import SiloFollower
 from duotrain.silo.profile_log import ProfileLog
+from duotrain.silo.release_reader import ReleaseReader
+from duotrain.silo.released_sums import ReleasedSums
 from duotrain.silo.table_digest import TableDigestFile
 from duotrain.training.plan_history import PlanHistory
 
@@ -75,20 +77,6 @@ async def run_silo(
             )
 
 
-async def _receive_release(inbox: Mailbox, server_index: int) -> tuple[messages.Release, Words]:
-    """Return a server's next release and its half. Earlier halves belong to aborted attempts."""
-    attempt_id = None
-    while isinstance((item := await inbox.get(server_index))[0], messages.ReleasedHalf):
-        attempt_id, half = item[0].attempt_id, item[1]
-    release: messages.Release = item[0]
-    if attempt_id != release.record.attempt:
-        raise HaltError(
-            f"server {server_index} released record {release.record.index} without its payload; "
-            "check that all nodes use the same duotrain release"
-        )
-    return release, half
-
-
 class Silo:
     def __init__(
         self,
@@ -111,6 +99,7 @@ class Silo:
             self._model, heads, options.state_directory, options.consortium
         )
         self._changes = Notifier()
+        self._sums = ReleasedSums(self._model, self._changes)
         self._status = SiloStatus(monitor, [server.name for server in options.consortium.servers])
         self._context: SiloContext | None = None
         self._has_open_tables = False
@@ -183,10 +172,10 @@ class Silo:
 
         async def serve_connection(index: int) -> None:
             def handle_message(message: Any, payload: Words) -> None:
-                if isinstance(
-                    message, messages.SessionConfig | messages.ReleasedHalf | messages.Release
-                ):
+                if isinstance(message, messages.SessionConfig | messages.Release):
                     inbox.put(index, (message, payload))
+                elif isinstance(message, messages.ReleasedHalf):
+                    inbox.put(("half", index), payload)
                 else:
                     self._handle_message(connection, message)
 
@@ -219,18 +208,16 @@ class Silo:
         self._context.silo_keys[:] = (Seed(config.silo_key) for config in configs)
         self._broadcast(messages.Subscribe(follower.get_report(), configs[0].checkpoint_index))
         self._status.record_subscription()
+        reader = ReleaseReader(inbox, self._connections, self._sums, self._changes)
         while True:
-            releases, halves = [], []
-            for index in range(2):
-                release, half = await _receive_release(inbox, index)
-                releases.append(release)
-                halves.append(half)
+            releases, masked = await reader.read_release(follower.index)
             if releases[0].record.kind == "export":
                 self._digest_file.store_digest()
             # Only an export needs disk space, and applying it again changes no state.
-            apply_release = functools.partial(follower.apply_release, releases, halves)
+            apply_release = functools.partial(follower.apply_release, releases, masked)
             await retry_while_disk_is_full(self._monitor, apply_release)
             self._broadcast(follower.get_report())
+            self._sums.discard_sums(releases[0].record.step)
             self._monitor.record_commit(releases[0].record.step)
             for attempt_id, (attempt, _) in list(self._attempts.items()):
                 if attempt.attempt.index <= follower.index:
@@ -277,6 +264,7 @@ class Silo:
             self._endpoint,
             self._monitor,
             self._handle_executor_event,
+            self._sums.handle_message,
         )
         return SiloContext(
             silo_index,
@@ -292,6 +280,7 @@ class Silo:
             self._changes,
             options,
             PlanHistory(options.state_directory, is_durable=False),
+            self._sums,
         )
 
     def _broadcast(self, message: messages.Applied | messages.Subscribe) -> None:
@@ -307,7 +296,8 @@ class Silo:
                 if spec.id in self._announced_ids:
                     refuse_attempt(spec, "it has been announced before")
                 self._announced_ids.append(spec.id)
-                attempt = SiloAttempt(self._context, spec)
+                earlier = [other for other, _ in self._attempts.values()]
+                attempt = SiloAttempt(self._context, spec, earlier)
                 task = asyncio.create_task(self._run_attempt(attempt, connection))
                 self._attempts[spec.id] = attempt, task
             case messages.Close(attempt_id):
@@ -350,17 +340,8 @@ class Silo:
     async def _run_attempt(self, attempt: SiloAttempt, orchestrator: Connection) -> None:
         spec = attempt.attempt
 
-        def can_prepare() -> bool:
-            """Material follows the parent's activations, while the servers work on those."""
-            has_parents_started = all(
-                other.has_started
-                for other, _ in self._attempts.values()
-                if other.attempt.index < spec.index and other.attempt.kind != "checkpoint"
-            )
-            return has_parents_started and (self._has_open_tables or spec.kind == "setup")
-
         try:
-            await self._changes.wait_until(can_prepare)
+            await self._changes.wait_until(lambda: self._has_open_tables or spec.kind == "setup")
             await attempt.run(orchestrator)
         except HaltError as error:
             self._finish(error)
@@ -382,6 +363,8 @@ class Silo:
 
     def _close_attempt(self, attempt_id: bytes) -> None:
         if attempt_id in self._attempts and self._context is not None:
-            self._attempts.pop(attempt_id)[1].cancel()
+            attempt, task = self._attempts.pop(attempt_id)
+            task.cancel()
+            attempt.close()
             self._context.executors.broadcast(messages.Close(attempt_id))
             self._changes.notify()

@@ -8,9 +8,9 @@ from duotrain.mpc.engine import Engine, Owner, T
 from duotrain.nn.fused_layers import FusedLayers
 from duotrain.nn.layers import Tape
 from duotrain.ring.types import Words
-from duotrain.training.model import SplitModel
+from duotrain.training.model import SplitModel, Sum
 from duotrain.training.silo_data import Chunk
-from duotrain.training.step import encode_loss_gradient
+from duotrain.training.step import RowPort, encode_loss_gradient
 
 
 def own_fused_rows(
@@ -29,14 +29,13 @@ def own_fused_rows(
 
 
 async def train_fused_rows(
-    fused: FusedLayers, engine: Engine[T], model: SplitModel, weights: T, row_count: int
-) -> list[T]:
-    """weights holds the parameters, then the folded weights."""
-    size = model.server.layout.size
+    fused: FusedLayers, engine: Engine[T], model: SplitModel, port: RowPort[T], row_count: int
+) -> None:
     shapes = (row_count, model.server.input_width), (row_count, 1)
     inputs, unit = await engine.receive_inputs(*shapes)
-    tape = Tape(engine, weights[:size], unit)
-    input_gradients, signs = await fused.compute_input_gradients(tape, weights[size:], inputs)
-    await engine.reveal(input_gradients)
+    tape = Tape(engine, await port.load_weights(), unit)
+    signs = await fused.compute_signs(tape, inputs)
+    await engine.reveal(fused.compute_input_gradients(tape, await port.load_weights(1), signs))
     loss_gradient, gradient_norm = await engine.receive_inputs((row_count, 1), (1,))
-    return [*await fused.sum_terms(tape, inputs, signs, loss_gradient), gradient_norm]
+    port.add_term(Sum.ROW_CHECKS, [gradient_norm])
+    port.add_term(Sum.SERVER, await fused.sum_terms(tape, inputs, signs, loss_gradient))

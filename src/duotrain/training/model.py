@@ -1,8 +1,10 @@
-"""The two parts of a job's model, as every party derives them from the job."""
+"""The two parts of a job's model, and the sums of an attempt, as every party derives them."""
 
 import enum
+from collections.abc import Sequence
+from typing import NamedTuple
 
-from duotrain.config.job import Job
+from duotrain.config.job import Job, SgdSpec
 from duotrain.data.statistics import get_released_moment_count
 from duotrain.nn.fused_layers import fuse_layers
 from duotrain.nn.metrics import get_summary_size
@@ -10,21 +12,57 @@ from duotrain.nn.optimizers.clipping import GradientClipper
 from duotrain.nn.optimizers.silo import SiloOptimizer
 from duotrain.nn.server_model import RangeCheck, ServerModel
 from duotrain.nn.silo_model import create_silo_model
+from duotrain.ring.types import Words
 from duotrain.ring.wire import FULL_RING, Ring
+from duotrain.training.shards import count_parts, create_shards
+from duotrain.training.topology import Topology, split_evenly
+
+MIN_SHARD_SIZE = 8_000
+MIN_ADAM_SHARD_SIZE = 4_200  # Adam costs several times as much per parameter as SGD.
+MAX_SHARD_SIZE = 2**16
+MIN_SILO_PART_SIZE = 2**14
+MAX_SILO_PART_SIZE = 2**18
+
+STOPPING_WORDS = 3
+"""A checkpoint ends with the two words of the early stopping state and its decision."""
 
 
 class Sum(enum.IntEnum):
-    """The sums over all contributing silos that an attempt forms on shares."""
+    """What an attempt adds up on shares. Silos send terms of the first three."""
 
-    SERVER = 0  # Server gradient and guard values; at setup, the initial server state.
-    SILO = 1  # What the silos receive after the commit.
+    SERVER = 0  # The server gradient; at setup, the initial server state.
+    ROW_CHECKS = 1  # The values of the range checks on rows.
+    SILO = 2  # What the silos receive.
+    WEIGHT_SQUARES = 3  # The server weights' squared norms.
+    GRADIENT_SQUARES = 4  # The value of the range check on the server gradient.
+    CLIP_SQUARES = 5  # The gradient's squared norm, for clipping.
+
+
+SILO_TERM_SUMS = Sum.SERVER, Sum.ROW_CHECKS, Sum.SILO
+
+
+class SumPart(NamedTuple):
+    """The words of a sum that the worker pair owner_index finishes.
+
+    primary_index is the server that gets the silos' terms as words. The other gets seeds.
+    """
+
+    name: Sum
+    part_index: int
+    span: slice
+    owner_index: int
+    primary_index: int
+
+    @property
+    def size(self) -> int:
+        return int(self.span.stop - self.span.start)
 
 
 class SplitModel:
-    """Neither option changes a result.
+    """No option changes a result.
 
-    worker_count sets how parameter programs divide into tasks. Without prefers_fusing, the
-    server layers run one by one if their plan allows it, as in the reference.
+    worker_count sets the division into shards and parts; 0 means no division. Without
+    prefers_fusing, the server layers run one by one if their plan allows it, as in the reference.
     """
 
     def __init__(self, job: Job, worker_count: int = 1, prefers_fusing: bool = True) -> None:
@@ -37,24 +75,37 @@ class SplitModel:
         self.server_state_shape = (self.server.optimizer.slot_count, self.server.layout.size)
         uses_fusing = self.server.plan.requires_fusing or (prefers_fusing and job.mode == "secure")
         self.fused = fuse_layers(self.server.plan) if uses_fusing else None
-        self.row_weight_count = self.server.layout.size * (1 if self.fused is None else 2)
         self.clipper = None
         if job.training.max_grad_norm is not None:
             self.clipper = GradientClipper(job, self.silo.layout.size + self.server.layout.size)
+        self.has_final_plans = job.training.straggler_policy == "wait"
+        """Whether every attempt at a step has the same rows, and therefore the same sums."""
+        is_sgd = isinstance(job.training.optimizer, SgdSpec)
+        min_size = MIN_SHARD_SIZE if is_sgd else MIN_ADAM_SHARD_SIZE
+        shard_count = self._count_parts(self.server.layout.size, min_size, MAX_SHARD_SIZE)
+        self.shards = create_shards(self.server.plan.linears, self.fused, shard_count)
+        part_count = max(1, len(self.shards), self._count_silo_parts(self.silo.layout.size))
+        self.owner_count = min(part_count, max(1, worker_count))
+        """The number of worker pairs that own shards or parts. The last also runs the checks."""
+        self._parts: dict[tuple[str, Sum], list[SumPart]] = {}
 
     def get_ring(self, kind: str, name: Sum = Sum.SERVER) -> Ring:
         """Return the ring of a sum. The row tasks and their weights use that of the server sum."""
-        is_narrow = kind == "step" and name is Sum.SERVER and self.job.mode == "secure"
+        is_narrow = kind == "step" and name <= Sum.ROW_CHECKS and self.job.mode == "secure"
         return Ring(self.fused.ring_bits) if is_narrow and self.fused is not None else FULL_RING
 
+    def count_weight_rows(self, kind: str) -> int:
+        """Row tasks get the server weights and, in a step with fused layers, the folded weights."""
+        return 1 + (kind == "step" and self.fused is not None)
+
     def get_row_guards(self, kind: str) -> list[RangeCheck]:
-        """Return the guards whose values end the server sum of an attempt of this kind."""
+        """Return the range checks whose values are Sum.ROW_CHECKS."""
         if not self.server.layout.size:
             return []
         return self.server.forward_guards + (self.server.backward_guards if kind == "step" else [])
 
     def get_sum_guards(self, kind: str) -> list[RangeCheck]:
-        """Return the guards whose values are computed from the server sum's gradient."""
+        """Return the range checks whose values are Sum.GRADIENT_SQUARES."""
         return self.server.sum_guards if kind == "step" else []
 
     def get_guards(self, kind: str) -> list[RangeCheck]:
@@ -63,20 +114,77 @@ class SplitModel:
     def get_sum_sizes(self, kind: str) -> dict[Sum, int]:
         """Return the word count of each sum that is not empty."""
         slot_count, parameter_count = self.server_state_shape
-        guard_count = len(self.get_row_guards(kind))
+        sizes: dict[Sum, int] = {}
+        if kind in ("step", "validation"):
+            sizes[Sum.ROW_CHECKS] = len(self.get_row_guards(kind))
+            sizes[Sum.WEIGHT_SQUARES] = self.server.weight_checks.size
+            sizes[Sum.GRADIENT_SQUARES] = len(self.get_sum_guards(kind))
         match kind:
             case "step":
-                sizes = parameter_count + guard_count, self.silo.layout.size
+                sizes[Sum.SERVER], sizes[Sum.SILO] = parameter_count, self.silo.layout.size
+                if self.clipper is not None and (self.shards or not self.has_final_plans):
+                    sizes[Sum.CLIP_SQUARES] = self.clipper.summary_size
             case "validation":
-                sizes = guard_count, get_summary_size(self.job)
+                sizes[Sum.SILO] = get_summary_size(self.job)
             case "setup":
-                sizes = slot_count * parameter_count, get_released_moment_count(self.job)
+                sizes[Sum.SERVER] = slot_count * parameter_count
+                sizes[Sum.SILO] = get_released_moment_count(self.job)
             case "checkpoint":
-                sizes = 0, self.silo_optimizer.slot_count * self.silo.layout.size + STOPPING_WORDS
-            case _:
-                sizes = 0, 0
-        return {name: size for name, size in zip(Sum, sizes, strict=True) if size}
+                sizes[Sum.SILO] = self.silo_optimizer.slot_count * self.silo.layout.size
+                sizes[Sum.SILO] += STOPPING_WORDS
+        return {name: size for name, size in sorted(sizes.items()) if size}
 
+    def list_parts(self, kind: str, name: Sum) -> list[SumPart]:
+        """The spans of Sum.SERVER are in order of shard; see `take_part`."""
+        if (kind, name) not in self._parts:
+            size = self.get_sum_sizes(kind).get(name, 0)
+            if name is Sum.SERVER and size:
+                factor = size // self.server.layout.size
+                spans = [
+                    slice(factor * s.offset, factor * (s.offset + s.size)) for s in self.shards
+                ]
+                owners = list(map(self.get_owner_index, range(len(spans))))
+            elif name is Sum.SILO and kind != "setup":
+                spans = split_evenly(size, self._count_silo_parts(size))
+                owners = list(map(self.get_owner_index, range(len(spans))))
+            else:
+                spans, owners = [slice(0, size)] * bool(size), [self.owner_count - 1] * bool(size)
+            self._parts[kind, name] = [
+                self._create_part(name, index, *item)
+                for index, item in enumerate(zip(spans, owners, strict=True))
+            ]
+        return self._parts[kind, name]
 
-STOPPING_WORDS = 3
-"""A checkpoint ends with the two words of the early stopping state and its decision."""
+    def list_released_parts(self, kind: str) -> list[SumPart]:
+        """Return the parts of the payload "released": those of Sum.SILO, then any clip factor."""
+        parts = self.list_parts(kind, Sum.SILO)
+        if kind != "step" or self.clipper is None:
+            return parts
+        span = slice(self.silo.layout.size, self.silo.layout.size + 1)
+        return [*parts, self._create_part(Sum.SILO, len(parts), span, self.owner_count - 1)]
+
+    def take_part(self, part: SumPart, term: Words) -> Words:
+        if part.name is not Sum.SERVER:
+            return term[part.span]
+        rows = term.reshape(-1, self.server.layout.size)
+        return self.shards[part.part_index].take(rows).reshape(-1)
+
+    def create_topology(self, table_sizes: Sequence[int]) -> Topology:
+        batch_size = self.job.training.batch_size
+        return Topology(table_sizes, batch_size, self.worker_count, self.owner_count)
+
+    def get_owner_index(self, part_index: int) -> int:
+        return part_index % self.owner_count
+
+    def _create_part(self, name: Sum, index: int, span: slice, owner_index: int) -> SumPart:
+        """The parity of the index's bits balances the servers on any stride of 2**n workers."""
+        parity = (owner_index.bit_count() + (name is Sum.SILO)) % 2
+        return SumPart(name, index, span, owner_index, parity if self.job.mode == "secure" else 0)
+
+    def _count_silo_parts(self, size: int) -> int:
+        return self._count_parts(size, MIN_SILO_PART_SIZE, MAX_SILO_PART_SIZE)
+
+    def _count_parts(self, size: int, min_size: int, max_size: int) -> int:
+        if not self.worker_count:
+            return min(size, 1)
+        return count_parts(size, self.worker_count, min_size, max_size)

@@ -1,163 +1,217 @@
-"""The programs on parameters and batch sums, and their division into tasks.
+"""The programs on parameters and batch sums, and the tasks that run them.
 
-Each takes one matrix and returns one. A participating silo deals for each task. It needs no input
-for that, so all of this material can be sent before the step starts.
+A participating silo deals for each task. Only the clip factor takes an input from it, so nearly
+all of this material can be sent before the attempt starts.
 """
 
 import functools
-from collections.abc import Sequence
-from typing import NamedTuple
+from collections.abc import Callable, Coroutine
+from typing import Any, Literal, NamedTuple, Protocol
 
 import numpy as np
 
 from duotrain.config.job import SgdSpec
-from duotrain.mpc.engine import Engine, T
+from duotrain.errors import RangeError
+from duotrain.mpc.engine import Engine, Shape, T
+from duotrain.mpc.plain import PlainEngine, run_immediately
 from duotrain.ring.types import Words
-from duotrain.training.model import SplitModel
-from duotrain.training.setup_sums import MAX_DIGIT_COUNT, count_summed_integers, propagate_carries
-from duotrain.training.topology import split_evenly
+from duotrain.training.model import SplitModel, Sum
+from duotrain.training.setup_sums import normalize_moments
 
-# A task has a fixed cost of milliseconds, so a worker gets one per program unless that is too big.
-MIN_TASK_COLUMN_COUNT = 12_000
-MIN_ADAM_TASK_COLUMN_COUNT = 4_200  # Adam costs 7 times as much per parameter as SGD.
-MAX_TASK_COLUMN_COUNT = 2**16
+Input = Literal["state", "gradient", "clip_factor"]
+Output = Literal["state", "export", "verdict", "clip_factor", "moments"]
+
+UPDATE_KINDS = ("step", "validation", "export")
+"""The attempts that need the server weights, and so apply the newest step's gradient."""
+
+# The cost of dealing for one parameter, in rows of a batch.
+SGD_ROW_COST = 0.01
+ADAM_ROW_COST = 0.05
+
+
+class ParameterPort(Protocol[T]):
+    """A task's inputs and outputs. Each concerns the task's shard or part, and has no offset."""
+
+    async def load(self, name: Input, shape: Shape) -> T:
+        """Return a value of the newest step, or the state of the setup."""
+
+    async def get_sum(self, name: Sum, size: int) -> T:
+        """Wait for a sum over the whole batch, or over all shards."""
+
+    def add_term(self, name: Sum, term: T, indexes: Words | None = None) -> None:
+        """Add this task's one term to a sum, or to the given indexes of it."""
+
+    def store(self, name: Output, value: T) -> None:
+        """Pass on a result."""
+
+    async def publish_weights(self, row_index: int, weights: T) -> T:
+        """Send weights to the row tasks, under a mask that every silo knows. Return them masked."""
 
 
 class ParameterTask(NamedTuple):
-    """The task takes these columns of the program's operands.
+    """part_index selects the shard, or the part of the silo sum. cost is in rows of a batch."""
 
-    It is the source of the results for the first result_count of them. Another task has the rest.
+    program: Callable[["TaskContext", Engine[Any], ParameterPort[Any]], Coroutine[Any, Any, None]]
+    worker_index: int
+    part_index: int = 0
+    cost: float = 10.0
+
+
+class TaskContext(NamedTuple):
+    """step is that of the attempt's record."""
+
+    model: SplitModel
+    kind: str
+    step: int
+    part_index: int
+
+
+async def run_shard(context: TaskContext, engine: Engine[T], port: ParameterPort[T]) -> None:
+    """Apply the previous step's gradient, serve the row tasks, and measure for the checks.
+
+    A step's record holds the state before the step and its gradient, so the commit never waits
+    for the optimizer.
     """
+    model, kind = context.model, context.kind
+    server, fused, shard = model.server, model.fused, model.shards[context.part_index]
+    state = await update_state(context, engine, port)
+    if kind == "export":
+        port.store("export", server.get_exported_rows(state))
+        return
+    weights = await port.publish_weights(0, state[0])
+    if kind == "step":
+        if fused is not None:
+            folded_weights = await fused.fold_weights(engine, weights)
+            await port.publish_weights(1, await engine.absorb_offset(folded_weights))
+        port.store("state", state)
+    squares, indexes = await server.weight_checks.sum_squares(engine, shard.blocks, weights)
+    port.add_term(Sum.WEIGHT_SQUARES, await engine.absorb_offset(squares), indexes)
+    if kind != "step" or (model.clipper is None and not server.sum_guards):
+        return
+    gradient = await port.get_sum(Sum.SERVER, shard.size)
+    if model.clipper is not None:
+        expanded = (
+            gradient if fused is None else await fused.expand_terms(engine, weights, gradient)
+        )
+        expanded = await engine.absorb_offset(expanded)
+        term = await model.clipper.sum_squares(engine, expanded, server.plan.gradient_fraction_bits)
+        port.add_term(Sum.CLIP_SQUARES, await engine.absorb_offset(term))
+    if server.sum_guards:
+        term = await server.measure_gradient_sum(engine, gradient.reshape((1, -1)))
+        port.add_term(Sum.GRADIENT_SQUARES, await engine.absorb_offset(term))
 
-    program_name: str
-    row_count: int
-    columns: Words
-    result_count: int
 
-    @property
-    def result_columns(self) -> Words:
-        return self.columns[: self.result_count]
+async def update_state(context: TaskContext, engine: Engine[T], port: ParameterPort[T]) -> T:
+    """Return the shard's state after the newest step."""
+    model, step = context.model, context.step - (context.kind == "step")
+    optimizer, size = model.server.optimizer, model.shards[context.part_index].size
+    state = await port.load("state", (optimizer.slot_count, size))
+    if not step:
+        return state
+    if model.fused is None:
+        gradient = await port.load("gradient", (size,))
+    else:
+        weights = await engine.mask(state[0])  # While the gradient is still being summed.
+        terms = await port.load("gradient", (size,))
+        gradient = await model.fused.expand_terms(engine, weights, terms)
+    factor = None if model.clipper is None else await port.load("clip_factor", (1,))
+    return await engine.absorb_offset(await optimizer.update(engine, state, gradient, step, factor))
 
-    @property
-    def shape(self) -> tuple[int, int]:
-        return self.row_count, len(self.columns)
+
+async def check_ranges(context: TaskContext, engine: Engine[T], port: ParameterPort[T]) -> None:
+    """Store one bit per range check, which is 1 if it failed."""
+    model, kind = context.model, context.kind
+    sizes, weight_checks = model.get_sum_sizes(kind), model.server.weight_checks
+    squares = await port.get_sum(Sum.WEIGHT_SQUARES, weight_checks.size)
+    values = [await weight_checks.count_excesses(engine, squares)]
+    for name in Sum.ROW_CHECKS, Sum.GRADIENT_SQUARES:
+        if name in sizes:
+            values.append(await port.get_sum(name, sizes[name]))
+    limits = np.array([guard.limit for guard in model.get_guards(kind)])
+    excesses = engine.add_constant(engine.concatenate(values), -limits)
+    port.store("verdict", await engine.is_positive(excesses, model.get_ring(kind).bit_count - 1))
+
+
+def check_verdict(model: SplitModel, kind: str, bits: Words) -> None:
+    """Raise RangeError for the first check that failed."""
+    for guard, has_failed in zip(model.get_guards(kind), bits, strict=True):
+        if has_failed:
+            raise RangeError(guard.message)
+
+
+async def square_silo_part(context: TaskContext, engine: Engine[T], port: ParameterPort[T]) -> None:
+    part = context.model.list_parts("step", Sum.SILO)[context.part_index]
+    term = await _sum_silo_squares(context.model, engine, await port.get_sum(Sum.SILO, part.size))
+    port.add_term(Sum.CLIP_SQUARES, await engine.absorb_offset(term))
+
+
+async def compute_clip_factor(
+    context: TaskContext, engine: Engine[T], port: ParameterPort[T]
+) -> None:
+    """If the silos get their sum before the commit, the dealer squares it in plaintext."""
+    model, terms = context.model, []
+    if model.clipper is None:
+        raise ValueError("compute_clip_factor needs max_grad_norm")
+    size = model.clipper.summary_size
+    if Sum.CLIP_SQUARES in model.get_sum_sizes("step"):
+        terms.append(await port.get_sum(Sum.CLIP_SQUARES, size))
+    if takes_silo_squares(model):
+        terms += await engine.receive_inputs((size,))
+    total = engine.concatenate(terms).reshape((-1, size)).sum(0)
+    factor = await model.clipper.compute_factor(engine, total)
+    port.store("clip_factor", await engine.absorb_offset(factor))
+
+
+def takes_silo_squares(model: SplitModel) -> bool:
+    return model.has_final_plans and model.silo.layout.size > 0
+
+
+def takes_dealer_input(model: SplitModel, task: ParameterTask) -> bool:
+    return task.program is compute_clip_factor and takes_silo_squares(model)
+
+
+def compute_silo_squares(model: SplitModel, silo_sum: Words) -> Words:
+    """Return the dealer's input to `compute_clip_factor`."""
+    return run_immediately(_sum_silo_squares(model, PlainEngine(), silo_sum))
+
+
+async def _sum_silo_squares(model: SplitModel, engine: Engine[T], silo_sum: T) -> T:
+    if model.clipper is None:
+        raise ValueError("squaring the silo sum needs max_grad_norm")
+    return await model.clipper.sum_squares(engine, silo_sum, model.silo.gradient_fraction_bits)
+
+
+async def finish_moments(context: TaskContext, engine: Engine[T], port: ParameterPort[T]) -> None:
+    moments = await port.get_sum(Sum.SILO, context.model.get_sum_sizes("setup")[Sum.SILO])
+    port.store("moments", await normalize_moments(engine, moments))
 
 
 @functools.lru_cache(maxsize=16)
 def list_parameter_tasks(model: SplitModel, kind: str) -> list[ParameterTask]:
-    tasks: list[ParameterTask] = []
-    slot_count, parameter_count = model.server_state_shape
-
-    def add_whole_program(name: str, row_count: int, column_count: int) -> None:
-        if column_count:
-            tasks.append(ParameterTask(name, row_count, np.arange(column_count), column_count))
-
-    def add_divided_program(name: str, row_count: int, size: int, is_server_part: bool) -> None:
-        is_adam = name == "update" and not isinstance(model.job.training.optimizer, SgdSpec)
-        column_count = MIN_ADAM_TASK_COLUMN_COUNT if is_adam else MIN_TASK_COLUMN_COUNT
-        count = min(model.worker_count, -(-size // column_count))
-        count = max(count, -(-size // MAX_TASK_COLUMN_COUNT))
-        repeated_count = 0
-        if is_server_part and model.fused is not None:
-            repeated_count = 1  # Every selection ends with the output bias.
-            unit_count = model.fused.hidden.out_features
-            spans = split_evenly(unit_count, min(count, unit_count))
-            selections = [model.fused.get_parameter_indexes(units) for units in spans]
-        else:
-            selections = [np.arange(span.start, span.stop) for span in split_evenly(size, count)]
-        for index, columns in enumerate(selections):
-            result_count = len(columns) - (repeated_count if index else 0)
-            tasks.append(ParameterTask(name, row_count, columns, result_count))
-
-    if kind == "setup":
-        add_whole_program("propagate_carries", MAX_DIGIT_COUNT, count_summed_integers(model.job))
-    if kind in ("step", "validation", "export"):
-        row_count = slot_count + 1 + (model.clipper is not None)
-        add_divided_program("update", row_count, parameter_count, True)
+    """A task needs only the results of those before it, and of the row tasks."""
+    last_owner = model.owner_count - 1
+    if kind not in UPDATE_KINDS:
+        return [ParameterTask(finish_moments, last_owner)] if kind == "setup" else []
+    row_cost = SGD_ROW_COST if isinstance(model.job.training.optimizer, SgdSpec) else ADAM_ROW_COST
+    tasks = [
+        ParameterTask(run_shard, model.get_owner_index(index), index, row_cost * shard.size)
+        for index, shard in enumerate(model.shards)
+    ]
+    if kind != "export" and model.shards:
+        tasks.append(ParameterTask(check_ranges, last_owner))
     if kind == "step" and model.clipper is not None:
-        add_divided_program("square_server_gradient", 1, parameter_count, False)
-        add_divided_program("square_silo_gradient", 1, model.silo.layout.size, False)
-        add_whole_program("compute_clip_factor", model.clipper.summary_size, 1)
-        if model.fused is not None:
-            add_divided_program("expand_gradient", 2, parameter_count, True)
-    if kind in ("step", "validation"):
-        add_whole_program("measure_weights", 1, parameter_count)
-        if model.get_sum_guards(kind):
-            add_divided_program("measure_gradient_sum", 1, parameter_count, False)
-        add_whole_program("compare_guards", 1, len(model.get_guards(kind)))
+        tasks += [
+            ParameterTask(square_silo_part, part.owner_index, index, SGD_ROW_COST * part.size)
+            for index, part in enumerate(model.list_parts(kind, Sum.SILO))
+            if not takes_silo_squares(model)
+        ]
+        tasks.append(ParameterTask(compute_clip_factor, last_owner))
     return tasks
 
 
-async def run_parameter_program(
-    engine: Engine[T], model: SplitModel, kind: str, step: int, name: str, operands: T
-) -> T:
-    """step is that of the attempt's record."""
-    server, clipper = model.server, model.clipper
-    if name == "update":
-        result = await _update_state(engine, model, step - (kind == "step"), operands)
-    elif name == "propagate_carries":
-        result = await propagate_carries(engine, operands)
-    elif name == "measure_weights":
-        result = (await server.measure_weights(engine, operands[0])).reshape((1, -1))
-    elif name == "measure_gradient_sum":
-        result = (await server.measure_gradient_sum(engine, operands)).reshape((1, 1))
-    elif name == "compare_guards":
-        limits = np.array([guard.limit for guard in model.get_guards(kind)])
-        excesses = engine.add_constant(operands, -limits)
-        result = await engine.is_positive(excesses, model.get_ring(kind).bit_count - 1)
-    elif name == "expand_gradient" and model.fused is not None:
-        gradient = await model.fused.expand_terms(engine, operands[0], operands[1])
-        result = gradient.reshape((1, -1))
-    elif clipper is None:
-        raise ValueError(f"the program {name} needs max_grad_norm")
-    elif name == "compute_clip_factor":
-        result = (await clipper.compute_factor(engine, operands[:, 0])).reshape((1, 1))
-    else:
-        part = server.plan if name == "square_server_gradient" else model.silo
-        squares = await clipper.sum_squares(engine, operands[0], part.gradient_fraction_bits)
-        result = squares.reshape((-1, 1))
-    return await engine.absorb_offset(result)
-
-
-async def _update_state(engine: Engine[T], model: SplitModel, step: int, operands: T) -> T:
-    """Apply the gradient of step, if it is not 0. Fused layers add a row of folded weights."""
-    optimizer, fused = model.server.optimizer, model.fused
-    state: T = operands[: optimizer.slot_count]
-    if step:
-        gradient = operands[optimizer.slot_count]
-        if fused is not None:
-            gradient = await fused.expand_terms(engine, state[0], gradient)
-        factor = None if model.clipper is None else operands[-1, :1]
-        state = await optimizer.update(engine, state, gradient, step, factor)
-    if fused is None:
-        return state
-    folded_weights = await engine.absorb_offset(await fused.fold_weights(engine, state[0]))
-    return engine.concatenate([state, folded_weights.reshape((1, -1))])
-
-
-def find_tasks(model: SplitModel, kind: str, program_name: str) -> dict[int, ParameterTask]:
-    """Return one program's tasks by their indexes."""
-    tasks = enumerate(list_parameter_tasks(model, kind))
-    return {index: task for index, task in tasks if task.program_name == program_name}
-
-
-def split_update(model: SplitModel, updated: Words) -> tuple[Words, Words]:
-    """Split the result of "update" into the state and the rows of weights for the row tasks."""
-    slot_count = model.server.optimizer.slot_count
-    return updated[:slot_count], np.vstack([updated[:1], updated[slot_count:]])
-
-
-def join_outputs(tasks: Sequence[ParameterTask], outputs: Sequence[Words], size: int) -> Words:
-    """Put elementwise results back into their operands' columns, and join others side by side."""
-    if tasks[0].program_name not in ("update", "expand_gradient"):
-        return np.hstack(outputs)
-    joined = np.empty((len(outputs[0]), size), np.int64)
-    for task, output in zip(tasks, outputs, strict=True):
-        put_columns(joined, task.result_columns, output[:, : task.result_count])
-    return joined
-
-
-def put_columns(matrix: Words, columns: Words, values: Words) -> None:
-    """Equals matrix[:, columns] = values, which NumPy takes six times as long for."""
-    for row, row_values in zip(matrix, values, strict=True):
-        row[columns] = row_values
+def list_task_sums(model: SplitModel, kind: str, task: ParameterTask) -> list[Sum]:
+    """Return the sums to which a task adds a term."""
+    names = [Sum.CLIP_SQUARES] if task.program in (run_shard, square_silo_part) else []
+    if task.program is run_shard:
+        names += Sum.WEIGHT_SQUARES, Sum.GRADIENT_SQUARES
+    return [name for name in names if model.list_parts(kind, name)]

@@ -6,31 +6,26 @@ counts the silos with a negative total. The digits of the total itself reveal no
 
 import numpy as np
 
-from duotrain.config.job import Job
-from duotrain.data.statistics import DIGIT_BITS, DIGIT_COUNTS, get_released_moment_count
+from duotrain.data.statistics import DIGIT_BITS, DIGIT_COUNTS
 from duotrain.mpc.engine import Engine, T
-from duotrain.ring.types import Words
-from duotrain.training.aggregation import Aggregator
 
 MAX_DIGIT_COUNT = max(DIGIT_COUNTS)
 # A shorter integer gets leading zero words, which are its least significant digits.
 _IS_DIGIT = np.array([np.arange(MAX_DIGIT_COUNT) >= MAX_DIGIT_COUNT - n for n in DIGIT_COUNTS])
 
 
-def count_summed_integers(job: Job) -> int:
-    return (get_released_moment_count(job) - 1) // sum(DIGIT_COUNTS) * len(DIGIT_COUNTS)
-
-
-async def normalize_moments(aggregator: Aggregator, summed_moments: Words) -> Words:
+async def normalize_moments(engine: Engine[T], summed_moments: T) -> T:
     """Return the words that `encode_moments` gives for all silos' rows as one table."""
-    words = summed_moments[1:].reshape(-1, sum(DIGIT_COUNTS))
-    if not words.size:
+    size = summed_moments.shape[0]
+    column_count = (size - 1) // sum(DIGIT_COUNTS)
+    if not column_count:
         return summed_moments
-    padded = np.zeros((len(words), *_IS_DIGIT.shape), np.int64)
-    padded[:, _IS_DIGIT] = words
-    operands = np.ascontiguousarray(padded.reshape(-1, MAX_DIGIT_COUNT).T)
-    digits = await aggregator.run_program("propagate_carries", operands)
-    return np.append(summed_moments[:1], digits.T.reshape(padded.shape)[:, _IS_DIGIT])
+    is_digit = np.tile(_IS_DIGIT, (column_count, 1))
+    indexes = np.full(is_digit.shape, size)  # The index of the zero that is appended below.
+    indexes[is_digit] = np.arange(1, size)
+    padded = engine.concatenate([summed_moments, summed_moments[:1] * 0])[indexes.T.copy()]
+    digits = await propagate_carries(engine, padded)
+    return engine.concatenate([summed_moments[:1], digits.T[is_digit]])
 
 
 async def propagate_carries(engine: Engine[T], digits: T) -> T:

@@ -6,11 +6,11 @@ the routes from the silos' table sizes. None of this affects the result.
 
 import heapq
 import itertools
-from collections import Counter
 from collections.abc import Mapping, Sequence
 
 ROUTE_ROW_COUNT = 256
 MAX_ROUTE_COUNT = 16
+MAX_UNGROUPED_SILO_COUNT = 32
 CHUNK_ROW_COUNT = 144
 """Two chunks per route overlap the upload of one with the download of the other."""
 CHUNK_WINDOW = 8
@@ -20,11 +20,7 @@ CHUNK_WINDOW = 8
 def assign_routes(
     table_sizes: Sequence[int], batch_size: int, worker_count: int
 ) -> list[list[int]]:
-    """Return each silo's routes as worker indexes. The heaviest route takes the lightest worker.
-
-    The largest silo finishes last, so its sums go to worker 0, which should share its machine
-    with the coordinator.
-    """
+    """Return each silo's routes as worker indexes. The heaviest route takes the lightest worker."""
     total_size = sum(table_sizes)
     weighted_routes = []
     for silo_index, size in enumerate(table_sizes):
@@ -39,9 +35,31 @@ def assign_routes(
         load, worker_index = workers[0]
         heapq.heapreplace(workers, (load - negative_load, worker_index))
         routes[silo_index].append(worker_index)
-    first_worker = routes[table_sizes.index(max(table_sizes))][0]
-    swap = {first_worker: 0, 0: first_worker}
-    return [[swap.get(index, index) for index in indexes] for indexes in routes]
+    return routes
+
+
+class Topology:
+    """The workers that each silo talks to.
+
+    A silo sends each part of its terms to a collector, and gets that part of the sum from it. With
+    few silos, the collector is the part's owner. With many, and workers that own nothing, the
+    workers form groups of owner_count, and each group collects for some of the silos.
+    """
+
+    def __init__(
+        self, table_sizes: Sequence[int], batch_size: int, worker_count: int, owner_count: int
+    ) -> None:
+        self.routes = assign_routes(table_sizes, batch_size, worker_count)
+        self._owner_count = owner_count
+        has_groups = len(table_sizes) > MAX_UNGROUPED_SILO_COUNT
+        self._group_count = worker_count // owner_count if has_groups else 1
+
+    def get_collector(self, silo_index: int, owner_index: int) -> int:
+        group = self.routes[silo_index][0] // self._owner_count % self._group_count
+        return group * self._owner_count + owner_index
+
+    def list_collectors(self, owner_index: int) -> range:
+        return range(owner_index, self._group_count * self._owner_count, self._owner_count)
 
 
 def split_evenly(size: int, count: int) -> list[slice]:
@@ -53,27 +71,12 @@ def split_chunks(row_count: int, chunk_row_count: int = CHUNK_ROW_COUNT) -> list
     return split_evenly(row_count, -(-row_count // chunk_row_count))
 
 
-def choose_dealers(
-    routes: Sequence[Sequence[int]], row_counts: Mapping[int, int], task_count: int
-) -> list[tuple[int, int]]:
-    """Return a (silo index, route index) per task: idle workers first, then idle uplinks.
-
-    row_counts has the participants. Two update tasks on one worker would delay every row.
-    """
-    contributors = heapq.nsmallest(4 * task_count, row_counts, key=row_counts.__getitem__)
-    candidates = [(silo, route) for silo in contributors for route in range(len(routes[silo]))]
-    worker_loads: Counter[int] = Counter()
-    silo_loads: Counter[int] = Counter()
-
-    def get_cost(candidate: tuple[int, int]) -> tuple[int, float]:
-        silo, route = candidate
-        silo_load = silo_loads[silo] + row_counts[silo] / ROUTE_ROW_COUNT
-        return worker_loads[routes[silo][route]], silo_load
-
-    dealers = []
-    for _ in range(task_count):
-        silo, route = min(candidates, key=get_cost)
-        worker_loads[routes[silo][route]] += 1
-        silo_loads[silo] += 1
-        dealers.append((silo, route))
+def choose_dealers(row_counts: Mapping[int, int], task_costs: Sequence[float]) -> list[int]:
+    """Return a silo index per task. The costliest task goes to the participant with least work."""
+    loads = [(float(count), silo_index) for silo_index, count in row_counts.items()]
+    heapq.heapify(loads)
+    dealers = [0] * len(task_costs)
+    for task_index in sorted(range(len(task_costs)), key=task_costs.__getitem__, reverse=True):
+        load, dealers[task_index] = loads[0]
+        heapq.heapreplace(loads, (load + task_costs[task_index], dealers[task_index]))
     return dealers

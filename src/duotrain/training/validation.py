@@ -7,15 +7,9 @@ from duotrain.nn.metrics import summarize_scores
 from duotrain.nn.silo_limits import ACTIVATION_FRACTION_BITS
 from duotrain.ring.fixed import decode_fixed
 from duotrain.ring.types import Words
-from duotrain.training.aggregation import (
-    Aggregator,
-    check_ranges,
-    measure_weights,
-    update_server_state,
-)
 from duotrain.training.model import SplitModel, Sum
 from duotrain.training.silo_data import Chunk
-from duotrain.training.step import forward_rows
+from duotrain.training.step import RowPort, forward_rows
 
 
 def own_validation_rows(
@@ -31,13 +25,8 @@ def own_validation_rows(
 
 
 async def validate_rows(
-    engine: Engine[T], model: SplitModel, weights: T, row_count: int
-) -> list[T]:
-    tape = await forward_rows(engine, model, weights, row_count)
-    return await model.server.measure_activations(tape)
-
-
-async def run_validation(aggregator: Aggregator, model: SplitModel) -> None:
-    state = await update_server_state(aggregator, model)
-    await check_ranges(aggregator, model, await measure_weights(aggregator, state), "validation")
-    await aggregator.store("released", await aggregator.get_sum(Sum.SILO))
+    engine: Engine[T], model: SplitModel, port: RowPort[T], row_count: int
+) -> None:
+    tape = await forward_rows(engine, model, port, row_count)
+    if parts := await model.server.measure_activations(tape):
+        port.add_term(Sum.ROW_CHECKS, parts)

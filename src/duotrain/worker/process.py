@@ -1,25 +1,33 @@
 """A server's worker process: its connections, and the routing of messages to attempts.
 
-A worker keeps no training state. Losing any of its links to the servers fails its attempts.
+A worker keeps nothing that the log cannot restore. Losing any of its links to the servers fails
+its attempts.
 """
 
 import asyncio
+import functools
 from typing import Any
 
 from duotrain.commit.fingerprints import FingerprintLog
 from duotrain.concurrency import run_first
+from duotrain.config.consortium import Server
 from duotrain.config.job_file import get_job_hash
 from duotrain.errors import HaltError
 from duotrain.monitoring.monitor import Monitor
 from duotrain.net.connection import Connection
 from duotrain.net.endpoint import Endpoint
-from duotrain.protocol import messages
+from duotrain.protocol import data_messages, messages
+from duotrain.protocol.failures import describe_failure
 from duotrain.ring.types import Words
 from duotrain.runtime.links import ExclusiveLink, TrafficMeter, open_endpoint, refuse_message
 from duotrain.runtime.mailbox import Mailboxes
 from duotrain.runtime.options import NodeOptions
 from duotrain.runtime.run_end import RunEndFile, wait_until_idle
-from duotrain.worker.attempt import WorkerAttempt, WorkerContext
+from duotrain.training.programs import UPDATE_KINDS
+from duotrain.worker.attempt import WorkerAttempt
+from duotrain.worker.links import WorkerLinks
+from duotrain.worker.state_cache import ShardValues, StateCache
+from duotrain.worker.work import Work, WorkerContext
 
 
 async def run_worker(
@@ -44,16 +52,16 @@ class Worker:
         self._index = worker_index
         self._monitor = monitor
         self._endpoint = endpoint
-        self._twin = ExclusiveLink(f"the orchestrator's worker {worker_index}")
-        self._coordinator = ExclusiveLink("the coordinator")
-        model = options.create_model()
-        self._context = WorkerContext(model, server_index, self._twin, self._coordinator)
+        self._links = links = WorkerLinks(worker_index, len(options.consortium.helper.workers))
+        self._coordinator = links.coordinator
+        self._context = WorkerContext(options.create_model(), server_index, worker_index, links)
+        self._server = options.consortium.servers[server_index]
+        self._cache = StateCache()
         self._silo_indexes = {silo.name: i for i, silo in enumerate(options.consortium.silos)}
         self._mailboxes = Mailboxes()
-        self._attempts: dict[bytes, WorkerAttempt] = {}
-        self._silo_connections: set[Connection] = set()
+        self._attempts: dict[bytes, tuple[WorkerAttempt, asyncio.Task[None]]] = {}
         self._traffic = TrafficMeter()
-        self._is_paired = False
+        self._connected_links: set[ExclusiveLink] = set()
         self._end_file = RunEndFile(options.state_directory, get_job_hash(options.job))
         self._has_ended = asyncio.Event()
         if self._end_file.run_end is not None:
@@ -61,12 +69,14 @@ class Worker:
         self._result: asyncio.Future[None] = asyncio.get_running_loop().create_future()
 
     async def run(self) -> None:
-        server_index = self._context.server_index
-        server = self._options.consortium.servers[server_index]
-        roles = ["silo", "orchestrator"] if server_index else ["silo"]
+        server, is_helper = self._server, self._context.server_index
+        roles = ["silo", "orchestrator", "helper"] if is_helper else ["silo", "orchestrator"]
         bind_address = self._options.bind or server.workers[self._index]
         await self._endpoint.listen(bind_address, roles, self._accept_connection)
-        loops = [self._follow_coordinator()] + ([] if server_index else [self._connect_to_twin()])
+        loops = [self._follow_coordinator()]
+        loops += [self._connect_to_worker(server, index) for index in range(self._index)]
+        if not is_helper:
+            loops.append(self._connect_to_worker(self._options.consortium.helper, self._index))
         try:
             await run_first(self._result, self._linger_after_end(), *loops)
         finally:
@@ -81,85 +91,116 @@ class Worker:
         )
 
     async def _follow_coordinator(self) -> None:
-        server = self._options.consortium.servers[self._context.server_index]
+        server = self._server
         while True:
             self._monitor.set_state("connecting", [server.name])
             hello = messages.WorkerHello(self._index)
             connection = await self._endpoint.connect(server.address, server.name, hello)
             self._coordinator.connection = connection
             self._coordinator.set_handler(connection, self._handle_coordinator_message)
-            self._set_paired(self._is_paired)
+            self._report_links()
             await connection.wait_closed()
             self._fail_attempts("a worker lost its coordinator")
 
-    async def _connect_to_twin(self) -> None:
-        helper, hello = self._options.consortium.helper, messages.WorkerHello(self._index)
+    async def _connect_to_worker(self, server: Server, index: int) -> None:
+        hello = messages.WorkerHello(self._index)
         while True:
-            address = helper.workers[self._index]
-            await self._serve_twin(await self._endpoint.connect(address, helper.name, hello))
+            connection = await self._endpoint.connect(server.workers[index], server.name, hello)
+            await self._serve_worker(connection, index)
 
     async def _accept_connection(self, connection: Connection) -> None:
-        if connection.peer_role == "silo" and connection.hello == messages.RouteHello():
-            await self._serve_silo(connection)
-        elif connection.peer_role != "silo" and connection.hello == messages.WorkerHello(
-            self._index
-        ):
-            await self._serve_twin(connection)
-        else:
-            connection.refuse(f"this is worker {self._index}; compare the consortium files")
+        is_sibling = connection.peer_name == self._server.name
+        match connection.hello:
+            case messages.RouteHello() if connection.peer_role == "silo":
+                await self._serve_silo(connection)
+            case messages.WorkerHello(index) if connection.peer_role != "silo" and (
+                index in self._links.siblings if is_sibling else index == self._index
+            ):
+                await self._serve_worker(connection, index)
+            case _:
+                connection.refuse(f"this is worker {self._index}; compare the consortium files")
 
-    async def _serve_twin(self, connection: Connection) -> None:
-        def handle_message(message: Any, payload: Words) -> None:
-            if type(message) is messages.TaskWords:
-                self._mailboxes.put(message.attempt_id, (message.task, "twin"), payload)
-            else:
-                refuse_message(connection, message)
-
-        if not await self._twin.claim(connection):
+    async def _serve_worker(self, connection: Connection, index: int) -> None:
+        """index is that of a sibling, or this worker's own for its peer."""
+        link = self._links.siblings.get(index, self._links.peer)
+        name = f"{connection.peer_name}/worker-{index}"
+        handle = self._handle_peer_message
+        if link is not self._links.peer:
+            handle = functools.partial(self._handle_sibling_message, index)
+        if not await link.claim(connection):
             return
-        self._fail_attempts("a worker's twin reconnected")
-        self._twin.set_handler(connection, handle_message)
-        self._set_paired(True)
+        self._fail_attempts(f"a worker reconnected to {name}")
+        link.set_handler(connection, functools.partial(handle, connection))
+        self._connected_links.add(link)
+        self._report_links()
         await connection.wait_closed()
-        if self._twin.connection is connection:
-            self._set_paired(False)
-            self._fail_attempts("a worker lost its twin")
+        if link.connection is connection:
+            self._connected_links.discard(link)
+            self._report_links()
+            self._fail_attempts(f"a worker lost its connection to {name}")
+
+    def _handle_peer_message(self, connection: Connection, message: Any, payload: Words) -> None:
+        if type(message) is data_messages.TaskWords:
+            self._mailboxes.put(message.attempt_id, (message.task, "peer"), payload)
+        elif type(message) is data_messages.MaskedShare:
+            self._mailboxes.put(message.attempt_id, ("masked share", message.part_index), payload)
+        else:
+            refuse_message(connection, message)
+
+    def _handle_sibling_message(
+        self, index: int, connection: Connection, message: Any, payload: Words
+    ) -> None:
+        """The last two may arrive after their step has committed and its attempt has closed."""
+        put = self._mailboxes.put
+        match message:
+            case data_messages.PartialSum(attempt_id, name, part_index):
+                put(attempt_id, ("partial sum", name, part_index), (index, payload))
+            case data_messages.Weights(attempt_id, row_index, shard_index):
+                put(attempt_id, ("weights", row_index), (shard_index, payload))
+            case data_messages.ReleasedPart():
+                self._links.send_to_silos(message, payload)
+            case data_messages.ClipFactor(attempt_id):
+                if results := self._cache.find_entry(attempt_id):
+                    results.put("clip_factor", 0, payload)
+            case _:
+                refuse_message(connection, message)
 
     async def _serve_silo(self, connection: Connection) -> None:
         silo_index, put = self._silo_indexes[connection.peer_name], self._mailboxes.put
 
         def handle_message(message: Any, payload: Words) -> None:
             match message:
-                case messages.Material(attempt_id, task, phase) if task.silo_index == silo_index:
+                case data_messages.Material(attempt_id, task, phase) if (
+                    task.silo_index == silo_index
+                ):
                     put(attempt_id, (task, phase), payload)
-                case messages.TaskSeed(attempt_id, task, seed) if task.silo_index == silo_index:
+                case data_messages.TaskSeed(attempt_id, task, seed) if (
+                    task.silo_index == silo_index
+                ):
                     put(attempt_id, (task, "seed"), (seed, connection))
                     put(attempt_id, (task, 0), payload)
-                case messages.Contribution() if message.silo_index == silo_index:
-                    put(message.attempt_id, (message.name, message.half_index), (message, payload))
+                case data_messages.Contribution(attempt_id, name, part_index):
+                    put(attempt_id, ("term", name, part_index), (silo_index, payload))
+                case data_messages.TermSeed(attempt_id, seed):
+                    put(attempt_id, "term seed", (silo_index, seed))
                 case messages.Ping():
                     connection.send(messages.Pong())
                 case _:
                     refuse_message(connection, message)
 
-        self._silo_connections.add(connection)
+        self._links.silos[connection] = silo_index
         connection.set_handler(handle_message)
         try:
             await connection.wait_closed()
         finally:
-            self._silo_connections.discard(connection)
+            del self._links.silos[connection]
 
     def _handle_coordinator_message(self, message: Any, payload: Words) -> None:
         match message:
-            case messages.Assignment(attempt_id):
-                mailbox = self._mailboxes.open(attempt_id)
-                self._attempts[attempt_id] = WorkerAttempt(self._context, message, mailbox)
-                if not self._is_paired:
-                    self._fail_attempts("a worker lost its twin")
-            case messages.Weights(attempt_id):
-                self._mailboxes.put(attempt_id, "weights", (message, payload))
-            case messages.TaskInput(attempt_id) if attempt_id in self._attempts:
-                self._attempts[attempt_id].add_operands(message, payload)
+            case data_messages.Assignment():
+                self._start_attempt(message)
+            case data_messages.StoredShare(attempt_id, name, index) if attempt_id in self._attempts:
+                self._attempts[attempt_id][0].inputs.put(name, index, payload)
             case messages.Close(attempt_id):
                 self._close_attempt(attempt_id)
             case messages.Progress(committed_step):
@@ -177,24 +218,54 @@ class Worker:
             case messages.Finish(reason) if not self._result.done():
                 self._result.set_exception(HaltError(reason))
 
-    def _set_paired(self, is_paired: bool) -> None:
-        self._is_paired = is_paired
-        self._coordinator.send(messages.WorkerState(is_paired))
-        twin_server = self._options.consortium.servers[1 - self._context.server_index]
-        if self._coordinator.is_connected and is_paired:
-            self._monitor.set_state("training")
-        elif self._coordinator.is_connected:
-            self._monitor.set_state("connecting", [f"{twin_server.name}/worker-{self._index}"])
+    def _start_attempt(self, assignment: data_messages.Assignment) -> None:
+        spec = assignment.attempt
+        inputs = self._cache.find_entry(spec.cache_id) if spec.cache_id else ShardValues()
+        if inputs is None or self._get_missing_names():
+            reason = "a worker lost a connection to another worker, or its cached state"
+            self._coordinator.send(messages.Failure(spec.id, reason))
+            self._mailboxes.close(spec.id)
+            return
+
+        def report_failure(task: asyncio.Task[None]) -> None:
+            if not task.cancelled() and (error := task.exception()) is not None:
+                self._coordinator.send(describe_failure(spec.id, error))
+
+        self._links.table_sizes = assignment.table_sizes
+        work = Work(self._context, assignment, self._mailboxes.open(spec.id))
+        attempt = WorkerAttempt(work, inputs)
+        if spec.kind in UPDATE_KINDS:
+            self._cache.add_entry(spec.id, attempt.results)
+        self._attempts[spec.id] = attempt, (task := asyncio.create_task(attempt.run()))
+        task.add_done_callback(report_failure)
+
+    def _get_missing_names(self) -> list[str]:
+        other_server = self._options.consortium.servers[1 - self._context.server_index]
+        links = {f"{other_server.name}/worker-{self._index}": self._links.peer}
+        links |= {
+            f"{self._server.name}/worker-{i}": link for i, link in self._links.siblings.items()
+        }
+        return [name for name, link in links.items() if link not in self._connected_links]
+
+    def _report_links(self) -> None:
+        missing_names = self._get_missing_names()
+        self._coordinator.send(messages.WorkerState(not missing_names))
+        if self._coordinator.is_connected:
+            self._monitor.set_state("connecting" if missing_names else "training", missing_names)
 
     def _fail_attempts(self, reason: str) -> None:
+        self._cache.clear()
         for attempt_id in list(self._attempts):
             self._coordinator.send(messages.Failure(attempt_id, reason))
             self._close_attempt(attempt_id)
 
     def _close_attempt(self, attempt_id: bytes) -> None:
         self._mailboxes.close(attempt_id)
-        attempt = self._attempts.pop(attempt_id, None)
-        if attempt is not None:
-            attempt.cancel()
-            new_bytes = self._traffic.count_new_bytes(self._silo_connections, self._twin.connection)
-            self._coordinator.send(messages.Traffic(new_bytes, *attempt.round_counts))
+        self._cache.discard_before(attempt_id)
+        if attempt_id in self._attempts:
+            attempt, task = self._attempts.pop(attempt_id)
+            task.cancel()
+            new_bytes = self._traffic.count_new_bytes(
+                self._links.silos, self._links.peer.connection
+            )
+            self._coordinator.send(messages.Traffic(new_bytes, *attempt.get_round_counts()))

@@ -8,13 +8,14 @@ from typing import Any
 import numpy as np
 
 from duotrain.commit.fingerprints import FingerprintLog
-from duotrain.concurrency import Notifier, run_all
+from duotrain.concurrency import Notifier, discard_futures, run_all
 from duotrain.data.statistics import Statistics
 from duotrain.errors import DataError, StorageError
 from duotrain.exit_status import is_transient_error
 from duotrain.net.connection import Connection
 from duotrain.net.endpoint import Endpoint
 from duotrain.protocol import messages
+from duotrain.protocol.data_messages import ReleasedPart, ReleaseSeed, TaskWords
 from duotrain.protocol.failures import describe_failure
 from duotrain.protocol.sharing import get_computing_servers
 from duotrain.ring.types import Words
@@ -31,9 +32,13 @@ from duotrain.silo.executor.messages import (
     OpenTables,
     Prepare,
     Start,
+    TaskInput,
 )
 from duotrain.training.model import SplitModel
 from duotrain.training.silo_data import SiloData
+
+SumHandler = Callable[[int, Any, Words], None]
+"""Gets a server index, and a message about a step's sum with its payload."""
 
 
 def open_silo_data(settings: ExecutorSettings) -> SiloData:
@@ -51,7 +56,11 @@ class Executor:
         memory: ExecutorMemory,
         endpoint: Endpoint,
         send_event: Callable[[Event], None],
+        handle_sum: SumHandler | None = None,
     ) -> None:
+        self._handle_sum = handle_sum
+        self._own_workers = {*settings.worker_indexes.values(), *settings.collector_indexes}
+        self._workers = set(self._own_workers)  # Also those that it has dealt for.
         self._settings = settings
         self._endpoint = endpoint
         self._send_event = send_event
@@ -72,24 +81,41 @@ class Executor:
 
     async def run(self) -> None:
         """Keep the connections up."""
-        workers = set(self._settings.worker_indexes.values())
+        tasks: dict[int, asyncio.Task[Any]] = {}
         try:
-            await run_all(self._connect(j, worker) for j in self._servers for worker in workers)
+            while True:
+                for task in filter(asyncio.Task.done, tasks.values()):
+                    task.result()  # A connection's loop ends only with an error.
+                for index in sorted(self._workers - tasks.keys()):
+                    tasks[index] = asyncio.create_task(self._connect_pair(index))
+                    tasks[index].add_done_callback(lambda _: self._changes.notify())
+                await self._changes.wait_for_change()
         finally:
+            discard_futures(tasks.values())
             for attempt_id in list(self._attempts):
                 self._close_attempt(attempt_id)
 
     def probe_connections(self) -> messages.Pong:
-        worker_count = len(set(self._settings.worker_indexes.values()))
         stalls = [probe.poll_stall() for probe in self._probes.values()]
-        is_ready = len(stalls) == len(self._servers) * worker_count
+        is_ready = all(map(self._is_connected, self._own_workers))
         return messages.Pong(is_ready, is_stalled=any(stalls))
 
-    async def get_connections(self, route_index: int) -> list[Connection]:
-        """Wait for the route's connection to each server."""
-        keys = [(j, self._settings.worker_indexes[route_index]) for j in self._servers]
-        await self._changes.wait_until(lambda: all(key in self._probes for key in keys))
-        return [self._probes[key].connection for key in keys]
+    async def get_connections(self, worker_index: int) -> list[Connection]:
+        """Wait for the connection to that worker of each server."""
+        if worker_index not in self._workers:
+            self._workers.add(worker_index)
+            self._changes.notify()
+        await self._changes.wait_until(lambda: self._is_connected(worker_index))
+        return [self._probes[index, worker_index].connection for index in self._servers]
+
+    async def get_collector_connections(self) -> list[list[Connection]]:
+        return [await self.get_connections(index) for index in self._settings.collector_indexes]
+
+    def _is_connected(self, worker_index: int) -> bool:
+        return all((index, worker_index) in self._probes for index in self._servers)
+
+    async def _connect_pair(self, worker_index: int) -> None:
+        await run_all(self._connect(index, worker_index) for index in self._servers)
 
     def send_command(self, command: Command) -> None:
         match command:
@@ -98,8 +124,10 @@ class Executor:
             case Prepare(attempt_id):
                 attempt = ExecutorAttempt(self._context, command)
                 self._attempts[attempt_id] = attempt, asyncio.create_task(self._run(attempt))
-            case Start(attempt_id, weight_seeds) if attempt_id in self._attempts:
-                self._attempts[attempt_id][0].start(weight_seeds)
+            case Start(attempt_id) if attempt_id in self._attempts:
+                self._attempts[attempt_id][0].start()
+            case TaskInput(attempt_id, words) if attempt_id in self._attempts:
+                self._attempts[attempt_id][0].mailbox.put("input", np.array(words, np.int64))
             case messages.Close(attempt_id):
                 self._close_attempt(attempt_id)
 
@@ -129,13 +157,17 @@ class Executor:
         address, key = server.workers[worker_index], (server_index, worker_index)
 
         def handle_message(message: Any, payload: Words) -> None:
-            if type(message) is not messages.TaskWords:
+            if type(message) is TaskWords:
+                if message.attempt_id in self._attempts:
+                    self._attempts[message.attempt_id][0].mailbox.put(message.task, payload)
+            elif isinstance(message, ReleasedPart | ReleaseSeed) and self._handle_sum is not None:
+                self._handle_sum(server_index, message, payload)
+            else:
                 refuse_message(connection, message)
-            elif message.attempt_id in self._attempts:
-                self._attempts[message.attempt_id][0].mailbox.put(message.task, payload)
 
+        hello = messages.RouteHello(worker_index in self._settings.collector_indexes)
         while True:
-            connection = await self._endpoint.connect(address, server.name, messages.RouteHello())
+            connection = await self._endpoint.connect(address, server.name, hello)
             self._probes[key] = ConnectionProbe(connection, handle_message)
             self._changes.notify()
             await connection.wait_closed()

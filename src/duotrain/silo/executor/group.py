@@ -11,7 +11,7 @@ from duotrain.monitoring.monitor import Monitor
 from duotrain.net.endpoint import Endpoint
 from duotrain.protocol.messages import Pong
 from duotrain.resources import get_core_count
-from duotrain.silo.executor.executor import Executor
+from duotrain.silo.executor.executor import Executor, SumHandler
 from duotrain.silo.executor.messages import (
     Command,
     Event,
@@ -39,7 +39,9 @@ class ExecutorGroup:
         endpoint: Endpoint,
         monitor: Monitor,
         send_event: Callable[[Event], None],
+        handle_sum: SumHandler,
     ) -> None:
+        topology = model.create_topology(layout.table_sizes)
         worker_indexes = layout.routes[settings.silo_index]
         offset = int(layout.stream.offsets[settings.silo_index])
         self.route_count = len(worker_indexes)
@@ -64,7 +66,13 @@ class ExecutorGroup:
                 executor.process_id for executor in children if executor.process_id
             )
 
-        self.first = Executor(get_settings(0), 0, model, self.memory, endpoint, send_event)
+        collectors = [
+            topology.get_collector(settings.silo_index, i) for i in range(model.owner_count)
+        ]
+        first_settings = msgspec.structs.replace(get_settings(0), collector_indexes=collectors)
+        self.first = Executor(
+            first_settings, 0, model, self.memory, endpoint, send_event, handle_sum
+        )
         self._on_pong: Callable[[list[Pong]], None] | None = None
         self._children = children = [
             ExecutorProcess(

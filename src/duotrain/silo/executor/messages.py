@@ -13,12 +13,15 @@ from duotrain.config.consortium import Consortium
 from duotrain.config.job import Job
 from duotrain.protocol.messages import Close, Failure, Ping, Pong
 from duotrain.ring.types import Words
-from duotrain.training.model import SplitModel, Sum
+from duotrain.training.model import SILO_TERM_SUMS, SplitModel, Sum
 from duotrain.training.schedule import Kind
 
 
 class ExecutorSettings(msgspec.Struct, frozen=True):
-    """worker_indexes maps each route of the executor to its worker pair."""
+    """worker_indexes maps each route of the executor to its worker pair.
+
+    Only executor 0 has collector_indexes: for each owner of parts, this silo's collector.
+    """
 
     job: Job
     consortium: Consortium
@@ -29,6 +32,7 @@ class ExecutorSettings(msgspec.Struct, frozen=True):
     silo_index: int
     global_offset: int = 0
     worker_indexes: dict[int, int] = {}
+    collector_indexes: list[int] = []
 
 
 class OpenTables(msgspec.Struct, frozen=True, tag=True):
@@ -38,24 +42,31 @@ class OpenTables(msgspec.Struct, frozen=True, tag=True):
 
 
 class Prepare(msgspec.Struct, frozen=True, tag=True):
-    """Send the input-independent material. Maps route to local row indexes, and task to route."""
+    """Send the input-independent material. row_indexes maps a route to its local rows."""
 
     attempt_id: bytes
     kind: Kind
     step: int
+    weight_seeds: list[bytes]
     row_indexes: dict[int, bytes]
-    parameter_routes: dict[int, int]
+    task_indexes: list[int]
 
 
 class Start(msgspec.Struct, frozen=True, tag=True):
     """The shared memory holds the attempt's weights."""
 
     attempt_id: bytes
-    weight_seeds: list[bytes]
+
+
+class TaskInput(msgspec.Struct, frozen=True, tag=True):
+    """The dealer's input to the clip factor's task."""
+
+    attempt_id: bytes
+    words: list[int]
 
 
 class SumReady(msgspec.Struct, frozen=True, tag=True):
-    """The shared memory holds the executor's term of a sum."""
+    """The shared memory holds the executor's term of a sum. Sum.SERVER implies ROW_CHECKS."""
 
     attempt_id: bytes
     name: Sum
@@ -68,7 +79,7 @@ class DataUnavailable(msgspec.Struct, frozen=True, tag=True):
     is_transient: bool
 
 
-Command = OpenTables | Prepare | Start | Close
+Command = OpenTables | Prepare | Start | TaskInput | Close
 Event = SumReady | DataUnavailable | Failure
 ChildCommand = Command | Ping
 ChildEvent = Event | Pong
@@ -82,7 +93,9 @@ class ExecutorMemory:
             mmap.mmap(descriptor, get_memory_bytes(model, executor_count)), np.int64
         )
         self.weights = words[: model.silo.layout.size]
-        self._terms = words[model.silo.layout.size :].reshape(executor_count, len(Sum), -1)
+        self._terms = words[model.silo.layout.size :].reshape(
+            executor_count, len(SILO_TERM_SUMS), -1
+        )
 
     def get_term(self, executor_index: int, name: Sum, size: int) -> Words:
         return self._terms[executor_index, name, :size]
@@ -95,4 +108,6 @@ def _get_term_size(model: SplitModel) -> int:
 
 
 def get_memory_bytes(model: SplitModel, executor_count: int) -> int:
-    return 8 * (model.silo.layout.size + executor_count * len(Sum) * _get_term_size(model))
+    return 8 * (
+        model.silo.layout.size + executor_count * len(SILO_TERM_SUMS) * _get_term_size(model)
+    )

@@ -1,0 +1,159 @@
+"""The messages to and from workers that carry an attempt's tensors and seeds.
+
+A docstring names the direction and any payload. Payloads are additive shares or masked values,
+except in plaintext mode. Siblings are workers of one server, and peers have the same index at the
+two servers.
+"""
+
+from typing import Literal
+
+import msgspec
+
+from duotrain.protocol.messages import Attempt, BaseMessage, ControlMessage
+from duotrain.training.model import Sum
+from duotrain.training.programs import Input
+
+ShareName = Literal["state", "gradient", "clip_factor", "export", "verdict"]
+
+
+class TaskId(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """A chunk of a route's rows, or the parameter task `index` if route_index is None."""
+
+    silo_index: int
+    route_index: int | None
+    index: int
+
+    @property
+    def primary_index(self) -> int:
+        """The server that receives the task's material. It alternates to balance the links."""
+        if self.route_index is None:  # Task i runs on worker i; see `SplitModel._create_part`.
+            return self.index.bit_count() % 2
+        return (self.silo_index + self.route_index + self.index) % 2
+
+
+# Between a coordinator and its workers
+
+
+class Assignment(BaseMessage, frozen=True):
+    """Coordinator to worker, which derives its work. The seeds are those of this server's masks
+    on the row weights and on the payload "released"."""
+
+    attempt: Attempt
+    table_sizes: list[int]
+    weight_seed: bytes
+    release_seed: bytes
+
+
+class StoredShare(BaseMessage, frozen=True):
+    """Coordinator to worker, if the attempt has no cache_id. Payload: a share from the log."""
+
+    attempt_id: bytes
+    name: Input
+    shard_index: int
+
+
+class ResultShare(BaseMessage, frozen=True):
+    """Worker to coordinator. Payload: a share of a shard's or a task's result."""
+
+    attempt_id: bytes
+    name: ShareName
+    shard_index: int
+
+
+# Between siblings
+
+
+class PartialSum(BaseMessage, frozen=True):
+    """To the part's owner. Payload: a share of the sum of the sender's terms."""
+
+    attempt_id: bytes
+    name: Sum
+    part_index: int
+
+
+class Weights(BaseMessage, frozen=True):
+    """A shard's owner to the workers that have rows. Payload: the masked weights."""
+
+    attempt_id: bytes
+    row_index: int
+    shard_index: int
+
+
+class ClipFactor(BaseMessage, frozen=True):
+    """To the owners of shards. Payload: a share of the step's clip factor."""
+
+    attempt_id: bytes
+
+
+# Between a silo and a worker, and between peers
+
+
+class TaskSeed(BaseMessage, frozen=True):
+    """Silo to each worker: its seed for a task. Payload for the primary: phase 0's first words."""
+
+    attempt_id: bytes
+    task: TaskId
+    seed: bytes
+
+
+class Material(BaseMessage, frozen=True):
+    """Silo to the primary worker. Payload: the next words of a phase's material."""
+
+    attempt_id: bytes
+    task: TaskId
+    phase: int
+
+
+class TaskWords(BaseMessage, frozen=True):
+    """Worker to peer or to silo. Payload: what the server engine sends, or masked weights."""
+
+    attempt_id: bytes
+    task: TaskId
+
+
+class TermSeed(BaseMessage, frozen=True):
+    """Silo to each collector: its share of each part for which its server is not the primary."""
+
+    attempt_id: bytes
+    seed: bytes
+
+
+class Contribution(BaseMessage, frozen=True):
+    """Silo to the part's collector at the primary server. Payload: a share of the silo's term."""
+
+    attempt_id: bytes
+    name: Sum
+    part_index: int
+
+
+class MaskedShare(BaseMessage, frozen=True):
+    """A part's owner to its peer at the primary server. Payload: its share plus its mask."""
+
+    attempt_id: bytes
+    part_index: int
+
+
+class ReleasedPart(BaseMessage, frozen=True):
+    """From a part's owner at the primary server, through its coordinator to the other, and in a
+    step through the collectors to the silos. Payload: the masked part of the payload "released"."""
+
+    attempt_id: bytes
+    step: int
+    part_index: int
+
+
+class ReleaseSeed(BaseMessage, frozen=True):
+    """A collector of each server to its silos, only if no retry of the step can have other rows:
+    the seed that the server's Release will repeat."""
+
+    attempt_id: bytes
+    step: int
+    seed: bytes
+
+
+DataMessage = (
+    Assignment | StoredShare | ResultShare | PartialSum | Weights | ClipFactor
+    | TaskSeed | Material | TaskWords | TermSeed | Contribution
+    | MaskedShare | ReleasedPart | ReleaseSeed
+)  # fmt: skip
+Message = ControlMessage | DataMessage

@@ -1,0 +1,67 @@
+"""Pairs the two coordinators' releases of each record, and finds the record's payload."""
+
+from collections.abc import Sequence
+
+import numpy as np
+
+from duotrain.commit.record import Record
+from duotrain.concurrency import Notifier
+from duotrain.errors import HaltError
+from duotrain.net.connection import Connection
+from duotrain.protocol import messages
+from duotrain.protocol.failures import ProtocolViolation
+from duotrain.ring.types import Words
+from duotrain.runtime.mailbox import Mailbox
+from duotrain.silo.released_sums import ReleasedSums
+
+SUM_TIMEOUT_SECONDS = 2.0
+"""The workers sent a step's sum before its commit, so only a slow or lost link delays it."""
+
+
+class ReleaseReader:
+    """inbox holds each server's messages under its index, and its halves under ("half", index)."""
+
+    def __init__(
+        self, inbox: Mailbox, servers: Sequence[Connection], sums: ReleasedSums, changes: Notifier
+    ) -> None:
+        self._inbox = inbox
+        self._servers = servers
+        self._sums = sums
+        self._changes = changes
+
+    async def read_release(self, applied_index: int) -> tuple[list[messages.Release], Words | None]:
+        """Return the masked payload too, except for a checkpoint of the silo's own state."""
+        items = [await self._inbox.get(index) for index in range(2)]
+        releases = [release for release, _ in items]
+        if not all(isinstance(release, messages.Release) for release in releases):
+            raise ProtocolViolation("a server repeated its SessionConfig")
+        record = releases[0].record
+        if releases[1].record != record:
+            raise HaltError(
+                f"the servers released different records at index {record.index}; "
+                "compare their state directories with `duotrain audit`"
+            )
+        if record.kind == "checkpoint" and record.index == applied_index + 1:
+            return releases, None
+        missing_indexes = [index for index in range(2) if not releases[index].has_payload]
+        if missing_indexes and (payload := await self._wait_for_sum(record)) is not None:
+            return releases, payload
+        halves = [half for _, half in items]
+        for index in missing_indexes:
+            self._servers[index].send(messages.PayloadRequest(record.index))
+        for index in missing_indexes:
+            halves[index] = await self._inbox.get(("half", index))
+        return releases, np.concatenate(halves)
+
+    async def _wait_for_sum(self, record: Record) -> Words | None:
+        def find_payload() -> Words | None:
+            item = self._sums.find_sum(record.attempt)
+            return None if item is None or item.missing_parts else item.words
+
+        def has_ended() -> bool:
+            is_arriving = record.step - 1 <= self._sums.newest_step <= record.step + 1
+            return find_payload() is not None or not is_arriving
+
+        if not has_ended():
+            await self._changes.wait_with_timeout(has_ended, SUM_TIMEOUT_SECONDS)
+        return find_payload()

@@ -1,0 +1,50 @@
+"""How a silo shares its terms of an attempt's sums with its collectors."""
+
+from collections.abc import Sequence
+
+import numpy as np
+
+from duotrain.net.connection import Connection
+from duotrain.protocol.data_messages import Contribution, TermSeed
+from duotrain.protocol.messages import Attempt
+from duotrain.protocol.sharing import draw_term_pad
+from duotrain.ring.prg import Seed
+from duotrain.ring.types import Words
+from duotrain.training.model import SplitModel, Sum
+
+
+class TermSharing:
+    """For each part of a term, one server gets words and the other expands its share from a seed.
+
+    The seeds do not depend on the terms, so they go out early, and the secondary's share of a sum
+    is ready before the last silo has finished. collectors holds the connections to both servers
+    for each owner of parts.
+    """
+
+    def __init__(
+        self,
+        model: SplitModel,
+        attempt: Attempt,
+        root_seed: Seed,
+        collectors: Sequence[Sequence[Connection]],
+    ) -> None:
+        self._model = model
+        self._attempt = attempt
+        self._seeds = [root_seed.derive("terms", server_index) for server_index in range(2)]
+        self._collectors = collectors
+
+    def send_seeds(self) -> None:
+        for connections in self._collectors:
+            for connection, seed in zip(connections, self._seeds, strict=False):
+                connection.send(TermSeed(self._attempt.id, seed.key))
+
+    def send_words(self, name: Sum, term: Words) -> None:
+        model, attempt = self._model, self._attempt
+        ring = model.get_ring(attempt.kind, name)
+        for part in model.list_parts(attempt.kind, name):
+            words = model.take_part(part, term)
+            if model.job.mode == "secure":
+                pad = draw_term_pad(self._seeds[1 - part.primary_index], part)
+                words = ring.pack(np.subtract(words, pad, out=pad))
+            connection = self._collectors[part.owner_index][part.primary_index]
+            connection.send(Contribution(attempt.id, name, part.part_index), words)

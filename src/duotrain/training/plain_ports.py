@@ -1,0 +1,102 @@
+"""The tasks' inputs and outputs in central training, where the model is one shard of values."""
+
+from collections.abc import Callable, Iterable, Mapping, Sequence
+
+import numpy as np
+
+from duotrain.mpc.engine import Owner, Shape
+from duotrain.mpc.plain import PlainEngine
+from duotrain.ring.types import Words
+from duotrain.training.model import SILO_TERM_SUMS, SplitModel, Sum
+from duotrain.training.programs import (
+    Input,
+    Output,
+    TaskContext,
+    check_verdict,
+    compute_silo_squares,
+    list_parameter_tasks,
+    takes_dealer_input,
+)
+
+SumRows = Callable[[Sequence[Words]], Iterable[Mapping[Sum, Words]]]
+"""Maps the published weights to the terms of each chunk of rows."""
+
+
+class PlainRowPort:
+    """The `RowPort` of one chunk."""
+
+    def __init__(self, weights: Sequence[Words]) -> None:
+        self.terms: dict[Sum, Words] = {}
+        self._weights = weights
+
+    async def load_weights(self, row_index: int = 0) -> Words:
+        return self._weights[row_index] if self._weights else np.empty(0, np.int64)
+
+    def add_term(self, name: Sum, parts: Sequence[Words]) -> None:
+        self.terms[name] = np.concatenate(parts)
+
+
+class PlainPort:
+    """The `ParameterPort` of every task of one pass. stored holds the newest step's values."""
+
+    def __init__(
+        self,
+        model: SplitModel,
+        kind: str,
+        stored: Mapping[str, Words],
+        sum_rows: SumRows = lambda weights: (),
+    ) -> None:
+        sizes = model.get_sum_sizes(kind)
+        self._sums = {name: np.zeros(sizes.get(name, 0), np.int64) for name in Sum}
+        self._model = model
+        self._kind = kind
+        self._stored = stored
+        self._sum_rows: SumRows | None = sum_rows
+        self._weights: list[Words] = []
+        self._outputs: dict[str, Words] = {"state": stored["state"]}
+
+    async def run_tasks(self, step: int) -> None:
+        """Run the pass, or raise RangeError."""
+        for task in list_parameter_tasks(self._model, self._kind):
+            owner = self._own_silo_squares() if takes_dealer_input(self._model, task) else None
+            context = TaskContext(self._model, self._kind, step, task.part_index)
+            await task.program(context, PlainEngine(owner), self)
+        self._add_rows()
+
+    def get_step_values(self) -> dict[str, Words]:
+        """Return `stored` for the passes after this step."""
+        return self._outputs | {"gradient": self._sums[Sum.SERVER]}
+
+    def get_released(self) -> Words:
+        factor = self._outputs.get("clip_factor")
+        return self._sums[Sum.SILO] if factor is None else np.append(self._sums[Sum.SILO], factor)
+
+    async def load(self, name: Input, shape: Shape) -> Words:
+        return self._stored[name].reshape(shape)
+
+    async def get_sum(self, name: Sum, size: int) -> Words:
+        if name in SILO_TERM_SUMS:
+            self._add_rows()
+        return self._sums[name]
+
+    def add_term(self, name: Sum, term: Words, indexes: Words | None = None) -> None:
+        np.add.at(self._sums[name], np.arange(len(term)) if indexes is None else indexes, term)
+
+    def store(self, name: Output, value: Words) -> None:
+        if name == "verdict":
+            check_verdict(self._model, self._kind, value)
+        self._outputs[name] = value
+
+    async def publish_weights(self, row_index: int, weights: Words) -> Words:
+        self._weights.append(weights)
+        return weights
+
+    def _add_rows(self) -> None:
+        sum_rows, self._sum_rows = self._sum_rows, None
+        for terms in sum_rows(self._weights) if sum_rows else ():
+            for name, term in terms.items():
+                self._sums[name] += term
+
+    def _own_silo_squares(self) -> Owner:
+        self._add_rows()
+        yield [compute_silo_squares(self._model, self._sums[Sum.SILO])]

@@ -1,0 +1,96 @@
+"""The division of the server parameters and of the silo sum among the worker pairs.
+
+A pair keeps the state of its shards between attempts, adds up their gradients and updates them.
+No result depends on the division.
+"""
+
+import itertools
+from collections.abc import Iterator, Sequence
+from typing import NamedTuple
+
+import numpy as np
+
+from duotrain.nn.blocks import Block, get_row_count
+from duotrain.nn.fused_layers import FusedLayers
+from duotrain.nn.layers import Linear
+from duotrain.ring.types import Words
+from duotrain.training.topology import split_evenly
+
+
+class Shard(NamedTuple):
+    """Some of the server parameters. offset is the size of all shards before this one."""
+
+    blocks: tuple[Block, ...]
+    offset: int
+    size: int
+
+    def take(self, parameters: Words) -> Words:
+        """Return this shard's elements of the last axis, as a new array."""
+        values = np.empty((*parameters.shape[:-1], self.size), np.int64)
+        for block, view in self._iterate_views(values):
+            view[...] = block.get_view(parameters)
+        return values
+
+    def put(self, parameters: Words, values: Words) -> None:
+        """Reverse `take`."""
+        for block, view in self._iterate_views(values):
+            block.get_view(parameters)[...] = view
+
+    def _iterate_views(self, values: Words) -> Iterator[tuple[Block, Words]]:
+        start = 0
+        for block in self.blocks:
+            span = values[..., start : start + block.size]
+            yield block, span.reshape(*values.shape[:-1], *block.shape)
+            start += block.size
+
+
+def count_parts(size: int, worker_count: int, min_size: int, max_size: int) -> int:
+    """A part has a fixed cost, so a worker gets one unless that exceeds max_size."""
+    count = min(worker_count, -(-size // min_size))
+    return count if size <= count * max_size else count * -(-size // (count * max_size))
+
+
+def create_shards(linears: Sequence[Linear], fused: FusedLayers | None, count: int) -> list[Shard]:
+    """Return at most count shards that cover every parameter once."""
+    groups = _group_rows(linears, count) if fused is None else _group_units(fused, count)
+    sizes = [sum(block.size for block in blocks) for blocks in groups]
+    offsets = itertools.accumulate(sizes, initial=0)
+    return [Shard(tuple(item[0]), *item[1:]) for item in zip(groups, offsets, sizes, strict=False)]
+
+
+def join_shards(shards: Sequence[Shard], values: Words) -> Words:
+    """Reorder a vector that holds one shard after another into the flat parameter vector."""
+    parameters = np.empty_like(values)
+    for shard in shards:
+        shard.put(parameters, values[shard.offset : shard.offset + shard.size])
+    return parameters
+
+
+def _group_units(fused: FusedLayers, count: int) -> list[list[Block]]:
+    """A hidden unit's incoming and outgoing weights stay together. Shard 0 has the output bias."""
+    unit_count, rows, column = fused.hidden.out_features, get_row_count(fused.hidden), slice(0, 1)
+    groups = [
+        [Block(fused.hidden, slice(0, rows), units), Block(fused.output, units, column)]
+        for units in split_evenly(unit_count, min(count, unit_count))
+    ]
+    groups[0].append(Block(fused.output, slice(unit_count, unit_count + 1), column))
+    return groups
+
+
+def _group_rows(linears: Sequence[Linear], count: int) -> list[list[Block]]:
+    """A matrix row belongs to the span that holds its first element."""
+    groups = []
+    for span in split_evenly(linears[-1].indexes.stop if linears else 0, count):
+        blocks = []
+        for layer in linears:
+            start, stop = (
+                min(
+                    max(0, -((layer.indexes.start - edge) // layer.out_features)),
+                    get_row_count(layer),
+                )
+                for edge in (span.start, span.stop)
+            )
+            if stop > start:
+                blocks.append(Block(layer, slice(start, stop), slice(0, layer.out_features)))
+        groups += [blocks] if blocks else []
+    return groups

@@ -1,0 +1,88 @@
+"""A worker's tasks on its shards and on the batch's sums, in one attempt."""
+
+from typing import Any
+
+from duotrain.mpc.engine import Shape
+from duotrain.mpc.tensors import Masked, Shared
+from duotrain.protocol import data_messages
+from duotrain.protocol.sharing import draw_weight_mask
+from duotrain.ring.prg import Seed
+from duotrain.ring.types import Words
+from duotrain.ring.wire import FULL_RING
+from duotrain.training.model import Sum
+from duotrain.training.programs import Input, Output, TaskContext, list_parameter_tasks
+from duotrain.worker.state_cache import ShardValues
+from duotrain.worker.sums import Sums
+from duotrain.worker.task_engine import TaskLink, create_engine
+from duotrain.worker.work import Work, get_share
+
+
+class ParameterTaskRunner:
+    """Runs one task, and is its `ParameterPort`."""
+
+    def __init__(
+        self, work: Work, sums: Sums, inputs: ShardValues, results: ShardValues, task_index: int
+    ) -> None:
+        self.round_count = 0
+        self._work = work
+        self._sums = sums
+        self._inputs = inputs
+        self._results = results
+        self._task_index = task_index
+        self._task = list_parameter_tasks(work.model, work.attempt.kind)[task_index]
+        self._link: TaskLink
+        self._released_share: Words | None = None
+
+    async def run(self) -> None:
+        work, attempt = self._work, self._work.attempt
+        task_id = data_messages.TaskId(attempt.dealers[self._task_index], None, self._task_index)
+        engine, self._link = await create_engine(work, task_id, FULL_RING)
+        context = TaskContext(work.model, attempt.kind, attempt.step, self._task.part_index)
+        await self._task.program(context, engine, self)
+        self.round_count += engine.round_count
+        if self._released_share is not None:
+            last_part = work.model.list_released_parts(attempt.kind)[-1]
+            await self._sums.release_part(last_part, self._released_share)
+
+    async def load(self, name: Input, shape: Shape) -> Any:
+        return self._wrap((await self._inputs.get(name, self._task.part_index)).reshape(shape))
+
+    async def get_sum(self, name: Sum, size: int) -> Any:
+        part_index = self._task.part_index if name in (Sum.SERVER, Sum.SILO) else 0
+        return self._wrap(await self._sums.get_total(name, part_index))
+
+    def add_term(self, name: Sum, term: Any, indexes: Words | None = None) -> None:
+        self._sums.add_term(name, [get_share(term)], indexes)
+
+    def store(self, name: Output, value: Any) -> None:
+        work, share, part_index = self._work, get_share(value), self._task.part_index
+        if name in ("clip_factor", "moments"):
+            self._released_share = share
+        if name == "state" or name == "clip_factor":
+            self._results.put(name, part_index, share)
+        if name == "clip_factor":
+            owners = range(min(len(work.model.shards), work.model.owner_count))
+            work.links.send_to_siblings(owners, data_messages.ClipFactor(work.attempt.id), share)
+        if name != "moments":
+            header = data_messages.ResultShare(work.attempt.id, name, part_index)
+            work.links.coordinator.send(header, share)
+
+    async def publish_weights(self, row_index: int, weights: Any) -> Any:
+        """The shard's task goes on to multiply row 0, so it opens all bits of that row."""
+        work, shard_index = self._work, self._task.part_index
+        row_ring, seed = work.model.get_ring(work.attempt.kind), Seed(work.assignment.weight_seed)
+        mask = draw_weight_mask(work.model, [seed], row_index, work.model.shards[shard_index])
+        public, ring = mask + get_share(weights), row_ring if row_index else FULL_RING
+        if not work.is_plaintext:
+            self.round_count += 1
+            self._link.send_to_peer(ring.pack(public))
+            public += ring.unpack(await self._link.receive_from_peer(), public.shape)
+        header = data_messages.Weights(work.attempt.id, row_index, shard_index)
+        packed = row_ring.pack(public)
+        work.links.send_to_siblings(work.row_workers, header, packed)
+        if work.routes:
+            work.mailbox.put(("weights", row_index), (shard_index, packed))
+        return weights if work.is_plaintext else Masked(public, mask, work.server_index)
+
+    def _wrap(self, share: Words) -> Any:
+        return share if self._work.is_plaintext else Shared(share)

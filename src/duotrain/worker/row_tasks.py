@@ -1,0 +1,65 @@
+"""The server layers on the chunks of a worker's routes, in one attempt."""
+
+import asyncio
+from collections.abc import Sequence
+from typing import Any
+
+import numpy as np
+
+from duotrain.concurrency import run_all, run_window
+from duotrain.mpc.tensors import Masked
+from duotrain.protocol.data_messages import TaskId
+from duotrain.protocol.sharing import draw_weight_mask
+from duotrain.ring.prg import Seed
+from duotrain.training.model import Sum
+from duotrain.training.passes import get_row_pass
+from duotrain.training.topology import CHUNK_WINDOW, split_chunks
+from duotrain.worker.sums import Sums
+from duotrain.worker.task_engine import create_engine
+from duotrain.worker.work import Work, get_share
+
+
+class RowTasks:
+    """This is also the `RowPort` of each task."""
+
+    def __init__(self, work: Work, sums: Sums) -> None:
+        self.round_count = 0
+        self._work = work
+        self._sums = sums
+        self._ring = work.model.get_ring(work.attempt.kind)
+        row_count = work.model.count_weight_rows(work.attempt.kind) if work.routes else 0
+        self._weights = [asyncio.get_running_loop().create_future() for _ in range(row_count)]
+
+    async def run(self) -> None:
+        routes = [self._run_route(*route) for route in self._work.routes]
+        await run_all([*map(self._receive_weights, range(len(self._weights))), *routes])
+
+    async def load_weights(self, row_index: int = 0) -> Any:
+        return await self._weights[row_index]
+
+    def add_term(self, name: Sum, parts: Sequence[Any]) -> None:
+        self._sums.add_term(name, map(get_share, parts))
+
+    async def _receive_weights(self, row_index: int) -> None:
+        work, shards = self._work, dict(enumerate(self._work.model.shards))
+        mask = draw_weight_mask(work.model, [Seed(work.assignment.weight_seed)], row_index)
+        public = np.empty_like(mask)
+        while shards:
+            for shard_index, packed in await work.mailbox.get_all(("weights", row_index)):
+                shard = shards.pop(shard_index)
+                shard.put(public, self._ring.unpack(packed, (shard.size,)))
+        weights = Masked(public, mask, work.server_index)
+        self._weights[row_index].set_result(weights.get_share() if work.is_plaintext else weights)
+
+    async def _run_route(self, silo_index: int, route_index: int, row_count: int) -> None:
+        work, chunks = self._work, split_chunks(row_count)
+        program = get_row_pass(work.model, work.attempt.kind).run_rows
+
+        async def run_chunk(index: int) -> None:
+            engine, _ = await create_engine(
+                work, TaskId(silo_index, route_index, index), self._ring
+            )
+            await program(engine, work.model, self, chunks[index].stop - chunks[index].start)
+            self.round_count = engine.round_count
+
+        await run_window(run_chunk, len(chunks), CHUNK_WINDOW)

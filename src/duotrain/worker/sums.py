@@ -1,0 +1,143 @@
+"""A worker's part in the sums of one attempt: it adds up terms, and masks what the silos get."""
+
+import asyncio
+from collections import defaultdict
+from collections.abc import Iterable
+
+import numpy as np
+
+from duotrain.concurrency import run_all
+from duotrain.protocol import data_messages
+from duotrain.protocol.sharing import derive_payload_seed, draw_term_pad
+from duotrain.ring.prg import Seed, Stream
+from duotrain.ring.types import Words
+from duotrain.training.model import Sum, SumPart
+from duotrain.worker.state_cache import ShardValues
+from duotrain.worker.work import Work
+
+
+class Sums:
+    """A part is finished only once it has every expected term, so no batch is ever partial."""
+
+    def __init__(self, work: Work, results: ShardValues) -> None:
+        self._work = work
+        self._results = results
+        self._sizes = work.model.get_sum_sizes(work.attempt.kind)
+        self._missing_counts = work.term_counts.copy()
+        self._task_totals: dict[Sum, Words] = {}
+        self._has_task_terms: dict[Sum, asyncio.Event] = defaultdict(asyncio.Event)
+        self._seeds: dict[int, Seed] = {}
+        self._has_seeds = asyncio.Event()
+        create_future = asyncio.get_running_loop().create_future
+        self._totals: dict[tuple[Sum, int], asyncio.Future[Words]] = defaultdict(create_future)
+
+    async def run(self) -> None:
+        work = self._work
+        parts = [
+            part
+            for name in self._sizes
+            for part in work.model.list_parts(work.attempt.kind, name)
+            if work.term_counts[name]
+            or part.owner_index == work.worker_index % work.model.owner_count
+        ]
+        await run_all([self._receive_seeds(), *map(self._sum_part, parts)])
+
+    def add_term(self, name: Sum, parts: Iterable[Words], indexes: Words | None = None) -> None:
+        """Add one task's term. It has consecutive parts, or one part for the given indexes."""
+        if name not in self._task_totals:
+            self._task_totals[name] = np.zeros(self._sizes[name], np.int64)
+        total, offset = self._task_totals[name], 0
+        for part in parts:
+            if indexes is None:
+                total[offset : offset + len(part)] += part
+                offset += len(part)
+            else:
+                np.add.at(total, indexes, part)
+        self._missing_counts[name] -= 1
+        if not self._missing_counts[name]:
+            self._has_task_terms[name].set()
+
+    async def get_total(self, name: Sum, part_index: int) -> Words:
+        """Wait for this server's share of a part that this worker owns. Do not modify it."""
+        return await self._totals[name, part_index]
+
+    async def release_part(self, part: SumPart, share: Words) -> None:
+        """Mask a part of the payload "released". The secondary's share is often ready early."""
+        work, attempt = self._work, self._work.attempt
+        seed = derive_payload_seed(Seed(work.assignment.release_seed), "released")
+        masked = Stream(seed, part.span.start).draw_words(part.size)
+        masked += share
+        if work.server_index != part.primary_index:
+            work.links.peer.send(data_messages.MaskedShare(attempt.id, part.part_index), masked)
+            return
+        if not work.is_plaintext:
+            masked += await work.mailbox.get(("masked share", part.part_index))
+        header = data_messages.ReleasedPart(attempt.id, attempt.step, part.part_index)
+        if attempt.kind == "step" and Sum.SILO in self._sizes:
+            collectors = work.topology.list_collectors(part.owner_index)
+            work.links.send_to_siblings(collectors, header, masked)
+            work.links.send_to_silos(header, masked)
+        work.links.coordinator.send(header, masked)
+
+    async def _receive_seeds(self) -> None:
+        """A silo sends its seed once it is connected, so it then gets all that is sent to it."""
+        work, attempt = self._work, self._work.attempt
+        while len(self._seeds) < len(work.collected_silos):
+            for silo_index, seed in await work.mailbox.get_all("term seed"):
+                if silo_index in self._seeds or silo_index not in work.collected_silos:
+                    raise ValueError(f"unexpected seed from silo {silo_index}")
+                self._seeds[silo_index] = Seed(seed)
+        self._has_seeds.set()
+        is_first_collector = work.worker_index in work.topology.list_collectors(0)
+        has_silo_gradient = attempt.kind == "step" and Sum.SILO in self._sizes
+        if is_first_collector and has_silo_gradient and work.model.has_final_plans:
+            seed = work.assignment.release_seed
+            work.links.send_to_silos(data_messages.ReleaseSeed(attempt.id, attempt.step, seed))
+
+    async def _sum_part(self, part: SumPart) -> None:
+        work, attempt = self._work, self._work.attempt
+        ring = work.model.get_ring(attempt.kind, part.name)
+        silo_indexes = work.list_term_silos(part)
+        is_owner, has_tasks = part.owner_index == work.worker_index, work.term_counts[part.name]
+        if not (is_owner or has_tasks or silo_indexes):
+            return
+        total = np.zeros(part.size, np.int64)
+        if work.server_index == part.primary_index:
+            await self._add_messages("term", part, silo_indexes, total)
+        elif silo_indexes:
+            await self._has_seeds.wait()
+            for silo_index in silo_indexes:
+                total += draw_term_pad(self._seeds[silo_index], part)
+        if has_tasks:
+            await self._has_task_terms[part.name].wait()
+            total += work.model.take_part(part, self._task_totals[part.name])
+        if not is_owner:
+            header = data_messages.PartialSum(attempt.id, part.name, part.part_index)
+            work.links.siblings[part.owner_index].send(header, ring.pack(total))
+            return
+        siblings = work.list_summing_workers(part) - {work.worker_index}
+        await self._add_messages("partial sum", part, siblings, total)
+        # Carries above the ring would depend on the workers' subtotals.
+        await self._finish_part(part, ring.extend_sign(total))
+
+    async def _add_messages(self, key: str, part: SumPart, senders: set[int], total: Words) -> None:
+        ring = self._work.model.get_ring(self._work.attempt.kind, part.name)
+        while senders:
+            for sender, words in await self._work.mailbox.get_all(
+                (key, part.name, part.part_index)
+            ):
+                senders.remove(sender)
+                total += ring.unpack(words, total.shape)
+
+    async def _finish_part(self, part: SumPart, total: Words) -> None:
+        work, attempt = self._work, self._work.attempt
+        self._totals[part.name, part.part_index].set_result(total)
+        if part.name is Sum.SERVER:
+            if attempt.kind == "step":
+                self._results.put("gradient", part.part_index, total)
+                await asyncio.sleep(0)  # The next attempt's update goes first.
+            name: data_messages.ShareName = "gradient" if attempt.kind == "step" else "state"
+            header = data_messages.ResultShare(attempt.id, name, part.part_index)
+            work.links.coordinator.send(header, total)
+        elif part.name is Sum.SILO and attempt.kind != "setup":
+            await self.release_part(part, total)

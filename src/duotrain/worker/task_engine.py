@@ -1,0 +1,46 @@
+"""The engine of one task at a worker, and its channels to the peer and to the dealer."""
+
+from typing import Any
+
+from duotrain.mpc.server import ServerEngine
+from duotrain.net.connection import Connection
+from duotrain.protocol.data_messages import TaskId, TaskWords
+from duotrain.ring.prg import Seed, Stream
+from duotrain.ring.types import Words
+from duotrain.ring.wire import Ring
+from duotrain.worker.plaintext import PlaintextServerEngine
+from duotrain.worker.work import Work
+
+
+class TaskLink:
+    """The `ServerLink` of one task."""
+
+    def __init__(self, work: Work, task: TaskId, owner: Connection) -> None:
+        self._header = TaskWords(work.attempt.id, task)
+        self._mailbox = work.mailbox
+        self._peer = work.links.peer
+        self._owner = owner
+
+    def send_to_peer(self, words: Words) -> None:
+        self._peer.send(self._header, words)
+
+    async def receive_from_peer(self) -> Words:
+        words: Words = await self._mailbox.get((self._header.task, "peer"))
+        return words
+
+    def send_to_owner(self, words: Words) -> None:
+        self._owner.send(self._header, words)
+
+    async def receive_material(self, phase: int) -> Words:
+        words: Words = await self._mailbox.get((self._header.task, phase))
+        return words
+
+
+async def create_engine(work: Work, task: TaskId, ring: Ring) -> tuple[Any, TaskLink]:
+    """Wait for the dealer's seed. Return a ServerEngine, or its stand-in in plaintext mode."""
+    seed, owner = await work.mailbox.get((task, "seed"))
+    link = TaskLink(work, task, owner)
+    if work.is_plaintext:
+        return PlaintextServerEngine(link), link
+    stream = Stream(Seed(seed))
+    return ServerEngine(work.server_index, task.primary_index, stream, link, ring), link
