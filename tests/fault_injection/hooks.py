@@ -17,7 +17,7 @@ from typing import Any
 from duotrain.commit.record import compute_record_hash
 from duotrain.monitoring.monitor import Monitor
 from duotrain.net.connection import Connection
-from duotrain.protocol import messages
+from duotrain.protocol import data_messages, messages
 from fault_injection.control import Control
 
 # The fields that the history keeps of a sent message. Other types are only kill points.
@@ -29,25 +29,24 @@ MESSAGE_FIELDS: dict[str, Callable[[Any], dict[str, Any]]] = {
     "ChainAcknowledgement": lambda message: {"hash": message.record_hash.hex()},
     "ChainSynchronized": lambda message: {"hash": message.head_hash.hex()},
     "Release": lambda message: {"hash": compute_record_hash(message.record).hex()},
-    "Assignment": lambda message: {"attempt": message.attempt_id.hex(), "routes": message.routes},
+    "Assignment": lambda message: {
+        "attempt": message.attempt.id.hex(),
+        "row_counts": message.attempt.row_counts,
+    },
     "Done": lambda message: {"attempt": message.attempt_id.hex()},
 }
 
 
 def describe_message(message: Any) -> str:
-    """Return the message's name in a point. Each part of a sum or an opening has its own."""
+    """Return the message's name in a point. Each sum and each payload has its own."""
     name = type(message).__name__
     match message:
-        case messages.Contribution() if message.seed:
-            return f"{name} {message.name.name.lower()} seed"
-        case messages.Contribution() | messages.PartialSum():
-            return f"{name} {message.name.name.lower()} half {message.half_index}"
-        case messages.Material(phase=0):
+        case data_messages.Contribution() | data_messages.PartialSum():
+            return f"{name} {message.name.name.lower()}"
+        case data_messages.Material(phase=0):
             return f"{name} phase 0"
-        case messages.TaskInput():
-            return f"{name} {'gradient' if message.first_row else 'first rows'}"
-        case messages.Opening():
-            return f"{name} {message.name} part {message.part_index}"
+        case data_messages.StoredShare() | data_messages.ResultShare() | messages.Opening():
+            return f"{name} {message.name}"
     return name
 
 
