@@ -48,12 +48,16 @@ def list_operations(profile: str, row_count: int, directory: Path) -> dict[str, 
 
     def run_both_passes() -> None:
         _, tape = silo.forward(weights, chunk.rows, indexes, 1)
-        np.add(gradient_sum, silo.backward(weights, tape, cut_gradient), out=gradient_sum)
+        silo.backward(weights, tape, cut_gradient, gradient_sum)
 
     run_both_passes()
     released = gradient_sum + generator.integers(-1000, 1000, gradient_sum.size)
+    next_state, next_weights = state.copy(), weights.copy()
     operations = {
         "update": lambda: optimizer.update(state, released, 1),
+        "update to a copy, encoded": lambda: optimizer.update(
+            state, released, 1, None, next_state, next_weights
+        ),
         "encode_weights": lambda: silo.encode_weights(state[0]),
         "batch indexes": lambda: stream.get_rows(next(steps), 0, 0, row_count),
         "read_chunk": lambda: data.read_chunk(indexes, 0),

@@ -27,8 +27,9 @@ LAYERS = [
     {"output_file"},
     {"nn", "commit", "net"},
     {"data", "mpc"},
+    {"exact_math"},
     {"ring", "config"},
-    {"atomic_file", "concurrency", "exact_math", "exit_status", "resources"},
+    {"atomic_file", "concurrency", "exit_status", "resources"},
     {"errors", "internal_errors"},
 ]
 LAYER_INDEXES = {name: index for index, layer in enumerate(LAYERS) for name in layer}

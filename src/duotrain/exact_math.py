@@ -1,7 +1,7 @@
 """Elementary functions whose results have the same bits on every platform.
 
 Each math library rounds exp, log and cos differently. These versions use only operations that
-IEEE 754 defines exactly, one NumPy call each, so no compiler can fuse or reorder them.
+IEEE 754 defines exactly, one NumPy call each or in a kernel that is compiled without contraction.
 """
 
 import math
@@ -9,6 +9,8 @@ from collections.abc import Sequence
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
+
+from duotrain.ring.silo_kernels import evaluate_polynomial
 
 _Floats = NDArray[np.float64]
 
@@ -19,18 +21,18 @@ _HALF_PI_PARTS = (1.570796325802803, 9.920935791635221e-10, 5.170182981794105e-1
 _SQRT_HALF = math.sqrt(0.5)
 
 # Taylor coefficients. A quotient of Python integers is correctly rounded.
-_EXP_SERIES = [1 / math.factorial(n) for n in range(14)]
-_ATANH_SERIES = [2 / (2 * n + 3) for n in range(10)]
-_COS_SERIES = [(-1) ** n / math.factorial(2 * n) for n in range(10)]
-_SIN_SERIES = [(-1) ** n / math.factorial(2 * n + 1) for n in range(10)]
+_EXP_SERIES = np.array([1 / math.factorial(n) for n in range(14)])
+_ATANH_SERIES = np.array([2 / (2 * n + 3) for n in range(10)])
+_COS_SERIES = np.array([(-1) ** n / math.factorial(2 * n) for n in range(10)])
+_SIN_SERIES = np.array([(-1) ** n / math.factorial(2 * n + 1) for n in range(10)])
 
 
 def exp(x: ArrayLike) -> _Floats:
     """Return e**x. It is 0 below -745.2 and infinite above 709.8."""
-    values = np.clip(np.asarray(x, dtype=np.float64), -750.0, 710.0)
+    values = np.minimum(np.maximum(np.asarray(x, dtype=np.float64), -750.0), 710.0)
     exponent, remainder = _reduce_argument(values, _LN2_PARTS)
     with np.errstate(over="ignore", under="ignore", invalid="ignore"):
-        series = _evaluate_polynomial(_EXP_SERIES, remainder)
+        series = evaluate_polynomial(_EXP_SERIES, remainder)
         return np.asarray(np.ldexp(series, exponent.astype(np.int32)))
 
 
@@ -45,7 +47,7 @@ def log(x: ArrayLike) -> _Floats:
         # log(1 + offset) = 2 atanh(ratio), and 2 ratio = offset - ratio * offset.
         ratio = offset / (2.0 + offset)
         square = ratio * ratio
-        tail = square * _evaluate_polynomial(_ATANH_SERIES, square)
+        tail = square * evaluate_polynomial(_ATANH_SERIES, square)
         result = power * _LN2_PARTS[0] + (offset - ratio * (offset - tail) + power * _LN2_PARTS[1])
     limits = np.where(values == 0, -np.inf, np.where(values > 0, np.inf, np.nan))
     return np.where((values > 0) & (values < np.inf), result, limits)
@@ -66,8 +68,8 @@ def cos(x: ArrayLike) -> _Floats:
     """Return the cosine, for |x| up to 2**23."""
     quadrant, remainder = _reduce_argument(np.asarray(x, dtype=np.float64), _HALF_PI_PARTS)
     square = remainder * remainder
-    cosine = _evaluate_polynomial(_COS_SERIES, square)
-    sine = remainder * _evaluate_polynomial(_SIN_SERIES, square)
+    cosine = evaluate_polynomial(_COS_SERIES, square)
+    sine = remainder * evaluate_polynomial(_SIN_SERIES, square)
     magnitude = np.where(quadrant % 2 == 0, cosine, sine)
     return np.where((quadrant + 1) % 4 < 2, magnitude, -magnitude)
 
@@ -78,11 +80,3 @@ def _reduce_argument(values: _Floats, period_parts: Sequence[float]) -> tuple[_F
     for part in period_parts:
         values = values - multiple * part
     return multiple, values
-
-
-def _evaluate_polynomial(coefficients: Sequence[float], x: _Floats) -> _Floats:
-    result = x * coefficients[-1]
-    for coefficient in coefficients[-2:0:-1]:
-        result += coefficient
-        result *= x
-    return result + coefficients[0]

@@ -7,7 +7,7 @@ import pytest
 
 from duotrain.nn.optimizers.gradient import get_clip_factor_bits
 from duotrain.nn.optimizers.schedule import compute_learning_rate
-from duotrain.nn.optimizers.silo import BLOCK_SIZE, SiloOptimizer
+from duotrain.nn.optimizers.silo import SiloOptimizer
 from optimizer_harness import GRADIENT_BITS, GRADIENT_UNIT, TorchTwin, create_job, draw_typical_sums
 
 COSINE = 'schedule = { type = "cosine", warmup_steps = 10, end_factor = 0.1 }'
@@ -46,7 +46,7 @@ def test_schedule_equals_pytorch(schedule):
         'type = "adamw", lr = 0.01, betas = [0.8, 0.95], weight_decay = 0.1',
     ],
 )
-@pytest.mark.parametrize(("step_count", "size"), [(300, 40), (3, 2 * BLOCK_SIZE + 5)])
+@pytest.mark.parametrize(("step_count", "size"), [(300, 40), (3, 2**17 + 5)])
 def test_updates_equal_pytorch(optimizer, step_count, size):
     job = create_job(optimizer, f"{COSINE}\nmax_grad_norm = 5", steps=300)
     generator, one = np.random.default_rng(0), 2 ** get_clip_factor_bits(5)

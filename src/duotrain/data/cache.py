@@ -21,6 +21,7 @@ from duotrain.config.job import Job
 from duotrain.data.profile import TableProfile
 from duotrain.data.rows import Rows
 from duotrain.errors import StorageError
+from duotrain.ring.silo_kernels import compute_checksums, read_records
 from duotrain.ring.types import Words
 
 # Part of every cache key. Increase it when a file's layout or the meaning of a cell changes.
@@ -82,32 +83,20 @@ class RowFormat:
         self._numeric_count = len(job.data.numeric)
         self._width = len(job.data.column_names) + 2
         factors = np.frombuffer(hashlib.shake_128(key).digest(8 * self._width), dtype=np.int64)
-        self._factors, self._index_factor = factors[:-1] | 1, factors[-1] | 1
+        self._factors = factors | 1
 
     def encode_records(self, rows: Rows, first_index: int) -> NDArray[np.int32]:
         records = np.empty((len(rows), self._width), dtype=np.int32)
         records[:, : self._numeric_count] = rows.numeric
         records[:, self._numeric_count : -3] = rows.categories
         records[:, -3:-1] = rows.labels.view(np.int32).reshape(-1, 2)
-        indexes = np.arange(first_index, first_index + len(rows))
-        records[:, -1] = self._compute_checksums(records, indexes)
+        records[:, -1] = compute_checksums(records, self._factors, first_index)
         return records
 
-    def decode_records(self, records: NDArray[np.int32], indexes: Words) -> Rows | None:
-        """Return None if any record is damaged."""
-        if not np.array_equal(records[:, -1], self._compute_checksums(records, indexes)):
-            return None
-        return Rows(
-            numeric=records[:, : self._numeric_count].astype(np.int64),
-            categories=records[:, self._numeric_count : -3].astype(np.int64),
-            labels=records[:, -3:-1].copy().reshape(-1).view(np.float64),
-        )
-
-    def _compute_checksums(self, records: NDArray[np.int32], indexes: Words) -> Words:
-        """Multiply-shift hashing: a change goes unnoticed with probability about 2**-32."""
-        sums = records[:, :-1].astype(np.int64) @ self._factors
-        checksums: Words = (sums + (indexes + 1) * self._index_factor) >> 32
-        return checksums
+    def read_rows(self, records: NDArray[np.int32], indexes: Words) -> Rows | None:
+        """Return the rows at `indexes`, or None if the record of any is damaged."""
+        columns = read_records(records, self._factors, indexes, self._numeric_count)
+        return None if columns is None else Rows(*columns)
 
     def map_records(self, path: Path, row_count: int) -> NDArray[np.int32] | None:
         """Return the file's records, or None unless it has this key and `row_count` records."""

@@ -76,14 +76,9 @@ class Table:
     def get_rows(self, local_indexes: Words) -> Rows:
         """Return these rows. If the cache is damaged, this blocks until it is rebuilt."""
         indexes = np.asarray(local_indexes, dtype=np.int64)
-        if indexes.size and indexes.min() < 0:
-            raise IndexError(f"row index {indexes.min()} is negative")
-        while (rows := self._read_rows(self._records, indexes)) is None:
+        while (rows := self._format.read_rows(self._records, indexes)) is None:
             self._records = self._map_records(indexes)
         return rows
-
-    def _read_rows(self, records: NDArray[np.int32], indexes: Words) -> Rows | None:
-        return self._format.decode_records(records.take(indexes, axis=0), indexes)
 
     def _map_records(self, required_indexes: Words) -> NDArray[np.int32]:
         """Map the prepared file. Build it first unless the required rows in it are intact."""
@@ -92,7 +87,10 @@ class Table:
                 if needs_build:
                     _run_builder(self._request, self._isolate)
                 records = self._format.map_records(self._cache_path, self.row_count)
-                if records is not None and self._read_rows(records, required_indexes) is not None:
+                if (
+                    records is not None
+                    and self._format.read_rows(records, required_indexes) is not None
+                ):
                     return records
         raise _create_damage_error(self._cache_path)
 

@@ -100,10 +100,10 @@ class FloatModel:
             values, backward = layer(weights[indexes], values, batch)
             backward_passes.append((backward, indexes))
         row_gradient = compute_logit_gradient(values, rows.labels)
-        gradient = np.empty(self.layout.size)
+        gradient = np.zeros(self.layout.size)
         for backward, indexes in reversed(backward_passes):
             row_gradient, gradient[indexes] = backward(row_gradient)
-        self._encoder.write_gradient(gradient, rows.categories, row_gradient)
+        self._encoder.add_gradient(gradient, rows.categories, row_gradient)
         return gradient
 
     def _encode_rows(self, weights: Floats, rows: Rows) -> Floats:

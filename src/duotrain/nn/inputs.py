@@ -60,15 +60,14 @@ class InputEncoder:
             parts.append(part)
         return np.concatenate(parts, axis=1)
 
-    def write_gradient(
+    def add_gradient(
         self, gradient: NDArray[Scalar], categories: Words, input_gradient: NDArray[Scalar]
     ) -> None:
-        """Set the tables' part of the flat `gradient` to the sum of the rows' `input_gradient`."""
+        """Add the rows' `input_gradient` to the tables' part of the flat `gradient`."""
         for column, indexes in zip(self.columns, categories.T, strict=True):
             if column.table is not None:
                 terms = input_gradient[:, column.positions]
                 width = terms.shape[1]
-                gradient[column.table] = 0
                 # Flat indexes select the fast path of `at`.
                 flat_indexes = indexes[:, None] * width + np.arange(width)
                 np.add.at(gradient[column.table], flat_indexes.ravel(), terms.ravel())

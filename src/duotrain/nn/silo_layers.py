@@ -5,12 +5,11 @@ other rows share its chunk. Floating-point steps use only IEEE-exact elementwise
 """
 
 from dataclasses import dataclass, field
-from typing import Protocol
+from typing import Any, Protocol
 
 import numpy as np
 
 from duotrain.config.job import DropoutSpec
-from duotrain.nn.layers import Linear, Tape
 from duotrain.nn.parameters import ParameterLayout
 from duotrain.nn.silo_limits import (
     ACTIVATION_FRACTION_BITS,
@@ -20,50 +19,91 @@ from duotrain.nn.silo_limits import (
     check_activations,
 )
 from duotrain.ring.fixed import decode_fixed, encode_fixed
-from duotrain.ring.kernels import get_row_maxima, round_shift
+from duotrain.ring.kernels import get_row_maxima, matmul, round_shift
 from duotrain.ring.keyed import derive_key, draw_row_uniforms
+from duotrain.ring.silo_kernels import finish_linear, zero_inactive
 from duotrain.ring.types import Floats, Words
 
 
-@dataclass(kw_only=True, repr=False)
-class SiloTape(Tape[Words]):
+@dataclass(repr=False)
+class SiloTape:
     """One pass over some rows. `step` is None in evaluation.
 
-    The backward pass writes each parameter's sum over the rows into the flat `gradient`. During
-    that pass, `weights` and `unit` have the scales of `plan`.
+    The backward pass adds each parameter's sum over the rows to the flat `gradient`.
     """
 
+    weights: Words
     row_indexes: Words
     categories: Words
     step: int | None
     plan: BackwardPlan
+    saved: list[Any] = field(default_factory=list)
     gradient: Words = field(init=False)
 
 
 class SiloLayer(Protocol):
-    async def forward(self, tape: SiloTape, inputs: Words) -> Words: ...
-    async def backward(self, tape: SiloTape, gradient: Words) -> Words: ...
+    """`forward` leaves its inputs unchanged, whereas `backward` may overwrite its gradient."""
+
+    def forward(self, tape: SiloTape, inputs: Words) -> Words: ...
+    def backward(self, tape: SiloTape, gradient: Words) -> Words: ...
 
 
 @dataclass(frozen=True)
-class CheckedLinear:
-    """`Linear` with its checks. Both passes add the fraction bits of their weights."""
+class SiloLinear:
+    """A linear layer and the ReLU after it, which sees the exact sign because it precedes rounding.
 
-    linear: Linear
+    The parameters are one matrix, with the bias as its last row. If `needs_input_gradient` is
+    false, `backward` returns its argument.
+    """
 
-    async def forward(self, tape: SiloTape, inputs: Words) -> Words:
-        tape.saved.append(check_activations(self.linear.name, inputs))
-        return await self.linear.forward(tape, inputs)
+    name: str
+    indexes: slice
+    out_features: int
+    has_bias: bool
+    needs_input_gradient: bool
+    has_relu: bool = False
 
-    async def backward(self, tape: SiloTape, gradient: Words) -> Words:
-        linear, plan = self.linear, tape.plan
-        gradient_maxima = plan.check_gradient(linear.name, gradient)
-        input_gradient = await linear.backward(tape, gradient)
-        plan.check_products(linear.name, plan.round_operand(tape.saved.pop()), gradient_maxima)
-        inputs = plan.round_operand(tape.linear_operands.pop().inputs)
-        parts = linear.compute_gradients(tape, inputs, gradient)
-        np.concatenate(parts, out=tape.gradient[linear.indexes])
-        return input_gradient
+    def forward(self, tape: SiloTape, inputs: Words) -> Words:
+        input_maxima = check_activations(self.name, inputs)
+        weight, bias = self._split_parameters(tape.weights)
+        outputs = matmul(inputs, weight)
+        is_positive = finish_linear(
+            outputs, bias, ACTIVATION_FRACTION_BITS, WEIGHT_FRACTION_BITS, self.has_relu
+        )
+        tape.saved.append((inputs, input_maxima, is_positive))
+        return outputs
+
+    def backward(self, tape: SiloTape, gradient: Words) -> Words:
+        plan = tape.plan
+        inputs, input_maxima, is_positive = tape.saved.pop()
+        if is_positive is not None:
+            zero_inactive(gradient, is_positive)
+        gradient_maxima = plan.check_gradient(self.name, gradient)
+        plan.check_products(self.name, plan.round_operand(input_maxima), gradient_maxima)
+        weight_sum, bias_sum = self._split_parameters(tape.gradient)
+        weight_sum += matmul(plan.round_operand(inputs).T, gradient)
+        if bias_sum is not None:
+            bias_sum += matmul(np.full((1, len(gradient)), plan.activation_one), gradient)[0]
+        if not self.needs_input_gradient:
+            return gradient
+        weight = plan.round_operand(self._split_parameters(tape.weights)[0])
+        return round_shift(matmul(gradient, weight.T), plan.weight_bits)
+
+    def _split_parameters(self, flat: Words) -> tuple[Words, Words | None]:
+        matrix = flat[self.indexes].reshape(-1, self.out_features)
+        return (matrix[:-1], matrix[-1]) if self.has_bias else (matrix, None)
+
+
+class SiloRelu:
+    """A ReLU that follows no linear layer. The gradient at 0 is 0, as in PyTorch."""
+
+    def forward(self, tape: SiloTape, inputs: Words) -> Words:
+        tape.saved.append(inputs > 0)
+        return np.maximum(inputs, 0)
+
+    def backward(self, tape: SiloTape, gradient: Words) -> Words:
+        zero_inactive(gradient, tape.saved.pop())
+        return gradient
 
 
 def draw_dropout_factors(
@@ -82,7 +122,7 @@ class Dropout:
     spec: DropoutSpec
     job_seed: int
 
-    async def forward(self, tape: SiloTape, inputs: Words) -> Words:
+    def forward(self, tape: SiloTape, inputs: Words) -> Words:
         if tape.step is None:
             return inputs
         check_activations(self.name, inputs)
@@ -92,7 +132,7 @@ class Dropout:
         tape.saved.append(factors)
         return encode_fixed(inputs * factors, 0)
 
-    async def backward(self, tape: SiloTape, gradient: Words) -> Words:
+    def backward(self, tape: SiloTape, gradient: Words) -> Words:
         if tape.step is None:
             return gradient
         tape.plan.check_gradient(self.name, gradient)
@@ -118,7 +158,7 @@ class LayerNorm:
     weight_indexes: slice
     bias_indexes: slice
 
-    async def forward(self, tape: SiloTape, inputs: Words) -> Words:
+    def forward(self, tape: SiloTape, inputs: Words) -> Words:
         check_activations(self.name, inputs)
         width = inputs.shape[1]
         # Subtracting the mean's integer part first avoids cancellation in the variance.
@@ -133,16 +173,17 @@ class LayerNorm:
         outputs += decode_fixed(tape.weights[self.bias_indexes], WEIGHT_FRACTION_BITS)
         return encode_fixed(outputs, ACTIVATION_FRACTION_BITS)
 
-    async def backward(self, tape: SiloTape, gradient: Words) -> Words:
+    def backward(self, tape: SiloTape, gradient: Words) -> Words:
         normalized, inverse_stds = tape.saved.pop()
         plan = tape.plan
         normalized_words = encode_fixed(normalized, plan.activation_bits)
         gradient_maxima = plan.check_gradient(self.name, gradient)
         plan.check_products(self.name, get_row_maxima(normalized_words), gradient_maxima)
-        tape.gradient[self.weight_indexes] = np.einsum("ij,ij->j", gradient, normalized_words)
-        tape.gradient[self.bias_indexes] = gradient.sum(axis=0) * plan.activation_one
+        tape.gradient[self.weight_indexes] += np.einsum("ij,ij->j", gradient, normalized_words)
+        tape.gradient[self.bias_indexes] += gradient.sum(axis=0) * plan.activation_one
 
-        scaled = round_shift(gradient * tape.weights[self.weight_indexes], plan.weight_bits)
+        weights = plan.round_operand(tape.weights[self.weight_indexes])
+        scaled = round_shift(gradient * weights, plan.weight_bits)
         plan.check_gradient(self.name, scaled)
         width = scaled.shape[1]
         projections = _sum_row_products(scaled, normalized_words) / (width * plan.activation_one)

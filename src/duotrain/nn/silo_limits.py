@@ -16,7 +16,7 @@ import math
 
 import numpy as np
 
-from duotrain.config.job import Job, MseSpec
+from duotrain.config.job import MAX_WIDTH, Job, MseSpec
 from duotrain.data.rows import FEATURE_FRACTION_BITS
 from duotrain.errors import RangeError
 from duotrain.ring.kernels import get_row_maxima, get_row_norms, round_shift
@@ -26,6 +26,9 @@ ACTIVATION_FRACTION_BITS = FEATURE_FRACTION_BITS
 WEIGHT_FRACTION_BITS = 20
 ACTIVATION_ONE = 1 << ACTIVATION_FRACTION_BITS
 WEIGHT_NORM_LIMIT = 2**30
+SAFE_WEIGHT_MAGNITUDE = WEIGHT_NORM_LIMIT // math.isqrt(MAX_WIDTH)
+"""If no weight is larger, no row or column of any matrix can exceed the norm limit."""
+
 _GRADIENT_REMEDY = "raise precision.gradient_scale, lower lr or apply log1p to heavy-tailed columns"
 
 _ACTIVATION_NORM_LIMIT = 2**31 - 1

@@ -108,7 +108,7 @@ class TorchLayer:
 
     module: TorchModule
 
-    async def forward(self, tape: SiloTape, inputs: Words) -> Words:
+    def forward(self, tape: SiloTape, inputs: Words) -> Words:
         outputs, backward = self.module.forward(
             decode_fixed(tape.weights[self.module.indexes], WEIGHT_FRACTION_BITS),
             decode_fixed(inputs, ACTIVATION_FRACTION_BITS),
@@ -117,13 +117,13 @@ class TorchLayer:
         tape.saved.append(backward)
         return encode_fixed(outputs, ACTIVATION_FRACTION_BITS)
 
-    async def backward(self, tape: SiloTape, gradient: Words) -> Words:
+    def backward(self, tape: SiloTape, gradient: Words) -> Words:
         backward: Backward = tape.saved.pop()
         input_gradient, weight_gradient = backward(decode_fixed(gradient, tape.plan.row_bits))
         scaled = np.ldexp(weight_gradient, tape.plan.sum_bits)
         magnitude = np.abs(scaled).max(initial=0.0)
         tape.plan.check_sum(self.module.name, magnitude, len(gradient))
-        tape.gradient[self.module.indexes] = encode_fixed(scaled, 0)
+        tape.gradient[self.module.indexes] += encode_fixed(scaled, 0)
         return encode_fixed(input_gradient, tape.plan.row_bits)
 
 

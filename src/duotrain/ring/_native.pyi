@@ -1,4 +1,5 @@
-from numpy.typing import ArrayLike
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
 
 from duotrain.ring.types import Floats, Words
 
@@ -60,3 +61,52 @@ def draw_row_uniforms(key: int, row_indexes: Words, width: int, /) -> Floats:
 
 def permute_indexes(key: int, positions: Words, size: int, /) -> Words:
     """Return the images of `positions` under the permutation of range(size) that `key` selects."""
+
+def finish_linear(
+    products: Words, bias: Words | None, bias_shift: int, shift: int, has_relu: bool, /
+) -> NDArray[np.bool] | None:
+    """In place, add `bias << bias_shift` to each row, apply a ReLU, then `round_shift`.
+
+    With `has_relu`, return which elements were positive before the ReLU.
+    """
+
+def zero_inactive(values: Words, is_active: NDArray[np.bool], /) -> None:
+    """Multiply `values` by `is_active` in place."""
+
+def scale_rows(a: Words, factors: Words, shift: int, /) -> Words:
+    """Return `round_shift` of each row times its factor."""
+
+def update_weights(
+    state: Floats,
+    gradient_sum: Words | Floats,
+    coefficients: tuple[float, float, float, float],
+    rates: tuple[float, float, float, float],
+    flush_threshold: float,
+    next_state: Floats,
+    weights: Words | None,
+    weight_scale: float,
+    /,
+) -> float:
+    """Apply the rule of nn/optimizers/rule.py. `next_state` is `state` or does not overlap it.
+
+    `coefficients` are the value of one unit of `gradient_sum`, `gradient_decay`, `momentum` and
+    `square_momentum`; `rates` are the `StepRates`. Magnitudes below `flush_threshold` become 0.
+    Returns the largest magnitude of `next_state[0] * weight_scale`, or NaN. If it is below 2**51,
+    `weights` holds those values rounded as by `encode_scaled`.
+    """
+
+def sum_limb_products(a: Words, shift: int, limb_bits: int, limb_count: int, /) -> Words:
+    """Return the sums of `GradientClipper.sum_squares`, one per power of the limbs' base."""
+
+def evaluate_polynomial(coefficients: ArrayLike, x: ArrayLike, /) -> Floats:
+    """Apply Horner's rule, rounding each product and sum. The constant term comes first."""
+
+def compute_checksums(
+    records: NDArray[np.int32], factors: Words, first_index: int, /
+) -> NDArray[np.int32]:
+    """Return (row @ factors) >> 32 for each row, with its 1-based index as its last element."""
+
+def read_records(
+    records: NDArray[np.int32], factors: Words, indexes: Words, numeric_count: int, /
+) -> tuple[Words, Words, Floats] | None:
+    """Return these rows' features, categories and labels, or None if a checksum differs."""

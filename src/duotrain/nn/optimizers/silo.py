@@ -4,11 +4,10 @@ import numpy as np
 
 from duotrain.config.job import Job
 from duotrain.nn.optimizers.gradient import get_clip_factor_bits
-from duotrain.nn.optimizers.rule import StepRates, UpdateRule
+from duotrain.nn.optimizers.rule import UpdateRule
+from duotrain.nn.silo_limits import SAFE_WEIGHT_MAGNITUDE, WEIGHT_FRACTION_BITS
+from duotrain.ring.silo_kernels import update_weights
 from duotrain.ring.types import Floats, Words
-
-BLOCK_SIZE = 65_536
-"""Bounds the scratch memory. Smaller blocks are slower."""
 
 FLUSH_INTERVAL = 64
 FLUSH_THRESHOLD = 1e-100
@@ -35,41 +34,25 @@ class SiloOptimizer:
         gradient_sum: Words | Floats,
         step: int,
         clip_factor: Words | None = None,
-    ) -> None:
-        """Apply a 1-based step in place."""
-        rates, unit = self._rule.compute_rates(step), self._gradient_unit
+        next_state: Floats | None = None,
+        weights: Words | None = None,
+    ) -> bool:
+        """Apply a 1-based step in place, or write its result to `next_state`.
+
+        Returns True if `weights` now holds the result of `SiloModel.encode_weights`. That needs
+        weights too small to fail its checks; after False, call it.
+        """
+        rule, unit = self._rule, self._gradient_unit
         if clip_factor is not None:
             unit *= int(clip_factor[0]) / 2**self._factor_bits
-        scratch = np.empty((2, min(BLOCK_SIZE, gradient_sum.size)))
-        for start in range(0, gradient_sum.size, BLOCK_SIZE):
-            block = state[:, start : start + BLOCK_SIZE]
-            gradient, term = scratch[:, : block.shape[1]]
-            gradient[:] = gradient_sum[start : start + BLOCK_SIZE]
-            gradient *= unit
-            self._update_block(block, gradient, term, rates)
-            if step % FLUSH_INTERVAL == 0:
-                block[np.abs(block) < FLUSH_THRESHOLD] = 0
-
-    def _update_block(
-        self, block: Floats, gradient: Floats, term: Floats, rates: StepRates
-    ) -> None:
-        rule, weights, velocity = self._rule, block[0], gradient
-        if rule.gradient_decay:
-            gradient += np.multiply(weights, rule.gradient_decay, out=term)
-        if self.slot_count > 1:
-            velocity = block[1]
-            velocity *= rule.momentum
-            velocity += gradient
-        change = np.multiply(velocity, rates.velocity_rate, out=term)
-        if rates.gradient_rate:
-            change += gradient * rates.gradient_rate
-        if rule.is_adaptive:
-            squares = block[2]
-            squares *= rule.square_momentum
-            squares += np.square(gradient, out=gradient)
-            divisor = np.sqrt(squares, out=gradient)
-            divisor += rates.epsilon
-            change /= divisor
-        if rates.weight_rate:
-            weights *= 1 - rates.weight_rate
-        weights -= change
+        largest_weight = update_weights(
+            state,
+            gradient_sum,
+            (unit, rule.gradient_decay, rule.momentum, rule.square_momentum),
+            rule.compute_rates(step),
+            0.0 if step % FLUSH_INTERVAL else FLUSH_THRESHOLD,
+            state if next_state is None else next_state,
+            weights,
+            2.0**WEIGHT_FRACTION_BITS,
+        )
+        return weights is not None and largest_weight <= SAFE_WEIGHT_MAGNITUDE

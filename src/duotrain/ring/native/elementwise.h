@@ -4,10 +4,13 @@
 
 typedef unsigned __int128 DoubleWord;
 
+INLINE word round_word(word value, int shift) {
+    return (int64_t)(value + ((word)1 << (shift - 1))) >> shift;
+}
+
 KERNEL void round_shift(const word *input, ptrdiff_t count, int shift, word *restrict output) {
-    word half = (word)1 << (shift - 1);
     for (ptrdiff_t index = 0; index < count; index++)
-        output[index] = (int64_t)(input[index] + half) >> shift;
+        output[index] = round_word(input[index], shift);
 }
 
 KERNEL void select_share(const word *opened, const word *bit_share, const word *public_value,

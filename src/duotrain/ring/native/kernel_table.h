@@ -21,6 +21,9 @@
 #include "keyed.h"
 #include "matmul.h"
 #include "narrowing.h"
+#include "silo_layers.h"
+#include "silo_optimizer.h"
+#include "silo_records.h"
 
 const KernelTable TABLE = {
     .name = TABLE_NAME,
@@ -37,4 +40,12 @@ const KernelTable TABLE = {
     .hash_words = hash_words,
     .draw_row_uniforms = draw_row_uniforms,
     .permute_indexes = permute_indexes,
+    .silo.finish_linear = finish_linear,
+    .silo.zero_inactive = zero_inactive,
+    .silo.scale_rows = scale_rows,
+    .silo.update_weights = update_weights,
+    .silo.sum_limb_products = sum_limb_products,
+    .silo.evaluate_polynomial = evaluate_polynomial,
+    .silo.write_checksums = write_checksums,
+    .silo.read_records = read_records,
 };

@@ -18,6 +18,8 @@ typedef struct {
     ptrdiff_t row_count, column_count, row_stride, column_stride;
 } Matrix;
 
+#include "silo_kernels.h"
+
 /* The kernels compiled for one instruction set. Pointer arguments are C-contiguous arrays. */
 typedef struct {
     const char *name;
@@ -41,6 +43,7 @@ typedef struct {
     /* Returns false if a position is outside range(size). */
     bool (*permute_indexes)(word key, const word *positions, ptrdiff_t count, word size,
                             word *output);
+    SiloKernels silo;
 } KernelTable;
 
 extern const KernelTable portable_kernels;

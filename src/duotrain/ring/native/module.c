@@ -2,6 +2,7 @@
  * ../_native.pyi documents the functions.
  */
 #include "bindings.h"
+#include "silo_bindings.h"
 
 static const KernelTable *supported_tables[3];
 static int supported_count;
@@ -282,5 +283,7 @@ static struct PyModuleDef module_definition = {
 PyMODINIT_FUNC PyInit__native(void) {
     import_array();
     detect_instruction_sets();
-    return PyModule_Create(&module_definition);
+    PyObject *module = PyModule_Create(&module_definition);
+    if (module && PyModule_AddFunctions(module, silo_methods) < 0) Py_CLEAR(module);
+    return module;
 }

@@ -8,7 +8,7 @@ typedef word Vector __attribute__((vector_size(8 * LANE_COUNT), aligned(8), may_
 typedef double FloatVector __attribute__((vector_size(8 * LANE_COUNT), aligned(8), may_alias));
 typedef int64_t SignedVector __attribute__((vector_size(8 * LANE_COUNT), aligned(8), may_alias));
 
-/* Returns left * right + sum. It is fused on some instruction sets only, so it is for exact results.
+/* Returns left * right + sum. Only some instruction sets fuse it, so it is for exact results.
  * The compiler fuses nothing else: see -ffp-contract in setup.py. */
 INLINE FloatVector multiply_add(double left, FloatVector right, FloatVector sum) {
 #if LANE_COUNT == 8
