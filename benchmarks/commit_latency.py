@@ -43,8 +43,8 @@ async def run_benchmark(
     row_counts = [4096 // silo_count] * silo_count
     for step in range(1, step_count + 1):
         attempt, digests = os.urandom(16), {}
-        for name, payload in payloads.items():
-            payload += 1
+        for name, first_payload in payloads.items():
+            payload = first_payload + step
             with measure_phase(f"stage {name}"):
                 digests[name], _ = await asyncio.gather(*(x.stage(payload) for x in pair.ledgers))
         seed_hashes = [compute_seed_hash(key, attempt) for key in STORAGE_KEYS]
