@@ -35,6 +35,9 @@ The target was 0.3 CPU-seconds per schedule. It is 0.43 to 0.45 on a machine wit
 3%. A schedule therefore has 4 to 7 steps and 1 to 16 faults, where the old one had 30 faults.
 Adam, clipping and three workers are drawn less often than the cheap options.
 
+At adde4bf, seeds 0 to 9,999 passed in 217 s on 20 processes. In 20 of them, the operator had to serve a
+late spare replica.
+
 ## Bugs that it found
 
 | Bug | Frequency | Fix |
