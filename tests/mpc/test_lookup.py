@@ -100,7 +100,7 @@ def test_branches_share_their_rounds(sharing):
     actual = run_on_shares(program, values, traffic=together, **sharing)
     np.testing.assert_array_equal(actual, run_immediately(program(PlainEngine(), values)))
     run_on_shares(run_long_branch, values, traffic=alone, **sharing)
-    assert together.round_count == alone.round_count == 5 + 2
+    assert together.round_count == alone.round_count == 4 + 2
 
 
 def test_cancellation_closes_every_branch():

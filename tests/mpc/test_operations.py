@@ -8,7 +8,7 @@ from hypothesis.extra.numpy import arrays
 
 from duotrain.mpc.plain import PlainEngine, run_immediately
 from duotrain.ring.prg import Stream
-from mpc_harness import ExtremeStream, run_on_shares
+from mpc_harness import ExtremeStream, Traffic, run_on_shares
 
 sharings = st.fixed_dictionaries(
     {
@@ -58,6 +58,70 @@ def test_select(data, row_count, width, sharing):
         return await engine.select((await engine.is_positive(condition, 63)).T, value.T)
 
     check_program(program, [draw_words(data, (row_count, width)) for _ in range(2)], sharing)
+
+
+@pytest.mark.parametrize(
+    ("shift", "bit_count"),
+    [(1, 1), (1, 62), (3, 2), (15, 19), (16, 19), (16, 28), (20, 43), (61, 1)],
+)
+@given(st.data(), sharings)
+def test_truncation_with_sign(shift, bit_count, data, sharing):
+    async def program(engine, value):
+        rounded, bits = await engine.truncate_with_sign(value, shift, bit_count)
+        selected = await engine.select(bits, rounded)
+        return engine.concatenate([rounded, bits, selected, engine.multiply(rounded, rounded)])
+
+    half = 2 ** (shift - 1)
+    limit = min((2**bit_count - 1 << shift) + half - 1, 2**62 - 2**shift)
+    check_program(program, [draw_words(data, (3, 43), limit, (half, half - 1, half + 1))], sharing)
+
+
+@pytest.mark.parametrize("shift", [1, 2, 5, 15, 16, 17, 20, 37, 61])
+@given(st.data(), sharings)
+def test_truncation_of_a_selection(shift, data, sharing):
+    async def program(engine, condition, value):
+        bits = await engine.is_positive(condition, 2)
+        return await engine.truncate_selected(bits.T, value.T, shift)
+
+    half = 2 ** (shift - 1)
+    values = draw_words(data, (3, 43), 2**62 - 2**shift, (half, half - 1, half + 1))
+    check_program(program, [draw_words(data, (3, 43), 3), values], sharing)
+
+
+@pytest.mark.parametrize("shift", range(1, 62))
+def test_truncations_of_a_product_at_every_shift(shift):
+    async def program(engine, value):
+        masked = await engine.mask(value)
+        product = engine.multiply(masked[0], masked[1])
+        rounded, bits = await engine.truncate_with_sign(product, shift, 63 - shift)
+        others = await engine.gather(
+            engine.truncate(product, shift),
+            engine.truncate_selected(bits, -product, shift),
+            engine.is_positive(product, 61),
+        )
+        return engine.concatenate([rounded, bits, *others])
+
+    generator = np.random.default_rng(shift)
+    values = generator.integers(-(2**30), 2**30, (2, 700)) >> generator.integers(0, 31, 700)
+    check_program(program, [values], {"seed": shift, "primary_index": shift % 2})
+
+
+@pytest.mark.parametrize(
+    ("operation", "expected_round_count"),
+    [
+        (lambda engine, bits, x: engine.truncate(x, 16), 3),
+        (lambda engine, bits, x: engine.truncate_selected(bits, x, 16), 3),
+        (lambda engine, bits, x: engine.is_positive(x, 36), 4),
+        (lambda engine, bits, x: engine.truncate_with_sign(x, 16, 28), 4),
+    ],
+)
+def test_round_counts(operation, expected_round_count):
+    async def program(engine, value):
+        await operation(engine, await engine.is_positive(value, 1), value)
+
+    traffic = Traffic()
+    run_on_shares(program, np.zeros(3, np.int64), traffic=traffic)
+    assert traffic.round_count == 2 + expected_round_count
 
 
 @given(st.data(), sizes, sizes, sizes, sharings)

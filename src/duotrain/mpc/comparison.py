@@ -1,24 +1,25 @@
-"""XOR shares of [public < mask] on the low bits, where only the dealer knows mask.
+"""XOR shares of one bit of public - mask, where only the dealer knows mask.
+
+That bit is the XOR of both operands' bits and of the borrow, [public < mask] on the lower bits. The
+servers' shares lack the mask's bit, which the dealer adds to the mask under which they open it.
 
 Everything here works on bit planes: one word holds one bit of 64 elements. A product of bits
 `public_i XOR mask_i` is linear in the products of subsets of the `mask_i`, which the dealer shares.
-So blocks of `LEAF_BITS` bits compare without communication, and each level of the tree above them
-merges up to `MAX_ARITY` blocks in one round. See journal/comparison.md for the alternatives.
+So a leaf of a few bits compares without communication, and each level of the tree above the leaves
+merges groups of nodes in one round. Each dealer function precedes its twin for the servers.
 """
 
-import functools
-import itertools
-from typing import NamedTuple, Protocol
+from collections.abc import Coroutine, Sequence
+from typing import Any, Protocol
 
 import numpy as np
-from numpy.typing import NDArray
 
+from duotrain.mpc.comparison_tree import Level, Tree, plan_tree
 from duotrain.mpc.engine import Shape
-from duotrain.ring.kernels import to_bit_planes
+from duotrain.ring import kernels
 from duotrain.ring.types import Words
 
-LEAF_BITS = 3
-MAX_ARITY = 4
+PendingPlane = Coroutine[Any, Any, Words]
 
 
 class BitDealer(Protocol):
@@ -33,82 +34,95 @@ class BitServer(Protocol):
     async def open_bits(self, shares: Words) -> tuple[Words, Words]: ...
 
 
-class Product(NamedTuple):
-    """An AND of opened wires, and the table row of each subset of them in binary order."""
-
-    wires: tuple[int, ...]
-    table_rows: NDArray[np.intp]
-
-
-class Level(NamedTuple):
-    """One round of the tree: each of group_count groups merges arity nodes, lowest bits first.
-
-    The opened wires are `less` of all nodes but the highest, then `equal` from first_equal on.
-    The table holds the empty product, each wire's mask, then the dealt products, each of which is
-    the AND of two earlier rows.
-    """
-
-    group_count: int
-    arity: int
-    first_equal: int
-    wire_count: int
-    dealt_factors: tuple[tuple[int, int], ...]
-    less_products: tuple[Product, ...]
-    equal_product: Product | None
+async def deal_bit(dealer: BitDealer, mask: Words, bit_index: int) -> Words:
+    """Return the plane that the shares of `extract_bit` lack."""
+    tree = plan_tree(bit_index)
+    planes = _deal_leaves(dealer, mask, bit_index, tree)
+    return await _deal_levels(dealer, tree.levels, planes[-1])
 
 
-def _create_level(group_count: int, arity: int) -> Level:
-    first_equal = int(group_count == 1)  # The root has no `equal` output.
-    wire_count = 2 * arity - 1 - first_equal
-    equal_wires = {node: arity - 1 + node - first_equal for node in range(first_equal, arity)}
-    rows = {wires: row for row, wires in enumerate([(), *((w,) for w in range(wire_count))])}
-    dealt_factors: list[tuple[int, int]] = []
-
-    def add_product(wires: tuple[int, ...]) -> Product:
-        subsets: list[tuple[int, ...]] = [()]
-        for wire in wires:
-            subsets += [(*subset, wire) for subset in subsets]
-        for subset in subsets:
-            if subset not in rows:
-                dealt_factors.append((rows[subset[:-1]], rows[subset[-1:]]))
-                rows[subset] = len(rows)
-        return Product(wires, np.array([rows[subset] for subset in subsets]))
-
-    less_products = tuple(
-        add_product((node, *(equal_wires[higher] for higher in range(node + 1, arity))))
-        for node in range(arity - 1)
-    )
-    equal_product = None if first_equal else add_product(tuple(equal_wires.values()))
-    return Level(
-        group_count,
-        arity,
-        first_equal,
-        wire_count,
-        tuple(dealt_factors),
-        less_products,
-        equal_product,
-    )
+async def extract_bit(server: BitServer, public: Words, bit_index: int) -> Words:
+    tree = plan_tree(bit_index)
+    planes, nodes = await _evaluate_leaves(server, public, bit_index, tree)
+    return _add_public(server, await _merge_levels(server, tree.levels, nodes), planes[-1])
 
 
-@functools.cache
-def plan_levels(bit_count: int) -> tuple[Level, ...]:
-    """Use the fewest levels. A wide group is costly, so the widest are nearest to the root."""
-    node_count = -(-bit_count // LEAF_BITS)
-    depth = next(depth for depth in itertools.count() if MAX_ARITY**depth >= node_count)
-    levels = []
-    for remaining in range(depth, 0, -1):
-        arity = max(2, -(-node_count // MAX_ARITY ** (remaining - 1)))
-        node_count = -(-node_count // arity)
-        levels.append(_create_level(node_count, arity))
-    return tuple(levels)
+async def deal_two_bits(
+    dealer: BitDealer, mask: Words, low_index: int, high_index: int
+) -> tuple[Words, PendingPlane]:
+    tree = plan_tree(high_index, low_index)
+    planes = _deal_leaves(dealer, mask, high_index, tree)
+    low_plane = await _deal_levels(dealer, tree.levels[:-1], planes[low_index])
+    return low_plane, _deal_levels(dealer, tree.levels[-1:], planes[-1])
 
 
-def _group_planes(planes: Words, size: int, padding: int) -> Words:
-    """Return [index in group, group, word], with padding above the highest plane."""
-    missing = -len(planes) % size
-    if missing:
-        planes = np.concatenate([planes, np.full((missing, planes.shape[1]), padding, np.int64)])
-    return planes.reshape(len(planes) // size, size, planes.shape[1]).transpose(1, 0, 2)
+async def extract_two_bits(
+    server: BitServer, public: Words, low_index: int, high_index: int
+) -> tuple[Words, PendingPlane]:
+    """Like `extract_bit` twice, with one tree. The high bit takes one more round."""
+    tree = plan_tree(high_index, low_index)
+    planes, nodes = await _evaluate_leaves(server, public, high_index, tree)
+    nodes = await _merge_levels(server, tree.levels[:-1], nodes)
+
+    async def merge_root() -> Words:
+        return _add_public(server, await _merge_levels(server, tree.levels[-1:], nodes), planes[-1])
+
+    return _add_public(server, nodes, planes[low_index]), merge_root()
+
+
+async def deal_gated_bit(dealer: BitDealer, mask: Words, bit_index: int) -> Words:
+    tree = plan_tree(bit_index, has_gate=True)
+    plane = _deal_leaves(dealer, mask, bit_index, tree)[-1]
+    dealer.deal_bits(plane)
+    return await _deal_levels(dealer, tree.levels, np.zeros_like(plane))
+
+
+async def extract_gated_bit(server: BitServer, public: Words, bit_index: int, gate: Words) -> Words:
+    """Return the bit AND the XOR-shared plane gate, which is the `equal` of an extra top node."""
+    tree = plan_tree(bit_index, has_gate=True)
+    planes, nodes = await _evaluate_leaves(server, public, bit_index, tree)
+    operand_bits = _add_public(server, await server.take_bits((1, len(gate))), planes[-1])
+    nodes = await _merge_levels(server, tree.levels[:-1], nodes)
+    nodes[-2] ^= operand_bits
+    nodes = np.vstack([nodes, np.zeros_like(gate), gate])
+    plane: Words = (await _merge_levels(server, tree.levels[-1:], nodes))[0]
+    return plane
+
+
+def _deal_leaves(dealer: BitDealer, mask: Words, bit_index: int, tree: Tree) -> Words:
+    planes = kernels.to_bit_planes(mask, bit_index + 1)
+    dealer.deal_bits(kernels.compute_leaf_tables(tree.leaf_sizes, planes[:-1]))
+    return planes
+
+
+async def _evaluate_leaves(
+    server: BitServer, public: Words, bit_index: int, tree: Tree
+) -> tuple[Words, Words]:
+    """Return the planes of public up to bit_index, and the leaves' nodes."""
+    planes = kernels.to_bit_planes(public, bit_index + 1)
+    dealt = await server.take_bits((tree.leaf_dealt_count, planes.shape[1]))
+    return planes, kernels.evaluate_leaves(tree.leaf_sizes, planes[:-1], dealt, server.server_index)
+
+
+async def _deal_levels(dealer: BitDealer, levels: Sequence[Level], result: Words) -> Words:
+    for level in levels:
+        masks = await dealer.draw_bit_masks((len(level.opened_planes), len(result)))
+        dealer.deal_bits(kernels.compute_group_tables(level.group_sizes, masks))
+    return result
+
+
+async def _merge_levels(server: BitServer, levels: Sequence[Level], nodes: Words) -> Words:
+    for group_sizes, opened_planes, dealt_count in levels:
+        opened, masks = await server.open_bits(nodes.take(opened_planes, 0))
+        dealt = await server.take_bits((dealt_count, nodes.shape[1]))
+        nodes = kernels.merge_groups(group_sizes, nodes, opened, masks, dealt, server.server_index)
+    return nodes
+
+
+def _add_public(server: BitServer, shares: Words, public_plane: Words) -> Words:
+    """Return a share of the first plane of shares XOR public_plane."""
+    share: Words = shares[0] if server.server_index else shares[0] ^ public_plane
+    return share
 
 
 def _fold_table(table: Words, public: Words) -> Words:
@@ -143,46 +157,3 @@ def compare_leaves(table: Words, inverted_public: Words) -> tuple[Words, Words]:
         higher_equal, table = table[0], _fold_table(table, plane)
         less ^= plane & (higher_equal ^ table[0])
     return less, table[0]
-
-
-async def deal_comparison(dealer: BitDealer, mask: Words, bit_count: int) -> None:
-    mask_bits = _group_planes(to_bit_planes(mask, bit_count), LEAF_BITS, 0)
-    deal_leaves(dealer, mask_bits)
-    for level in plan_levels(bit_count):
-        shape = (level.group_count, mask_bits.shape[2])
-        first_dealt = 1 + level.wire_count
-        table = np.empty((first_dealt + len(level.dealt_factors), *shape), np.int64)
-        table[1:first_dealt] = await dealer.draw_bit_masks((level.wire_count, *shape))
-        for row, (left, right) in enumerate(level.dealt_factors, first_dealt):
-            np.bitwise_and(table[left], table[right], out=table[row])
-        dealer.deal_bits(table[first_dealt:])
-
-
-async def evaluate_comparison(server: BitServer, public: Words, bit_count: int) -> Words:
-    """Return this server's XOR share of the result, as one bit plane."""
-    one = -1 if server.server_index == 0 else 0
-    inverted = ~_group_planes(to_bit_planes(public, bit_count), LEAF_BITS, 0)
-    less, equal = compare_leaves(await take_leaves(server, inverted.shape), inverted)
-    for level in plan_levels(bit_count):
-        less, equal = _group_planes(less, level.arity, 0), _group_planes(equal, level.arity, one)
-        shape = less.shape[1:]
-        opened, masks = await server.open_bits(
-            np.concatenate([less[:-1], equal[level.first_equal :]])
-        )
-        dealt = await server.take_bits((len(level.dealt_factors), *shape))
-        table = np.concatenate([np.full((1, *shape), one, np.int64), masks, dealt])
-        less = less[-1]
-        for product in level.less_products:
-            less = less ^ _evaluate_product(product, table, opened)
-        if level.equal_product is not None:
-            equal = _evaluate_product(level.equal_product, table, opened)
-    result: Words = less[0]
-    return result
-
-
-def _evaluate_product(product: Product, table: Words, opened: Words) -> Words:
-    table = table[product.table_rows]
-    for wire in reversed(product.wires):
-        table = _fold_table(table, opened[wire])
-    share: Words = table[0]
-    return share

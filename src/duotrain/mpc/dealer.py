@@ -15,20 +15,26 @@ from typing import Any
 
 import numpy as np
 
-from duotrain.mpc.comparison import deal_comparison
+from duotrain.mpc.comparison import deal_bit, deal_gated_bit, deal_two_bits
 from duotrain.mpc.engine import Branch, MantissaTable, Shape
 from duotrain.mpc.gates import DealerGates
-from duotrain.mpc.lazy_array import LazyArray, Part, evaluate_part, remove_axis
+from duotrain.mpc.lazy_array import LazyArray, Part, broadcast_shapes, evaluate_part, remove_axis
 from duotrain.mpc.lockstep import Lockstep
 from duotrain.mpc.lookup import look_up_on_shares
 from duotrain.mpc.plain import sum_products
-from duotrain.mpc.tensors import Bits, DealerMasked, Owned, Secret, Shared, concatenate_secrets
+from duotrain.mpc.tensors import (
+    Bits,
+    DealerMasked,
+    Owned,
+    Secret,
+    Shared,
+    concatenate_secrets,
+    require_bits,
+)
 from duotrain.ring import kernels
 from duotrain.ring.prg import Stream
 from duotrain.ring.types import Words
 from duotrain.ring.wire import FULL_RING, Ring
-
-_NO_WORDS = np.empty(0, np.int64)
 
 
 class DealerEngine:
@@ -43,7 +49,7 @@ class DealerEngine:
         self._lockstep = Lockstep(_skip_exchange)
         self._independent_material: list[Words] = []
         self._inputs: list[Sequence[Words]] = []
-        self._pending_phases: list[list[tuple[Part, Words]]] = []
+        self._pending_phases: list[list[tuple[Part, Words, Ring]]] = []
         self._pending_outputs: list[tuple[Shared, Words]] = []
 
     def take_independent_material(self) -> list[Words]:
@@ -54,8 +60,8 @@ class DealerEngine:
         """Bind the owner's next inputs and return that phase's material. Each pad is used once."""
         self._inputs.append(inputs)
         return [
-            self._ring.pack(np.subtract(evaluate_part(value), pad, out=pad))
-            for value, pad in self._pending_phases.pop(0)
+            ring.pack(np.subtract(evaluate_part(value), pad, out=pad))
+            for value, pad, ring in self._pending_phases.pop(0)
         ]
 
     def take_output_decoder(self) -> Callable[[Words], Words]:
@@ -94,14 +100,15 @@ class DealerEngine:
     async def extend(self, value: Secret, bit_count: int) -> Secret:
         self._require_full_ring()
         await self.absorb_offset(value)
-        (sign_mask,) = await self._draw_opening_masks(1, value.shape)
-        return self._deal_sign_mask(sign_mask, 64 - bit_count)
+        plane = await self.draw_bit_masks((-(-math.prod(value.shape) // 64),))
+        self._deal_plane(plane, value.shape, Ring(64 - bit_count + 1))
+        return Shared(LazyArray.from_zeros(value.shape))
 
     def matmul(self, left: Secret, right: Secret) -> Secret:
         return _compute_offset(kernels.matmul, (left.shape[0], right.shape[1]), left, right)
 
     def multiply(self, left: Secret, right: Secret) -> Secret:
-        shape = np.broadcast_shapes(left.shape, right.shape)
+        shape = broadcast_shapes(left.shape, right.shape)
         return _compute_offset(operator.mul, shape, left, right)
 
     def sum_squares(self, value: Secret, axis: int) -> Secret:
@@ -111,24 +118,39 @@ class DealerEngine:
     async def truncate(self, value: Secret, shift: int) -> Secret:
         self._require_full_ring()
         mask = evaluate_part((await self._mask(value)).part)
-        await deal_comparison(self, mask, shift)
-        carry_mask, sign_mask = await self._draw_opening_masks(2, value.shape)
-        self._deal_words(carry_mask ^ ((mask >> shift) & 1))
-        return self._deal_sign_mask(sign_mask, shift)
+        return await self._deal_rounding(value.shape, shift, await deal_bit(self, mask, shift))
 
     async def is_positive(self, value: Secret, bit_count: int) -> Secret:
-        mask = evaluate_part((await self._mask(value)).part)
-        await deal_comparison(self, mask, bit_count)
-        (bit_mask,) = await self._draw_opening_masks(1, value.shape)
-        bit_mask ^= (mask >> bit_count) & 1
-        self._deal_words(bit_mask)
-        return Bits(LazyArray.from_zeros(value.shape), bit_mask)
+        mask = evaluate_part((await self._mask(value, Ring(bit_count + 1))).part)
+        return await self._deal_conversion(await deal_bit(self, mask, bit_count), value.shape)
 
     async def select(self, bits: Secret, value: Secret) -> Secret:
-        if not isinstance(bits, Bits):
-            raise TypeError(f"select needs the result of is_positive, not {bits!r}")
-        self._deal_words(bits.xor_term * evaluate_part((await self._mask(value)).part))
+        bit_mask = require_bits(bits).xor_term
+        self._deal_words(bit_mask * evaluate_part((await self._mask(value)).part))
         return Shared(LazyArray.from_zeros(value.shape))
+
+    async def truncate_with_sign(
+        self, value: Secret, shift: int, bit_count: int
+    ) -> tuple[Secret, Secret]:
+        self._require_full_ring()
+        mask = evaluate_part((await self._mask(value.to_shared())).part)
+        low_plane, sign_plane = await deal_two_bits(self, mask, shift, shift + bit_count)
+
+        async def mask_rounded() -> Secret:
+            return await self._mask(await self._deal_rounding(value.shape, shift, low_plane))
+
+        async def convert_sign() -> Secret:
+            return await self._deal_conversion(await sign_plane, value.shape)
+
+        rounded, bits = await self.gather(mask_rounded(), convert_sign())
+        return rounded, bits
+
+    async def truncate_selected(self, bits: Secret, value: Secret, shift: int) -> Secret:
+        self._require_full_ring()
+        masked = await self._mask(value)
+        await self.select(bits, masked)
+        plane = await deal_gated_bit(self, evaluate_part(masked.part), shift)
+        return await self._deal_rounding(value.shape, shift, plane)
 
     async def look_up(
         self, views: Secret, exponent_table: Words, mantissa_tables: Sequence[MantissaTable]
@@ -144,12 +166,7 @@ class DealerEngine:
         return await self._lockstep.gather(branches)
 
     async def absorb_offset(self, value: Secret) -> Secret:
-        shared = value.to_shared()
-        if shared.has_offset:
-            if self._pending_phases:
-                self._deal_later(shared.part)
-            else:
-                self._deal_words(evaluate_part(shared.part))
+        self._deal_offset(value, self._ring)
         return Shared(LazyArray.from_zeros(value.shape))
 
     async def receive_inputs(self, *shapes: Shape) -> list[Secret]:
@@ -158,7 +175,7 @@ class DealerEngine:
 
         def receive_input(index: int, shape: Shape) -> Owned:
             value = LazyArray(shape, lambda: inputs[phase_index][index].reshape(shape))
-            self._deal_later(value)
+            self._deal_later(value, self._ring)
             return Owned(value)
 
         return [receive_input(index, shape) for index, shape in enumerate(shapes)]
@@ -166,28 +183,43 @@ class DealerEngine:
     async def reveal(self, value: Secret) -> None:
         self._pending_outputs.append((value.to_shared(), self._pads.draw_words(value.shape)))
 
-    async def _mask(self, value: Secret) -> DealerMasked:
+    async def _mask(self, value: Secret, ring: Ring | None = None) -> DealerMasked:
         if isinstance(value, DealerMasked):
             return value
-        await self.absorb_offset(value)
+        self._deal_offset(value, ring or self._ring)
         first, second = await self._draw_round(value.shape)
         return DealerMasked(LazyArray.from_words(np.add(first, second, out=first)))
 
     async def _draw_round(self, shape: Shape) -> list[Words]:
         """Return each server's mask for one message, and stop where the servers exchange it."""
         masks = [stream.draw_words(shape) for stream in self._streams]
-        await self._lockstep.exchange(_NO_WORDS)
+        await self._lockstep.skip_exchange()
         return masks
 
-    async def _draw_opening_masks(self, plane_count: int, shape: Shape) -> list[Words]:
-        """Return the masks under which the servers open bit planes, as zeros and ones."""
-        count = math.prod(shape)
-        planes = await self.draw_bit_masks((plane_count, -(-count // 64)))
-        return [kernels.from_bit_plane(plane, count).reshape(shape) for plane in planes]
+    async def _deal_rounding(self, shape: Shape, shift: int, plane: Words) -> Shared:
+        """plane is what the servers' shares of the result's lowest bit lack."""
+        carry_mask, sign_mask = await self.draw_bit_masks((2, len(plane)))
+        self._deal_plane(carry_mask ^ plane, shape, self._ring)
+        self._deal_plane(sign_mask, shape, Ring(shift + 1))
+        return Shared(LazyArray.from_zeros(shape))
 
-    def _deal_sign_mask(self, sign_mask: Words, shift: int) -> Shared:
-        self._deal_words(sign_mask, Ring(shift + 1))
-        return Shared(LazyArray.from_zeros(sign_mask.shape))
+    async def _deal_conversion(self, plane: Words, shape: Shape) -> Bits:
+        """plane is what the servers' XOR shares of the bits lack."""
+        bit_mask = await self.draw_bit_masks(plane.shape) ^ plane
+        return Bits(LazyArray.from_zeros(shape), self._deal_plane(bit_mask, shape, self._ring))
+
+    def _deal_plane(self, plane: Words, shape: Shape, ring: Ring) -> Words:
+        """Deal and return the bits of plane as zeros and ones."""
+        bits = kernels.from_bit_plane(plane, math.prod(shape)).reshape(shape)
+        self._deal_words(bits, ring)
+        return bits
+
+    def _deal_offset(self, value: Secret, ring: Ring) -> None:
+        shared = value.to_shared()
+        if shared.has_offset and self._pending_phases:
+            self._deal_later(shared.part, ring)
+        elif shared.has_offset:
+            self._deal_words(evaluate_part(shared.part), ring)
 
     def _require_full_ring(self) -> None:
         if self._ring != FULL_RING:
@@ -198,8 +230,8 @@ class DealerEngine:
         np.subtract(value, pad, out=pad)
         self._independent_material.append((ring or self._ring).pack(pad))
 
-    def _deal_later(self, value: Part) -> None:
-        self._pending_phases[-1].append((value, self._pads.draw_words(value.shape)))
+    def _deal_later(self, value: Part, ring: Ring) -> None:
+        self._pending_phases[-1].append((value, self._pads.draw_words(value.shape), ring))
 
 
 async def _skip_exchange(words: Words) -> Words:

@@ -90,6 +90,15 @@ class Engine(Protocol[T]):
     async def select(self, bits: T, value: T) -> T:
         """Return bits * value, where bits is a result of `is_positive` with the same shape."""
 
+    async def truncate_with_sign(self, value: T, shift: int, bit_count: int) -> tuple[T, T]:
+        """Return `truncate`'s result, masked, and `is_positive` of it, in the rounds of the second.
+
+        shift + bit_count must be at most 63.
+        """
+
+    async def truncate_selected(self, bits: T, value: T, shift: int) -> T:
+        """Return `truncate` of the result of `select`, in the rounds of the first."""
+
     async def look_up(
         self, views: T, exponent_table: Words, mantissa_tables: Sequence[MantissaTable]
     ) -> list[T]:

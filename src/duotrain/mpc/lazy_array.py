@@ -4,12 +4,15 @@ The dealer runs a program before the step's inputs and weight masks exist, so th
 input-independent material early. Whatever depends on them is a `LazyArray`.
 """
 
+import functools
 from collections.abc import Callable
 
 import numpy as np
 
 from duotrain.mpc.engine import Shape
 from duotrain.ring.types import Words
+
+_CACHED_SHAPE_COUNT = 1024
 
 
 class LazyArray:
@@ -55,7 +58,20 @@ def apply_function(
 
 def apply_view(view: Callable[[Words], Words], part: Part) -> Part:
     """Apply an indexing, transposing or reshaping function."""
-    return apply_function(view, lambda: view(np.broadcast_to(np.int64(0), part.shape)).shape, part)
+    if isinstance(part, LazyArray):
+        return LazyArray(view(_create_placeholder(part.shape)).shape, lambda: view(part.evaluate()))
+    return view(part)
+
+
+@functools.lru_cache(_CACHED_SHAPE_COUNT)
+def _create_placeholder(shape: Shape) -> Words:
+    """Return a read-only array that takes no memory."""
+    return np.broadcast_to(np.int64(0), shape)
+
+
+@functools.lru_cache(_CACHED_SHAPE_COUNT)
+def broadcast_shapes(left: Shape, right: Shape) -> Shape:
+    return np.broadcast_shapes(left, right)
 
 
 def remove_axis(shape: Shape, axis: int) -> Shape:

@@ -34,7 +34,14 @@ class Lockstep:
 
     async def exchange(self, words: Words) -> Words:
         """Send words to the peer and return its words of the same round, in the same shape."""
-        return (await self._exchange_parts([words]))[0]
+        if self._depth:
+            return (await _Request([words]))[0]
+        return (await self._exchange(words)).reshape(words.shape)
+
+    async def skip_exchange(self) -> None:
+        """Let the other branches run, as `exchange` does, without a message."""
+        if self._depth:
+            await _Request([])
 
     async def wait_for(self, receive: Callable[[], Awaitable[Words]]) -> Words:
         """Await receive() without letting another branch run."""
@@ -67,6 +74,8 @@ class Lockstep:
         """Only the outermost call joins the parts, so nested branches cost no further copy."""
         if self._depth:
             return await _Request(parts)
+        if not parts:
+            return []
         reply = await self._exchange(np.concatenate(parts, axis=None) if parts[1:] else parts[0])
         stops = accumulate(part.size for part in parts)
         return [

@@ -65,6 +65,15 @@ class PlainEngine:
     async def select(self, bits: Words, value: Words) -> Words:
         return bits * value
 
+    async def truncate_with_sign(
+        self, value: Words, shift: int, bit_count: int
+    ) -> tuple[Words, Words]:
+        rounded = await self.truncate(value, shift)
+        return rounded, await self.is_positive(rounded, bit_count)
+
+    async def truncate_selected(self, bits: Words, value: Words, shift: int) -> Words:
+        return await self.truncate(await self.select(bits, value), shift)
+
     async def look_up(
         self, views: Words, exponent_table: Words, mantissa_tables: Sequence[MantissaTable]
     ) -> list[Words]:

@@ -12,10 +12,10 @@ from typing import Any, Protocol
 
 import numpy as np
 
-from duotrain.mpc.comparison import evaluate_comparison
+from duotrain.mpc.comparison import extract_bit, extract_gated_bit, extract_two_bits
 from duotrain.mpc.engine import Branch, MantissaTable, Shape
 from duotrain.mpc.gates import ServerGates
-from duotrain.mpc.lazy_array import evaluate_part, remove_axis
+from duotrain.mpc.lazy_array import broadcast_shapes, evaluate_part, remove_axis
 from duotrain.mpc.lockstep import Lockstep
 from duotrain.mpc.lookup import look_up_on_shares
 from duotrain.mpc.plain import sum_products
@@ -27,6 +27,7 @@ from duotrain.mpc.tensors import (
     Secret,
     Shared,
     concatenate_secrets,
+    require_bits,
 )
 from duotrain.ring import kernels
 from duotrain.ring.prg import Stream
@@ -98,15 +99,14 @@ class ServerEngine:
         share = evaluate_part((await self.absorb_offset(value)).part) << shift
         if self.server_index == 0:
             share += 2**62
-        result, sign = share >> shift, share >> 63
-        planes, _ = await self.open_bits(kernels.to_bit_planes(sign, 1))
-        return await self._undo_wrap(result, sign, planes[0], shift)
+        plane, _ = await self.open_bits(kernels.get_bit_plane(share, 63))
+        return Shared(await self._shift_share(share, shift, plane))
 
     def matmul(self, left: Secret, right: Secret) -> Secret:
         return _compute_product(kernels.matmul, (left.shape[0], right.shape[1]), left, right)
 
     def multiply(self, left: Secret, right: Secret) -> Secret:
-        shape = np.broadcast_shapes(left.shape, right.shape)
+        shape = broadcast_shapes(left.shape, right.shape)
         return _compute_product(operator.mul, shape, left, right)
 
     def sum_squares(self, value: Secret, axis: int) -> Secret:
@@ -114,43 +114,51 @@ class ServerEngine:
         return _compute_product(lambda a, b: sum_products(a, b, axis), shape, value, value)
 
     async def truncate(self, value: Secret, shift: int) -> Secret:
-        # Each server shifts its own share. The sum lacks the carry out of the shares' low bits,
-        # which is the XOR of bit `shift` of both shares and of the value. Adding 2**62 makes the
-        # value a 63-bit unsigned number, so the sum of the signed shares wrapped exactly if both
-        # are negative, and for bits, a AND b = (a + b - (a XOR b)) / 2.
-        bias = 2**62 + 2 ** (shift - 1)
-        share = evaluate_part((await self.absorb_offset(value)).part)
-        if isinstance(value, Masked):
-            public = value.public + bias
-        else:
-            public, _ = await self._open_words(share, Ring(shift + 1))
-            public += bias
-        if self.server_index == 0:
-            share = share + bias
-        result, sign = share >> shift, share >> 63
-        planes = np.concatenate([kernels.to_bit_planes(words, 1) for words in (result, sign)])
-        planes[0] ^= await evaluate_comparison(self, public, shift)
-        planes, _ = await self.open_bits(planes)
-        carry_mask = await self._take_words(value.shape, 0)
-        result += self._convert_bits(planes[0], carry_mask, (public >> shift) & 1)[0]
-        return await self._undo_wrap(result, sign, planes[1], shift)
+        shared = await self.absorb_offset(value)
+        public = await self._open_low_bits(
+            value if isinstance(value, Masked) else shared, shift + 1
+        )
+        plane = await extract_bit(self, public + 2 ** (shift - 1), shift)
+        return await self._round_share(shared, shift, plane)
 
     async def is_positive(self, value: Secret, bit_count: int) -> Secret:
         # value > 0 exactly if bit `bit_count` of value + 2**bit_count - 1 is set.
-        public = (await self._mask(value)).public + (2**bit_count - 1)
-        plane, _ = await self.open_bits(await evaluate_comparison(self, public, bit_count))
-        bit_mask = await self._take_words(value.shape, 0)
-        return Bits(*self._convert_bits(plane, bit_mask, (public >> bit_count) & 1))
+        public = await self._open_low_bits(value, bit_count + 1) + (2**bit_count - 1)
+        return await self._convert_plane(await extract_bit(self, public, bit_count), value.shape)
 
     async def select(self, bits: Secret, value: Secret) -> Secret:
-        if not isinstance(bits, Bits):
-            raise TypeError(f"select needs the result of is_positive, not {bits!r}")
+        opened = require_bits(bits).xor_term
         masked = await self._mask(value)
         product = await self._take_words(value.shape, 0)
         bit_share = evaluate_part(bits.part)
-        return Shared(
-            kernels.select_share(bits.xor_term, bit_share, masked.public, masked.part, product)
-        )
+        return Shared(kernels.select_share(opened, bit_share, masked.public, masked.part, product))
+
+    async def truncate_with_sign(
+        self, value: Secret, shift: int, bit_count: int
+    ) -> tuple[Secret, Secret]:
+        # The constant of `is_positive` is odd, so it only inverts the rounded value's lowest bit.
+        shared = await self.absorb_offset(value)
+        constant = 2 ** (shift - 1) + ((2**bit_count - 1) << shift)
+        public = await self._open_low_bits(shared, shift + bit_count + 1) + constant
+        low_plane, sign_plane = await extract_two_bits(self, public, shift, shift + bit_count)
+
+        async def mask_rounded() -> Secret:
+            plane = low_plane if self.server_index else ~low_plane
+            return await self._mask(await self._round_share(shared, shift, plane))
+
+        async def convert_sign() -> Secret:
+            return await self._convert_plane(await sign_plane, value.shape)
+
+        rounded, bits = await self.gather(mask_rounded(), convert_sign())
+        return rounded, bits
+
+    async def truncate_selected(self, bits: Secret, value: Secret, shift: int) -> Secret:
+        # The lowest bits of additive shares are XOR shares.
+        masked = await self._mask(value)
+        selected = await self.select(bits, masked)
+        gate = kernels.get_bit_plane(evaluate_part(bits.part), 0)
+        plane = await extract_gated_bit(self, masked.public + 2 ** (shift - 1), shift, gate)
+        return await self._round_share(selected, shift, plane)
 
     async def look_up(
         self, views: Secret, exponent_table: Words, mantissa_tables: Sequence[MantissaTable]
@@ -164,12 +172,7 @@ class ServerEngine:
         return await self._lockstep.gather(branches)
 
     async def absorb_offset(self, value: Secret) -> Secret:
-        shared = value.to_shared()
-        if not shared.has_offset:
-            return shared
-        share = await self._take_words(value.shape, self._phase)
-        share += evaluate_part(shared.part)
-        return Shared(share)
+        return await self._absorb_offset(value, self._ring)
 
     async def receive_inputs(self, *shapes: Shape) -> list[Secret]:
         self._phase += 1
@@ -188,14 +191,47 @@ class ServerEngine:
             pad = self._stream.draw_words(value.shape)
             self._link.send_to_peer(self._ring.pack(np.subtract(share, pad, out=pad)))
 
-    async def _undo_wrap(self, result: Words, sign: Words, plane: Words, shift: int) -> Shared:
-        """Remove a wrap and the bias from shifted shares. plane is their signs' XOR, opened."""
-        sign_mask = await self._take_words(result.shape, 0, Ring(shift + 1))
-        sign += self._convert_bits(plane, sign_mask, 0)[0]
-        result -= np.left_shift(sign, 63 - shift, out=sign)
+    async def _absorb_offset(self, value: Secret, ring: Ring) -> Shared:
+        shared = value.to_shared()
+        if not shared.has_offset:
+            return shared
+        share = await self._take_words(value.shape, self._phase, ring)
+        share += evaluate_part(shared.part)
+        return Shared(share)
+
+    async def _open_low_bits(self, value: Secret, bit_count: int) -> Words:
+        """Return value plus a mask that the dealer knows, modulo 2**bit_count."""
+        if isinstance(value, Masked):
+            return value.public
+        ring = Ring(bit_count)
+        share = evaluate_part((await self._absorb_offset(value, ring)).part)
+        return (await self._open_words(share, ring))[0]
+
+    async def _round_share(self, value: Secret, shift: int, plane: Words) -> Shared:
+        """Finish a truncation. plane is an XOR share of the lowest bit of its result."""
+        # Each server shifts its own share. The sum lacks the carry out of the shares' low bits,
+        # which is the XOR of bit `shift` of both shares and of the value. Adding 2**62 makes the
+        # value a 63-bit unsigned number.
+        share = evaluate_part(value.part)
         if self.server_index == 0:
-            result -= 2 ** (62 - shift)
+            share = share + (2**62 + 2 ** (shift - 1))
+        carries, signs = kernels.get_bit_plane(share, shift), kernels.get_bit_plane(share, 63)
+        planes, _ = await self.open_bits(np.array([carries ^ plane, signs]))
+        carry_mask = await self._take_words(value.shape, 0)
+        result = await self._shift_share(share, shift, planes[1])
+        result += kernels.convert_bits(planes[0], carry_mask, self.server_index)
         return Shared(result)
+
+    async def _shift_share(self, share: Words, shift: int, plane: Words) -> Words:
+        """Shift without the wrap and the bias. plane is the XOR of both shares' signs, opened."""
+        sign_mask = await self._take_words(share.shape, 0, Ring(shift + 1))
+        return kernels.shift_share(share, shift, plane, sign_mask, self.server_index)
+
+    async def _convert_plane(self, plane: Words, shape: Shape) -> Bits:
+        """Turn XOR shares into additive shares."""
+        opened, _ = await self.open_bits(plane)
+        share = kernels.convert_bits(opened, await self._take_words(shape, 0), self.server_index)
+        return Bits(share, kernels.from_bit_plane(opened, share.size).reshape(shape))
 
     async def _take_words(self, shape: Shape, phase: int, ring: Ring | None = None) -> Words:
         """Return this server's share of dealt ring elements."""
@@ -232,15 +268,6 @@ class ServerEngine:
             return value
         share = evaluate_part((await self.absorb_offset(value)).part)
         return Masked(*await self._open_words(share), self.server_index)
-
-    def _convert_bits(self, plane: Words, share: Words, flip: int | Words) -> tuple[Words, Words]:
-        """Turn a share of mask bits into one of mask XOR opened, where opened = plane XOR flip."""
-        opened = kernels.from_bit_plane(plane, share.size).reshape(share.shape)
-        opened ^= flip
-        share *= 1 - 2 * opened
-        if self.server_index == 0:
-            share += opened
-        return share, opened
 
 
 def _compute_product(

@@ -11,7 +11,14 @@ from typing import Any
 import numpy as np
 
 from duotrain.mpc.engine import Shape
-from duotrain.mpc.lazy_array import LazyArray, Part, apply_function, apply_view, remove_axis
+from duotrain.mpc.lazy_array import (
+    LazyArray,
+    Part,
+    apply_function,
+    apply_view,
+    broadcast_shapes,
+    remove_axis,
+)
 from duotrain.ring.types import Words
 
 View = Callable[[Words], Words]
@@ -66,7 +73,7 @@ class Secret(ABC):
         return self * -1
 
     def _broadcast(self, shape: Shape) -> Shape:
-        return np.broadcast_shapes(self.shape, shape)
+        return broadcast_shapes(self.shape, shape)
 
 
 class Shared(Secret):
@@ -175,6 +182,12 @@ class Bits(Shared):
 
     def apply_view(self, view: View) -> "Bits":
         return Bits(apply_view(view, self.part), view(self.xor_term))
+
+
+def require_bits(value: Secret) -> Bits:
+    if not isinstance(value, Bits):
+        raise TypeError(f"select needs the result of is_positive, not {value!r}")
+    return value
 
 
 def apply_linear(

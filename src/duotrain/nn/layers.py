@@ -130,6 +130,24 @@ class Rescale:
         return await drop_bits(tape.engine, gradient, self.backward_shift)
 
 
+@dataclass(frozen=True)
+class RescaledRelu:
+    """`Rescale(shift, shift)` and then `Relu(bit_count)`, in fewer rounds on shares."""
+
+    shift: int
+    bit_count: int
+
+    async def forward(self, tape: Tape[T], inputs: T) -> T:
+        inputs, is_positive = await tape.engine.truncate_with_sign(
+            inputs, self.shift, self.bit_count
+        )
+        tape.saved.append(is_positive)
+        return await tape.engine.select(is_positive, inputs)
+
+    async def backward(self, tape: Tape[T], gradient: T) -> T:
+        return await tape.engine.truncate_selected(tape.saved.pop(), gradient, self.shift)
+
+
 async def drop_bits(engine: Engine[T], value: T, shift: int) -> T:
     return await engine.truncate(value, shift) if shift else value
 

@@ -19,7 +19,7 @@ from typing import NamedTuple
 
 from duotrain.config.job import Job, LinearSpec, MseSpec
 from duotrain.errors import ConfigError
-from duotrain.nn.layers import Layer, Linear, Relu, Rescale, add_linear_parameters
+from duotrain.nn.layers import Layer, Linear, Relu, Rescale, RescaledRelu, add_linear_parameters
 from duotrain.nn.parameters import ParameterLayout
 
 WEIGHT_NORM_BITS = 20  # The weight limit, in integer units.
@@ -151,7 +151,11 @@ def _plan_forward(
     bounds = []
     for index, spec in enumerate(job.model.server):
         if not isinstance(spec, LinearSpec):
-            plan.layers.append(Relu(math.floor(element_bound).bit_length()))
+            relu = Relu(math.floor(element_bound).bit_length())
+            if plan.layers and isinstance(plan.layers[-1], Rescale):
+                plan.layers[-1] = RescaledRelu(weight_bits, relu.bit_count)
+            else:
+                plan.layers.append(relu)
             continue
         name = f"server.{index}"
         indexes = add_linear_parameters(plan.layout, name, width, spec.out_features, spec.bias)

@@ -27,6 +27,48 @@ def to_bit_planes(a: Words, bit_count: int, /) -> Words:
 def from_bit_plane(plane: Words, count: int, /) -> Words:
     """Return the first `count` bits of one plane as words that are 0 or 1."""
 
+def get_bit_plane(a: Words, bit_index: int, /) -> Words:
+    """Return row `bit_index` of `to_bit_planes(a, 64)`."""
+
+def convert_bits(plane: Words, mask_share: Words, server_index: int, /) -> Words:
+    """Turn an additive share of mask bits into one of each mask bit XOR its bit of plane."""
+
+def shift_share(
+    share: Words, shift: int, plane: Words, mask_share: Words, server_index: int, /
+) -> Words:
+    """Return a share of (share 0 >> shift) + (share 1 >> shift) - 2**(62 - shift), without a wrap.
+
+    The shares add up to a number in range(2**63), so their signed sum wraps exactly if both are
+    negative. plane and mask_share are as in `convert_bits`, for the XOR of their sign bits.
+    mask_share needs only shift + 1 valid bits.
+    """
+
+def compute_leaf_tables(leaf_sizes: bytes, masks: Words, /) -> Words:
+    """Return, for each leaf's planes of masks, the AND of each nonempty subset in binary order."""
+
+def evaluate_leaves(leaf_sizes: bytes, public: Words, dealt: Words, server_index: int, /) -> Words:
+    """Return XOR shares of the planes [public < mask] and [public == mask] for each leaf.
+
+    dealt is this server's XOR share of the result of `compute_leaf_tables`.
+    """
+
+def compute_group_tables(group_sizes: bytes, masks: Words, /) -> Words:
+    """Return the planes that the dealer shares for a level whose opened planes have these masks."""
+
+def merge_groups(
+    group_sizes: bytes,
+    nodes: Words,
+    opened: Words,
+    masks: Words,
+    dealt: Words,
+    server_index: int,
+    /,
+) -> Words:
+    """Return XOR shares of `less` and `equal` for each group of nodes, lowest bits first.
+
+    nodes, masks and dealt are XOR shares. The first group's `equal` is undefined.
+    """
+
 def pack_low_bits(a: Words, bit_count: int, /) -> Words:
     """Return the low bits of each block of 512 elements in 8 * bit_count words, then the rest."""
 

@@ -17,6 +17,8 @@
 #include "vector.h"
 
 #include "bit_planes.h"
+#include "bit_shares.h"
+#include "comparison.h"
 #include "elementwise.h"
 #include "keyed.h"
 #include "matmul.h"
@@ -40,6 +42,13 @@ const KernelTable TABLE = {
     .hash_words = hash_words,
     .draw_row_uniforms = draw_row_uniforms,
     .permute_indexes = permute_indexes,
+    .compute_leaf_tables = compute_leaf_tables,
+    .compute_group_tables = compute_group_tables,
+    .evaluate_leaves = evaluate_leaves,
+    .merge_groups = merge_groups,
+    .get_bit_plane = get_bit_plane,
+    .convert_bits = convert_bits,
+    .shift_share = shift_share,
     .silo.finish_linear = finish_linear,
     .silo.zero_inactive = zero_inactive,
     .silo.scale_rows = scale_rows,

@@ -20,6 +20,14 @@ typedef struct {
 
 #include "silo_kernels.h"
 
+/* The leaves or the groups of a comparison. sizes has each one's count of bits or of nodes. */
+typedef struct {
+    const uint8_t *sizes;
+    ptrdiff_t node_count, plane_size;
+} TreeLevel;
+
+#define MAX_NODE_SIZE 6
+
 /* The kernels compiled for one instruction set. Pointer arguments are C-contiguous arrays. */
 typedef struct {
     const char *name;
@@ -44,6 +52,18 @@ typedef struct {
     bool (*permute_indexes)(word key, const word *positions, ptrdiff_t count, word size,
                             word *output);
     SiloKernels silo;
+    /* `one` is this server's XOR share of a word of ones. */
+    void (*compute_leaf_tables)(TreeLevel leaves, const word *masks, word *output);
+    void (*compute_group_tables)(TreeLevel groups, const word *masks, word *output);
+    void (*evaluate_leaves)(TreeLevel leaves, const word *public_planes, const word *dealt, word one,
+                            word *output);
+    void (*merge_groups)(TreeLevel groups, const word *nodes, const word *opened, const word *masks,
+                         const word *dealt, word one, word *output);
+    void (*get_bit_plane)(const word *input, ptrdiff_t count, int bit_index, word *output);
+    void (*convert_bits)(const word *plane, const word *mask_share, ptrdiff_t count, word one,
+                         word *output);
+    void (*shift_share)(const word *share, int shift, const word *plane, const word *mask_share,
+                        ptrdiff_t count, word one, word *output);
 } KernelTable;
 
 extern const KernelTable portable_kernels;

@@ -2,6 +2,7 @@
  * ../_native.pyi documents the functions.
  */
 #include "bindings.h"
+#include "comparison_bindings.h"
 #include "silo_bindings.h"
 
 static const KernelTable *supported_tables[3];
@@ -285,5 +286,6 @@ PyMODINIT_FUNC PyInit__native(void) {
     detect_instruction_sets();
     PyObject *module = PyModule_Create(&module_definition);
     if (module && PyModule_AddFunctions(module, silo_methods) < 0) Py_CLEAR(module);
+    if (module && PyModule_AddFunctions(module, comparison_methods) < 0) Py_CLEAR(module);
     return module;
 }
