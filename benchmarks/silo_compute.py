@@ -16,7 +16,6 @@ from duotrain.config.job_file import parse_job
 from duotrain.data.batches import BatchStream
 from duotrain.data.statistics import compute_statistics
 from duotrain.data.synthetic import write_synthetic
-from duotrain.mpc.plain import PlainEngine, run_immediately
 from duotrain.nn.losses import compute_loss_gradient
 from duotrain.ring import kernels
 from duotrain.ring.allocator import tune_allocator
@@ -68,9 +67,8 @@ def list_operations(profile: str, row_count: int, directory: Path) -> dict[str, 
         "forward, backward, sum": run_both_passes,
     }
     if (clipper := model.clipper) is not None:
-        operations["sum_squares"] = lambda: run_immediately(
-            clipper.sum_squares(PlainEngine(), released, silo.gradient_fraction_bits)
-        )
+        bit_count = silo.gradient_fraction_bits
+        operations["sum_plain_squares"] = lambda: clipper.sum_plain_squares(released, bit_count)
     return operations
 
 

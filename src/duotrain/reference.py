@@ -97,8 +97,8 @@ class CentralRun:
         def run_chunk(server_weights: Sequence[Words], span: slice) -> dict[Sum, Words]:
             rows = PlainRowPort(server_weights)
             chunk = self._read_chunk(silo_indexes[span], row_indexes[span])
-            add_sum = functools.partial(rows.terms.__setitem__, Sum.SILO)
-            owner = row_pass.own_rows(model, weights, chunk, step, add_sum)
+            rows.terms[Sum.SILO] = np.zeros(model.get_sum_sizes(kind).get(Sum.SILO, 0), np.int64)
+            owner = row_pass.own_rows(model, weights, chunk, step, rows.terms[Sum.SILO])
             if model.has_server_layers:
                 engine = PlainEngine(owner)
                 run_immediately(row_pass.run_rows(engine, model, rows, len(chunk.indexes)))

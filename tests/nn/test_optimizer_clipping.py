@@ -19,7 +19,9 @@ from optimizer_harness import (
 
 
 def sum_squares(clipper, sums, fraction_bits):
-    return run_immediately(clipper.sum_squares(CheckedEngine(), sums, fraction_bits))
+    summary = run_immediately(clipper.sum_squares(CheckedEngine(), sums, fraction_bits))
+    np.testing.assert_array_equal(clipper.sum_plain_squares(sums, fraction_bits), summary)
+    return summary
 
 
 def compute_factor(clipper, total):

@@ -24,7 +24,8 @@ from duotrain.nn.scales import (
 from duotrain.nn.silo_limits import ACTIVATION_FRACTION_BITS, describe_remedy
 from duotrain.nn.weight_checks import WeightChecks, count_positive, sum_row_squares
 from duotrain.ring.fixed import decode_fixed
-from duotrain.ring.kernels import get_row_norms, round_shift
+from duotrain.ring.kernels import get_row_norms
+from duotrain.ring.silo_kernels import scale_rows
 from duotrain.ring.types import Floats, Words
 
 
@@ -148,7 +149,7 @@ class ServerModel:
                 "lower lr or apply log1p to heavy-tailed columns"
             )
         unit = unit[:, None]
-        return round_shift(activations * unit, ACTIVATION_FRACTION_BITS), unit
+        return scale_rows(activations, unit, ACTIVATION_FRACTION_BITS), unit
 
     def decode_logits(self, outputs: Words, unit: Words) -> Floats:
         return decode_fixed(outputs, self.plan.output_bits) / unit

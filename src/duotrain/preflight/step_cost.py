@@ -124,7 +124,7 @@ def _measure_chunk(model: SplitModel, row_count: int) -> Cost:
     zeros = np.zeros(model.server.layout.size, np.int64)
     row_pass, ring = get_row_pass(model, "step"), model.get_ring("step")
     owner = row_pass.own_rows(
-        model, silo_weights, Chunk(rows, np.arange(row_count)), 1, lambda _: None
+        model, silo_weights, Chunk(rows, np.arange(row_count)), 1, np.zeros_like(silo_weights)
     )
     program = row_pass.run_rows
     start_time = time.thread_time()

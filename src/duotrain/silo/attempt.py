@@ -124,11 +124,10 @@ class SiloAttempt:
             return
         self._check_release()
         masked = context.sums.find_sum(parent_id) if follower.index < start_index else None
-        context.executors.memory.weights[:] = (
-            follower.state.encode_weights()
-            if masked is None
-            else follower.prepare_step(parent_id, masked)
-        )
+        if masked is None:
+            context.executors.memory.weights[:] = follower.state.encode_weights()
+        else:
+            follower.prepare_step(parent_id, masked, context.executors.memory.weights)
         context.executors.broadcast(Start(attempt.id))
         if attempt.kind == "step":
             context.sums.newest_step = attempt.step

@@ -83,13 +83,13 @@ class SiloFollower:
     def get_report(self) -> messages.Applied:
         return messages.Applied(self.index, self._verified_checkpoint_index, self.state.has_stopped)
 
-    def prepare_step(self, attempt_id: bytes, masked: MaskedSum) -> Words:
-        """Return the encoded weights after the next step, which has not committed yet."""
+    def prepare_step(self, attempt_id: bytes, masked: MaskedSum, weights: Words) -> None:
+        """Set weights to the encoded weights after the next step, which has not committed yet."""
         if self._prepared is None or self._prepared.attempt_id != attempt_id:
             seeds = masked.get_seeds()
             released = self.unmask_payload(masked.words, seeds)
             self._prepared = _PreparedStep(attempt_id, seeds, masked.words, released)
-        return self.state.prepare_step(self._prepared.released, masked.step)
+        self.state.prepare_step(self._prepared.released, masked.step, weights)
 
     def unmask_payload(self, masked: Words, seeds: Sequence[Seed]) -> Words:
         mask = draw_released_mask(self._job, seeds, len(masked))

@@ -1,7 +1,5 @@
 """The two sides of a chunk of rows for the layers of nn/fused_layers.py. See step.py."""
 
-from collections.abc import Callable
-
 import numpy as np
 
 from duotrain.mpc.engine import Engine, Owner, T
@@ -14,7 +12,7 @@ from duotrain.training.step import RowPort, encode_loss_gradient
 
 
 def own_fused_rows(
-    model: SplitModel, weights: Words, chunk: Chunk, step: int, add_sum: Callable[[Words], None]
+    model: SplitModel, weights: Words, chunk: Chunk, step: int, silo_sum: Words
 ) -> Owner:
     activations, tape = model.silo.forward(weights, chunk.rows, chunk.indexes, step)
     inputs, unit = model.server.encode_activations(activations)
@@ -25,7 +23,7 @@ def own_fused_rows(
     yield loss_gradient, gradient_norm
     # Both factors are exact in float64, so this equals the rounded integer product and cannot wrap.
     products = input_gradients * loss_gradient.astype(np.float64)
-    add_sum(model.silo.backward(weights, tape, model.server.decode_cut_gradient(products, unit)))
+    model.silo.backward(weights, tape, model.server.decode_cut_gradient(products, unit), silo_sum)
 
 
 async def train_fused_rows(

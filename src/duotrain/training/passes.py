@@ -18,7 +18,7 @@ ROW_KINDS = ("step", "validation")
 class RowPass(NamedTuple):
     """The owner yields input_count times. The first reveal_count inputs are each answered."""
 
-    own_rows: Callable[[SplitModel, Words, Chunk, int, Callable[[Words], None]], Owner]
+    own_rows: Callable[[SplitModel, Words, Chunk, int, Words], Owner]
     run_rows: Callable[[Engine[Any], SplitModel, RowPort[Any], int], Coroutine[Any, Any, None]]
     input_count: int
     reveal_count: int

@@ -13,7 +13,7 @@ import numpy as np
 from duotrain.config.job import SgdSpec
 from duotrain.errors import RangeError
 from duotrain.mpc.engine import Engine, Shape, T
-from duotrain.mpc.plain import PlainEngine, run_immediately
+from duotrain.nn.optimizers.clipping import GradientClipper
 from duotrain.ring.types import Words
 from duotrain.training.model import SplitModel, Sum
 from duotrain.training.setup_sums import normalize_moments
@@ -140,8 +140,9 @@ def check_verdict(model: SplitModel, kind: str, bits: Words) -> None:
 
 
 async def square_silo_part(context: TaskContext, engine: Engine[T], port: ParameterPort[T]) -> None:
-    part = context.model.list_parts("step", Sum.SILO)[context.part_index]
-    term = await _sum_silo_squares(context.model, engine, await port.get_sum(Sum.SILO, part.size))
+    model, part = context.model, context.model.list_parts("step", Sum.SILO)[context.part_index]
+    values = await port.get_sum(Sum.SILO, part.size)
+    term = await _get_clipper(model).sum_squares(engine, values, model.silo.gradient_fraction_bits)
     port.add_term(Sum.CLIP_SQUARES, await engine.absorb_offset(term))
 
 
@@ -172,13 +173,13 @@ def takes_dealer_input(model: SplitModel, task: ParameterTask) -> bool:
 
 def compute_silo_squares(model: SplitModel, silo_sum: Words) -> Words:
     """Return the dealer's input to `compute_clip_factor`."""
-    return run_immediately(_sum_silo_squares(model, PlainEngine(), silo_sum))
+    return _get_clipper(model).sum_plain_squares(silo_sum, model.silo.gradient_fraction_bits)
 
 
-async def _sum_silo_squares(model: SplitModel, engine: Engine[T], silo_sum: T) -> T:
+def _get_clipper(model: SplitModel) -> GradientClipper:
     if model.clipper is None:
         raise ValueError("squaring the silo sum needs max_grad_norm")
-    return await model.clipper.sum_squares(engine, silo_sum, model.silo.gradient_fraction_bits)
+    return model.clipper
 
 
 async def finish_moments(context: TaskContext, engine: Engine[T], port: ParameterPort[T]) -> None:

@@ -43,7 +43,9 @@ class SiloState:
         self.split: Split
         self._initial_server_state = model.server.create_state(server_weights)
         self._optimizer_state = model.silo_optimizer.create_state(silo_weights)
-        self._prepared: tuple[Words, Floats] | None = None
+        self._next_state = np.empty_like(self._optimizer_state)
+        self._prepared_sum: Words | None = None
+        """The array from which `_next_state` was computed."""
         self._stopping_state = create_early_stopping_state()
         self.has_stopped = False
         self.statistics: Statistics
@@ -62,15 +64,15 @@ class SiloState:
     def encode_weights(self) -> Words:
         return self._model.silo.encode_weights(self._optimizer_state[0])
 
-    def prepare_step(self, released: Words, step: int) -> Words:
-        """Return the encoded weights after a step that has not committed. No state changes.
+    def prepare_step(self, released: Words, step: int, weights: Words) -> None:
+        """Set weights to the encoded weights after a step that has not committed.
 
-        `apply_step` reuses the result if it gets the same array.
+        No state changes. `apply_step` reuses the result if it gets the same array.
         """
-        if self._prepared is None or self._prepared[0] is not released:
-            self._prepared = released, self._optimizer_state.copy()
-            self._update_state(self._prepared[1], released, step)
-        return self._model.silo.encode_weights(self._prepared[1][0])
+        is_encoded = self._update_state(released, step, self._next_state, weights)
+        self._prepared_sum = released
+        if not is_encoded:
+            weights[:] = self._model.silo.encode_weights(self._next_state[0])
 
     def apply_setup(self, summed_moments: Words) -> None:
         if self._warm_statistics is None:
@@ -79,16 +81,20 @@ class SiloState:
             self.statistics = self._warm_statistics
 
     def apply_step(self, released: Words, step: int) -> None:
-        if self._prepared is not None and self._prepared[0] is released:
-            self._optimizer_state = self._prepared[1]
+        if self._prepared_sum is released:
+            self._optimizer_state, self._next_state = self._next_state, self._optimizer_state
         else:
-            self._update_state(self._optimizer_state, released, step)
-        self._prepared, self.metrics = None, {}
+            self._update_state(released, step, self._optimizer_state, None)
+        self._prepared_sum, self.metrics = None, {}
 
-    def _update_state(self, state: Floats, released: Words, step: int) -> None:
+    def _update_state(
+        self, released: Words, step: int, next_state: Floats, weights: Words | None
+    ) -> bool:
         size = self._model.silo.layout.size
         clip_factor = None if self._model.clipper is None else released[size:]
-        self._model.silo_optimizer.update(state, released[:size], step, clip_factor)
+        return self._model.silo_optimizer.update(
+            self._optimizer_state, released[:size], step, clip_factor, next_state, weights
+        )
 
     def apply_validation(self, summary: Words, step: int) -> None:
         """Only validations at the job's interval count, so where a run pauses changes nothing."""

@@ -12,7 +12,7 @@
 fused_step.py replaces item 2 with a cheaper equivalent for one shape of server layers.
 """
 
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from typing import Protocol
 
 from duotrain.mpc.engine import Engine, Owner, T
@@ -37,9 +37,9 @@ class RowPort(Protocol[T]):
 
 
 def own_training_rows(
-    model: SplitModel, weights: Words, chunk: Chunk, step: int, add_sum: Callable[[Words], None]
+    model: SplitModel, weights: Words, chunk: Chunk, step: int, silo_sum: Words
 ) -> Owner:
-    """The silo's plaintext side: its layers and the loss."""
+    """The silo's plaintext side: its layers and the loss. It adds the rows' term to silo_sum."""
     server = model.server
     activations, tape = model.silo.forward(weights, chunk.rows, chunk.indexes, step)
     if model.has_server_layers:
@@ -52,7 +52,7 @@ def own_training_rows(
     else:
         logits = decode_fixed(activations, ACTIVATION_FRACTION_BITS)
         cut_gradient = compute_loss_gradient(model.job.model.loss, logits, chunk.rows.labels)
-    add_sum(model.silo.backward(weights, tape, cut_gradient))
+    model.silo.backward(weights, tape, cut_gradient, silo_sum)
 
 
 def encode_loss_gradient(

@@ -1,7 +1,5 @@
 """The validation pass: the forward half of a step, whose silo sum is a summary of the scores."""
 
-from collections.abc import Callable
-
 from duotrain.mpc.engine import Engine, Owner, T
 from duotrain.nn.metrics import summarize_scores
 from duotrain.nn.silo_limits import ACTIVATION_FRACTION_BITS
@@ -13,7 +11,7 @@ from duotrain.training.step import RowPort, forward_rows
 
 
 def own_validation_rows(
-    model: SplitModel, weights: Words, chunk: Chunk, step: int, add_sum: Callable[[Words], None]
+    model: SplitModel, weights: Words, chunk: Chunk, step: int, silo_sum: Words
 ) -> Owner:
     activations, _ = model.silo.forward(weights, chunk.rows, chunk.indexes, None)
     if model.has_server_layers:
@@ -21,7 +19,7 @@ def own_validation_rows(
         logits = model.server.decode_logits((yield inputs, unit), unit)
     else:
         logits = decode_fixed(activations, ACTIVATION_FRACTION_BITS)
-    add_sum(summarize_scores(model.job, logits, chunk.rows.labels))
+    silo_sum += summarize_scores(model.job, logits, chunk.rows.labels)
 
 
 async def validate_rows(

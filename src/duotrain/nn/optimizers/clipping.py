@@ -24,6 +24,7 @@ from duotrain.nn.optimizers.inverse_root import (
     fit_coefficients,
     list_exponents,
 )
+from duotrain.ring.silo_kernels import sum_limb_products
 from duotrain.ring.types import Words
 
 NORM_PRECISION_BITS = 12
@@ -78,6 +79,13 @@ class GradientClipper:
         selector = (np.arange(self.summary_size)[:, None] == powers).astype(np.int64)
         summary: T = (engine.matmul(matrix, matrix.T).reshape((1, -1)) * selector).sum(1)
         return summary
+
+    def sum_plain_squares(self, gradient: Words, gradient_fraction_bits: int) -> Words:
+        """Return what `sum_squares` does on the plain engine, in one pass over `gradient`."""
+        shift = gradient_fraction_bits - self._fraction_bits
+        limb_count = self._count_limbs(gradient_fraction_bits)
+        sums = sum_limb_products(gradient, shift, self._limb_bits, limb_count)
+        return np.append(sums, np.zeros(self.summary_size - len(sums), np.int64))
 
     async def compute_factor(self, engine: Engine[T], total: T) -> T:
         """Return min(1, max_grad_norm / (norm + NORM_EPSILON)) with `factor_bits` fraction bits."""

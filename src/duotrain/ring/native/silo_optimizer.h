@@ -88,9 +88,12 @@ KERNEL double update_weights(UpdateArrays arrays, UpdateCoefficients rule) {
     for (; index + LANE_COUNT <= arrays.count; index += LANE_COUNT)
         largest = get_larger(largest, update_vector(arrays, rule, index));
     if (index < arrays.count) largest = get_larger(largest, update_tail(arrays, rule, index));
-    for (int lane = 1; lane < LANE_COUNT; lane++)
-        if (largest[lane] > largest[0]) largest[0] = largest[lane];
-    return ((FloatVector)largest)[0];
+    /* Indexing `largest` itself would keep it in memory during the loop above. */
+    double lanes[LANE_COUNT], result = 0;
+    memcpy(lanes, &largest, sizeof lanes);
+    for (int lane = 0; lane < LANE_COUNT; lane++)
+        if (lanes[lane] > result || isnan(lanes[lane])) result = lanes[lane];
+    return result;
 }
 
 /* Divides by 2**shift and rounds. A negative shift multiplies, modulo 2**64. */

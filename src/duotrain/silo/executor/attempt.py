@@ -112,7 +112,7 @@ class ExecutorAttempt:
                 row_indexes[spans[index]], context.settings.global_offset
             )
             owner = get_row_pass(model, command.kind).own_rows(
-                model, context.memory.weights, chunk, command.step, self._add_silo_term
+                model, context.memory.weights, chunk, command.step, self._terms[Sum.SILO]
             )
             if model.has_server_layers:
                 task = TaskId(context.settings.silo_index, route_index, index)
@@ -190,9 +190,6 @@ class ExecutorAttempt:
         for group in groups:
             connections[task.primary_index].send(Material(self.id, task, 0), *group)
         return dealer
-
-    def _add_silo_term(self, term: Words) -> None:
-        self._terms[Sum.SILO] += term
 
     def _count_chunk(self, name: Sum) -> None:
         self._missing_chunk_counts[name] -= 1
