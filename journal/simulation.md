@@ -64,6 +64,11 @@ seeds. The other two were not in 81 and 90 schedules, and each showed a missing 
 A sum that is released under a plan that can still change was detected once in 86 schedules. With a fault
 that strikes a silo while a server writes its payloads, it was detected in 4 of 30 focused ones.
 
+Those counts are from before the sharded data path. After that rewrite, five mutants failed because their
+text was gone or a message had changed, and three constants in `seams.py` had new names. The early release
+is now the real one: `has_final_plans` under `defer` was detected in 3 of 45 focused schedules. A cached
+state that is kept after an abort shows as a run that does not end, and gave no wrong sum in 26 schedules.
+
 ## Wrong guesses
 
 - The test for plaintext first flagged messages inside one server. Its share of a zero gradient is

@@ -3,11 +3,12 @@
 import math
 from collections import Counter
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from duotrain.commit.record import encode_record, hash_encoded_record
 from duotrain.commit.silo_head import HEAD_FILE_NAME, find_current_slot
 from simulation.disk_image import DiskImage
+from simulation.seams import EARLY_SUM_EVENT
 from simulation.stored_chain import (
     DATABASE_PATH,
     get_payload_path,
@@ -26,6 +27,7 @@ class Trigger:
     start_fault: Callable[[str], None]
     pattern: str
     probability: float
+    is_armed: Callable[[], bool] = field(default_factory=lambda: lambda: True)
     max_count: float = math.inf
     """A point that the node has reached more often does not start the fault."""
 
@@ -40,6 +42,7 @@ class FaultInjector:
             *[self.interrupt_at_point] * 5,
             self.interrupt_at_new_point,
             self.interrupt_commit,
+            self.interrupt_after_early_release,
             self.interrupt_silo_before_commit,
             self.interrupt_now,
             self.partition_one_way,
@@ -126,6 +129,13 @@ class FaultInjector:
                 self.interrupt(node, "a server's payload write")
 
         self._triggers[server] = Trigger(start_fault, "payloads/", 0.5)
+
+    def interrupt_after_early_release(self):
+        """Strike any node at one of its next points, once a silo has an uncommitted sum."""
+        node, counters = self._choose_node(), self.world.counters
+        count = counters[EARLY_SUM_EVENT]
+        self._set_interruption(node, "", 0.5)
+        self._triggers[node].is_armed = lambda: counters[EARLY_SUM_EVENT] > count
 
     def partition_one_way(self):
         world, node = self.world, self._choose_node()
@@ -267,7 +277,12 @@ class FaultInjector:
         if len(self.world.coordinators) == 3 and self.is_run_ending:
             self.stop_duplicate()
         trigger = self._triggers.get(node)
-        if trigger is not None and trigger.pattern in name and process.is_alive:
+        if (
+            trigger is not None
+            and trigger.pattern in name
+            and process.is_alive
+            and trigger.is_armed()
+        ):
             count = self._point_counts[node, name]
             weight = min(1, (len(self.checker.reported_records) + 1) / count)
             if count <= trigger.max_count and self.random.random() < weight * trigger.probability:

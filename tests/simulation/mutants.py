@@ -30,23 +30,12 @@ _ACCEPT_RECORD = "commit.silo_head:SiloHeadStore.accept_record"
 _COMMIT_RECORD = "coordinator.attempt:CoordinatorAttempt.commit_record"
 _IS_CONSISTENT = "commit.ledger:Ledger._is_consistent"
 _APPLY_STEP = "self.state.apply_step(released, record.step)"
-_APPLY_RELEASE = "silo.follower:SiloFollower.apply_release"
+_APPLY_PAYLOAD = "silo.follower:SiloFollower._apply_payload"
 _REPLAY_A_STEP = Edit(
-    "coordinator.record_stream:SiloLink.feed_records",
+    "coordinator.record_stream:SiloLink._send_records",
     "subscription.applied.index + 1",
     "max(0, subscription.applied.index)",
 )
-# The servers send shares of an uncommitted sum, and a silo applies it to a spare state.
-_SEND_SUM_EARLY = """if (self.attempt.kind, payload_name) == ("step", "released"):
-        share = masked * self._context.server_index - self._draw_storage_mask(payload_name, size)
-        header = messages.ReleasedHalf(b"early%c" % self.attempt.step + self.attempt.id)
-        for link in self._context.silos.iterate_links():
-            link.is_subscribed and link.connection.send(header, share)
-    """
-_UNMASK_EARLY = """if (key := getattr(message, "attempt_id", b"")).startswith(b"early"):
-                if (share := vars(inbox).setdefault(key.hex(), payload)) is not payload:
-                    type(self._follower.state)(self._model).apply_step(share + payload, key[5])
-            """
 
 MUTANTS = {
     "acknowledge_before_fsync": Mutant(
@@ -114,7 +103,7 @@ MUTANTS = {
             Edit(
                 _COMMIT_RECORD,
                 _COMMIT,
-                "[link.connection.send(messages.Release(record, self._release_seed.key))"
+                "[link.connection.send(messages.Release(record, self._release_seed.key, False))"
                 f" for link in self._context.silos.iterate_links()]; {_COMMIT}",
             )
         ],
@@ -123,23 +112,46 @@ MUTANTS = {
         "two different sums",
         [
             Edit(
-                "coordinator.attempt:CoordinatorAttempt.store_sum",
-                "await self._stage(",
-                _SEND_SUM_EARLY + "await self._stage(",
-            ),
-            Edit(
-                "silo.process:Silo._run_session",
-                "if isinstance(",
-                _UNMASK_EARLY + "elif isinstance(",
-            ),
+                "training.model:SplitModel.__init__",
+                'job.training.straggler_policy == "wait"',
+                "True",
+            )
         ],
         {
             "fault_names": ["interrupt_silo_before_commit"],
             "straggler_policy": "defer",
-            "mode": "secure",
             "model": "linear",
             "replica_counts": (1, 1, 1),
         },
+    ),
+    "keep_cached_state_after_an_abort": Mutant(
+        "does not end",
+        [
+            Edit(
+                "coordinator.orchestrator:Orchestrator._drop_attempts",
+                'self._cache_id = b""',
+                "pass",
+            ),
+            Edit(
+                "coordinator.helper:Helper._open_proposal", "self._check_cache_id(attempt)", "pass"
+            ),
+        ],
+    ),
+    "finish_a_part_without_a_term": Mutant(
+        "P5",
+        [
+            Edit(
+                "worker.sums:Sums._add_messages",
+                "total += ring.unpack(words, total.shape)",
+                "total += ring.unpack(words, total.shape)"
+                ' * ((key, sender, self._work.attempt.step) != ("term", 1, 2))',
+            ),
+            Edit(
+                "worker.sums:Sums._sum_part",
+                "silo_index], part)",
+                "silo_index], part) * ((silo_index, attempt.step) != (1, 2))",
+            ),
+        ],
     ),
     "commit_a_step_twice": Mutant(
         "has step 2, not 3",
@@ -157,7 +169,7 @@ MUTANTS = {
         "differs from the reference's",
         [
             Edit(
-                _APPLY_RELEASE,
+                _APPLY_PAYLOAD,
                 _APPLY_STEP,
                 f"{_APPLY_STEP}; record.step == 2 and {_APPLY_STEP}",
             )
@@ -184,9 +196,9 @@ MUTANTS = {
         "P3",
         [
             Edit(
-                "coordinator.attempt:CoordinatorAttempt._draw_storage_mask",
-                "draw_words(size)",
-                "draw_words(size) * 0",
+                "coordinator.attempt:CoordinatorAttempt._store_shares",
+                "masked += Stream(seed).draw_words(masked.size)",
+                "pass",
             )
         ],
     ),

@@ -34,6 +34,7 @@ def _create_linear(width):
 _MODELS = {
     "linear": ([_create_linear(3), _RELU], [_create_linear(1)]),
     "fused": ([_create_linear(3), _RELU], [_create_linear(2), _RELU, _create_linear(1)]),
+    "deep": ([_create_linear(2)], [_create_linear(2), _RELU] * 2 + [_create_linear(1)]),
     "server-only": ([], [_create_linear(1)]),
     "silo-only": ([_create_linear(1)], []),
 }
@@ -52,6 +53,7 @@ class Scenario:
     has_clipping: bool
     worker_count: int
     replica_counts: tuple[int, ...]
+    has_collector_groups: bool
     has_small_limits: bool
     """Whether the tiny model is divided into several routes, tasks and messages, as a large one."""
 
@@ -64,16 +66,17 @@ class Scenario:
 
         return cls(
             mode=choose({"secure": 4, "plaintext": 1}),
-            model=choose({"linear": 5, "fused": 3, "server-only": 1, "silo-only": 1}),
+            model=choose({"linear": 5, "fused": 3, "deep": 1, "server-only": 1, "silo-only": 1}),
             optimizer=choose({"sgd": 9, "adam": 1}),
             straggler_policy=choose({"wait": 1, "defer": 1}),
             step_count=random.randint(4, 7),
             checkpoint_interval=random.randint(2, 3),
             validation_interval=choose({None: 3, 3: 1}),
             export_interval=choose({None: 3, 2: 1}),
-            has_clipping=choose({False: 9, True: 1}),
+            has_clipping=choose({False: 5, True: 1}),
             worker_count=choose({1: 3, 2: 2, 3: 1}),
             replica_counts=tuple(choose({1: 4, 2: 1}) for _ in SILO_NAMES),
+            has_collector_groups=choose({False: 2, True: 1}),
             has_small_limits=choose({False: 3, True: 1}),
         )
 

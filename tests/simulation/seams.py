@@ -20,6 +20,8 @@ from simulation.disk import list_disk_substitutes
 from simulation.process import get_current_process, leave_process
 from simulation.scenario import get_root_directory
 
+EARLY_SUM_EVENT = "sum unmasked before its commit"
+
 SCALED_CONSTANTS = {
     "duotrain.commit.synchronization.RECORD_BATCH_SIZE_BYTES": 1000,
     "duotrain.commit.synchronization.PAYLOAD_WINDOW_COUNT": 3,
@@ -89,6 +91,11 @@ def install_seams(world):
     def count_event(name):
         return lambda process, *arguments: world.record_event(name, process.node.name)
 
+    def observe_early_sum(process, released, step):
+        if step > world.checker.reported_step:
+            world.record_event(EARLY_SUM_EVENT, f"{process.node.name} {step}")
+        world.checker.observe_sum(process, released, step)
+
     numbers = itertools.count()
     substitutes = [
         *list_disk_substitutes(),
@@ -108,6 +115,7 @@ def install_seams(world):
         _share_tables("open_table"),
         _observe_method(FingerprintLog, "append_seed", world.checker.observe_seed),
         _observe_method(SiloState, "apply_step", world.checker.observe_sum),
+        _observe_method(SiloState, "prepare_step", observe_early_sum),
         _observe_method(SiloState, "load_checkpoint", count_event("silo state loaded")),
         _observe_method(SiloHeadStore, "resume_after", count_event("silo resumed from a snapshot")),
         (internal_errors, "describe_internal_error", _report_error),
@@ -118,6 +126,8 @@ def install_seams(world):
         (sys, "unraisablehook", sys.unraisablehook),
     ]
     constants = SCALED_CONSTANTS | (SMALL_LIMITS if world.scenario.has_small_limits else {})
+    if world.scenario.has_collector_groups:
+        constants["duotrain.training.topology.MAX_UNGROUPED_SILO_COUNT"] = 1
     with contextlib.ExitStack() as stack:
         for target, value in constants.items():
             stack.enter_context(mock.patch(target, value))

@@ -35,6 +35,7 @@ COVERAGE = {
             "rows deferred",
             "silo resumed from a snapshot",
             "silo state loaded",
+            "sum unmasked before its commit",
             "wrong key refused",
         ],
         {},
