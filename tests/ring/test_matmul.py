@@ -40,6 +40,25 @@ def test_product_equals_numpy(shape, bits, layouts, seed):
     assert_array_equal(matmul(a, b), a @ b, strict=True)
 
 
+@given(
+    shape=st.tuples(*[st.integers(0, 70)] * 3),
+    bit_count=st.sampled_from([1, 43, 47, 48, 52, 53]) | st.integers(1, 64),
+    layouts=st.tuples(*[st.sampled_from(list(LAYOUTS))] * 2),
+    seed=st.integers(0, 2**32),
+)
+def test_narrow_product_has_the_low_bits_of_the_full_one(shape, bit_count, layouts, seed):
+    a = LAYOUTS[layouts[0]](draw_matrix(seed, *shape[:2]))
+    b = LAYOUTS[layouts[1]](draw_matrix(seed + 1, *shape[1:]))
+    assert not ((matmul(a, b, bit_count) - a @ b) << (64 - bit_count)).any()
+
+
+@pytest.mark.parametrize("bit_count", [47, 52])
+def test_narrow_product_of_extreme_limbs(bit_count):
+    words = np.array([2**63 - 1, -(2**63), 2**62 + 2**46 + 2**15, 2**62 + 2**31 - 1, 2**62 - 2**31])
+    a = np.repeat(np.resize(words, (15, 1)), 259, axis=1)
+    assert not ((matmul(a, a.T, bit_count) - a @ a.T) << (64 - bit_count)).any()
+
+
 @pytest.mark.parametrize("bits", [20, 63])
 def test_every_layout_at_the_algorithm_boundaries(bits):
     for row_count, depth, column_count in itertools.product([0, 1, 2, 3, 4, 5, 8, 41], repeat=3):

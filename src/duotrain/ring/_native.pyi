@@ -12,8 +12,11 @@ def get_instruction_set() -> str:
 def set_instruction_set(name: str, /) -> None:
     """Use the instruction set `name` for all later calls in this process."""
 
-def matmul(a: Words, b: Words, /) -> Words:
-    """Return the product of two 2-D arrays modulo 2**64. Operands may have any strides."""
+def matmul(a: Words, b: Words, bit_count: int = 64, /) -> Words:
+    """Return the product of two 2-D arrays modulo 2**bit_count. Operands may have any strides.
+
+    The higher bits of the result are unspecified, and differ between instruction sets.
+    """
 
 def round_shift(a: Words, shift: int, /) -> Words:
     """Return (a + 2**(shift - 1)) >> shift, for `shift` in 1..63. The addition wraps."""

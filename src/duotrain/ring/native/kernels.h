@@ -32,7 +32,7 @@ typedef struct {
 typedef struct {
     const char *name;
     /* Returns false if it cannot allocate its packing buffer. */
-    bool (*matmul)(Matrix a, Matrix b, word *output);
+    bool (*matmul)(Matrix a, Matrix b, int bit_count, word *output);
     void (*round_shift)(const word *input, ptrdiff_t count, int shift, word *output);
     void (*to_bit_planes)(const word *input, ptrdiff_t count, int bit_count, word *output);
     void (*from_bit_plane)(const word *plane, ptrdiff_t count, word *output);

@@ -1,4 +1,4 @@
-/* The matrix product modulo 2**64. Included by kernel_table.h.
+/* The matrix product modulo 2**bit_count. Included by kernel_table.h.
  *
  * This file selects the algorithm from the operands' shapes and strides. Every algorithm is exact,
  * so the selection changes only the running time. See journal/matrix-product.md.
@@ -43,7 +43,7 @@ KERNEL void multiply_by_dot_products(Matrix a, Matrix b, word *output) {
                                             a.column_count);
 }
 
-KERNEL bool matmul(Matrix a, Matrix b, word *output) {
+KERNEL bool matmul(Matrix a, Matrix b, int bit_count, word *output) {
     ptrdiff_t depth = a.column_count;
     if (a.row_count == 0 || b.column_count == 0 || depth == 0) {
         memset(output, 0, a.row_count * b.column_count * sizeof(word));
@@ -60,6 +60,6 @@ KERNEL bool matmul(Matrix a, Matrix b, word *output) {
     else if ((has_few_rows || depth == 1) && has_contiguous_rows(b))
         multiply_by_row_combinations(a, b, output);
     else
-        return multiply_blocked(a, b, output);
+        return multiply_blocked(a, b, bit_count, output);
     return true;
 }

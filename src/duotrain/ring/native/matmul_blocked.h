@@ -1,13 +1,14 @@
 /* The cache-blocked matrix product. Included by matmul.h.
  *
  * A block of b stays in the L2 cache, a few rows of a in L1 and one output tile in registers.
- * There are two exact tile kernels:
+ * There are three tile kernels:
  *   - Any words: Winograd's inner product, which halves the number of 64-bit multiplications:
  *       a0*b0 + a1*b1 = (a0 + b1) * (a1 + b0) - a0*a1 - b0*b1.
  *     The last two terms depend on one operand each, so they are summed once per strip.
  *   - Small words: float64 multiply-add, if no partial sum can exceed 2**FLOAT_EXACT_BITS.
+ *   - Any words, if only the result's low bits are needed: see matmul_narrow.h.
  * The choice depends on the magnitudes of whole operands. Shares and masked values are uniform,
- * so they always take the first kernel and its running time does not depend on a secret.
+ * so they never take the second kernel and the running time does not depend on a secret.
  */
 #include "matmul_packing.h"
 
@@ -32,12 +33,14 @@
 typedef double AliasedFloat __attribute__((may_alias));
 typedef Vector Tile[TILE_ROWS][TILE_VECTORS];
 
+typedef enum { WORD_KERNEL, FLOAT_KERNEL, NARROW_KERNEL } TileKernel;
+
 /* One range of the inner dimension. */
 typedef struct {
     ptrdiff_t start, depth;
     /* Vectors per strip: `depth` rounded up to an even number, then Winograd's correction. */
     ptrdiff_t strip_size;
-    bool uses_floats;
+    TileKernel kernel;
 } DepthBlock;
 
 INLINE ptrdiff_t get_strip_size(ptrdiff_t depth) { return depth + depth % 2 + 1; }
@@ -75,31 +78,23 @@ KERNEL ptrdiff_t get_float_block_depth(Matrix a, Matrix b) {
     return depth >= get_minimum(a.column_count, MINIMUM_FLOAT_DEPTH) ? depth : 0;
 }
 
-/* Packs the block's columns of `row_count` rows from `first_row` on, for its tile kernel. Zero rows
- * pad the strips to a multiple of `tile_size` rows. */
-KERNEL void prepare_strips(Matrix matrix, ptrdiff_t first_row, ptrdiff_t row_count, int tile_size,
-                           DepthBlock block, Vector *restrict strip) {
-    Matrix slice = {get_element(matrix, first_row, block.start), row_count, block.depth,
-                    matrix.row_stride, matrix.column_stride};
-    ptrdiff_t strip_count = count_strips(row_count, tile_size);
-    pack_strips(slice, strip_count, block.strip_size, strip);
-    for (; strip_count > 0; strip_count--, strip += block.strip_size) {
-        if (block.uses_floats) {
-            for (ptrdiff_t index = 0; index < block.depth; index++)
-                strip[index] = (Vector)((FloatVector)(strip[index] + FLOAT_BIAS_WORD) - FLOAT_BIAS);
-        } else {
-            Vector correction = {0};
-            strip[block.depth] = correction;
-            for (ptrdiff_t index = 0; index < block.depth; index += 2)
-                correction += strip[index] * strip[index + 1];
-            strip[block.strip_size - 1] = correction;
-        }
-    }
-}
-
 INLINE const word *get_packed_element(const Vector *strips, DepthBlock block, int row,
                                       ptrdiff_t index) {
     return (const word *)(strips + row / LANE_COUNT * block.strip_size + index) + row % LANE_COUNT;
+}
+
+INLINE void add_correction(Vector *strip, DepthBlock block) {
+    Vector correction = {0};
+    for (ptrdiff_t index = 0; index < block.depth; index += 2)
+        correction += strip[index] * strip[index + 1];
+    strip[block.strip_size - 1] = correction;
+}
+
+/* Returns both operands' Winograd corrections for one vector of the tile. */
+INLINE Vector get_correction(const Vector *a, const Vector *b, DepthBlock block, int row,
+                             int vector) {
+    ptrdiff_t index = block.strip_size - 1;
+    return *get_packed_element(a, block, row, index) + b[vector * block.strip_size + index];
 }
 
 #define FOR_EACH_TILE_VECTOR(row, vector, vector_count)               \
@@ -118,11 +113,9 @@ INLINE void multiply_word_tile(const Vector *a, const Vector *b, DepthBlock bloc
                         *get_packed_element(a, block, row, index + 1) + b_pair[0]);
         }
     }
-    ptrdiff_t correction_index = block.strip_size - 1;
     FOR_EACH_TILE_VECTOR(row, vector, vector_count) {
-        tile[row][first_vector + vector] = get_total(sums[row][vector]) -
-                                           *get_packed_element(a, block, row, correction_index) -
-                                           b[vector * block.strip_size + correction_index];
+        tile[row][first_vector + vector] =
+            get_total(sums[row][vector]) - get_correction(a, b, block, row, vector);
     }
 }
 
@@ -144,13 +137,37 @@ INLINE void multiply_float_tile(const Vector *a, const Vector *b, DepthBlock blo
     }
 }
 
+#include "matmul_narrow.h"
+
+/* Packs the block's columns of `row_count` rows from `first_row` on, for its tile kernel. Zero rows
+ * pad the strips to whole tiles. `matrix` is a, or else the transpose of b. */
+KERNEL void prepare_strips(Matrix matrix, bool is_left, ptrdiff_t first_row, ptrdiff_t row_count,
+                           DepthBlock block, Vector *restrict strip) {
+    Matrix slice = {get_element(matrix, first_row, block.start), row_count, block.depth,
+                    matrix.row_stride, matrix.column_stride};
+    ptrdiff_t strip_count = count_strips(row_count, is_left ? TILE_ROWS : TILE_COLUMNS);
+    pack_strips(slice, strip_count, block.strip_size, strip);
+    for (; strip_count > 0; strip_count--, strip += block.strip_size) {
+        strip[block.depth] = (Vector){0};
+        if (block.kernel == FLOAT_KERNEL)
+            for (ptrdiff_t index = 0; index < block.depth; index++)
+                strip[index] = (Vector)((FloatVector)(strip[index] + FLOAT_BIAS_WORD) - FLOAT_BIAS);
+        else if (block.kernel == NARROW_KERNEL)
+            prepare_narrow_strip(strip, block, is_left);
+        else
+            add_correction(strip, block);
+    }
+}
+
 /* Stores the tile's product in `output`, or adds it after the first depth block. */
 KERNEL __attribute__((noinline)) void update_tile(const Vector *a, const Vector *b,
                                                   DepthBlock block, word *output,
                                                   ptrdiff_t output_stride) {
     Tile tile;
-    if (block.uses_floats)
+    if (block.kernel == FLOAT_KERNEL)
         multiply_float_tile(a, b, block, tile);
+    else if (block.kernel == NARROW_KERNEL)
+        multiply_narrow_tile(a, b, block, tile);
     else
         for (int vector = 0; vector < TILE_VECTORS; vector += WORD_PASS_VECTORS)
             multiply_word_tile(a, b, block, vector, WORD_PASS_VECTORS, tile);
@@ -193,8 +210,10 @@ KERNEL void multiply_strips(const Vector *a_strips, ptrdiff_t row_count, const V
     }
 }
 
-KERNEL bool multiply_blocked(Matrix a, Matrix b, word *output) {
+KERNEL bool multiply_blocked(Matrix a, Matrix b, int bit_count, word *output) {
     ptrdiff_t float_depth = get_float_block_depth(a, b);
+    TileKernel kernel = bit_count <= get_narrow_bit_limit() ? NARROW_KERNEL : WORD_KERNEL;
+    if (float_depth) kernel = FLOAT_KERNEL;
     ptrdiff_t block_depth = get_minimum(float_depth ? float_depth : BLOCK_DEPTH, a.column_count);
     ptrdiff_t strip_size = get_strip_size(block_depth);
     ptrdiff_t a_size = strip_size * count_strips(get_minimum(a.row_count, BLOCK_ROWS), TILE_ROWS);
@@ -209,11 +228,11 @@ KERNEL bool multiply_blocked(Matrix a, Matrix b, word *output) {
         ptrdiff_t column_count = get_minimum(b.column_count - column, BLOCK_COLUMNS);
         for (ptrdiff_t start = 0; start < a.column_count; start += block_depth) {
             ptrdiff_t depth = get_minimum(a.column_count - start, block_depth);
-            DepthBlock block = {start, depth, get_strip_size(depth), float_depth != 0};
-            prepare_strips(transpose(b), column, column_count, TILE_COLUMNS, block, b_strips);
+            DepthBlock block = {start, depth, get_strip_size(depth), kernel};
+            prepare_strips(transpose(b), false, column, column_count, block, b_strips);
             for (ptrdiff_t row = 0; row < a.row_count; row += BLOCK_ROWS) {
                 ptrdiff_t row_count = get_minimum(a.row_count - row, BLOCK_ROWS);
-                prepare_strips(a, row, row_count, TILE_ROWS, block, a_strips);
+                prepare_strips(a, true, row, row_count, block, a_strips);
                 multiply_strips(a_strips, row_count, b_strips, column_count, block,
                                 output + row * b.column_count + column, b.column_count);
             }

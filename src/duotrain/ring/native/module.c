@@ -10,9 +10,11 @@ static int supported_count;
 
 static PyObject *matmul(PyObject *Py_UNUSED(module), PyObject *arguments) {
     SCOPED_ARRAY *a = NULL, *b = NULL;
-    if (!PyArg_ParseTuple(arguments, "O&O&:matmul", convert_strided_words, &a,
-                          convert_strided_words, &b) ||
-        !check_matrix("a", a) || !check_matrix("b", b))
+    int bit_count = 64;
+    if (!PyArg_ParseTuple(arguments, "O&O&|i:matmul", convert_strided_words, &a,
+                          convert_strided_words, &b, &bit_count) ||
+        !check_matrix("a", a) || !check_matrix("b", b) ||
+        !check_range("bit_count", bit_count, 1, 64))
         return NULL;
     Matrix left = view_matrix(a), right = view_matrix(b);
     if (left.column_count != right.row_count)
@@ -22,7 +24,7 @@ static PyObject *matmul(PyObject *Py_UNUSED(module), PyObject *arguments) {
     if (!result) return NULL;
     bool succeeded;
     RUN_KERNEL((double)PyArray_SIZE(a) * right.column_count,
-               succeeded = kernels->matmul(left, right, get_data(result)));
+               succeeded = kernels->matmul(left, right, bit_count, get_data(result)));
     if (succeeded) return result;
     Py_DECREF(result);
     return PyErr_NoMemory();
