@@ -22,7 +22,7 @@ import psutil
 
 from duotrain.coordinator import failure_detector as lateness
 from duotrain.coordinator.planner import StragglerPolicy
-from duotrain.net import heartbeats
+from duotrain.net import liveness
 from duotrain.net.connection import Connection
 from duotrain.net.endpoint import Endpoint
 from duotrain.protocol import messages
@@ -112,7 +112,7 @@ def install_check_override(directory: Path) -> None:
 if __name__ == "__main__":
     control_directory, role = Path(sys.argv[1]), sys.argv[4]
     if (control_directory / "no_heartbeat_timeout").exists():
-        heartbeats.TIMEOUT_TICKS = sys.maxsize
+        liveness.TIMEOUT_TICKS = sys.maxsize
     if role == "silo":
         identity_directory = Path(sys.argv[sys.argv.index("--identity") + 1])
         install_pause_points(control_directory, identity_directory.name)

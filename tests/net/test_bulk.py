@@ -1,12 +1,13 @@
 """Bulk messages: order, overtaking, cancellation and backpressure."""
 
 import asyncio
+import time
 from random import Random
 
 import numpy as np
 import pytest
 
-from duotrain.net import frames, stream
+from duotrain.net import frames, sender, stream
 from duotrain.net.errors import ConnectionClosed, PeerRefused
 from duotrain.net.frames import FrameKind, encode_head
 from duotrain.net.sockets import read_send_state
@@ -88,9 +89,9 @@ async def test_bulk_data_waits_outside_the_kernel_and_ordinary_data_does_not(net
     capacity = asyncio.create_task(client.wait_for_capacity(2**20))
     await asyncio.sleep(0.1)
     unsent_bytes = read_send_state(client.stream._socket)[1]
-    assert 0 < unsent_bytes < 1.01 * stream.MAX_UNSENT_BYTES
+    assert 0 < unsent_bytes < 1.01 * sender.MAX_UNSENT_BYTES
     client.send(Hello(), np.arange(2**14))
-    assert client.stream.backlog_bytes == 0
+    assert client.stream.sender.backlog_bytes == 0
     assert not capacity.done()
     server.stream.resume_reading()
     await capacity
@@ -134,3 +135,19 @@ async def test_invalid_fragment_sequence_is_refused(network, frame):
     client.stream.write([frame])
     with pytest.raises(PeerRefused, match="malformed frame"):
         await server.receive()
+
+
+@pytest.mark.parametrize("method_name", ["send", "send_bulk"])
+@run_on_network
+async def test_queued_output_flows_while_the_event_loop_is_blocked(network, method_name):
+    client, server = await network.create_pair()
+    getattr(client, method_name)(Tensor(), np.arange(2 * LARGE_WORD_COUNT))
+    assert client.queued_bytes > 0
+    deadline = time.monotonic() + 20
+    while client.queued_bytes:
+        assert time.monotonic() < deadline
+        server.stream._read_socket()  # Stands for the peer's own event loop.
+        time.sleep(0.001)
+    client.close()
+    await client.stream.wait_released()
+    assert np.array_equal((await server.receive())[1], np.arange(2 * LARGE_WORD_COUNT))

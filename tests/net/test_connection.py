@@ -63,8 +63,8 @@ async def test_arrays_of_any_layout_are_concatenated_in_c_order(network):
 async def test_send_reaches_the_kernel_before_the_event_loop_runs(network):
     client, server = await network.create_pair()
     client.send(Tensor(), draw_words(100))
-    assert client.stream.backlog_bytes == 0
-    assert client.stream.bytes_sent > server.bytes_received + 800
+    assert client.stream.sender.backlog_bytes == 0
+    assert client.stream.sender.bytes_sent > server.bytes_received + 800
 
 
 @run_on_network
@@ -85,7 +85,7 @@ async def test_close_delivers_the_backlog_first(network):
     server.send(Tensor(9))
     client.send(Tensor(1), array)
     client.send(Tensor(2))
-    assert client.stream.backlog_bytes > 0
+    assert client.stream.sender.backlog_bytes > 0
     client.close()
     client.send(Tensor(3))
     await server.wait_closed()
@@ -202,7 +202,7 @@ async def test_backlog_past_the_limit_closes_the_connection(network, monkeypatch
     for _ in range(100):
         client.send(Tensor(), np.zeros(MEBIBYTE_WORDS, np.int64))
     assert "unread" in client.close_error.reason
-    assert client.stream.backlog_bytes == 0
+    assert client.stream.sender.backlog_bytes == 0
     await client.drain()
 
 

@@ -40,7 +40,7 @@ async def collect_refusals(network, address, client="bank", server="orchestrator
 @pytest.fixture(autouse=True)
 def keep_released_streams(monkeypatch):
     """Without ticks, an endpoint's `heartbeats.streams` has one entry for each attempt."""
-    monkeypatch.setattr("duotrain.net.heartbeats.TICK_SECONDS", 3600)
+    monkeypatch.setattr("duotrain.net.liveness.TICK_SECONDS", 3600)
 
 
 @pytest.mark.parametrize("owner", ["bank", "orchestrator"])

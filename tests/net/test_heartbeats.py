@@ -1,21 +1,23 @@
 """Most tests run the ticks themselves, so that their results do not depend on the clock."""
 
 import time
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
 
+from duotrain.errors import ConfigError
 from duotrain.net import connection as connection_module
-from duotrain.net import heartbeats
-from duotrain.net.heartbeats import TIMEOUT_TICKS
+from duotrain.net import heartbeats, liveness
+from duotrain.net.liveness import TIMEOUT_TICKS
 from net.harness import Tensor, run_on_network, wait_until
 
-TICKS_PER_SECOND = round(1 / heartbeats.TICK_SECONDS)
+TICKS_PER_SECOND = round(1 / liveness.TICK_SECONDS)
 
 
 @pytest.fixture(autouse=True)
 def disable_timer(monkeypatch):
-    monkeypatch.setattr(heartbeats, "TICK_SECONDS", 3600)
+    monkeypatch.setattr(liveness, "TICK_SECONDS", 3600)
 
 
 async def run_ticks(network, count, names, links=()):
@@ -99,12 +101,62 @@ async def test_lingering_socket_is_released_without_the_peer(network):
 @run_on_network
 async def test_timer_counts_a_pause_of_this_process_as_one_tick(network, monkeypatch):
     _, server = await network.create_pair()
-    monkeypatch.setattr(heartbeats, "TICK_SECONDS", 0.01)
+    network.endpoints["bank"].heartbeats.send_thread.stop()
+    monkeypatch.setattr(liveness, "TICK_SECONDS", 0.01)
     monitor = heartbeats.HeartbeatMonitor()
     tick_times = []
     check_streams = monitor.check_streams
     monitor.check_streams = lambda: (tick_times.append(time.monotonic()), check_streams())
     monitor.add_stream(server.stream)
-    time.sleep(3 * TIMEOUT_TICKS * heartbeats.TICK_SECONDS)
+    time.sleep(3 * TIMEOUT_TICKS * liveness.TICK_SECONDS)
     await server.wait_closed()
     assert len(tick_times) == TIMEOUT_TICKS + 1
+
+
+@run_on_network
+async def test_thread_sends_heartbeats_while_the_event_loop_computes(network, monkeypatch):
+    monkeypatch.setattr(liveness, "TICK_SECONDS", 0.02)
+    monkeypatch.setattr(liveness, "BUSY_CHECK_SECONDS", 0.08)
+    monkeypatch.setattr(liveness, "TIMEOUT_TICKS", 10**6)
+    client, server = await network.create_pair()
+    deadline = time.monotonic() + 20
+    for _ in range(3):
+        previous_bytes = client.bytes_sent
+        while client.bytes_sent == previous_bytes:
+            assert time.monotonic() < deadline
+    client.send(Tensor(1))
+    assert (await server.receive())[0] == Tensor(1)
+
+
+@pytest.mark.parametrize(
+    ("cpu_fraction", "expected_seconds"), [(1, 600), (0.02, 600), (0.002, 0), (0, 0)]
+)
+@run_on_network
+async def test_heartbeats_of_a_hung_process_and_of_an_infinite_loop_end(
+    network, monkeypatch, cpu_fraction, expected_seconds
+):
+    """Each iteration is one second in which the event loop is blocked."""
+    client, _ = await network.create_pair()
+    for endpoint in network.endpoints.values():
+        endpoint.heartbeats.send_thread.stop()
+    monkeypatch.setattr(liveness, "TICK_SECONDS", 1 / TICKS_PER_SECOND)
+    heartbeat_times = [0]
+    for seconds in range(1, 700):
+        clock = SimpleNamespace(process_time=(seconds * cpu_fraction).__float__, thread_time=float)
+        monkeypatch.setattr(heartbeats, "time", clock)
+        previous_bytes = client.bytes_sent
+        network.endpoints["bank"].heartbeats._cover_missed_ticks()
+        heartbeat_times += [seconds] * (client.bytes_sent > previous_bytes)
+    assert heartbeat_times == list(range(0, expected_seconds + 1, 2))
+
+
+@pytest.mark.parametrize(
+    ("name", "value"),
+    [("TIMEOUT_TICKS", 20), ("BUSY_CHECK_SECONDS", 2), ("MAX_BUSY_SECONDS", 5)],
+)
+def test_inconsistent_limits_are_rejected(monkeypatch, name, value):
+    monkeypatch.undo()
+    liveness.check_limits()
+    monkeypatch.setattr(liveness, name, value)
+    with pytest.raises(ConfigError, match="inconsistent limits"):
+        liveness.check_limits()

@@ -12,6 +12,7 @@ import msgspec
 from duotrain.config.consortium import Role
 from duotrain.net import frames
 from duotrain.net.errors import ConnectionClosed, PeerRefused, ProtocolError
+from duotrain.net.send_thread import SendThread
 from duotrain.net.stream import TlsStream
 from duotrain.net.tls import TlsContext, TlsSession
 from duotrain.ring.types import Words
@@ -38,6 +39,7 @@ class Connection:
         self,
         sock: socket.socket,
         context: TlsContext,
+        send_thread: SendThread,
         message_decoder: msgspec.msgpack.Decoder[Any],
         peer_label: str,
         on_refusal: Callable[[str], None],
@@ -53,7 +55,7 @@ class Connection:
         self._header_bytes = 0
         self._queue_changed = asyncio.Event()
         self._closed = asyncio.Event()
-        self.stream = TlsStream(sock, context, self, peer_label)
+        self.stream = TlsStream(sock, context, send_thread, self, peer_label)
 
     @property
     def is_closed(self) -> bool:
@@ -68,7 +70,7 @@ class Connection:
     @property
     def bytes_sent(self) -> int:
         """The TLS bytes given to the kernel or waiting in the backlog."""
-        return self.stream.bytes_sent + self.stream.backlog_bytes
+        return self.stream.sender.bytes_sent + self.stream.sender.backlog_bytes
 
     @property
     def bytes_received(self) -> int:
@@ -78,7 +80,7 @@ class Connection:
     @property
     def queued_bytes(self) -> int:
         """The bytes of ordinary and bulk messages that wait to enter the kernel."""
-        return self.stream.queued_bytes
+        return self.stream.sender.queued_bytes
 
     def send(self, message: msgspec.Struct, *arrays: Words) -> None:
         """Send `message`, with the concatenation of `arrays` in C order as its payload.

@@ -140,6 +140,7 @@ class Endpoint:
         finally:
             for stream in streams:
                 stream.abort("this node is stopping")
+            self.heartbeats.send_thread.stop()
 
     async def _open_connection(
         self, address: Address, expected_name: str, is_probe: bool
@@ -237,7 +238,8 @@ class Endpoint:
     def _create_connection(
         self, sock: socket.socket, context: TlsContext, label: str
     ) -> Connection:
-        connection = Connection(sock, context, CONTROL_DECODER, label, self._report_refusal)
+        thread = self.heartbeats.send_thread
+        connection = Connection(sock, context, thread, CONTROL_DECODER, label, self._report_refusal)
         self.heartbeats.add_stream(connection.stream)
         return connection
 

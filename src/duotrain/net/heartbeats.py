@@ -1,18 +1,16 @@
-"""Detects half-open connections and partitions with one timer for all connections."""
+"""Detects half-open connections, partitions and hung peers with one timer for all connections."""
 
 import asyncio
+import sys
+import time
 from dataclasses import dataclass
 
+from duotrain.net import liveness
 from duotrain.net.frames import HEARTBEAT_FRAME
+from duotrain.net.send_thread import SendThread
 from duotrain.net.stream import TlsStream
 
-# The connections that one partition cuts time out within a tick of one another. Each later timeout
-# would abort another attempt.
-TICK_SECONDS = 0.25
-# An idle stream sends a heartbeat every 2 s and a silent one ends after 6 s, which allows
-# a peer to pause for 3 s.
-HEARTBEAT_TICKS = 8
-TIMEOUT_TICKS = 24
+_DEFAULT_SWITCH_SECONDS = sys.getswitchinterval()
 
 
 @dataclass(slots=True)
@@ -30,19 +28,28 @@ class HeartbeatMonitor:
 
     Silence is counted in ticks, not seconds, so a pause of this process counts as one tick. Any
     received byte ends it, so a long frame on a slow link does not time out.
+
+    While a computation blocks the event loop, `send_thread` sends the heartbeats.
     """
 
     def __init__(self) -> None:
         self.streams: dict[TlsStream, _Activity] = {}
+        self.send_thread = SendThread(self._cover_missed_ticks)
         self._timer: asyncio.TimerHandle | None = None
+        self._tick_count = 0
+        self._covered_tick_count = 0
+        self._blocked_seconds = 0.0
+        self._cpu_seconds = 0.0
 
     def add_stream(self, stream: TlsStream) -> None:
         """Monitor `stream` until its socket is closed."""
         self.streams[stream] = _Activity()
         self._schedule_tick()
+        self.send_thread.start()
 
     def check_streams(self) -> None:
         """Run one tick."""
+        self._tick_count += 1
         for stream, activity in list(self.streams.items()):
             _check_stream(stream, activity)
             if stream.is_released:
@@ -50,7 +57,8 @@ class HeartbeatMonitor:
 
     def _schedule_tick(self) -> None:
         if self._timer is None and self.streams:
-            self._timer = asyncio.get_running_loop().call_later(TICK_SECONDS, self._run_tick)
+            loop = asyncio.get_running_loop()
+            self._timer = loop.call_later(liveness.TICK_SECONDS, self._run_tick)
 
     def _run_tick(self) -> None:
         self._timer = None
@@ -59,17 +67,50 @@ class HeartbeatMonitor:
         finally:
             self._schedule_tick()
 
+    def _cover_missed_ticks(self) -> None:
+        """Runs in `send_thread`, every BUSY_CHECK_SECONDS."""
+        tick_count = self._tick_count - self._covered_tick_count
+        self._covered_tick_count += tick_count
+        missed_count = round(liveness.BUSY_CHECK_SECONDS / liveness.TICK_SECONDS) - tick_count
+        is_blocked = tick_count == 0 and bool(self.streams)
+        self._blocked_seconds = is_blocked * (self._blocked_seconds + liveness.BUSY_CHECK_SECONDS)
+        previous_seconds = self._cpu_seconds
+        self._cpu_seconds = time.process_time() - time.thread_time()
+        cpu_fraction = (self._cpu_seconds - previous_seconds) / liveness.BUSY_CHECK_SECONDS
+        is_busy = not is_blocked or cpu_fraction >= liveness.MIN_BUSY_CPU_FRACTION
+        # An idle loop can miss one tick, because each timer starts when the previous one has run.
+        if missed_count > 1 and is_busy and self._blocked_seconds <= liveness.MAX_BUSY_SECONDS:
+            self._send_missed_heartbeats(missed_count)
+
+    def _send_missed_heartbeats(self, missed_count: int) -> None:
+        # Each heartbeat acquires the GIL three times, and Python code holds it for 5 ms by default.
+        sys.setswitchinterval(1e-5)
+        try:
+            for stream, activity in self.streams.copy().items():
+                if _count_idle_ticks(stream, activity, missed_count):
+                    stream.write_from_thread(HEARTBEAT_FRAME)
+        finally:
+            sys.setswitchinterval(_DEFAULT_SWITCH_SECONDS)
+
 
 def _check_stream(stream: TlsStream, activity: _Activity) -> None:
-    has_sent = stream.bytes_sent != activity.bytes_sent
-    has_received = stream.bytes_received != activity.bytes_received
-    activity.bytes_sent, activity.bytes_received = stream.bytes_sent, stream.bytes_received
-    # A lingering stream only sends. A stream with paused reading cannot observe its peer.
-    is_alive = has_sent if stream.error is not None else has_received or not stream.is_reading
+    if stream.error is not None:  # A lingering stream only sends.
+        is_alive = stream.sender.bytes_sent != activity.bytes_sent
+    else:  # A stream with paused reading cannot observe its peer.
+        is_alive = stream.bytes_received != activity.bytes_received or not stream.is_reading
+    activity.bytes_received = stream.bytes_received
     activity.silent_ticks = 0 if is_alive else activity.silent_ticks + 1
-    activity.idle_ticks = 1 if has_sent else activity.idle_ticks + 1
-    is_heartbeat_due = stream.is_established and activity.idle_ticks >= HEARTBEAT_TICKS
-    if activity.silent_ticks >= TIMEOUT_TICKS:
-        stream.abort(f"it sent nothing for {TIMEOUT_TICKS * TICK_SECONDS:g} s")
-    elif is_heartbeat_due and not stream.backlog_bytes:
+    if activity.silent_ticks >= liveness.TIMEOUT_TICKS:
+        stream.abort(f"it sent nothing for {liveness.TIMEOUT_TICKS * liveness.TICK_SECONDS:g} s")
+    elif _count_idle_ticks(stream, activity, 1):
         stream.write([HEARTBEAT_FRAME])
+
+
+def _count_idle_ticks(stream: TlsStream, activity: _Activity, tick_count: int) -> bool:
+    """Account for `tick_count` ticks, and return whether a heartbeat is due."""
+    sender = stream.sender
+    if sender.bytes_sent != activity.bytes_sent:
+        activity.bytes_sent, activity.idle_ticks = sender.bytes_sent, 0
+    activity.idle_ticks += tick_count
+    is_due = activity.idle_ticks >= liveness.HEARTBEAT_TICKS
+    return is_due and stream.is_established and not sender.backlog_bytes

@@ -8,7 +8,6 @@ import os
 import resource
 import socket
 import struct
-import sys
 from pathlib import Path
 
 from duotrain.config.consortium import Address, is_loopback_host
@@ -41,12 +40,12 @@ def configure_socket(sock: socket.socket, peer_host: str) -> None:
 def read_send_state(sock: socket.socket) -> tuple[int, int]:
     """Return TCP's sending rate in bytes per second, and the bytes that it has not yet sent.
 
-    Both are 0 on a system that does not report them.
+    Both are 0 on a kernel that does not report them.
     """
-    if sys.platform == "linux":
-        with contextlib.suppress(OSError, struct.error):
-            info = sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
-            return _TCP_INFO.unpack(info)
+    with contextlib.suppress(OSError, struct.error):
+        return _TCP_INFO.unpack(
+            sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
+        )
     return 0, 0
 
 

@@ -7,6 +7,7 @@ pyOpenSSL add copies (journal/transport.md).
 
 import mmap
 import os
+import threading
 from pathlib import Path
 from typing import Any
 
@@ -33,20 +34,15 @@ _ALERT_PROBLEMS = {1042: _NOT_YET_VALID, 1045: _EXPIRED, 1048: _UNKNOWN}
 
 
 class TlsContext:
-    """One side's key and pinned certificates, and the scratch buffers that its sessions share.
+    """One side's key and pinned certificates, and the input buffer that its sessions share.
 
-    All sessions of a context must run in one thread.
+    All sessions of a context must receive in one thread.
     """
 
     def __init__(self, key_path: Path, is_server: bool) -> None:
         self.is_server = is_server
         self.handle = _ffi.gc(_lib.SSL_CTX_new(_lib.TLS_method()), _lib.SSL_CTX_free)
-        self.input_buffer = _allocate_scratch(CHUNK_BYTES)
-        self.output_buffer = _allocate_scratch(2 * CHUNK_BYTES)
-        # A pointer into a memoryview must never reach the cycle collector, which crashes when it
-        # clears an exported memoryview in Python 3.11. These point into the mappings themselves.
-        self.input_pointer = _ffi.from_buffer(self.input_buffer.obj)
-        self.output_pointer = _ffi.from_buffer(self.output_buffer.obj)
+        self.input_buffer, self.input_pointer = _allocate_scratch(CHUNK_BYTES)
         verify_mode = _lib.SSL_VERIFY_PEER | _lib.SSL_VERIFY_FAIL_IF_NO_PEER_CERT
         _lib.SSL_CTX_set_verify(self.handle, verify_mode, _ffi.NULL)
         # Without resumption, every connection verifies the peer's certificate.
@@ -77,9 +73,14 @@ class TlsContext:
 
 
 class TlsSession:
-    """One connection's TLS state. A method that raises ProtocolError may leave an alert to send."""
+    """One connection's TLS state. A method that raises ProtocolError may leave an alert to send.
+
+    After the handshake, any thread may call `encrypt` and `take_output` while it holds `lock`.
+    The methods for input acquire `lock` themselves.
+    """
 
     def __init__(self, context: TlsContext) -> None:
+        self.lock = threading.RLock()
         self._context = context
         self._handle = _ffi.gc(_lib.SSL_new(context.handle), _lib.SSL_free)
         # SSL_set_bio transfers ownership, so SSL_free frees both BIOs.
@@ -95,7 +96,8 @@ class TlsSession:
         """
         source = _lib.BIO_new_mem_buf(self._context.input_pointer, byte_count)
         _lib.BIO_set_mem_eof_return(source, -1)
-        _lib.SSL_set_bio(self._handle, source, self._output)
+        with self.lock:
+            _lib.SSL_set_bio(self._handle, source, self._output)
         # SSL_get_error would mistake another caller's queued error for this session's.
         _lib.ERR_clear_error()
 
@@ -120,7 +122,7 @@ class TlsSession:
         """Fill `target` and return the byte count, which is smaller once the input is consumed."""
         read, handle, size, offset = _lib.SSL_read, self._handle, len(target), 0
         # The block releases the pointer even if a traceback keeps this frame alive.
-        with _ffi.from_buffer(target) as pointer:
+        with self.lock, _ffi.from_buffer(target) as pointer:
             while offset < size:
                 result = read(handle, pointer + offset, size - offset)
                 if result <= 0:
@@ -135,9 +137,9 @@ class TlsSession:
             raise ProtocolError(f"TLS cannot encrypt ({_pop_error()[1]})")
 
     def take_output(self) -> memoryview:
-        """Remove and return the output, as a view that the context's next call overwrites."""
-        buffer = self._context.output_buffer
-        byte_count = _lib.BIO_read(self._output, self._context.output_pointer, len(buffer))
+        """Remove and return the output, as a view that this thread's next call overwrites."""
+        buffer, pointer = _thread_buffers.output
+        byte_count = _lib.BIO_read(self._output, pointer, len(buffer))
         return buffer[: max(byte_count, 0)]
 
     def _raise_unless_input_is_needed(self, result: int) -> None:
@@ -152,9 +154,20 @@ class TlsSession:
         raise ProtocolError(f"TLS failed ({text}); check that the peer is a duotrain node")
 
 
-def _allocate_scratch(byte_count: int) -> memoryview:
-    """Return a private anonymous mapping, whose pages cost no memory until they are used."""
-    return memoryview(mmap.mmap(-1, byte_count, flags=mmap.MAP_PRIVATE))
+def _allocate_scratch(byte_count: int) -> tuple[memoryview, Any]:
+    """Return a view and a pointer for a mapping whose pages cost no memory until used."""
+    mapping = mmap.mmap(-1, byte_count, flags=mmap.MAP_PRIVATE)
+    # A pointer into a memoryview must never reach the cycle collector, which crashes when it
+    # clears an exported memoryview in Python 3.11. This one points into the mapping itself.
+    return memoryview(mapping), _ffi.from_buffer(mapping)
+
+
+class _ThreadBuffers(threading.local):
+    def __init__(self) -> None:
+        self.output = _allocate_scratch(2 * CHUNK_BYTES)
+
+
+_thread_buffers = _ThreadBuffers()
 
 
 def _pop_error() -> tuple[int, str]:

@@ -1,0 +1,46 @@
+"""The limits of failure detection on a connection, and the relations that they must satisfy.
+
+A peer is in one of three states. It is responsive if its event loop answers. It is unresponsive if
+a Ping has no answer: the node reports that or plans around it, and keeps the connection. It is
+lost if not even heartbeats arrive, and the connection ends. journal/failure-detection.md has the
+reasons.
+"""
+
+from duotrain.errors import ConfigError
+
+# The connections that one partition cuts time out within a tick of one another. Each later timeout
+# would abort another attempt.
+TICK_SECONDS = 0.25
+HEARTBEAT_TICKS = 8
+TIMEOUT_TICKS = 24
+TOLERATED_PAUSE_SECONDS = 3.0
+"""A process that is stopped for this long keeps its connections."""
+
+BUSY_CHECK_SECONDS = 1.0
+"""The interval at which a thread takes over the heartbeats of an event loop that computes."""
+MIN_BUSY_CPU_FRACTION = 0.01
+"""A process whose event loop is blocked and that uses less CPU time is hung, not busy."""
+MAX_BUSY_SECONDS = 600.0
+"""A computation that blocks the event loop for longer counts as an infinite loop."""
+
+
+def check_limits() -> None:
+    """Raise ConfigError if a change of one limit has broken its relation to another."""
+    heartbeat_seconds = HEARTBEAT_TICKS * TICK_SECONDS
+    timeout_seconds = TIMEOUT_TICKS * TICK_SECONDS
+    relations = {
+        "a tolerated pause just before a heartbeat must end before the timeout": (
+            heartbeat_seconds + TOLERATED_PAUSE_SECONDS + TICK_SECONDS < timeout_seconds
+        ),
+        "a heartbeat that is three busy checks late must precede the timeout": (
+            heartbeat_seconds + 3 * BUSY_CHECK_SECONDS < timeout_seconds
+        ),
+        "a busy check must span several ticks": BUSY_CHECK_SECONDS >= 4 * TICK_SECONDS,
+        "a busy process must get longer than a hung one": timeout_seconds < MAX_BUSY_SECONDS,
+    }
+    for description, is_satisfied in relations.items():
+        if not is_satisfied:
+            raise ConfigError(f"inconsistent limits in net/liveness.py: {description}")
+
+
+check_limits()
