@@ -117,7 +117,7 @@ class Checker:
             self.require(is_fresh, f"P4: {process.node.name} uses a seed for a second time")
             self._fingerprints.add(fingerprint)
 
-    def observe_sum(self, process, released, step):
+    def observe_sum(self, process, released, step, *_):
         """A silo, or the reference if `process` is None, applies the summed gradient of `step`."""
         if process is None:
             self._reference_sums[step] = released.tobytes()

@@ -91,7 +91,7 @@ def install_seams(world):
     def count_event(name):
         return lambda process, *arguments: world.record_event(name, process.node.name)
 
-    def observe_early_sum(process, released, step):
+    def observe_early_sum(process, released, step, *_):
         if step > world.checker.reported_step:
             world.record_event(EARLY_SUM_EVENT, f"{process.node.name} {step}")
         world.checker.observe_sum(process, released, step)
