@@ -115,6 +115,8 @@ def _check_server_disks(world: World):
         chain = read_chain(node.image, is_durable=True)
         is_equal = chain.hashes == world.checker.reported_hashes
         world.checker.require(is_equal, f"P1: {node.name} has exited without the whole chain")
-        file_count = sum(path.startswith("payloads/") for path in node.image.files)
+        # Spare files hold no payload, and a process that was killed at the end leaves its own.
+        paths = [path for path in node.image.files if "/spare-" not in path]
+        file_count = sum(path.startswith("payloads/") for path in paths)
         limit = len(chain.list_required_digests()) + MAX_UNREFERENCED_PAYLOAD_COUNT
         world.checker.require(file_count <= limit, f"{node.name} has {file_count} payload files")
