@@ -45,6 +45,7 @@ late spare replica.
 | A task of an ended session raised `IndexError` in `Orchestrator._open_successor` | 15 of 600 schedules | It checks for dropped attempts |
 | A worker exited right after sending its acknowledgement of the end. If the connection lost it, the coordinator waited without limit | 2 of 600 | The coordinator answers with `Finish`. Until then the worker reconnects, for at most `--linger` |
 | A power loss just after the end left the last export unconfirmed on the orchestrator, which waited for a helper that had exited | 1 of 700 | The confirmation of an export is fsynced |
+| A task that was cancelled just after its child had failed on a full disk logged that as an internal error | 1 of 10,000 | `discard_futures` also retrieves the error of a task that it cancels |
 
 A spare replica that is down at the end, and of which the orchestrator does not know, cannot tell the
 end from an outage. The simulated operator restarts the coordinators for it, as the manual says. Any
@@ -77,6 +78,8 @@ state that is kept after an abort shows as a run that does not end, and gave no 
   is uniform even without the mask.
 - One of the first 10,000 schedules halted with a payload that neither server had. The checker had taken
   a missing file for the empty payload of a job without silo weights, and so let the other copy be lost.
+- A fixed limit of 10 unreferenced payload files failed 2 of 10,000 schedules of the sharded data path,
+  in which a server was killed at the end. The limit follows the store's own (20) again, as it did before.
 - The table reader's thread pool deadlocked on simulated threads. Tables are now read once, outside the
   simulation.
 

@@ -65,10 +65,17 @@ def discard_futures(futures: Iterable[asyncio.Future[Any]]) -> None:
     Use this instead of `cancel`, which also suppresses asyncio's report of a finished task's error.
     """
     for future in futures:
-        if not future.cancel() and not future.cancelled():
-            error = future.exception()
-            if error is not sys.exception() and not isinstance(error, DuotrainError):
-                log_internal_error(error)
+        if future.cancel():  # A task whose child has just failed still ends with that error.
+            future.add_done_callback(_log_unexpected_error)
+        else:
+            _log_unexpected_error(future)
+
+
+def _log_unexpected_error(future: asyncio.Future[Any]) -> None:
+    if not future.cancelled():
+        error = future.exception()
+        if error is not sys.exception() and not isinstance(error, DuotrainError):
+            log_internal_error(error)
 
 
 class Notifier:

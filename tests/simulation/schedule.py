@@ -8,6 +8,7 @@ from collections import Counter
 from pathlib import Path
 from typing import NamedTuple
 
+from duotrain.commit.payload_store import MAX_STAGED_PAYLOAD_COUNT
 from duotrain.runtime.options import DEFAULT_LINGER_SECONDS
 from simulation.faults import FaultInjector
 from simulation.scenario import get_root_directory
@@ -18,7 +19,6 @@ from simulation.world import World
 MAX_FAULT_COUNT = 16
 PROGRESS_TIMEOUT_SECONDS = 1.5
 LIVENESS_TIMEOUT_SECONDS = 90
-MAX_UNREFERENCED_PAYLOAD_COUNT = 10
 
 
 class Outcome(NamedTuple):
@@ -115,8 +115,8 @@ def _check_server_disks(world: World):
         chain = read_chain(node.image, is_durable=True)
         is_equal = chain.hashes == world.checker.reported_hashes
         world.checker.require(is_equal, f"P1: {node.name} has exited without the whole chain")
-        # Spare files hold no payload, and a process that was killed at the end leaves its own.
+        # A process that is killed at the end leaves its staged payloads and its spare files.
         paths = [path for path in node.image.files if "/spare-" not in path]
         file_count = sum(path.startswith("payloads/") for path in paths)
-        limit = len(chain.list_required_digests()) + MAX_UNREFERENCED_PAYLOAD_COUNT
+        limit = len(chain.list_required_digests()) + MAX_STAGED_PAYLOAD_COUNT + 1
         world.checker.require(file_count <= limit, f"{node.name} has {file_count} payload files")
