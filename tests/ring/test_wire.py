@@ -46,6 +46,17 @@ def test_exact_packing_depends_only_on_the_low_bits(bit_count):
         np.testing.assert_array_equal(words, draw_words(bit_count, shape))
 
 
+@pytest.mark.parametrize("bit_count", range(1, 65))
+def test_fused_subtraction_and_addition_equal_the_separate_steps(bit_count):
+    ring = Ring(bit_count)
+    for shape in [(0,), (1,), (512,), (3, 700)]:
+        words, pad = draw_words(0, shape), draw_words(bit_count, shape[::-1]).T
+        packed = ring.pack_difference(words, pad.copy())
+        np.testing.assert_array_equal(packed, ring.pack(words - pad))
+        expected = ring.unpack(packed, shape) + pad
+        np.testing.assert_array_equal(ring.unpack_sum(packed.flatten(), pad), expected, strict=True)
+
+
 def test_views_are_packed_in_row_major_order():
     words = draw_words(0, (70, 60))
     for view in words.T, words[::2], words[:, 1:], words[::-1]:
@@ -66,5 +77,9 @@ def test_invalid_arguments_are_refused():
             kernels.pack_low_bits(words, bit_count)
         with pytest.raises(ValueError, match="bit_count"):
             kernels.unpack_low_bits(words, BLOCK_SIZE, bit_count)
+    with pytest.raises(ValueError, match="size of subtrahend"):
+        kernels.pack_low_bits(words, 43, words[1:])
+    with pytest.raises(ValueError, match="size of addend"):
+        kernels.unpack_low_bits(words[:344], BLOCK_SIZE, 43, words[1:])
     with pytest.raises(ValueError, match="must have 344 words, got 512"):
         kernels.unpack_low_bits(words, BLOCK_SIZE, 43)

@@ -4,7 +4,7 @@ No `repr` shows a value.
 """
 
 import operator
-from abc import ABC, abstractmethod
+from abc import abstractmethod
 from collections.abc import Callable, Sequence
 from typing import Any
 
@@ -24,8 +24,11 @@ from duotrain.ring.types import Words
 View = Callable[[Words], Words]
 
 
-class Secret(ABC):
-    """The linear operations, which every party applies to its own part."""
+class Secret:
+    """The linear operations, which every party applies to its own part.
+
+    It has no abstract metaclass, which would make each `isinstance` several times slower.
+    """
 
     __slots__ = ("part",)
     part: Part
@@ -45,10 +48,10 @@ class Secret(ABC):
 
     @property
     def T(self) -> "Secret":  # noqa: N802
-        return self.apply_view(np.transpose)
+        return self.apply_view(np.ndarray.transpose)
 
     def __getitem__(self, index: Any) -> "Secret":
-        return self.apply_view(lambda words: words[index])
+        return self.apply_view(operator.itemgetter(index))
 
     def reshape(self, shape: Shape) -> "Secret":
         return self.apply_view(lambda words: words.reshape(shape))
@@ -193,9 +196,12 @@ def require_bits(value: Secret) -> Bits:
 def apply_linear(
     function: Callable[..., Words], get_shape: Callable[[], Shape], *values: Secret
 ) -> Shared:
-    operands = [value.to_shared() for value in values]
-    part = apply_function(function, get_shape, *(operand.part for operand in operands))
-    return Shared(part, any(operand.has_offset for operand in operands))
+    parts, has_offset = [], False
+    for value in values:
+        operand = value.to_shared()
+        parts.append(operand.part)
+        has_offset |= operand.has_offset
+    return Shared(apply_function(function, get_shape, *parts), has_offset)
 
 
 def concatenate_secrets(values: Sequence[Secret], axis: int) -> Shared:

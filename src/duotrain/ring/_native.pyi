@@ -72,11 +72,14 @@ def merge_groups(
     nodes, masks and dealt are XOR shares. The first group's `equal` is undefined.
     """
 
-def pack_low_bits(a: Words, bit_count: int, /) -> Words:
-    """Return the low bits of each block of 512 elements in 8 * bit_count words, then the rest."""
+def pack_low_bits(a: Words, bit_count: int, subtrahend: Words = ..., /) -> Words:
+    """Return the low bits of each block of 512 elements in 8 * bit_count words, then the rest.
 
-def unpack_low_bits(packed: Words, count: int, bit_count: int, /) -> Words:
-    """Invert `pack_low_bits`, modulo 2**bit_count."""
+    The elements are those of a - subtrahend, which must have equal sizes.
+    """
+
+def unpack_low_bits(packed: Words, count: int, bit_count: int, addend: Words = ..., /) -> Words:
+    """Invert `pack_low_bits` modulo 2**bit_count, and add addend, whose shape the result has."""
 
 def get_row_maxima(a: Words, /) -> Words:
     """Return the largest absolute value in each row, saturating at 2**63 - 1."""

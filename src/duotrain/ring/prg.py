@@ -69,8 +69,11 @@ class Stream:
 
     def draw_words(self, shape: int | tuple[int, ...]) -> Words:
         """Return the next words of the keystream as a new writable array."""
-        words = np.empty(shape, dtype=np.int64)
-        if words.size:
+        words = np.empty(shape, np.int64)
+        byte_count = words.nbytes
+        if 0 < byte_count <= len(_ZERO_BYTES):  # A task with a few rows pays mostly for overhead.
+            self._encryptor.update_into(_ZERO_BYTES[:byte_count], words.data.cast("B"))
+        elif byte_count:
             output = words.data.cast("B")
             for offset in range(0, len(output), len(_ZERO_BYTES)):
                 self._encryptor.update_into(_ZERO_BYTES[: len(output) - offset], output[offset:])

@@ -3,6 +3,8 @@
 import math
 from typing import NamedTuple
 
+import numpy as np
+
 from duotrain.ring.kernels import pack_low_bits, unpack_low_bits
 from duotrain.ring.types import Words
 
@@ -21,6 +23,12 @@ class Ring(NamedTuple):
     def pack(self, words: Words) -> Words:
         return words if self.bit_count == 64 else pack_low_bits(words, self.bit_count)
 
+    def pack_difference(self, words: Words, pad: Words) -> Words:
+        """Pack words - pad in one pass. pad may be overwritten."""
+        if self.bit_count == 64:
+            return np.subtract(words, pad, out=pad)
+        return pack_low_bits(words, self.bit_count, pad)
+
     def pack_exactly(self, words: Words) -> Words:
         """Like `pack`, but also clear the higher bits of the words after the last whole block."""
         packed = self.pack(words)
@@ -32,6 +40,13 @@ class Ring(NamedTuple):
         if self.bit_count < 64:
             packed = unpack_low_bits(packed, math.prod(shape), self.bit_count)
         return packed.reshape(shape)
+
+    def unpack_sum(self, packed: Words, addend: Words) -> Words:
+        """Unpack and add in one pass. packed may be overwritten."""
+        if self.bit_count == 64:
+            words = packed.reshape(addend.shape)
+            return np.add(words, addend, out=words)
+        return unpack_low_bits(packed, addend.size, self.bit_count, addend)
 
     def extend_sign(self, words: Words) -> Words:
         """Replace each word, in place, by the signed number that its low bits represent."""

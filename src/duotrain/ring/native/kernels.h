@@ -36,8 +36,11 @@ typedef struct {
     void (*round_shift)(const word *input, ptrdiff_t count, int shift, word *output);
     void (*to_bit_planes)(const word *input, ptrdiff_t count, int bit_count, word *output);
     void (*from_bit_plane)(const word *plane, ptrdiff_t count, word *output);
-    void (*pack_blocks)(const word *input, ptrdiff_t block_count, int bit_count, word *output);
-    void (*unpack_blocks)(const word *input, ptrdiff_t block_count, int bit_count, word *output);
+    /* `subtrahend` and `addend` may be NULL. */
+    void (*pack_blocks)(const word *input, const word *subtrahend, ptrdiff_t block_count,
+                        int bit_count, word *output);
+    void (*unpack_blocks)(const word *input, const word *addend, ptrdiff_t block_count,
+                          int bit_count, word *output);
     void (*get_row_maxima)(const word *input, ptrdiff_t row_count, ptrdiff_t width, word *output);
     void (*get_row_norms)(const word *input, ptrdiff_t row_count, ptrdiff_t width, word *output);
     void (*select_share)(const word *opened, const word *bit_share, const word *public_value,

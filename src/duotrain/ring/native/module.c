@@ -72,46 +72,61 @@ static npy_intp get_packed_count(npy_intp count, int bit_count) {
     return count / PACKING_BLOCK_SIZE * bit_count * PACKING_LANE_COUNT + count % PACKING_BLOCK_SIZE;
 }
 
-/* Copies the words after the last whole block, which end both arrays. */
-static void copy_tail(PyArrayObject *source, PyObject *target, npy_intp count) {
-    npy_intp tail_count = count % PACKING_BLOCK_SIZE;
-    memcpy((word *)get_data(target) + PyArray_SIZE((PyArrayObject *)target) - tail_count,
-           (word *)PyArray_DATA(source) + PyArray_SIZE(source) - tail_count,
-           tail_count * sizeof(word));
+/* Returns the address of the words after the last whole block, which end the array. */
+static word *get_tail(PyArrayObject *array, npy_intp count) {
+    return (word *)PyArray_DATA(array) + PyArray_SIZE(array) - count % PACKING_BLOCK_SIZE;
+}
+
+/* Sets the tail of `target` to that of `source` plus `factor` times that of the optional `term`. */
+static void copy_tail(PyArrayObject *source, PyArrayObject *term, word factor, PyObject *target,
+                      npy_intp count) {
+    const word *input = get_tail(source, count), *terms = term ? get_tail(term, count) : NULL;
+    word *output = get_tail((PyArrayObject *)target, count);
+    for (npy_intp index = 0; index < count % PACKING_BLOCK_SIZE; index++)
+        output[index] = input[index] + (terms ? factor * terms[index] : 0);
+}
+
+static bool check_optional_size(const char *name, PyArrayObject *array, npy_intp count) {
+    return !array || check_range(name, PyArray_SIZE(array), count, count);
 }
 
 static PyObject *pack_low_bits(PyObject *Py_UNUSED(module), PyObject *arguments) {
-    SCOPED_ARRAY *a = NULL;
+    SCOPED_ARRAY *a = NULL, *subtrahend = NULL;
     int bit_count;
-    if (!PyArg_ParseTuple(arguments, "O&i:pack_low_bits", convert_words, &a, &bit_count) ||
-        !check_range("bit_count", bit_count, 1, 63))
+    if (!PyArg_ParseTuple(arguments, "O&i|O&:pack_low_bits", convert_words, &a, &bit_count,
+                          convert_words, &subtrahend) ||
+        !check_range("bit_count", bit_count, 1, 63) ||
+        !check_optional_size("the size of subtrahend", subtrahend, PyArray_SIZE(a)))
         return NULL;
     npy_intp count = PyArray_SIZE(a);
     PyObject *result = create_vector(get_packed_count(count, bit_count));
     if (!result) return NULL;
-    RUN_KERNEL(count, kernels->pack_blocks(PyArray_DATA(a), count / PACKING_BLOCK_SIZE, bit_count,
-                                           get_data(result)));
-    copy_tail(a, result, count);
+    RUN_KERNEL(count,
+               kernels->pack_blocks(PyArray_DATA(a), subtrahend ? PyArray_DATA(subtrahend) : NULL,
+                                    count / PACKING_BLOCK_SIZE, bit_count, get_data(result)));
+    copy_tail(a, subtrahend, -1, result, count);
     return result;
 }
 
 static PyObject *unpack_low_bits(PyObject *Py_UNUSED(module), PyObject *arguments) {
-    SCOPED_ARRAY *packed = NULL;
+    SCOPED_ARRAY *packed = NULL, *addend = NULL;
     Py_ssize_t count;
     int bit_count;
-    if (!PyArg_ParseTuple(arguments, "O&ni:unpack_low_bits", convert_words, &packed, &count,
-                          &bit_count) ||
+    if (!PyArg_ParseTuple(arguments, "O&ni|O&:unpack_low_bits", convert_words, &packed, &count,
+                          &bit_count, convert_words, &addend) ||
         !check_range("bit_count", bit_count, 1, 63) ||
-        !check_range("count", count, 0, PY_SSIZE_T_MAX))
+        !check_range("count", count, 0, PY_SSIZE_T_MAX) ||
+        !check_optional_size("the size of addend", addend, count))
         return NULL;
     if (PyArray_SIZE(packed) != get_packed_count(count, bit_count))
         return PyErr_Format(PyExc_ValueError, "packed must have %zd words, got %zd",
                             get_packed_count(count, bit_count), PyArray_SIZE(packed));
-    PyObject *result = create_vector(count);
+    PyObject *result = addend ? create_words_like(addend) : create_vector(count);
     if (!result) return NULL;
-    RUN_KERNEL(count, kernels->unpack_blocks(PyArray_DATA(packed), count / PACKING_BLOCK_SIZE,
-                                             bit_count, get_data(result)));
-    copy_tail(packed, result, count);
+    RUN_KERNEL(count,
+               kernels->unpack_blocks(PyArray_DATA(packed), addend ? PyArray_DATA(addend) : NULL,
+                                      count / PACKING_BLOCK_SIZE, bit_count, get_data(result)));
+    copy_tail(packed, addend, 1, result, count);
     return result;
 }
 
