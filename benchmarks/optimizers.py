@@ -8,13 +8,16 @@ The three parties run in one thread over memory, so the times contain no transpo
 import argparse
 import time
 import timeit
+import tracemalloc
 
 import numpy as np
 
+from duotrain.config.job_file import parse_job
 from duotrain.mpc.plain import PlainEngine, run_immediately
 from duotrain.nn.optimizers.clipping import GradientClipper
 from duotrain.nn.optimizers.silo import SiloOptimizer
 from duotrain.ring.allocator import tune_allocator
+from duotrain.training.model import SplitModel
 from mpc_harness import Traffic, run_on_shares
 from optimizer_harness import (
     GRADIENT_BITS,
@@ -30,7 +33,18 @@ ADAM = 'type = "adam"'
 CLIPPING = "max_grad_norm = 1"
 SILO_PARAMETER_COUNT = 250_000
 SILO_GRADIENT_BITS = 36
-REPEAT_COUNT = 9
+REPEAT_COUNT = 25
+SHARD_UNIT_COUNT = 16
+MAIN_JOB = """
+data = { label = "y", numeric = ["x"] }
+model.silo = [{ type = "linear", out_features = 512 }, { type = "relu" }]
+model.server = [
+  { type = "linear", out_features = 128 }, { type = "relu" }, { type = "linear", out_features = 1 }
+]
+[training]
+batch_size = 4096
+steps = 1000
+"""
 
 
 def print_cost(name, program, *inputs):
@@ -47,12 +61,17 @@ def print_cost(name, program, *inputs):
         traffic, start = Traffic(), time.thread_time()
         run_on_shares(run_timed, *inputs, traffic=traffic)
         total_times.append(time.thread_time() - start)
+    tracemalloc.start()
+    run_on_shares(program, *inputs)
+    _, peak_bytes = tracemalloc.get_traced_memory()
+    tracemalloc.stop()
     count = inputs[0].shape[-1] if inputs[0].shape[-1] > 64 else 1
     dealer_ms, server_ms = 1e3 * min(dealer_times), 500 * (min(total_times) - min(dealer_times))
     print(
         f"{name:24} {traffic.round_count:3} rounds {traffic.dealt_words / count:7.1f} dealt "
         f"{traffic.peer_words / count / 2:7.1f} sent per server "
-        f"{dealer_ms:5.1f} ms dealer {server_ms:5.1f} ms per server"
+        f"{dealer_ms:5.1f} ms dealer {server_ms:5.1f} ms per server "
+        f"{peak_bytes / count:7.0f} B peak for all three"
     )
 
 
@@ -64,6 +83,19 @@ def print_update_cost(name, job, sums):
 
     factors = [np.ones(1, np.int64)] if job.training.max_grad_norm else []
     print_cost(name, run_update, optimizer.create_state(np.zeros(len(sums))), sums, *factors)
+
+
+def print_shard_cost(name, options):
+    """Measure one of 8 shards of the main job, from the fused terms to the new state."""
+    job = parse_job(f"{MAIN_JOB}optimizer = {{ {options} }}")
+    model = SplitModel(job)
+    optimizer, size = model.server.optimizer, SHARD_UNIT_COUNT * (512 + 2)
+
+    async def run_update(engine, state, terms):
+        gradient = await model.fused.expand_terms(engine, await engine.mask(state[0]), terms)
+        return await engine.absorb_offset(await optimizer.update(engine, state, gradient, 1))
+
+    print_cost(name, run_update, optimizer.create_state(np.zeros(size)), np.zeros(size, np.int64))
 
 
 def print_silo_time(name, job, sums):
@@ -99,6 +131,7 @@ def main():
     for name, options in (("momentum SGD", MOMENTUM_SGD), ("Adam", ADAM)):
         print_update_cost(name, create_job(options), sums)
         print_update_cost(f"{name}, clipped", create_job(options, CLIPPING), sums)
+        print_shard_cost(f"{name}, main job", options)
         print_silo_time(name, create_job(options), np.resize(sums, SILO_PARAMETER_COUNT))
     clipper = GradientClipper(create_job(ADAM, CLIPPING), 65_793 + SILO_PARAMETER_COUNT)
     for name, bits in (("server", GRADIENT_BITS), ("silo", SILO_GRADIENT_BITS)):

@@ -38,6 +38,16 @@ class CheckedEngine(PlainEngine):
         assert -limit <= value.min() <= value.max() <= limit
         return await super().truncate(value, shift)
 
+    async def truncate_each(self, value, roundings):
+        assert -(2**62) < value.min() <= value.max() < 2**62
+        assert all(0 <= offset < 2**shift for shift, offset in roundings)
+        return await super().truncate_each(value, roundings)
+
+    async def truncate_twice(self, value, shift, base, factor, second_shift):
+        first, second = await super().truncate_twice(value, shift, base, factor, second_shift)
+        assert int(np.abs(base + first * factor).max()) + abs(factor) < 2**62
+        return first, second
+
     async def is_positive(self, value, bit_count):
         assert -(2**bit_count) < value.min() <= value.max() < 2**bit_count
         return await super().is_positive(value, bit_count)

@@ -44,7 +44,9 @@ def test_lookup_selects_by_exponent_and_mantissa(view_count, sharing):
     exponent_count = VIEW_SHIFT * (view_count + 1)
     integers = list_integers(exponent_count)
     generator = np.random.default_rng(0)
-    tables = [generator.integers(-(2**63), 2**63, (rows, 2)) for rows in (exponent_count, 64, 128)]
+    shapes = (exponent_count, 4), (64, 2), (128, 1)
+    tables = [generator.integers(-(2**63), 2**63, shape) for shape in shapes]
+    tables[0][:, -1] &= 1
     bit_indexes = [(10, 9, 8, 7, 6, 5), (0, 1, 2, 3, 4, 9, 10)]
     mantissa_tables = list(map(MantissaTable, bit_indexes, tables[1:]))
 
@@ -57,7 +59,9 @@ def test_lookup_selects_by_exponent_and_mantissa(view_count, sharing):
         [sum((m >> bit & 1) << position for position, bit in enumerate(bits)) for m in mantissas]
         for bits in bit_indexes
     ]
-    expected = np.concatenate([table[rows].T for table, rows in zip(tables, indexes, strict=True)])
+    row, first, second = (table[rows].T for table, rows in zip(tables, indexes, strict=True))
+    function = row[0] + (first[0] + second[0]) * row[1] + first[1] * row[2]
+    expected = np.concatenate([function, row[3]])
     views = create_views(integers, view_count)
     np.testing.assert_array_equal(run_immediately(program(PlainEngine(), views)), expected)
     np.testing.assert_array_equal(run_on_shares(program, views, **sharing), expected)

@@ -23,7 +23,9 @@ PendingPlane = Coroutine[Any, Any, Words]
 
 
 class BitDealer(Protocol):
-    def deal_bits(self, planes: Words) -> None: ...
+    def deal_bits(self, planes: Words) -> Words:
+        """Share planes, and return the primary server's share."""
+
     async def draw_bit_masks(self, shape: Shape) -> Words: ...
 
 
@@ -34,17 +36,30 @@ class BitServer(Protocol):
     async def open_bits(self, shares: Words) -> tuple[Words, Words]: ...
 
 
-async def deal_bit(dealer: BitDealer, mask: Words, bit_index: int) -> Words:
-    """Return the plane that the shares of `extract_bit` lack."""
+async def deal_bit(dealer: BitDealer, mask: Words, bit_index: int, public_count: int = 1) -> Words:
+    """Return the plane that the shares of `extract_bit` lack, once for each public operand."""
     tree = plan_tree(bit_index)
     planes = _deal_leaves(dealer, mask, bit_index, tree)
-    return await _deal_levels(dealer, tree.levels, planes[-1])
+    return await _deal_levels(dealer, tree.levels, np.concatenate([planes[-1]] * public_count))
 
 
 async def extract_bit(server: BitServer, public: Words, bit_index: int) -> Words:
     tree = plan_tree(bit_index)
     planes, nodes = await _evaluate_leaves(server, public, bit_index, tree)
     return _add_public(server, await _merge_levels(server, tree.levels, nodes), planes[-1])
+
+
+async def extract_bits(server: BitServer, publics: Sequence[Words], bit_index: int) -> Words:
+    """Like `extract_bit` for each of publics, with one mask and its leaves. Join the planes."""
+    tree = plan_tree(bit_index)
+    operands = [kernels.to_bit_planes(public, bit_index + 1) for public in publics]
+    dealt = await server.take_bits((tree.leaf_dealt_count, operands[0].shape[1]))
+    nodes = [
+        kernels.evaluate_leaves(tree.leaf_sizes, planes[:-1], dealt, server.server_index)
+        for planes in operands
+    ]
+    shares = await _merge_levels(server, tree.levels, np.hstack(nodes))
+    return _add_public(server, shares, np.concatenate([planes[-1] for planes in operands]))
 
 
 async def deal_two_bits(
@@ -123,37 +138,3 @@ def _add_public(server: BitServer, shares: Words, public_plane: Words) -> Words:
     """Return a share of the first plane of shares XOR public_plane."""
     share: Words = shares[0] if server.server_index else shares[0] ^ public_plane
     return share
-
-
-def _fold_table(table: Words, public: Words) -> Words:
-    """Multiply by the table's last wire, whose bit is public XOR its mask."""
-    half = len(table) // 2
-    return (table[:half] & public) ^ table[half:]
-
-
-def deal_leaves(dealer: BitDealer, mask_bits: Words) -> Words:
-    """Deal and return the AND of each subset of mask_bits' rows, in binary order."""
-    table = np.empty((2 ** len(mask_bits), *mask_bits.shape[1:]), np.int64)
-    table[0] = -1
-    for index, plane in enumerate(mask_bits):
-        np.bitwise_and(table[: 2**index], plane, out=table[2**index : 2 ** (index + 1)])
-    dealer.deal_bits(table[1:])
-    return table
-
-
-async def take_leaves(server: BitServer, bits_shape: Shape) -> Words:
-    """Return this server's share of the table of `deal_leaves`."""
-    bit_count, *shape = bits_shape
-    dealt = await server.take_bits((2**bit_count - 1, *shape))
-    one = -1 if server.server_index == 0 else 0
-    return np.concatenate([np.full((1, *shape), one, np.int64), dealt])
-
-
-def compare_leaves(table: Words, inverted_public: Words) -> tuple[Words, Words]:
-    """Return shares of [public < mask] and [public == mask] for each block."""
-    less = np.zeros(table.shape[1:], np.int64)
-    for plane in inverted_public[::-1]:
-        # Row 0 says that all bits folded so far are equal.
-        higher_equal, table = table[0], _fold_table(table, plane)
-        less ^= plane & (higher_equal ^ table[0])
-    return less, table[0]

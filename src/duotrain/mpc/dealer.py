@@ -15,8 +15,10 @@ from typing import Any
 
 import numpy as np
 
-from duotrain.mpc.comparison import deal_bit, deal_gated_bit, deal_two_bits
-from duotrain.mpc.engine import Branch, MantissaTable, Shape
+from duotrain.mpc import rounding
+from duotrain.mpc.comparison import PendingPlane, deal_bit, deal_gated_bit, deal_two_bits
+from duotrain.mpc.engine import Branch, MantissaTable, Rounding, Shape
+from duotrain.mpc.extension import multiply_extended
 from duotrain.mpc.gates import DealerGates
 from duotrain.mpc.lazy_array import LazyArray, Part, broadcast_shapes, evaluate_part, remove_axis
 from duotrain.mpc.lockstep import Lockstep
@@ -39,6 +41,8 @@ from duotrain.ring.wire import FULL_RING, Ring
 
 class DealerEngine:
     """Runs a program without suspending, then hands out its material phase by phase."""
+
+    is_dealer = True
 
     def __init__(
         self, streams: Sequence[Stream], primary_index: int, ring: Ring = FULL_RING
@@ -75,13 +79,46 @@ class DealerEngine:
 
         return decode_output
 
-    def deal_bits(self, planes: Words) -> None:
+    def deal_bits(self, planes: Words) -> Words:
         pad = self._pads.draw_words(planes.shape)
         self._independent_material.append(np.bitwise_xor(planes, pad, out=pad))
+        return pad
 
     async def draw_bit_masks(self, shape: Shape) -> Words:
         first, second = await self._draw_round(shape)
         return np.bitwise_xor(first, second, out=first)
+
+    async def mask_low_bits(self, value: Secret, bit_count: int) -> DealerMasked:
+        if isinstance(value, DealerMasked):
+            return value
+        self._deal_offset(value, Ring(bit_count))
+        first, second = await self._draw_round(value.shape)
+        return DealerMasked(LazyArray.from_words(np.add(first, second, out=first)))
+
+    async def open_low_bits(self, value: Secret, bit_count: int) -> Words:
+        return evaluate_part((await self.mask_low_bits(value, bit_count)).part)
+
+    async def extract_bits(self, opened: Words, constants: Sequence[int], bit_index: int) -> Words:
+        return (await deal_bit(self, opened, bit_index, len(constants))).reshape(len(constants), -1)
+
+    async def extract_two_bits(
+        self, opened: Words, constant: int, low_index: int, high_index: int
+    ) -> tuple[Words, PendingPlane]:
+        return await deal_two_bits(self, opened, low_index, high_index)
+
+    async def convert_plane(self, plane: Words, shape: Shape) -> Bits:
+        bit_mask = await self.draw_bit_masks(plane.shape) ^ plane
+        return Bits(LazyArray.from_zeros(shape), self._deal_plane(bit_mask, shape, self._ring))
+
+    async def shift_shares(self, value: Secret, shifts: Sequence[int]) -> list[Secret]:
+        self._require_full_ring()
+        plane = await self.draw_bit_masks((-(-math.prod(value.shape) // 64),))
+        self._deal_plane(plane, value.shape, Ring(max(shifts) + 1))
+        return [Shared(LazyArray.from_zeros(value.shape)) for _ in shifts]
+
+    async def share_words(self, secret: Words, ring: Ring = FULL_RING) -> Words:
+        self._deal_words(secret, ring)
+        return secret
 
     def add_constant(self, value: Secret, constant: int | Words) -> Secret:
         return value.to_shared()
@@ -98,11 +135,11 @@ class DealerEngine:
         return DealerMasked(LazyArray(value.shape, lambda: first + second - evaluate_part(offset)))
 
     async def extend(self, value: Secret, bit_count: int) -> Secret:
+        return (await self.shift_shares(await self.absorb_offset(value), [64 - bit_count]))[0]
+
+    async def multiply_extended(self, value: Secret, bit_count: int, factors: Secret) -> Secret:
         self._require_full_ring()
-        await self.absorb_offset(value)
-        plane = await self.draw_bit_masks((-(-math.prod(value.shape) // 64),))
-        self._deal_plane(plane, value.shape, Ring(64 - bit_count + 1))
-        return Shared(LazyArray.from_zeros(value.shape))
+        return await multiply_extended(self, value, bit_count, factors)
 
     def matmul(self, left: Secret, right: Secret) -> Secret:
         return _compute_offset(kernels.matmul, (left.shape[0], right.shape[1]), left, right)
@@ -121,8 +158,8 @@ class DealerEngine:
         return await self._deal_rounding(value.shape, shift, await deal_bit(self, mask, shift))
 
     async def is_positive(self, value: Secret, bit_count: int) -> Secret:
-        mask = evaluate_part((await self._mask(value, Ring(bit_count + 1))).part)
-        return await self._deal_conversion(await deal_bit(self, mask, bit_count), value.shape)
+        mask = await self.open_low_bits(value, bit_count + 1)
+        return await self.convert_plane(await deal_bit(self, mask, bit_count), value.shape)
 
     async def select(self, bits: Secret, value: Secret) -> Secret:
         bit_mask = require_bits(bits).xor_term
@@ -140,7 +177,7 @@ class DealerEngine:
             return await self._mask(await self._deal_rounding(value.shape, shift, low_plane))
 
         async def convert_sign() -> Secret:
-            return await self._deal_conversion(await sign_plane, value.shape)
+            return await self.convert_plane(await sign_plane, value.shape)
 
         rounded, bits = await self.gather(mask_rounded(), convert_sign())
         return rounded, bits
@@ -152,15 +189,26 @@ class DealerEngine:
         plane = await deal_gated_bit(self, evaluate_part(masked.part), shift)
         return await self._deal_rounding(value.shape, shift, plane)
 
+    async def truncate_each(self, value: Secret, roundings: Sequence[Rounding]) -> list[Secret]:
+        return await rounding.truncate_each(self, value, roundings)
+
+    async def square_truncations(self, value: Secret, shifts: Sequence[int]) -> list[Secret]:
+        return await rounding.square_truncations(self, value, shifts)
+
+    async def truncate_twice(
+        self, value: Secret, shift: int, base: Secret, factor: int, second_shift: int
+    ) -> tuple[Secret, Secret]:
+        return await rounding.truncate_twice(self, value, shift, base, factor, second_shift)
+
     async def look_up(
         self, views: Secret, exponent_table: Words, mantissa_tables: Sequence[MantissaTable]
-    ) -> list[Secret]:
+    ) -> tuple[Secret, Secret]:
         self._require_full_ring()
-        mask = evaluate_part((await self._mask(views)).part)
-        gates = DealerGates(self, -(-views.shape[1] // 64))
-        return await look_up_on_shares(
-            self, gates, self._lockstep, mask, exponent_table, mantissa_tables
+        gates, tables = (
+            DealerGates(self, -(-views.shape[1] // 64)),
+            (exponent_table, mantissa_tables),
         )
+        return await look_up_on_shares(self, gates, self._lockstep, views, *tables)
 
     async def gather(self, *branches: Branch) -> list[Any]:
         return await self._lockstep.gather(branches)
@@ -183,12 +231,8 @@ class DealerEngine:
     async def reveal(self, value: Secret) -> None:
         self._pending_outputs.append((value.to_shared(), self._pads.draw_words(value.shape)))
 
-    async def _mask(self, value: Secret, ring: Ring | None = None) -> DealerMasked:
-        if isinstance(value, DealerMasked):
-            return value
-        self._deal_offset(value, ring or self._ring)
-        first, second = await self._draw_round(value.shape)
-        return DealerMasked(LazyArray.from_words(np.add(first, second, out=first)))
+    async def _mask(self, value: Secret) -> DealerMasked:
+        return await self.mask_low_bits(value, self._ring.bit_count)
 
     async def _draw_round(self, shape: Shape) -> list[Words]:
         """Return each server's mask for one message, and stop where the servers exchange it."""
@@ -202,11 +246,6 @@ class DealerEngine:
         self._deal_plane(carry_mask ^ plane, shape, self._ring)
         self._deal_plane(sign_mask, shape, Ring(shift + 1))
         return Shared(LazyArray.from_zeros(shape))
-
-    async def _deal_conversion(self, plane: Words, shape: Shape) -> Bits:
-        """plane is what the servers' XOR shares of the bits lack."""
-        bit_mask = await self.draw_bit_masks(plane.shape) ^ plane
-        return Bits(LazyArray.from_zeros(shape), self._deal_plane(bit_mask, shape, self._ring))
 
     def _deal_plane(self, plane: Words, shape: Shape, ring: Ring) -> Words:
         """Deal and return the bits of plane as zeros and ones."""

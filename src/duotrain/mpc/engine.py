@@ -31,6 +31,17 @@ class MantissaTable(NamedTuple):
     rows: Words
 
 
+class Rounding(NamedTuple):
+    """The function (value + offset) >> shift, where offset is in range(2**shift)."""
+
+    shift: int
+    offset: int
+
+
+def round_to_nearest(shift: int) -> Rounding:
+    return Rounding(shift, 2 ** (shift - 1))
+
+
 class Tensor(Protocol):
     """The linear operations, which need no communication.
 
@@ -72,6 +83,9 @@ class Engine(Protocol[T]):
     async def extend(self, value: T, bit_count: int) -> T:
         """Return a value that is known modulo 2**bit_count, for abs(value) < 2**(bit_count - 2)."""
 
+    async def multiply_extended(self, value: T, bit_count: int, factors: T) -> T:
+        """Return the result of `extend` times masked factors, with broadcasting, in one round."""
+
     def matmul(self, left: T, right: T) -> T:
         """Multiply two matrices, each masked or owned."""
 
@@ -99,10 +113,29 @@ class Engine(Protocol[T]):
     async def truncate_selected(self, bits: T, value: T, shift: int) -> T:
         """Return `truncate` of the result of `select`, in the rounds of the first."""
 
+    async def truncate_each(self, value: T, roundings: Sequence[Rounding]) -> list[T]:
+        """Apply each of roundings in the rounds of one `truncate`, for abs(value) < 2**62."""
+
+    async def square_truncations(self, value: T, shifts: Sequence[int]) -> list[T]:
+        """Return the square of `truncate`'s result for each shift, in the rounds of the largest."""
+
+    async def truncate_twice(
+        self, value: T, shift: int, base: T, factor: int, second_shift: int
+    ) -> tuple[T, T]:
+        """Return first = truncate(value, shift), and truncate(base + first * factor, second_shift).
+
+        Both comparisons run at once. The second operand's magnitude plus abs(factor) must be below
+        2**62.
+        """
+
     async def look_up(
         self, views: T, exponent_table: Words, mantissa_tables: Sequence[MantissaTable]
-    ) -> list[T]:
-        """Return, as one column per element, the row that a positive integer selects in each table.
+    ) -> tuple[T, T]:
+        """Return a function of each positive integer, and a flag as from `is_positive`.
+
+        The integer's exponent selects a row of exponent_table, which holds a constant, coefficients
+        and the flag. Its mantissa selects a row of each mantissa table. The function is the
+        constant plus the dot products of those rows with the leading coefficients.
 
         views[i] approximates the integer / 2**(VIEW_SHIFT * i) modulo 2**64. The last view of at
         least 2**VIEW_SHIFT is read, or else view 0, so a view below that must be an upper bound.

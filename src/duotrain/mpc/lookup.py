@@ -1,139 +1,104 @@
 """Table lookups by the exponent and the mantissa of a secret integer. See `Engine.look_up`.
 
-The circuit takes the bits of public - mask, finds the leading 1 and selects the bits below it.
-Bit arrays have the axes [bit, segment, word]. The segments, of VIEW_SHIFT bits each, are the lower
-half of view 0 and then the upper half of every view.
+A server sums the table rows that its XOR share of a one-hot index selects. The difference of both
+sums is the selected row times a sign, which only the dealer knows. The servers open those signed
+rows under masks, and the dealer multiplies the signs into the terms of their products.
 """
 
 from collections.abc import Sequence
 
 import numpy as np
 
-from duotrain.mpc.comparison import compare_leaves
-from duotrain.mpc.engine import MANTISSA_BITS, VIEW_SHIFT, Engine, MantissaTable
+from duotrain.mpc.engine import MantissaTable
 from duotrain.mpc.gates import Gates
+from duotrain.mpc.lazy_array import LazyArray
+from duotrain.mpc.leading_bits import find_leading_bits
 from duotrain.mpc.lockstep import Lockstep
-from duotrain.mpc.tensors import Secret
-from duotrain.ring.kernels import to_bit_planes
+from duotrain.mpc.party import Party
+from duotrain.mpc.tensors import Secret, Shared
+from duotrain.ring import kernels
 from duotrain.ring.types import Words
 
-BLOCK_BITS = 4
-"""Borrows inside a block of this many bits need no round, for 2**BLOCK_BITS - 1 dealt bits."""
+LOOKUP_BLOCK_WORDS = 8
+"""A block's one-hot rows, expanded to words, stay in the L2 cache."""
 
 
 async def look_up_on_shares(
-    engine: Engine[Secret],
+    party: Party,
     gates: Gates,
     lockstep: Lockstep,
-    words: Words,
+    views: Secret,
     exponent_table: Words,
     mantissa_tables: Sequence[MantissaTable],
-) -> list[Secret]:
-    """`words` is the masked views' public part at a server, and their mask at the dealer."""
-    planes = np.stack([to_bit_planes(view, 64) for view in words], axis=1)
-    exponent, mantissa = await _find_leading_bits(gates, lockstep, planes)
+    is_primary: bool = False,
+) -> tuple[Secret, Secret]:
+    count = views.shape[1]
+    planes = [kernels.to_bit_planes(view, 64) for view in await party.open_low_bits(views, 64)]
+    exponent, mantissa = await find_leading_bits(gates, lockstep, np.stack(planes, axis=1))
+    wires = await gates.open_wires(np.concatenate([mantissa, exponent]))
+    one_hots = [await gates.decode_index(wires[len(mantissa) :])]
+    for bit_indexes, _ in mantissa_tables:
+        one_hots.append(await gates.decode_index(wires[list(bit_indexes)]))
 
-    async def read_row(one_hot: Words, table: Words) -> Secret:
-        ones = np.ones((len(table), 1), np.int64)
-        signed = gates.sum_table_rows(one_hot, np.hstack([table, ones]), words.shape[1])
-        operands = await engine.mask(signed)
-        return engine.multiply(operands[:-1], operands[-1:])
-
-    wires = await gates.open_wires(mantissa)
-    rows = [read_row(exponent, exponent_table)]
-    for bit_indexes, table in mantissa_tables:
-        rows.append(read_row(await gates.decode_index(wires[list(bit_indexes)]), table))
-    return await lockstep.gather(rows)
-
-
-async def _find_leading_bits(
-    gates: Gates, lockstep: Lockstep, planes: Words
-) -> tuple[Words, Words]:
-    """Return shares of the exponent's one-hot rows and of the mantissa's bits."""
-    blocks = planes.reshape(64 // BLOCK_BITS, BLOCK_BITS, *planes.shape[1:]).swapaxes(0, 1)
-    leaves, public = await gates.share_leaves(blocks)
-    mask = leaves[2 ** np.arange(BLOCK_BITS)]
-    # A bit of public - mask that is 0 passes on a borrow exactly if public < mask in that bit. So
-    # with bit i at 0, bit i + 1 is a linear function, and no zero test waits for the borrows.
-    unborrowed = mask ^ (public & gates.one)
-    local_borrows = _cut_segments(_join_blocks(mask & ~public), 0)
-    stays_zero = _cut_segments(_join_blocks(unborrowed), 0)[1:] ^ local_borrows[:-1] ^ gates.one
-    borrows, is_zero_above = await lockstep.gather(
-        [_compute_borrows(gates, leaves, public), _multiply_higher(gates, stays_zero)]
+    # The flags' column becomes ones, whose signed sum is a share of the exponent's sign.
+    flags, coefficients = exponent_table[:, -1] != 0, exponent_table.copy()
+    coefficients[:, -1] = 1
+    tables = [coefficients, *(table.rows for table in mantissa_tables)]
+    if party.is_dealer:
+        signs = [1 - 2 * kernels.from_bit_plane(rows.is_negative, count) for rows in one_hots]
+        flag_plane = np.zeros_like(one_hots[0].is_negative)
+        signed = [np.broadcast_to(np.int64(0), (table.shape[1], count)) for table in tables]
+    else:
+        flag_plane = np.bitwise_xor.reduce(one_hots[0].rows[: len(flags)][flags])
+        signed = [
+            _sum_table_rows(one_hot.rows[: len(table)], -table if is_primary else table, count)
+            for one_hot, table in zip(one_hots, tables, strict=True)
+        ]
+    del one_hots
+    exponent_sign, signed[0] = signed[0][-1].copy(), signed[0][:-1]
+    flag_bits, rows, *factors = await party.gather(
+        party.convert_plane(flag_plane, (count,)),
+        *(party.open_low_bits(Shared(words), 64) for words in signed),
     )
-
-    bits = _cut_segments(_join_blocks(unborrowed ^ borrows), MANTISSA_BITS)
-    bit_wires, zero_above = await lockstep.gather(
-        [gates.open_wires(bits), gates.open_wires(is_zero_above)]
-    )
-    is_zero = is_zero_above ^ await gates.multiply(zero_above, bit_wires[MANTISSA_BITS:])
-    is_leading = is_zero ^ np.concatenate([is_zero[1:], np.full_like(is_zero[:1], gates.one)])
-
-    async def select_mantissas() -> Words:
-        """Return [leading 1, then mantissa bits; segment; word]."""
-        windows = np.add.outer(np.arange(VIEW_SHIFT), np.arange(MANTISSA_BITS))
-        selector = await gates.open_wires(is_leading)
-        mantissas = await gates.multiply(selector[:, None], bit_wires[windows], sums_rows=True)
-        return np.concatenate([is_leading, mantissas])
-
-    candidates, is_enabled = await lockstep.gather(
-        [select_mantissas(), _multiply_higher(gates, is_zero[0, 1:])]
-    )
-    wires = await gates.open_wires(np.concatenate([candidates[:, :-1], is_enabled[None, :-1]]))
-    candidates[:, :-1] = await gates.multiply(wires[:-1], wires[-1:])
-    exponent = np.concatenate(list(candidates[:VIEW_SHIFT].swapaxes(0, 1)))
-    return exponent, np.bitwise_xor.reduce(candidates[VIEW_SHIFT:], axis=1)
+    if party.is_dealer:
+        return await _deal_products(party, rows, factors, signs), flag_bits
+    return await _sum_products(party, rows, factors, exponent_sign), flag_bits
 
 
-def _join_blocks(blocks: Words) -> Words:
-    """Turn [bit in block, block, view, word] into [bit, view, word]."""
-    return blocks.swapaxes(0, 1).reshape(64, *blocks.shape[2:])
+async def _deal_products(
+    party: Party, rows: Words, factors: Sequence[Words], signs: Sequence[Words]
+) -> Secret:
+    """rows and factors are the masks of the exponent's and of the mantissa tables' signed rows."""
+    factor_sums = np.zeros_like(rows[1:])
+    for factor, table_sign in zip(factors, signs[1:], strict=True):
+        sign = signs[0] * table_sign
+        await party.share_words(sign)
+        await party.share_words(sign * rows[1 : 1 + len(factor)])
+        factor_sums[: len(factor)] += sign * factor
+    await party.share_words(factor_sums)
+    offset = (factor_sums * rows[1:]).sum(0) - signs[0] * rows[0]
+    return Shared(LazyArray.from_words(offset), has_offset=True)
 
 
-def _cut_segments(bits: Words, lower_bit_count: int) -> Words:
-    """Return each segment's bits, preceded by the lower_bit_count bits below it."""
-    zeros = np.zeros_like(bits[:lower_bit_count, :1])
-    lowest = np.concatenate([zeros, bits[:VIEW_SHIFT, :1]])
-    return np.concatenate([lowest, bits[VIEW_SHIFT - lower_bit_count :]], axis=1)
+async def _sum_products(
+    party: Party, rows: Words, factors: Sequence[Words], exponent_sign: Words
+) -> Secret:
+    """The servers' twin of `_deal_products`, on the opened rows."""
+    share = exponent_sign * rows[0]
+    for factor in factors:
+        coefficients = rows[1 : 1 + len(factor)]
+        terms = await party.share_words(share) * coefficients
+        terms -= await party.share_words(coefficients)
+        share += (terms * factor).sum(0)
+    share -= (await party.share_words(rows[1:]) * rows[1:]).sum(0)
+    return Shared(share, has_offset=True)
 
 
-async def _compute_borrows(gates: Gates, leaves: Words, public: Words) -> Words:
-    """Return the borrow into each bit of public - mask, in the shape of public."""
-    inverted = ~public
-    prefixes = [
-        compare_leaves(leaves[: 2**count], inverted[:count]) for count in range(1, BLOCK_BITS + 1)
-    ]
-    less, equal = (np.stack(field) for field in zip(*prefixes, strict=True))
-    outgoing = (await _scan(gates, np.stack([less[-1], equal[-1]])))[0]
-    wires = await gates.open_wires(np.concatenate([equal[:-1, 1:], outgoing[None, :-1]]))
-    borrows = np.concatenate([np.zeros_like(less[:1]), less[:-1]])
-    borrows[0, 1:] = outgoing[:-1]
-    borrows[1:, 1:] ^= await gates.multiply(wires[:-1], wires[-1:])
-    return borrows
-
-
-async def _multiply_higher(gates: Gates, factors: Words) -> Words:
-    """Return one row more than factors: row i is the AND of factors[i:]."""
-    count = len(factors)
-    nodes = np.full((1, 1 << (count - 1).bit_length(), *factors.shape[1:]), gates.one, np.int64)
-    nodes[0, :count] = factors[::-1]
-    products = (await _scan(gates, nodes))[0, :count]
-    return np.concatenate([products[::-1], np.full_like(products[:1], gates.one)])
-
-
-async def _scan(gates: Gates, nodes: Words) -> Words:
-    """Replace nodes[field, i] by the combination of nodes 0 to i, by Sklansky's network.
-
-    The last field is multiplied. The others take a lower node's value where the last field is 1.
-    The node count is a power of two.
-    """
-    field_count, node_count, *shape = nodes.shape
-    for level in range(node_count.bit_length() - 1):
-        groups = nodes.reshape(field_count, node_count >> (level + 1), 2, 2**level, *shape)
-        upper, lower_totals = groups[:, :, 1], groups[:, :, 0, -1]
-        wires = await gates.open_wires(np.concatenate([upper[-1].swapaxes(0, 1), lower_totals]))
-        factors, totals = wires[None, : 2**level], wires[2**level :, None]
-        products = (await gates.multiply(factors, totals)).swapaxes(1, 2)
-        upper[:-1] ^= products[:-1]
-        upper[-1] = products[-1]
-    return nodes
+def _sum_table_rows(one_hot: Words, table: Words, count: int) -> Words:
+    columns = np.ascontiguousarray(table.T)
+    sums = np.empty((len(columns), 64 * one_hot.shape[1]), np.int64)
+    for start in range(0, one_hot.shape[1], LOOKUP_BLOCK_WORDS):
+        block = one_hot[:, start : start + LOOKUP_BLOCK_WORDS].ravel()
+        rows = kernels.from_bit_plane(block, 64 * block.size).reshape(len(one_hot), -1)
+        sums[:, 64 * start : 64 * start + rows.shape[1]] = kernels.matmul(columns, rows)
+    return sums[:, :count]

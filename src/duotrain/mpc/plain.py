@@ -1,12 +1,21 @@
 """The engine on plaintext integers: silo layers and the central reference run."""
 
 import contextlib
+import functools
 from collections.abc import Coroutine, Sequence
 from typing import Any, TypeVar
 
 import numpy as np
 
-from duotrain.mpc.engine import MANTISSA_BITS, VIEW_SHIFT, Branch, MantissaTable, Owner, Shape
+from duotrain.mpc.engine import (
+    MANTISSA_BITS,
+    VIEW_SHIFT,
+    Branch,
+    MantissaTable,
+    Owner,
+    Rounding,
+    Shape,
+)
 from duotrain.ring import kernels
 from duotrain.ring.types import Words
 from duotrain.ring.wire import Ring
@@ -47,6 +56,9 @@ class PlainEngine:
     async def extend(self, value: Words, bit_count: int) -> Words:
         return Ring(bit_count).extend_sign(value.copy())
 
+    async def multiply_extended(self, value: Words, bit_count: int, factors: Words) -> Words:
+        return await self.extend(value, bit_count) * factors
+
     def matmul(self, left: Words, right: Words) -> Words:
         return kernels.matmul(left, right)
 
@@ -74,17 +86,28 @@ class PlainEngine:
     async def truncate_selected(self, bits: Words, value: Words, shift: int) -> Words:
         return await self.truncate(await self.select(bits, value), shift)
 
+    async def truncate_each(self, value: Words, roundings: Sequence[Rounding]) -> list[Words]:
+        return [(value + offset) >> shift for shift, offset in roundings]
+
+    async def square_truncations(self, value: Words, shifts: Sequence[int]) -> list[Words]:
+        return [np.square(await self.truncate(value, shift)) for shift in shifts]
+
+    async def truncate_twice(
+        self, value: Words, shift: int, base: Words, factor: int, second_shift: int
+    ) -> tuple[Words, Words]:
+        first = await self.truncate(value, shift)
+        return first, await self.truncate(base + first * factor, second_shift)
+
     async def look_up(
         self, views: Words, exponent_table: Words, mantissa_tables: Sequence[MantissaTable]
-    ) -> list[Words]:
+    ) -> tuple[Words, Words]:
         exponent, mantissa = _split_float(views)
-        indexes = [
-            sum((mantissa >> bit & 1) << position for position, bit in enumerate(bit_indexes))
-            for bit_indexes, _ in mantissa_tables
-        ]
-        tables = [exponent_table, *(table.rows for table in mantissa_tables)]
-        pairs = zip(tables, [exponent, *indexes], strict=True)
-        return [table.T.take(index, axis=1) for table, index in pairs]
+        result, *coefficients, flags = exponent_table.T.take(exponent, axis=1)
+        for bit_indexes, rows in mantissa_tables:
+            index = _list_table_indexes(bit_indexes).take(mantissa)
+            for column, coefficient in zip(rows.T, coefficients, strict=False):
+                result += column.take(index) * coefficient
+        return result, flags
 
     async def gather(self, *branches: Branch) -> list[Any]:
         return [await branch for branch in branches]
@@ -100,6 +123,14 @@ class PlainEngine:
             raise RuntimeError("reveal needs an engine with an owner")
         with contextlib.suppress(StopIteration):
             self._inputs = self._owner.send(value)
+
+
+@functools.cache
+def _list_table_indexes(bit_indexes: tuple[int, ...]) -> Words:
+    """Return the row of a `MantissaTable` for each mantissa."""
+    bits = np.arange(2**MANTISSA_BITS)[:, None] >> bit_indexes & 1
+    indexes: Words = bits @ 2 ** np.arange(len(bit_indexes))
+    return indexes
 
 
 def _split_float(views: Words) -> tuple[Words, Words]:

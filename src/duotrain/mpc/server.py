@@ -12,8 +12,16 @@ from typing import Any, Protocol
 
 import numpy as np
 
-from duotrain.mpc.comparison import extract_bit, extract_gated_bit, extract_two_bits
-from duotrain.mpc.engine import Branch, MantissaTable, Shape
+from duotrain.mpc import rounding
+from duotrain.mpc.comparison import (
+    PendingPlane,
+    extract_bit,
+    extract_bits,
+    extract_gated_bit,
+    extract_two_bits,
+)
+from duotrain.mpc.engine import Branch, MantissaTable, Rounding, Shape
+from duotrain.mpc.extension import multiply_extended
 from duotrain.mpc.gates import ServerGates
 from duotrain.mpc.lazy_array import broadcast_shapes, evaluate_part, remove_axis
 from duotrain.mpc.lockstep import Lockstep
@@ -48,6 +56,8 @@ class ServerLink(Protocol):
 class ServerEngine:
     """See `Engine` for the contracts and dealer.py for the phases of the material."""
 
+    is_dealer = False
+
     def __init__(
         self,
         server_index: int,
@@ -76,6 +86,41 @@ class ServerEngine:
         own ^= await self._lockstep.exchange(own)
         return own, mask
 
+    async def mask_low_bits(self, value: Secret, bit_count: int) -> Masked:
+        if isinstance(value, Masked):
+            return value
+        ring = Ring(bit_count)
+        share = evaluate_part((await self._absorb_offset(value, ring)).part)
+        return Masked(*await self._open_words(share, ring), self.server_index)
+
+    async def open_low_bits(self, value: Secret, bit_count: int) -> Words:
+        return (await self.mask_low_bits(value, bit_count)).public
+
+    async def extract_bits(self, opened: Words, constants: Sequence[int], bit_index: int) -> Words:
+        planes = await extract_bits(self, [opened + constant for constant in constants], bit_index)
+        return planes.reshape(len(constants), -1)
+
+    async def extract_two_bits(
+        self, opened: Words, constant: int, low_index: int, high_index: int
+    ) -> tuple[Words, PendingPlane]:
+        return await extract_two_bits(self, opened + constant, low_index, high_index)
+
+    async def convert_plane(self, plane: Words, shape: Shape) -> Bits:
+        opened, _ = await self.open_bits(plane)
+        share = kernels.convert_bits(opened, await self._take_words(shape, 0), self.server_index)
+        return Bits(share, kernels.from_bit_plane(opened, share.size).reshape(shape))
+
+    async def shift_shares(self, value: Secret, shifts: Sequence[int]) -> list[Secret]:
+        share = evaluate_part(self.add_constant(value, 2**62).part)
+        plane, _ = await self.open_bits(kernels.get_bit_plane(share, 63))
+        mask = await self._take_words(share.shape, 0, Ring(max(shifts) + 1))
+        return [
+            Shared(kernels.shift_share(share, n, plane, mask, self.server_index)) for n in shifts
+        ]
+
+    async def share_words(self, secret: Words, ring: Ring = FULL_RING) -> Words:
+        return await self._take_words(secret.shape, 0, ring)
+
     def add_constant(self, value: Secret, constant: int | Words) -> Secret:
         shared = value.to_shared()
         if self.server_index != 0:
@@ -95,12 +140,11 @@ class ServerEngine:
 
     async def extend(self, value: Secret, bit_count: int) -> Secret:
         # This truncates value * 2**shift, whose shares have no carry out of their low bits.
-        shift = 64 - bit_count
-        share = evaluate_part((await self.absorb_offset(value)).part) << shift
-        if self.server_index == 0:
-            share += 2**62
-        plane, _ = await self.open_bits(kernels.get_bit_plane(share, 63))
-        return Shared(await self._shift_share(share, shift, plane))
+        share = evaluate_part((await self.absorb_offset(value)).part) << (64 - bit_count)
+        return (await self.shift_shares(Shared(share), [64 - bit_count]))[0]
+
+    async def multiply_extended(self, value: Secret, bit_count: int, factors: Secret) -> Secret:
+        return await multiply_extended(self, value, bit_count, factors)
 
     def matmul(self, left: Secret, right: Secret) -> Secret:
         return _compute_product(kernels.matmul, (left.shape[0], right.shape[1]), left, right)
@@ -115,16 +159,14 @@ class ServerEngine:
 
     async def truncate(self, value: Secret, shift: int) -> Secret:
         shared = await self.absorb_offset(value)
-        public = await self._open_low_bits(
-            value if isinstance(value, Masked) else shared, shift + 1
-        )
+        public = await self.open_low_bits(value if isinstance(value, Masked) else shared, shift + 1)
         plane = await extract_bit(self, public + 2 ** (shift - 1), shift)
         return await self._round_share(shared, shift, plane)
 
     async def is_positive(self, value: Secret, bit_count: int) -> Secret:
         # value > 0 exactly if bit `bit_count` of value + 2**bit_count - 1 is set.
-        public = await self._open_low_bits(value, bit_count + 1) + (2**bit_count - 1)
-        return await self._convert_plane(await extract_bit(self, public, bit_count), value.shape)
+        public = await self.open_low_bits(value, bit_count + 1) + (2**bit_count - 1)
+        return await self.convert_plane(await extract_bit(self, public, bit_count), value.shape)
 
     async def select(self, bits: Secret, value: Secret) -> Secret:
         opened = require_bits(bits).xor_term
@@ -139,7 +181,7 @@ class ServerEngine:
         # The constant of `is_positive` is odd, so it only inverts the rounded value's lowest bit.
         shared = await self.absorb_offset(value)
         constant = 2 ** (shift - 1) + ((2**bit_count - 1) << shift)
-        public = await self._open_low_bits(shared, shift + bit_count + 1) + constant
+        public = await self.open_low_bits(shared, shift + bit_count + 1) + constant
         low_plane, sign_plane = await extract_two_bits(self, public, shift, shift + bit_count)
 
         async def mask_rounded() -> Secret:
@@ -147,7 +189,7 @@ class ServerEngine:
             return await self._mask(await self._round_share(shared, shift, plane))
 
         async def convert_sign() -> Secret:
-            return await self._convert_plane(await sign_plane, value.shape)
+            return await self.convert_plane(await sign_plane, value.shape)
 
         rounded, bits = await self.gather(mask_rounded(), convert_sign())
         return rounded, bits
@@ -160,12 +202,23 @@ class ServerEngine:
         plane = await extract_gated_bit(self, masked.public + 2 ** (shift - 1), shift, gate)
         return await self._round_share(selected, shift, plane)
 
+    async def truncate_each(self, value: Secret, roundings: Sequence[Rounding]) -> list[Secret]:
+        return await rounding.truncate_each(self, value, roundings)
+
+    async def square_truncations(self, value: Secret, shifts: Sequence[int]) -> list[Secret]:
+        return await rounding.square_truncations(self, value, shifts)
+
+    async def truncate_twice(
+        self, value: Secret, shift: int, base: Secret, factor: int, second_shift: int
+    ) -> tuple[Secret, Secret]:
+        return await rounding.truncate_twice(self, value, shift, base, factor, second_shift)
+
     async def look_up(
         self, views: Secret, exponent_table: Words, mantissa_tables: Sequence[MantissaTable]
-    ) -> list[Secret]:
-        public = (await self._mask(views)).public
+    ) -> tuple[Secret, Secret]:
+        gates, tables = ServerGates(self), (exponent_table, mantissa_tables)
         return await look_up_on_shares(
-            self, ServerGates(self), self._lockstep, public, exponent_table, mantissa_tables
+            self, gates, self._lockstep, views, *tables, self._is_primary
         )
 
     async def gather(self, *branches: Branch) -> list[Any]:
@@ -199,14 +252,6 @@ class ServerEngine:
         share += evaluate_part(shared.part)
         return Shared(share)
 
-    async def _open_low_bits(self, value: Secret, bit_count: int) -> Words:
-        """Return value plus a mask that the dealer knows, modulo 2**bit_count."""
-        if isinstance(value, Masked):
-            return value.public
-        ring = Ring(bit_count)
-        share = evaluate_part((await self._absorb_offset(value, ring)).part)
-        return (await self._open_words(share, ring))[0]
-
     async def _round_share(self, value: Secret, shift: int, plane: Words) -> Shared:
         """Finish a truncation. plane is an XOR share of the lowest bit of its result."""
         # Each server shifts its own share. The sum lacks the carry out of the shares' low bits,
@@ -218,20 +263,10 @@ class ServerEngine:
         carries, signs = kernels.get_bit_plane(share, shift), kernels.get_bit_plane(share, 63)
         planes, _ = await self.open_bits(np.array([carries ^ plane, signs]))
         carry_mask = await self._take_words(value.shape, 0)
-        result = await self._shift_share(share, shift, planes[1])
+        sign_mask = await self._take_words(value.shape, 0, Ring(shift + 1))
+        result = kernels.shift_share(share, shift, planes[1], sign_mask, self.server_index)
         result += kernels.convert_bits(planes[0], carry_mask, self.server_index)
         return Shared(result)
-
-    async def _shift_share(self, share: Words, shift: int, plane: Words) -> Words:
-        """Shift without the wrap and the bias. plane is the XOR of both shares' signs, opened."""
-        sign_mask = await self._take_words(share.shape, 0, Ring(shift + 1))
-        return kernels.shift_share(share, shift, plane, sign_mask, self.server_index)
-
-    async def _convert_plane(self, plane: Words, shape: Shape) -> Bits:
-        """Turn XOR shares into additive shares."""
-        opened, _ = await self.open_bits(plane)
-        share = kernels.convert_bits(opened, await self._take_words(shape, 0), self.server_index)
-        return Bits(share, kernels.from_bit_plane(opened, share.size).reshape(shape))
 
     async def _take_words(self, shape: Shape, phase: int, ring: Ring | None = None) -> Words:
         """Return this server's share of dealt ring elements."""
@@ -264,10 +299,7 @@ class ServerEngine:
         return material[:count].reshape(shape)
 
     async def _mask(self, value: Secret) -> Masked:
-        if isinstance(value, Masked):
-            return value
-        share = evaluate_part((await self.absorb_offset(value)).part)
-        return Masked(*await self._open_words(share), self.server_index)
+        return await self.mask_low_bits(value, self._ring.bit_count)
 
 
 def _compute_product(

@@ -55,16 +55,15 @@ class FusedLayers:
 
     async def expand_terms(self, engine: Engine[T], weights: T, terms: T) -> T:
         """Turn a shard of the batch sum of `sum_terms` into the gradient. weights is masked."""
-        terms = await engine.extend(terms, self.ring_bits)
-        matrix, column, _ = self._split_shard(weights)
-        products, _, _ = self._split_shard(await engine.mask(terms))
-        return engine.concatenate(
-            [
-                engine.multiply(products, column).reshape((-1,)),
-                engine.multiply(products, matrix).sum(0),
-                self._split_shard(terms)[2] * 2**self.output.unit_shift,
-            ]
+        matrix_terms, _, bias_term = self._split_shard(terms)
+        matrix_indexes, column_indexes, _ = self._split_shard(np.arange(weights.shape[0]))
+        factors = weights[np.array(np.broadcast_arrays(column_indexes, matrix_indexes))]
+        products, bias_term = await engine.gather(
+            engine.multiply_extended(matrix_terms, self.ring_bits, factors),
+            engine.extend(bias_term, self.ring_bits),
         )
+        bias_gradient = bias_term * 2**self.output.unit_shift
+        return engine.concatenate([products[0].reshape((-1,)), products[1].sum(0), bias_gradient])
 
     async def fold_weights(self, engine: Engine[T], weights: T) -> T:
         """Return W * v at the indexes of a masked shard's W, and zeros after it."""

@@ -12,10 +12,11 @@ from fractions import Fraction
 import numpy as np
 
 from duotrain.config.job import MAX_STEP_COUNT
-from duotrain.mpc.engine import VIEW_SHIFT, Engine, T
+from duotrain.mpc.engine import VIEW_SHIFT, Engine, Rounding, T, round_to_nearest
 from duotrain.nn.optimizers.gradient import (
     TRUNCATION_BOUND,
     GradientPlan,
+    Residual,
     create_budget_error,
     get_bit_count,
     get_excess_bits,
@@ -88,27 +89,40 @@ class FixedAdam:
             )
         return 1 / math.sqrt(1 - momentum * momentum / square_momentum)
 
-    async def compute_change(
-        self, engine: Engine[T], slots: T, gradient: T, step: int, fraction_bits: int
-    ) -> tuple[T, list[T]]:
-        """Return what to subtract from the weights, with fraction_bits, and the new slots."""
-        velocity, *limbs = await engine.gather(
-            self._velocity.update(engine, slots[0], gradient, step),
-            engine.truncate(gradient, self._shift + LIMB_BITS),
-            engine.truncate(gradient, self._shift),
+    async def update(
+        self, engine: Engine[T], slots: T, gradient: T, step: int, residual: Residual[T]
+    ) -> tuple[T, T, list[T]]:
+        """Return the residual after the step, its carry, and the new slots."""
+        gradient = await engine.absorb_offset(gradient)  # Once, for both branches.
+        (velocity, coarse_difference), (factor, is_coarse, squares) = await engine.gather(
+            self._update_velocity(engine, slots[0], gradient, step),
+            self._update_squares(engine, slots[1:], gradient, step, residual.fraction_bits),
         )
-        rounded = await engine.mask(engine.concatenate(limbs).reshape((2, -1)))
-        terms = await engine.absorb_offset(engine.multiply(rounded, rounded))
-        high = slots[1] + terms[0]
-        low = slots[2] + terms[1] - terms[0] * 2**VIEW_SHIFT
-        (factor, is_coarse), coarse_difference, squares = await engine.gather(
+        operand = velocity + await engine.select(is_coarse, coarse_difference)
+        change = engine.multiply(*await engine.gather(engine.mask(operand), engine.mask(factor)))
+        updated = await engine.absorb_offset(residual.value - change)  # Once, for both of its uses.
+        return updated, await engine.truncate(updated, residual.carry_shift), [velocity, *squares]
+
+    async def _update_velocity(
+        self, engine: Engine[T], velocity: T, gradient: T, step: int
+    ) -> tuple[T, T]:
+        """Return the new velocity, and its coarse copy minus it, masked."""
+        excess = self._velocity.compute_excess(engine, velocity, gradient, step)
+        velocity = velocity + await engine.truncate(excess, self._shift)
+        return velocity, await engine.mask(await engine.truncate(velocity, COARSE_SHIFT) - velocity)
+
+    async def _update_squares(
+        self, engine: Engine[T], squares: T, gradient: T, step: int, fraction_bits: int
+    ) -> tuple[T, T, list[T]]:
+        """Return the results of `_compute_factor`, and the new `high` and `low`."""
+        terms = await engine.square_truncations(gradient, [self._shift, self._shift + LIMB_BITS])
+        high = await engine.absorb_offset(squares[0] + terms[1])
+        low = await engine.absorb_offset(squares[1] + terms[0] - terms[1] * 2**VIEW_SHIFT)
+        (factor, is_coarse), decayed = await engine.gather(
             self._compute_factor(engine, high, low, step, fraction_bits),
-            self._compute_coarse_difference(engine, velocity),
             self._decay_squares(engine, high, low, step),
         )
-        operand = velocity + engine.multiply(is_coarse[0], coarse_difference)
-        operands = await engine.mask(engine.concatenate([operand, factor]).reshape((2, -1)))
-        return engine.multiply(operands[0], operands[1]), [velocity, *squares]
+        return factor, is_coarse, decayed
 
     async def _compute_factor(
         self, engine: Engine[T], high: T, low: T, step: int, fraction_bits: int
@@ -119,10 +133,7 @@ class FixedAdam:
         table = fit_coefficients(list_exponents(2), numerators, rates.epsilon * self._epsilon_scale)
         views = engine.concatenate([high * 2**VIEW_SHIFT + low, high]).reshape((2, -1))
         views = engine.add_constant(views, np.array([[1], [HIGH_VIEW_OFFSET]]))
-        return await evaluate_inverse_root(engine, views, np.column_stack([table, self._is_coarse]))
-
-    async def _compute_coarse_difference(self, engine: Engine[T], velocity: T) -> T:
-        return await engine.mask(await engine.truncate(velocity, COARSE_SHIFT) - velocity)
+        return await evaluate_inverse_root(engine, views, table, self._is_coarse)
 
     async def _decay_squares(self, engine: Engine[T], high: T, low: T, step: int) -> list[T]:
         """Subtract count * floor(squares / 2**DECAY_BITS), and carry from `low` to `high`.
@@ -132,10 +143,9 @@ class FixedAdam:
         """
         count = math.floor(step * self._decay_rate) - math.floor((step - 1) * self._decay_rate)
         carry_shift = VIEW_SHIFT - DECAY_BITS
-        low_part = await engine.truncate(
-            engine.add_constant(low, -(2 ** (DECAY_BITS - 1))), DECAY_BITS
+        low_part, carry = await engine.truncate_each(
+            low, [Rounding(DECAY_BITS, 0), round_to_nearest(VIEW_SHIFT)]
         )
-        carry = await engine.truncate(low_part, carry_shift)
         high, low = high + carry, low - carry * 2**VIEW_SHIFT
         high_part = await engine.truncate(high, DECAY_BITS)
         low_part = low_part + (high - high_part * 2**DECAY_BITS - carry) * 2**carry_shift

@@ -1,6 +1,8 @@
 """The fixed-point gradient that enters the update rule: clipped, with weight decay, and bounded."""
 
 import math
+from dataclasses import dataclass
+from typing import Generic
 
 from duotrain.config.job import Job
 from duotrain.errors import ConfigError
@@ -15,6 +17,15 @@ CLIP_MARGIN = 1.01
 TRUNCATION_BOUND = 0.999 * 2**62
 MAX_SHIFT = 52
 """`Engine.truncate` accepts TRUNCATION_BOUND for every shift up to this."""
+
+
+@dataclass(frozen=True)
+class Residual(Generic[T]):
+    """The weights' low word. Its truncation by carry_shift is the carry to their rounded copy."""
+
+    value: T
+    fraction_bits: int
+    carry_shift: int
 
 
 def get_bit_count(bound: float) -> int:

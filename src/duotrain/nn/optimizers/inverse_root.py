@@ -9,6 +9,7 @@ All tables come from IEEE-exact operations, one NumPy call each.
 import math
 
 import numpy as np
+from numpy.typing import NDArray
 
 from duotrain.mpc.engine import MANTISSA_BITS, VIEW_SHIFT, Engine, MantissaTable, T
 from duotrain.ring.fixed import encode_fixed
@@ -71,12 +72,9 @@ def fit_coefficients(exponents: Words, numerator: float | Floats, epsilon: float
     return np.stack(columns, axis=1)
 
 
-async def evaluate_inverse_root(engine: Engine[T], views: T, table: Words) -> tuple[T, T]:
-    """Return the function's value, and the masked entries of the table's further columns.
-
-    The first three columns are from `fit_coefficients`. views is as for `Engine.look_up`.
-    """
-    row, polynomials, correction = await engine.look_up(views, table, _MANTISSA_TABLES)
-    operands = engine.concatenate([polynomials[:1] + correction, polynomials[1:], row[1:]])
-    operands = await engine.mask(operands)
-    return row[0] + engine.multiply(operands[:2], operands[2:4]).sum(0), operands[4:]
+async def evaluate_inverse_root(
+    engine: Engine[T], views: T, table: Words, flags: NDArray[np.bool_] | bool = False
+) -> tuple[T, T]:
+    """Return the function's value, and the exponent's flag. views is as for `Engine.look_up`."""
+    table = np.column_stack([table, np.broadcast_to(flags, len(table))])
+    return await engine.look_up(views, table, _MANTISSA_TABLES)

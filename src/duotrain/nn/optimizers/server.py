@@ -16,6 +16,7 @@ from duotrain.nn.optimizers.gradient import (
     MAX_GRADIENT_SUM,
     TRUNCATION_BOUND,
     GradientPlan,
+    Residual,
     create_budget_error,
     get_bit_count,
     get_excess_bits,
@@ -90,15 +91,15 @@ class ServerOptimizer:
         """Return the state after a 1-based step. Columns are independent of each other."""
         rates, weights = self._rule.compute_rates(step), state[0]
         gradient = await self._gradient.compute_gradient(engine, gradient_sum, weights, clip_factor)
-        change, slots = await self.fixed_rule.compute_change(
-            engine, state[2:], gradient, step, self._weight_bits + self._residual_bits
-        )
-        residual = state[1] - change
+        residual = state[1]
         if rates.weight_rate:
-            decay = round(math.ldexp(rates.weight_rate, self._residual_bits))
-            residual = residual - weights * decay
-        residual = await engine.absorb_offset(residual)  # Once, for both of its uses.
-        carry = await engine.truncate(residual, self._residual_bits)
+            residual = residual - weights * round(
+                math.ldexp(rates.weight_rate, self._residual_bits)
+            )
+        previous = Residual(residual, self._weight_bits + self._residual_bits, self._residual_bits)
+        residual, carry, slots = await self.fixed_rule.update(
+            engine, state[2:], gradient, step, previous
+        )
         rows = [weights + carry, residual - carry * 2**self._residual_bits, *slots]
         result: T = engine.concatenate(rows).reshape(state.shape)
         return result

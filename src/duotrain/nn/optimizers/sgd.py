@@ -3,7 +3,12 @@
 import math
 
 from duotrain.mpc.engine import Engine, T
-from duotrain.nn.optimizers.gradient import GradientPlan, create_budget_error, get_bit_count
+from duotrain.nn.optimizers.gradient import (
+    GradientPlan,
+    Residual,
+    create_budget_error,
+    get_bit_count,
+)
 from duotrain.nn.optimizers.rule import UpdateRule
 from duotrain.nn.optimizers.velocity import FixedVelocity
 
@@ -31,18 +36,20 @@ class FixedSgd:
         # the rounding of the coefficients.
         self.change_bound = 1.01 * rule.spec.lr * self._velocity.bound * self.resolution
 
-    async def compute_change(
-        self, engine: Engine[T], slots: T, gradient: T, step: int, fraction_bits: int
-    ) -> tuple[T, list[T]]:
-        """Return what to subtract from the weights, with fraction_bits, and the new slots."""
+    async def update(
+        self, engine: Engine[T], slots: T, gradient: T, step: int, residual: Residual[T]
+    ) -> tuple[T, T, list[T]]:
+        """Return the residual after the step, its carry, and the new slots."""
         rates = self._rule.compute_rates(step)
-        scale = math.ldexp(self.resolution, fraction_bits)
+        scale = math.ldexp(self.resolution, residual.fraction_bits)
         rate = round((rates.velocity_rate + rates.gradient_rate) * scale)
-        if not self.slot_count:
-            return await engine.truncate(gradient, self._shift) * rate, []
-        velocity = await self._velocity.update(engine, slots[0], gradient, step)
-        change = velocity * rate
-        if rates.gradient_rate:
+        base, excess = residual.value, gradient
+        if self.slot_count:
             # At the velocity's scale, gradient = velocity - momentum * previous velocity.
-            change = change - slots[0] * round(rates.gradient_rate * self._rule.momentum * scale)
-        return change, [velocity]
+            nesterov_rate = round(rates.gradient_rate * self._rule.momentum * scale)
+            base = base - slots[0] * (rate - nesterov_rate)
+            excess = self._velocity.compute_excess(engine, slots[0], gradient, step)
+        increment, carry = await engine.truncate_twice(
+            excess, self._shift, base, -rate, residual.carry_shift
+        )
+        return base - increment * rate, carry, [slots[0] + increment] if self.slot_count else []

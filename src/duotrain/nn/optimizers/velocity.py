@@ -21,10 +21,9 @@ class FixedVelocity:
         self._damping = round(math.ldexp(1 - momentum, shift))
         self.bound = (gradient_bound + 2**shift) / self._damping
 
-    async def update(self, engine: Engine[T], velocity: T, gradient: T, step: int) -> T:
+    def compute_excess(self, engine: Engine[T], velocity: T, gradient: T, step: int) -> T:
+        """Return the value whose truncation by `shift` is the velocity's increment."""
         # Rounding to nearest would stop a small velocity from decaying, so a dead unit would drift
         # forever. This public offset is uniform over the steps, and 0 stays 0.
         offset = (step * _GOLDEN_RATIO_WORD % 2**64 - 2**63) >> (64 - self._shift)
-        excess = engine.add_constant(gradient - velocity * self._damping, offset)
-        updated: T = velocity + await engine.truncate(excess, self._shift)
-        return updated
+        return engine.add_constant(gradient - velocity * self._damping, offset)
