@@ -1,10 +1,11 @@
-"""Central training in one process: the same step functions on the plain engine."""
+"""Central training on one machine: the same step functions on the plain engine."""
 
 import asyncio
+import contextlib
 import functools
 import logging
 import tempfile
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from itertools import accumulate, pairwise
 from pathlib import Path
@@ -19,10 +20,16 @@ from duotrain.nn.module_fingerprint import list_factories
 from duotrain.resources import get_core_count
 from duotrain.ring.allocator import tune_allocator
 from duotrain.ring.types import Words
-from duotrain.training.model import SplitModel, Sum
-from duotrain.training.passes import get_row_pass
-from duotrain.training.plain_ports import PlainPort, PlainRowPort
+from duotrain.training.model import SILO_TERM_SUMS, Sum
+from duotrain.training.plain_ports import PlainPort
+from duotrain.training.plain_rows import (
+    CHUNK_ROW_COUNT,
+    RowInputs,
+    add_chunk_terms,
+    create_central_model,
+)
 from duotrain.training.programs import TaskContext, update_state
+from duotrain.training.row_pool import RowPool, choose_process_count
 from duotrain.training.schedule import (
     ChainHead,
     Kind,
@@ -35,7 +42,6 @@ from duotrain.training.silo_state import SiloState
 from duotrain.training.topology import split_chunks, split_evenly
 
 MAX_THREAD_COUNT = 8
-CHUNK_ROW_COUNT = 256
 MIN_ISOLATED_FILE_BYTES = 2**25
 """A larger file is read by a child process, because readers in threads contend for the GIL."""
 
@@ -46,7 +52,9 @@ class CentralRun:
     def __init__(
         self, job: Job, silos: Mapping[str, SiloData], executor: ThreadPoolExecutor
     ) -> None:
-        self.model = SplitModel(job, worker_count=0, prefers_fusing=False)
+        self.model = create_central_model(job)
+        self.row_pool: RowPool | None = None
+        """If set, it runs the chunks of rows instead of the executor's threads."""
         self.silo_state = SiloState(self.model)
         self._stored: dict[str, Words] = {"state": self.silo_state.create_server_state()}
         self._step = 0
@@ -90,27 +98,30 @@ class CentralRun:
         return self.silo_state.write_outputs(directory, exported.ravel(), step)
 
     async def _run_pass(self, kind: Kind, step: int, local_indexes: Sequence[Words]) -> PlainPort:
-        model, weights = self.model, self.silo_state.encode_weights()
+        silo_weights = self.silo_state.encode_weights()
         silo_indexes = np.repeat(np.arange(len(self._silos)), list(map(len, local_indexes)))
         row_indexes = np.concatenate(local_indexes)
 
-        def run_chunk(server_weights: Sequence[Words], span: slice) -> dict[Sum, Words]:
-            rows = PlainRowPort(server_weights)
-            chunk = self._read_chunk(silo_indexes[span], row_indexes[span])
-            rows.terms[Sum.SILO] = np.zeros(model.get_sum_sizes(kind).get(Sum.SILO, 0), np.int64)
-            owner = row_pass.own_rows(model, weights, chunk, step, rows.terms[Sum.SILO])
-            if model.has_server_layers:
-                engine = PlainEngine(owner)
-                run_immediately(row_pass.run_rows(engine, model, rows, len(chunk.indexes)))
-            next(owner, None)  # Runs what the owner does after its last input.
-            return rows.terms
+        def read_span(span: slice) -> Chunk:
+            return self._read_chunk(silo_indexes[span], row_indexes[span])
 
-        def sum_rows(server_weights: Sequence[Words]) -> Iterable[dict[Sum, Words]]:
-            spans = self._split_rows(list(map(len, local_indexes)))
-            return self._executor.map(functools.partial(run_chunk, server_weights), spans)
+        def run_chunk(inputs: RowInputs, span: slice) -> dict[Sum, Words]:
+            sizes = self.model.get_sum_sizes(kind)
+            terms = {name: np.zeros(sizes.get(name, 0), np.int64) for name in SILO_TERM_SUMS}
+            add_chunk_terms(self.model, inputs, read_span(span), terms)
+            return terms
 
-        row_pass = get_row_pass(model, kind)
-        port = PlainPort(model, kind, self._stored, sum_rows)
+        def sum_rows(server_weights: Sequence[Words]) -> Iterator[dict[Sum, Words]]:
+            inputs = RowInputs(kind, step, silo_weights, server_weights)
+            if self.row_pool is None:
+                spans = self._split_rows(list(map(len, local_indexes)))
+                yield from self._executor.map(functools.partial(run_chunk, inputs), spans)
+                return
+            for span in split_chunks(len(row_indexes), self.model.job.training.batch_size):
+                self.row_pool.start_rows(inputs, read_span(span))
+                yield self.row_pool.finish_rows(kind)
+
+        port = PlainPort(self.model, kind, self._stored, sum_rows)
         await port.run_tasks(step)
         return port
 
@@ -130,13 +141,11 @@ class CentralRun:
         return [slice(*pair) for pair in pairwise(accumulate(sizes, initial=0))]
 
     def _read_chunk(self, silo_indexes: Words, row_indexes: Words) -> Chunk:
+        """silo_indexes must be in ascending order."""
         offsets = self.layout.stream.offsets
-        return Chunk.concatenate(
-            [
-                self._silos[index].read_chunk(row_indexes[silo_indexes == index], offsets[index])
-                for index in np.unique(silo_indexes)
-            ]
-        )
+        indexes, starts = np.unique(silo_indexes, return_index=True)
+        parts = zip(indexes, np.split(row_indexes, starts[1:]), strict=True)
+        return Chunk.concatenate([self._silos[i].read_chunk(rows, offsets[i]) for i, rows in parts])
 
 
 def run_reference(
@@ -164,6 +173,7 @@ def run_reference(
     with (
         tempfile.TemporaryDirectory(prefix=".cache-", dir=output_directory) as cache,
         ThreadPoolExecutor(min(MAX_THREAD_COUNT, get_core_count())) as executor,
+        contextlib.ExitStack() as resources,
     ):
         silos = {
             name: SiloData(
@@ -180,6 +190,9 @@ def run_reference(
             raise ConfigError(run.silo_state.split.refusal)
         if on_start is not None:
             on_start(dict(zip(silo_files, map(int, run.layout.stream.row_counts), strict=True)))
+        if process_count := choose_process_count(run.model, stop_step):
+            run.row_pool = RowPool(run.model, process_count)
+            resources.callback(run.row_pool.close)
         last_step = asyncio.run(_follow_schedule(run, stop_step, plans, on_step))
     return run.write_outputs(output_directory, last_step)
 

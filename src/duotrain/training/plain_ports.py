@@ -22,20 +22,6 @@ SumRows = Callable[[Sequence[Words]], Iterable[Mapping[Sum, Words]]]
 """Maps the published weights to the terms of each chunk of rows."""
 
 
-class PlainRowPort:
-    """The `RowPort` of one chunk."""
-
-    def __init__(self, weights: Sequence[Words]) -> None:
-        self.terms: dict[Sum, Words] = {}
-        self._weights = weights
-
-    async def load_weights(self, row_index: int = 0) -> Words:
-        return self._weights[row_index] if self._weights else np.empty(0, np.int64)
-
-    def add_term(self, name: Sum, parts: Sequence[Words]) -> None:
-        self.terms[name] = np.concatenate(parts)
-
-
 class PlainPort:
     """The `ParameterPort` of every task of one pass. stored holds the newest step's values."""
 

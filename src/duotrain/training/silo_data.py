@@ -3,9 +3,10 @@
 import hashlib
 from collections.abc import Sequence
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from duotrain.config.job import Job
 from duotrain.data.batches import BatchStream
@@ -27,12 +28,15 @@ class Chunk(NamedTuple):
     def concatenate(cls, chunks: Sequence["Chunk"]) -> "Chunk":
         if len(chunks) == 1:
             return chunks[0]
-        rows = Rows(
-            np.concatenate([chunk.rows.numeric for chunk in chunks]),
-            np.concatenate([chunk.rows.categories for chunk in chunks]),
-            np.concatenate([chunk.rows.labels for chunk in chunks]),
-        )
-        return cls(rows, np.concatenate([chunk.indexes for chunk in chunks]))
+        columns = zip(*(chunk.list_arrays() for chunk in chunks), strict=True)
+        numeric, categories, labels, indexes = map(np.concatenate, columns)
+        return cls(Rows(numeric, categories, labels), indexes)
+
+    def list_arrays(self) -> list[NDArray[Any]]:
+        return [self.rows.numeric, self.rows.categories, self.rows.labels, self.indexes]
+
+    def select_rows(self, span: slice) -> "Chunk":
+        return Chunk(self.rows[span], self.indexes[span])
 
 
 class DataSummary(NamedTuple):
@@ -98,6 +102,8 @@ class SiloData:
         return np.concatenate([held_out, np.arange(self._tables[0].row_count, end)])
 
     def read_chunk(self, local_indexes: Words, global_offset: int) -> Chunk:
+        if len(self._tables) == 1:
+            return Chunk(self._tables[0].get_rows(local_indexes), local_indexes + global_offset)
         chunks, start = [], 0
         for table in self._tables:
             stop = start + table.row_count
