@@ -23,6 +23,7 @@ class RecordingConnection:
         self.sent = []
         self.send_error = None
         self.bytes_received = 0
+        self.input_time = 0.0
         self._closed = asyncio.Event()
 
     @property

@@ -22,13 +22,19 @@ def decode_stream(content, generator):
     decoder, results = frames.FrameDecoder(), []
     while content:
         assert len(decoder.buffer) > 0
-        count = min(generator.randint(0, 40), len(content), len(decoder.buffer))
-        decoder.buffer[:count], content = content[:count], content[count:]
-        frame = decoder.advance(count)
-        if frame is not None and frame.kind == frames.FrameKind.MESSAGE:
-            results.append((frames.decode_message(DECODER, frame.header), frame.payload.tolist()))
-        elif frame is not None and frame.kind == frames.FrameKind.REFUSAL:
-            results.append(frames.decode_refusal(frame.header))
+        if generator.random() < 0.3:
+            count = generator.randint(0, 200)
+            new_frames = decoder.decode_block(memoryview(content[:count]))
+        else:
+            count = min(generator.randint(0, 40), len(content), len(decoder.buffer))
+            decoder.buffer[:count] = content[:count]
+            new_frames = filter(None, [decoder.advance(count)])
+        content = content[count:]
+        for kind, header, payload in new_frames:
+            if kind == frames.FrameKind.MESSAGE:
+                results.append((frames.decode_message(DECODER, header), payload.tolist()))
+            elif kind == frames.FrameKind.REFUSAL:
+                results.append(frames.decode_refusal(header))
     return results
 
 

@@ -152,7 +152,14 @@ async def test_heartbeats_of_a_hung_process_and_of_an_infinite_loop_end(
 
 @pytest.mark.parametrize(
     ("name", "value"),
-    [("TIMEOUT_TICKS", 20), ("BUSY_CHECK_SECONDS", 2), ("MAX_BUSY_SECONDS", 5)],
+    [
+        ("TIMEOUT_TICKS", 20),
+        ("BUSY_CHECK_SECONDS", 2),
+        ("MAX_BUSY_SECONDS", 5),
+        ("MIN_STALL_TIMEOUT_SECONDS", 0.5),
+        ("MIN_STALL_TIMEOUT_SECONDS", 5),
+        ("REPLACEMENT_TIMEOUT_SECONDS", 0.3),
+    ],
 )
 def test_inconsistent_limits_are_rejected(monkeypatch, name, value):
     monkeypatch.undo()
@@ -160,3 +167,15 @@ def test_inconsistent_limits_are_rejected(monkeypatch, name, value):
     monkeypatch.setattr(liveness, name, value)
     with pytest.raises(ConfigError, match="inconsistent limits"):
         liveness.check_limits()
+
+
+@run_on_network
+async def test_only_input_other_than_a_heartbeat_updates_input_time(network):
+    client, server = await network.create_pair()
+    server.input_time, previous_bytes = 0, server.bytes_received
+    await run_ticks(network, 2 * liveness.HEARTBEAT_TICKS, ["bank"], [(client, server)])
+    assert server.bytes_received > previous_bytes
+    assert server.input_time == 0
+    client.send(Tensor())
+    await server.receive()
+    assert server.input_time > 0

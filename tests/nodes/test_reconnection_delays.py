@@ -14,8 +14,9 @@ from duotrain.coordinator.silo_registry import MAX_FEED_DELAY_SECONDS, SiloRegis
 from duotrain.coordinator.standby_delay import MAX_DELAY_SECONDS
 from duotrain.net.endpoint import Endpoint
 from duotrain.net.errors import NetworkError, PeerRefused
+from duotrain.net.liveness import REPLACEMENT_TIMEOUT_SECONDS, SERVER_POLL_SECONDS
 from duotrain.protocol import messages
-from duotrain.runtime.links import PING_TIMEOUT_SECONDS, ExclusiveLink
+from duotrain.runtime.links import ExclusiveLink
 from node_harness import RecordingConnection, create_options
 from simulation.runtime import SimulatedLoop
 
@@ -57,7 +58,7 @@ def test_backoff_is_long_only_for_many_silos_or_a_refusal(
 
 @pytest.mark.parametrize(
     ("tick_count", "has_new_bytes", "expected_seconds"),
-    [(0, False, PING_TIMEOUT_SECONDS), (8, False, 0.5), (20, False, 0), (20, True, 1)],
+    [(0, False, REPLACEMENT_TIMEOUT_SECONDS), (8, False, 0.5), (20, False, 0), (20, True, 1)],
 )
 def test_earlier_silence_counts_toward_the_replacement_of_a_connection(
     tick_count, has_new_bytes, expected_seconds
@@ -67,10 +68,13 @@ def test_earlier_silence_counts_toward_the_replacement_of_a_connection(
         await link.claim(old_connection)
         for _ in range(tick_count):
             link.check_silence()
-        old_connection.bytes_received += has_new_bytes
+            await asyncio.sleep(SERVER_POLL_SECONDS)
+        start_time = asyncio.get_running_loop().time()
+        if has_new_bytes:
+            old_connection.input_time = start_time
         assert await link.claim(RecordingConnection())
         assert old_connection.is_closed
-        return asyncio.get_running_loop().time()
+        return asyncio.get_running_loop().time() - start_time
 
     assert run_simulated(replace_connection()) == pytest.approx(expected_seconds, abs=0.03)
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import functools
+import math
 from collections import defaultdict, deque
 from random import Random
 
@@ -139,6 +140,7 @@ class SimulatedConnection:
         self.peer = self.hello = self.close_error = None
         self.is_closed = False
         self.bytes_sent = self.bytes_received = self.silent_tick_count = 0
+        self.input_time = -math.inf
         self._endpoint, self._network = endpoint, endpoint.network
         self._handler = self._handler_error = None
         self._in_flight, self._queue, self._bulk_queue = deque(), deque(), deque()
@@ -266,6 +268,7 @@ class SimulatedConnection:
         if not self.is_closed:
             self.process.reach_point(f"receive {name}")
         if not self.is_closed:
+            self.input_time = asyncio.get_running_loop().time()
             self.bytes_received += len(header) + len(payload)
             message = self._endpoint.decoder.decode(header)
             words = np.frombuffer(bytearray(payload), np.int64)

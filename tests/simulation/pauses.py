@@ -18,12 +18,13 @@ from cluster_harness import SMALL_JOB
 from duotrain.concurrency import run_first
 from duotrain.config.job_file import parse_job
 from duotrain.coordinator.planner import StragglerPolicy
+from duotrain.net.liveness import SILO_PING_LIMITS
 from duotrain.protocol import messages
-from duotrain.silo.connection_probe import PING_AFTER_SECONDS, STALL_AFTER_SECONDS
 from duotrain.training.run_layout import RunLayout
 from duotrain.training.schedule import ChainHead
 from simulation.runtime import SimulatedLoop
 
+STALL_SECONDS = SILO_PING_LIMITS.idle_seconds + SILO_PING_LIMITS.timeout_seconds
 TABLE_SIZES = [6000 // rank for rank in range(1, 7)]
 NAMES = [f"bank-{index}" for index in range(len(TABLE_SIZES))]
 BATCH_SIZE = 256
@@ -111,8 +112,7 @@ class Replica:
         busy_seconds = world.get_answer_seconds(self)
         pong = world.outage.create_pong(self.name, world.loop.time())
         is_stalled = any(
-            PING_AFTER_SECONDS + STALL_AFTER_SECONDS <= world.loop.time() - p.start_time < p.seconds
-            for p in self.partitions
+            STALL_SECONDS <= world.loop.time() - p.start_time < p.seconds for p in self.partitions
         )
         pong = msgspec.structs.replace(pong, is_stalled=is_stalled)
         self._reply(busy_seconds, self.pauses, world.policy.handle_message, self, pong)

@@ -18,6 +18,7 @@ from collections.abc import Callable, Iterable
 
 from duotrain.commit.ledger import Ledger
 from duotrain.coordinator.record_stream import SiloLink
+from duotrain.net.liveness import MIN_STALL_TIMEOUT_SECONDS
 from duotrain.protocol import messages
 
 TICK_SECONDS = 0.01
@@ -30,8 +31,6 @@ MIN_TIMEOUT_SECONDS = 0.08
 TIMEOUT_STEP_FRACTION = 0.6
 LATENCY_MARGIN = 1.5
 LATENCY_DECAY_PER_STEP = 0.99
-MIN_STALL_TIMEOUT_SECONDS = 1.5
-"""Exceeds the time in which the orchestrator learns that a server process is silent."""
 STALL_TIMEOUT_STEP_COUNT = 3
 """On a slow uplink, a silo's Ping queues behind the uploads of several steps."""
 MAX_LAG_RECORD_COUNT = 1

@@ -12,6 +12,7 @@ from duotrain.coordinator.record_stream import SiloLink
 from duotrain.coordinator.release_gate import ReleaseGate
 from duotrain.errors import RangeError
 from duotrain.monitoring.wait_report import WaitForwarder
+from duotrain.net.liveness import SERVER_POLL_SECONDS
 from duotrain.protocol import messages
 from duotrain.protocol.attempts import (
     admit_attempt,
@@ -22,7 +23,7 @@ from duotrain.protocol.attempts import (
 from duotrain.protocol.failures import ProtocolViolation
 from duotrain.protocol.messages import NONCE_BYTES
 from duotrain.protocol.release_policy import allows_release, list_next_kinds
-from duotrain.runtime.links import SILENCE_TICK_SECONDS, ExclusiveLink
+from duotrain.runtime.links import ExclusiveLink
 from duotrain.runtime.options import NodeOptions
 from duotrain.training.plan_history import PLAN_REFUSAL, PlanHistory
 from duotrain.training.programs import UPDATE_KINDS
@@ -108,7 +109,7 @@ class Helper:
                 context.report_state("waiting", names)
             else:
                 context.report_state("recovering" if missing_names else "training")
-            await asyncio.sleep(SILENCE_TICK_SECONDS)
+            await asyncio.sleep(SERVER_POLL_SECONDS)
 
     async def _follow_orchestrator(self) -> messages.RunEnded:
         while True:

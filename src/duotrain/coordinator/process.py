@@ -30,12 +30,13 @@ from duotrain.monitoring.monitor import Monitor
 from duotrain.monitoring.wait_report import RECONNECTION_GRACE_SECONDS
 from duotrain.net.connection import Connection
 from duotrain.net.endpoint import Endpoint
+from duotrain.net.liveness import SERVER_POLL_SECONDS
 from duotrain.protocol import messages
 from duotrain.protocol.data_messages import ReleasedPart
 from duotrain.protocol.failures import RunHalted
 from duotrain.ring.types import Words
 from duotrain.runtime.disk_space import retry_while_disk_is_full, wait_for_disk_space
-from duotrain.runtime.links import SILENCE_TICK_SECONDS, ExclusiveLink, open_endpoint
+from duotrain.runtime.links import ExclusiveLink, open_endpoint
 from duotrain.runtime.mailbox import Mailboxes
 from duotrain.runtime.module_record import check_module_record
 from duotrain.runtime.options import NodeOptions
@@ -116,7 +117,7 @@ class Coordinator:
 
     async def _check_links(self) -> None:
         while True:
-            await asyncio.sleep(SILENCE_TICK_SECONDS)
+            await asyncio.sleep(SERVER_POLL_SECONDS)
             for link in self._peer, *self._workers.links:
                 link.check_silence()
 

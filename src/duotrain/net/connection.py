@@ -2,9 +2,10 @@
 
 import asyncio
 import copy
+import math
 import socket
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from typing import Any, TypeAlias
 
 import msgspec
@@ -46,6 +47,9 @@ class Connection:
     ) -> None:
         self.hello: Any = None
         self.message_decoder = message_decoder
+        self.input_time = -math.inf
+        """The event loop's time of the latest input other than a heartbeat."""
+        self._get_time = asyncio.get_running_loop().time
         self._on_refusal = on_refusal
         self._frame_decoder = frames.FrameDecoder()
         self._handler: MessageHandler | None = None
@@ -96,7 +100,8 @@ class Connection:
         It overtakes no earlier message of either class. The arrays are not copied, so the caller
         must not modify them afterwards.
         """
-        self.stream.write_bulk(message, *frames.encode_content(message, arrays))
+        header, views, _ = frames.encode_content(message, arrays)
+        self.stream.write_bulk(message, header, views)
 
     def discard_bulk(self, is_obsolete: Callable[[Any], bool]) -> None:
         """Drop each bulk message that is not completely sent and that `is_obsolete` selects."""
@@ -163,19 +168,23 @@ class Connection:
             self.stream.pause_reading()
 
     def consume_input(self, session: TlsSession) -> None:
-        """Decrypt the stream's input straight into the buffers of the frame decoder."""
-        decoder = self._frame_decoder
-        while self.stream.error is None:
-            byte_count = session.decrypt_into(decoder.buffer)
-            is_input_consumed = byte_count < len(decoder.buffer)
-            try:
-                frame = decoder.advance(byte_count)
-                if frame is not None:
-                    self._handle_frame(frame)
-            except ProtocolError as error:
-                self.refuse(str(error))
-            if is_input_consumed:
-                return
+        """Decrypt a long payload straight into its array, and all other input in blocks."""
+        decoder, stream = self._frame_decoder, self.stream
+        has_input = True
+        while has_input and stream.error is None:
+            new_frames: Iterable[frames.Frame | None]
+            if (free_bytes := len(decoder.buffer)) >= frames.TLS_RECORD_BYTES:
+                byte_count = session.decrypt_into(decoder.buffer)
+                has_input = byte_count == free_bytes
+                new_frames = map(decoder.advance, [byte_count])
+            else:
+                block = session.decrypt_block()
+                if block == frames.HEARTBEAT_FRAME and decoder.is_between_frames:
+                    return
+                has_input = len(block) == frames.TLS_RECORD_BYTES
+                new_frames = decoder.decode_block(block)
+            self.input_time = self._get_time()
+            self._handle_frames(new_frames)
 
     def handle_close(self, error: ConnectionClosed) -> None:
         """Wake all waiters, free a partial frame and report a refusal."""
@@ -185,14 +194,21 @@ class Connection:
         if isinstance(error, PeerRefused):
             self._on_refusal(error.reason)
 
-    def _handle_frame(self, frame: frames.Frame) -> None:
-        if frame.kind == frames.FrameKind.MESSAGE:
-            self._header_bytes = len(frame.header)
-            message = frames.decode_message(self.message_decoder, frame.header)
-            self.deliver_message(message, frame.payload)
-        elif frame.kind == frames.FrameKind.REFUSAL:
-            reason = frames.decode_refusal(frame.header)
-            self.stream.close(PeerRefused(f"refused by {self.stream.peer_label}: {reason}"))
+    def _handle_frames(self, new_frames: Iterable[frames.Frame | None]) -> None:
+        try:
+            for frame in new_frames:
+                if frame is None or self.stream.error is not None:
+                    return
+                kind, header, payload = frame
+                if kind == frames.MESSAGE_KIND:
+                    self._header_bytes = len(header)
+                    message = frames.decode_message(self.message_decoder, header)
+                    self.deliver_message(message, payload)
+                elif kind == frames.FrameKind.REFUSAL:
+                    reason = f"refused by {self.stream.peer_label}: {frames.decode_refusal(header)}"
+                    self.stream.close(PeerRefused(reason))
+        except ProtocolError as error:
+            self.refuse(str(error))
 
     def _call_handler(self, handler: MessageHandler, message: Any, payload: Words) -> None:
         try:

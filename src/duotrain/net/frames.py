@@ -13,7 +13,7 @@ BULK_CANCEL discards the incomplete message. At most one message is incomplete a
 """
 
 import struct
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from enum import IntEnum
 from typing import Any, NamedTuple
 
@@ -28,7 +28,7 @@ MAX_HEADER_BYTES = 64 * 2**20
 MAX_PAYLOAD_BYTES = 2**30
 MAX_REASON_LENGTH = 1000
 PREFIX = struct.Struct("<BBII")
-_TLS_RECORD_BYTES = 16384
+TLS_RECORD_BYTES = 16384
 
 
 class FrameKind(IntEnum):
@@ -53,34 +53,36 @@ class Frame(NamedTuple):
 HEARTBEAT_FRAME = PREFIX.pack(PROTOCOL_VERSION, FrameKind.HEARTBEAT, 0, 0)
 BULK_CANCEL_FRAME = PREFIX.pack(PROTOCOL_VERSION, FrameKind.BULK_CANCEL, 0, 0)
 _KINDS = frozenset(FrameKind)
+MESSAGE_KIND = FrameKind.MESSAGE.value  # A plain int compares faster than an enum member.
+_NO_WORDS = np.empty(0, np.int64)
 _PAYLOAD_KINDS = frozenset({FrameKind.MESSAGE, FrameKind.BULK_START, FrameKind.FRAGMENT})
 
 
 def encode_message(message: msgspec.Struct, arrays: Sequence[Words]) -> list[bytes | memoryview]:
     """Return a MESSAGE frame as non-empty parts. Large contiguous arrays are not copied."""
-    header, views = encode_content(message, arrays)
-    payload_bytes = sum(map(len, views))
-    head = encode_head(FrameKind.MESSAGE, header, payload_bytes)
-    if len(head) + payload_bytes <= _TLS_RECORD_BYTES:
+    header, views, payload_bytes = encode_content(message, arrays)
+    head = encode_head(MESSAGE_KIND, header, payload_bytes)
+    if len(head) + payload_bytes <= TLS_RECORD_BYTES:
         return [b"".join([head, *views])]
     return [head, *views]
 
 
 def encode_content(
     message: msgspec.Struct, arrays: Sequence[Words]
-) -> tuple[bytes, list[memoryview]]:
-    """Return a header and a payload's non-empty parts. Raise NetworkError above the limits."""
+) -> tuple[bytes, list[memoryview], int]:
+    """Return a header, a payload's non-empty parts and their length, or raise NetworkError."""
     header = msgspec.msgpack.encode(message)
     views = [_view_bytes(array) for array in arrays if array.size]
-    if len(header) > MAX_HEADER_BYTES or sum(map(len, views)) > MAX_PAYLOAD_BYTES:
+    payload_bytes = sum(map(len, views))
+    if len(header) > MAX_HEADER_BYTES or payload_bytes > MAX_PAYLOAD_BYTES:
         raise NetworkError(
             f"cannot send {type(message).__name__}: {_describe_excess(len(header))}; "
             "reduce batch_size or the model's size, or add workers"
         )
-    return header, views
+    return header, views, payload_bytes
 
 
-def encode_head(kind: FrameKind, header: bytes, payload_bytes: int) -> bytes:
+def encode_head(kind: int, header: bytes, payload_bytes: int) -> bytes:
     """Return a frame's prefix and header."""
     return PREFIX.pack(PROTOCOL_VERSION, kind, len(header), payload_bytes) + header
 
@@ -119,6 +121,36 @@ class FrameDecoder:
         self._bulk_frame: Frame | None = None
         self._bulk_offset = 0
         self.buffer = self._prefix
+
+    @property
+    def is_between_frames(self) -> bool:
+        """Whether the next byte starts a frame."""
+        return self.buffer is self._prefix
+
+    def decode_block(self, block: memoryview) -> Iterator[Frame]:
+        """Yield the frames that `block` ends, and copy the start of an incomplete one.
+
+        This is quicker than `advance` for small messages, which it slices out of `block`.
+        """
+        offset, size = 0, len(block)
+        while offset < size:
+            if self.buffer is self._prefix and (start := offset + PREFIX.size) <= size:
+                version, kind, header_bytes, payload_bytes = PREFIX.unpack_from(block, offset)
+                middle = start + header_bytes
+                end = middle + payload_bytes
+                is_message = version == PROTOCOL_VERSION and kind == MESSAGE_KIND
+                if is_message and end <= size and not payload_bytes % WORD_BYTES:
+                    payload = _NO_WORDS
+                    if payload_bytes:
+                        payload = np.frombuffer(block[middle:end], np.int64).copy()
+                    yield Frame(kind, bytearray(block[start:middle]), payload)
+                    offset = end
+                    continue
+            byte_count = min(len(self.buffer), size - offset)
+            self.buffer[:byte_count] = block[offset : offset + byte_count]
+            offset += byte_count
+            if (frame := self.advance(byte_count)) is not None:
+                yield frame
 
     def advance(self, byte_count: int) -> Frame | None:
         """Account for `byte_count` bytes written into `buffer`. Return a frame that they end.

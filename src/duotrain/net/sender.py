@@ -2,7 +2,7 @@
 
 import socket
 from collections import deque
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Sequence
 from typing import Any
 
 from duotrain.net.bulk_queue import BulkQueue
@@ -55,7 +55,7 @@ class TlsSender:
         with self._lock:
             return self.backlog_bytes + self._bulk_queue.byte_count
 
-    def write(self, parts: Iterable[bytes | memoryview]) -> None:
+    def write(self, parts: Sequence[bytes | memoryview]) -> None:
         """Encrypt and send `parts`, which are whole frames."""
         with self._lock:
             if self._is_writable:
@@ -101,7 +101,11 @@ class TlsSender:
             self._update_wakeup()
             del self._session
 
-    def _encrypt_parts(self, parts: Iterable[bytes | memoryview]) -> None:
+    def _encrypt_parts(self, parts: Sequence[bytes | memoryview]) -> None:
+        if len(parts) == 1 and len(parts[0]) <= CHUNK_BYTES:
+            self._session.encrypt(parts[0])
+            self._send_output()
+            return
         pending_bytes = 0
         for part in parts:
             for offset in range(0, len(part), CHUNK_BYTES):

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import socket
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Sequence
 from typing import Any, Protocol
 
 from duotrain.net.errors import ConnectionClosed, PeerRefused, ProtocolError
@@ -84,7 +84,7 @@ class TlsStream:
         """Wait until the socket is closed."""
         await self._released.wait()
 
-    def write(self, parts: Iterable[bytes | memoryview]) -> None:
+    def write(self, parts: Sequence[bytes | memoryview]) -> None:
         """Encrypt and send `parts` in chunks. Do nothing on a closed stream.
 
         The write that reaches MAX_BYTES_PER_KEY is delivered, and closes the stream.

@@ -15,6 +15,7 @@ from cryptography.hazmat.bindings.openssl.binding import Binding
 
 from duotrain.errors import ConfigError
 from duotrain.net.errors import ProtocolError
+from duotrain.net.frames import TLS_RECORD_BYTES
 
 # Plaintext bytes per socket call. A chunk stays in the L2 cache between the cipher and the kernel.
 CHUNK_BYTES = 256 * 1024
@@ -34,7 +35,7 @@ _ALERT_PROBLEMS = {1042: _NOT_YET_VALID, 1045: _EXPIRED, 1048: _UNKNOWN}
 
 
 class TlsContext:
-    """One side's key and pinned certificates, and the input buffer that its sessions share.
+    """One side's key and pinned certificates, and the input buffers that its sessions share.
 
     All sessions of a context must receive in one thread.
     """
@@ -43,6 +44,7 @@ class TlsContext:
         self.is_server = is_server
         self.handle = _ffi.gc(_lib.SSL_CTX_new(_lib.TLS_method()), _lib.SSL_CTX_free)
         self.input_buffer, self.input_pointer = _allocate_scratch(CHUNK_BYTES)
+        self.plaintext_buffer, self.plaintext_pointer = _allocate_scratch(TLS_RECORD_BYTES)
         verify_mode = _lib.SSL_VERIFY_PEER | _lib.SSL_VERIFY_FAIL_IF_NO_PEER_CERT
         _lib.SSL_CTX_set_verify(self.handle, verify_mode, _ffi.NULL)
         # Without resumption, every connection verifies the peer's certificate.
@@ -120,20 +122,22 @@ class TlsSession:
 
     def decrypt_into(self, target: memoryview) -> int:
         """Fill `target` and return the byte count, which is smaller once the input is consumed."""
-        read, handle, size, offset = _lib.SSL_read, self._handle, len(target), 0
         # The block releases the pointer even if a traceback keeps this frame alive.
-        with self.lock, _ffi.from_buffer(target) as pointer:
-            while offset < size:
-                result = read(handle, pointer + offset, size - offset)
-                if result <= 0:
-                    self._raise_unless_input_is_needed(result)
-                    break
-                offset += result
-        return offset
+        with _ffi.from_buffer(target) as pointer:
+            return self._decrypt(pointer, len(target))
+
+    def decrypt_block(self) -> memoryview:
+        """Return TLS_RECORD_BYTES of plaintext, or fewer once the input is consumed.
+
+        The context's next call overwrites the view.
+        """
+        byte_count = self._decrypt(self._context.plaintext_pointer, TLS_RECORD_BYTES)
+        return self._context.plaintext_buffer[:byte_count]
 
     def encrypt(self, plaintext: bytes | memoryview) -> None:
         """Append the records for `plaintext`, which must not be empty, to the output."""
-        if _lib.SSL_write(self._handle, _ffi.from_buffer(plaintext), len(plaintext)) <= 0:
+        source = plaintext if type(plaintext) is bytes else _ffi.from_buffer(plaintext)
+        if _lib.SSL_write(self._handle, source, len(plaintext)) <= 0:
             raise ProtocolError(f"TLS cannot encrypt ({_pop_error()[1]})")
 
     def take_output(self) -> memoryview:
@@ -141,6 +145,17 @@ class TlsSession:
         buffer, pointer = _thread_buffers.output
         byte_count = _lib.BIO_read(self._output, pointer, len(buffer))
         return buffer[: max(byte_count, 0)]
+
+    def _decrypt(self, pointer: Any, size: int) -> int:
+        read, handle, offset = _lib.SSL_read, self._handle, 0
+        with self.lock:
+            while offset < size:
+                result = read(handle, pointer + offset, size - offset)
+                if result <= 0:
+                    self._raise_unless_input_is_needed(result)
+                    break
+                offset += result
+        return offset
 
     def _raise_unless_input_is_needed(self, result: int) -> None:
         if _lib.SSL_get_error(self._handle, result) == _lib.SSL_ERROR_WANT_READ:

@@ -11,16 +11,13 @@ from duotrain.internal_errors import install_error_handlers
 from duotrain.monitoring.monitor import Monitor
 from duotrain.net.connection import Connection, MessageHandler
 from duotrain.net.endpoint import Endpoint
+from duotrain.net.liveness import REPLACEMENT_TIMEOUT_SECONDS, SERVER_PING_LIMITS
 from duotrain.nn.module_fingerprint import compute_module_fingerprint
 from duotrain.protocol.data_messages import Message
 from duotrain.protocol.messages import Ping, Pong
 from duotrain.ring.types import Words
 from duotrain.runtime.options import NodeOptions
-
-PING_TIMEOUT_SECONDS = 1.0
-SILENCE_TICK_SECONDS = 0.1
-PING_AFTER_TICKS = 2
-SILENT_AFTER_TICKS = 6
+from duotrain.runtime.ping_detector import PingDetector
 
 
 @contextlib.asynccontextmanager
@@ -77,8 +74,7 @@ class ExclusiveLink:
         self._description = description
         self._has_answered = asyncio.Event()
         self._lock = asyncio.Lock()
-        self._observation: tuple[Connection, int] | None = None
-        self._silent_ticks = 0
+        self._detector: PingDetector | None = None
 
     @property
     def is_connected(self) -> bool:
@@ -87,21 +83,16 @@ class ExclusiveLink:
     @property
     def is_silent(self) -> bool:
         """Whether the party is connected but has left a Ping unanswered, as a paused one does."""
-        return self._silent_ticks >= SILENT_AFTER_TICKS
+        return self._detector is not None and self._detector.is_unresponsive
 
     def check_silence(self) -> None:
-        """Run one tick. Counting ticks makes this process's own pause count as one.
-
-        Any received byte ends the silence, so a link that is in use carries no Ping.
-        """
+        """Call this every SERVER_POLL_SECONDS to keep `is_silent` current."""
         if self.connection is None or self.connection.is_closed:
-            self._observation, self._silent_ticks = None, 0
+            self._detector = None
             return
-        observation = self.connection, self.connection.bytes_received
-        self._silent_ticks = self._silent_ticks + 1 if observation == self._observation else 0
-        self._observation = observation
-        if self._silent_ticks == PING_AFTER_TICKS:
-            self.connection.send(Ping())
+        if self._detector is None or self._detector.connection is not self.connection:
+            self._detector = PingDetector(self.connection, SERVER_PING_LIMITS)
+        self._detector.poll_peer()
 
     async def claim(self, connection: Connection) -> bool:
         """Adopt connection and return True, or refuse it."""
@@ -137,10 +128,9 @@ class ExclusiveLink:
             return False
         self._has_answered.clear()
         self.connection.send(Ping())
-        timeout_seconds = PING_TIMEOUT_SECONDS
-        if self._observation == (self.connection, self.connection.bytes_received):
-            # The Ping of check_silence has been unanswered for this long already.
-            timeout_seconds -= max(0, self._silent_ticks - PING_AFTER_TICKS) * SILENCE_TICK_SECONDS
+        timeout_seconds = REPLACEMENT_TIMEOUT_SECONDS
+        if self._detector is not None and self._detector.connection is self.connection:
+            timeout_seconds -= self._detector.unanswered_seconds
         deadline = asyncio.get_running_loop().time() + timeout_seconds
         while asyncio.get_running_loop().time() < deadline and not self.connection.is_closed:
             with contextlib.suppress(TimeoutError):

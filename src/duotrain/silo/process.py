@@ -20,6 +20,7 @@ from duotrain.monitoring.monitor import Monitor
 from duotrain.monitoring.wait_report import SiloStatus
 from duotrain.net.connection import Connection
 from duotrain.net.endpoint import Endpoint
+from duotrain.net.liveness import SILO_PING_LIMITS
 from duotrain.protocol import messages
 from duotrain.protocol.attempts import AttemptRules, refuse_attempt
 from duotrain.protocol.failures import ProtocolViolation, describe_failure
@@ -30,9 +31,9 @@ from duotrain.runtime.disk_space import retry_while_disk_is_full
 from duotrain.runtime.links import open_endpoint, refuse_message
 from duotrain.runtime.mailbox import MAX_REMEMBERED_ATTEMPTS, Mailbox
 from duotrain.runtime.options import NodeOptions
+from duotrain.runtime.ping_detector import PingDetector
 from duotrain.runtime.run_end import wait_until_idle
 from duotrain.silo.attempt import SiloAttempt, SiloContext
-from duotrain.silo.connection_probe import ConnectionProbe
 from duotrain.silo.executor.executor import open_silo_data
 from duotrain.silo.executor.group import ExecutorGroup
 from duotrain.silo.executor.messages import (
@@ -105,7 +106,7 @@ class Silo:
         self._has_open_tables = False
         self._announced_ids: deque[bytes] = deque(maxlen=MAX_REMEMBERED_ATTEMPTS)
         self._connections: list[Connection] = []
-        self._helper_probe: ConnectionProbe
+        self._helper_detector: PingDetector
         self._attempts: dict[bytes, tuple[SiloAttempt, asyncio.Task[None]]] = {}
         self._result: asyncio.Future[None] = asyncio.get_running_loop().create_future()
 
@@ -184,7 +185,8 @@ class Silo:
             connections.insert(index, connection)
             self._status.record_names(server.name, [])
             if connection.peer_role == "helper":
-                self._helper_probe = ConnectionProbe(connection, handle_message)
+                self._helper_detector = PingDetector(connection, SILO_PING_LIMITS)
+                self._helper_detector.set_handler(handle_message)
             else:
                 connection.set_handler(handle_message)
             await connection.wait_closed()
@@ -324,7 +326,7 @@ class Silo:
     def _send_pong(self, orchestrator: Connection, executor_pongs: list[messages.Pong]) -> None:
         has_tables = self._has_open_tables
         is_ready = has_tables and all(pong.is_ready for pong in executor_pongs)
-        is_stalled = self._helper_probe.poll_stall() or any(
+        is_stalled = self._helper_detector.poll_peer() or any(
             pong.is_stalled for pong in executor_pongs
         )
         orchestrator.send(messages.Pong(is_ready, has_tables, is_stalled))

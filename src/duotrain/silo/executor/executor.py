@@ -14,6 +14,7 @@ from duotrain.errors import DataError, StorageError
 from duotrain.exit_status import is_transient_error
 from duotrain.net.connection import Connection
 from duotrain.net.endpoint import Endpoint
+from duotrain.net.liveness import SILO_PING_LIMITS
 from duotrain.protocol import messages
 from duotrain.protocol.data_messages import ReleasedPart, ReleaseSeed, TaskWords
 from duotrain.protocol.failures import describe_failure
@@ -21,7 +22,7 @@ from duotrain.protocol.sharing import get_computing_servers
 from duotrain.ring.types import Words
 from duotrain.runtime.links import refuse_message
 from duotrain.runtime.options import CACHE_DIRECTORY_NAME
-from duotrain.silo.connection_probe import ConnectionProbe
+from duotrain.runtime.ping_detector import PingDetector
 from duotrain.silo.executor.attempt import ExecutorAttempt, ExecutorContext
 from duotrain.silo.executor.messages import (
     Command,
@@ -64,7 +65,7 @@ class Executor:
         self._settings = settings
         self._endpoint = endpoint
         self._send_event = send_event
-        self._probes: dict[tuple[int, int], ConnectionProbe] = {}
+        self._detectors: dict[tuple[int, int], PingDetector] = {}
         self._changes = Notifier()
         self._attempts: dict[bytes, tuple[ExecutorAttempt, asyncio.Task[None]]] = {}
         self._servers = get_computing_servers(settings.job)
@@ -96,7 +97,7 @@ class Executor:
                 self._close_attempt(attempt_id)
 
     def probe_connections(self) -> messages.Pong:
-        stalls = [probe.poll_stall() for probe in self._probes.values()]
+        stalls = [detector.poll_peer() for detector in self._detectors.values()]
         is_ready = all(map(self._is_connected, self._own_workers))
         return messages.Pong(is_ready, is_stalled=any(stalls))
 
@@ -106,13 +107,13 @@ class Executor:
             self._workers.add(worker_index)
             self._changes.notify()
         await self._changes.wait_until(lambda: self._is_connected(worker_index))
-        return [self._probes[index, worker_index].connection for index in self._servers]
+        return [self._detectors[index, worker_index].connection for index in self._servers]
 
     async def get_collector_connections(self) -> list[list[Connection]]:
         return [await self.get_connections(index) for index in self._settings.collector_indexes]
 
     def _is_connected(self, worker_index: int) -> bool:
-        return all((index, worker_index) in self._probes for index in self._servers)
+        return all((index, worker_index) in self._detectors for index in self._servers)
 
     async def _connect_pair(self, worker_index: int) -> None:
         await run_all(self._connect(index, worker_index) for index in self._servers)
@@ -168,10 +169,11 @@ class Executor:
         hello = messages.RouteHello(worker_index in self._settings.collector_indexes)
         while True:
             connection = await self._endpoint.connect(address, server.name, hello)
-            self._probes[key] = ConnectionProbe(connection, handle_message)
+            self._detectors[key] = PingDetector(connection, SILO_PING_LIMITS)
+            self._detectors[key].set_handler(handle_message)
             self._changes.notify()
             await connection.wait_closed()
-            del self._probes[key]
+            del self._detectors[key]
             # Even a finished attempt fails, because its last bytes may not have arrived.
             reason = f"a silo lost its connection to {server.name}/worker-{worker_index}"
             for attempt_id in list(self._attempts):
