@@ -89,7 +89,7 @@ def print_shard_cost(name, options):
     """Measure one of 8 shards of the main job, from the fused terms to the new state."""
     job = parse_job(f"{MAIN_JOB}optimizer = {{ {options} }}")
     model = SplitModel(job)
-    optimizer, size = model.server.optimizer, SHARD_UNIT_COUNT * (512 + 2)
+    optimizer, size = model.server.optimizer, SHARD_UNIT_COUNT * (512 + 2) + 1
 
     async def run_update(engine, state, terms):
         gradient = await model.fused.expand_terms(engine, await engine.mask(state[0]), terms)
