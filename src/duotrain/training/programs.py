@@ -114,7 +114,7 @@ async def update_state(context: TaskContext, engine: Engine[T], port: ParameterP
         weights = await engine.mask(state[0])  # While the gradient is still being summed.
         terms = await port.load("gradient", (size,))
         gradient = await model.fused.expand_terms(engine, weights, terms)
-    factor = None if model.clipper is None else await port.load("clip_factor", (1,))
+    factor = None if model.clipper is None else functools.partial(port.load, "clip_factor", (1,))
     return await engine.absorb_offset(await optimizer.update(engine, state, gradient, step, factor))
 
 

@@ -12,7 +12,7 @@ import math
 import numpy as np
 
 from duotrain.config.job import Job
-from duotrain.mpc.engine import VIEW_SHIFT, Engine, T
+from duotrain.mpc.engine import VIEW_SHIFT, Engine, Rounding, T
 from duotrain.nn.optimizers.gradient import (
     MAX_GRADIENT_SUM,
     get_bit_count,
@@ -66,12 +66,13 @@ class GradientClipper:
         shift = gradient_fraction_bits - self._fraction_bits
         limb_count = self._count_limbs(gradient_fraction_bits)
         # prefixes[i] is the value without its i lowest limbs. It may wrap, but a limb cannot.
-        prefixes, value, dropped_bits = [], gradient_slice, 0
-        for index in range(limb_count):
-            target = shift + index * self._limb_bits
-            prefixes.append(await shift_right(engine, value, target - dropped_bits))
-            if target > 0:
-                value, dropped_bits = prefixes[-1], target
+        # It is the rounded previous prefix, so the offsets of all those roundings add up.
+        shifts = [shift + index * self._limb_bits for index in range(limb_count)]
+        prefixes = [await shift_right(engine, gradient_slice, n) for n in shifts if n <= 0]
+        if right_shifts := shifts[len(prefixes) :]:
+            offsets = itertools.accumulate(2 ** (n - 1) for n in right_shifts)
+            roundings = list(map(Rounding, right_shifts, offsets))
+            prefixes += await engine.truncate_each(gradient_slice, roundings)
         limbs = [low - high * 2**self._limb_bits for low, high in itertools.pairwise(prefixes)]
         matrix = engine.concatenate([*limbs, prefixes[-1]]).reshape((limb_count, -1))
         matrix = await engine.mask(matrix)
@@ -95,10 +96,10 @@ class GradientClipper:
         ratio, _ = await evaluate_inverse_root(
             engine, engine.concatenate(views).reshape((-1, 1)), self._table
         )
-        reduction = await engine.mask(engine.add_constant(-ratio, 2**RATIO_BITS))
-        is_clipped, rounded = await engine.gather(
-            engine.is_positive(reduction, RATIO_BITS + 1),
-            engine.truncate(reduction, RATIO_BITS - self.factor_bits),
+        rounded, is_clipped = await engine.truncate_with_sign(
+            engine.add_constant(-ratio, 2**RATIO_BITS),
+            RATIO_BITS - self.factor_bits,
+            self.factor_bits + 2,
         )
         return engine.add_constant(-await engine.select(is_clipped, rounded), 2**self.factor_bits)
 

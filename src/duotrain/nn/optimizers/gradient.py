@@ -1,6 +1,7 @@
 """The fixed-point gradient that enters the update rule: clipped, with weight decay, and bounded."""
 
 import math
+from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from typing import Generic
 
@@ -92,14 +93,20 @@ class GradientPlan:
             raise create_budget_error("lower weight_decay")
 
     async def compute_gradient(
-        self, engine: Engine[T], gradient_sum: T, weights: T, clip_factor: T | None
+        self,
+        engine: Engine[T],
+        gradient_sum: T,
+        weights: T,
+        clip_factor: T | Callable[[], Awaitable[T]] | None,
     ) -> T:
         if (clip_factor is not None) != self._is_clipped:
             raise ValueError("pass clip_factor exactly if the job sets max_grad_norm")
         gradient = await shift_right(engine, gradient_sum, self._shift)
         if clip_factor is not None:
-            operands = await engine.mask(engine.concatenate([gradient, clip_factor]))
-            gradient = await engine.absorb_offset(engine.multiply(operands[:-1], operands[-1:]))
+            gradient = await engine.mask(gradient)
+            factor = await clip_factor() if callable(clip_factor) else clip_factor
+            product = engine.multiply(gradient, await engine.mask(factor))
+            gradient = await engine.absorb_offset(product)
         if self._decay:
             gradient = gradient + weights * self._decay
         return gradient

@@ -6,6 +6,7 @@ truncation moves its overflow to the rounded copy.
 """
 
 import math
+from collections.abc import Awaitable, Callable
 
 import numpy as np
 
@@ -86,9 +87,17 @@ class ServerOptimizer:
         return decode_fixed(state[0], self._weight_bits) + residual
 
     async def update(
-        self, engine: Engine[T], state: T, gradient_sum: T, step: int, clip_factor: T | None = None
+        self,
+        engine: Engine[T],
+        state: T,
+        gradient_sum: T,
+        step: int,
+        clip_factor: T | Callable[[], Awaitable[T]] | None = None,
     ) -> T:
-        """Return the state after a 1-based step. Columns are independent of each other."""
+        """Return the state after a 1-based step. Columns are independent of each other.
+
+        A function that loads the clip factor is called after the rounds that do not need it.
+        """
         rates, weights = self._rule.compute_rates(step), state[0]
         gradient = await self._gradient.compute_gradient(engine, gradient_sum, weights, clip_factor)
         residual = state[1]
