@@ -11,7 +11,8 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from duotrain.data.cells import NUMBER_WITH_MARK, CellBatch, find_columns, fold_name
-from duotrain.data.csv_rows import Header, RowParser, iterate_blank_lines, may_contain, open_text
+from duotrain.data.csv_quotes import check_quoting
+from duotrain.data.csv_rows import Header, RowParser, iterate_rows, may_contain, open_text
 from duotrain.data.features import ColumnLocation
 from duotrain.errors import DataError
 
@@ -49,19 +50,21 @@ def read_csv_cells(
         if name not in categorical_names
     }
     decimal_mark = _find_decimal_mark(path, header, number_names)
-    blank_lines = enumerate(iterate_blank_lines(path, header), header.row_number + 1)
+    # Arrow returns the same nulls for a blank line as for a row of empty cells.
+    rows = enumerate(iterate_rows(path, header), header.row_number + 1)
     for table, row_numbers in RowParser(path, header, number_names).read_tables(batch_row_count):
         is_skipped = _find_empty_rows(table)
         if keeps_null_rows:
             for index in np.flatnonzero(is_skipped):
                 # With one column, a blank line is how a null is written.
                 is_skipped[index] = len(header.names) > 1 and next(
-                    is_blank for number, is_blank in blank_lines if number == row_numbers[index]
+                    lines == ["\n"] for number, lines in rows if number == row_numbers[index]
                 )
         table = table.select(indexes)
         if is_skipped.any():
             table, row_numbers = table.filter(~is_skipped), row_numbers[~is_skipped]
         yield CellBatch(list(map(_remove_quotes, table.columns)), row_numbers, decimal_mark)
+    check_quoting(path, header, indexes, number_names)
 
 
 def _parse_sample(sample: str, delimiter: str) -> Iterator[tuple[list[str], int]]:

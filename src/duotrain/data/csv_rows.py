@@ -5,6 +5,7 @@ import io
 import re
 from collections.abc import Collection, Iterator
 from dataclasses import dataclass
+from itertools import islice, tee
 from pathlib import Path
 
 import numpy as np
@@ -19,6 +20,10 @@ from duotrain.errors import DataError
 from duotrain.ring.types import Words
 
 _BLOCK_BYTES = 2**21
+ENCLOSED_ROWS_MESSAGE = (
+    "the cell's opening quote encloses lines that look like rows; if the quote is part of the "
+    'value, quote the cell and double it ("""), else save as Parquet'
+)
 
 
 @dataclass(frozen=True, slots=True)
@@ -43,17 +48,27 @@ def may_contain(column: pa.ChunkedArray, characters: bytes) -> bool:
     return any(character in content for content in contents for character in characters)
 
 
-def iterate_blank_lines(path: Path, header: Header) -> Iterator[bool]:
-    """Yield for each row below the header whether it has no character at all.
+def iterate_line_blocks(path: Path) -> Iterator[bytes]:
+    """Yield the file's content in blocks of whole lines."""
+    rest = b""
+    with _open_bytes(path) as file:
+        while block := file.read(_BLOCK_BYTES):
+            if end := max(block.rfind(b"\n"), block.rfind(b"\r")) + 1:
+                yield rest + memoryview(block)[:end]
+                rest = b""
+            rest += block[end:]
+    yield rest
 
-    Arrow returns the same nulls for such a line as for a row of empty cells.
-    """
+
+def iterate_rows(path: Path, header: Header) -> Iterator[list[str]]:
+    """Yield the lines of each row below the header, which Arrow does not expose."""
     csv.field_size_limit(max(csv.field_size_limit(), 2 * _BLOCK_BYTES))
     with open_text(path) as file:
-        for _ in range(header.line_count):
-            file.readline()
-        for row in csv.reader(file, delimiter=header.delimiter):
-            yield not row
+        parsed_lines, lines = tee(islice(file, header.line_count, None))
+        reader, line_count = csv.reader(parsed_lines, delimiter=header.delimiter), 0
+        for _ in reader:
+            yield list(islice(lines, reader.line_num - line_count))
+            line_count = reader.line_num
 
 
 class RowParser:
@@ -68,7 +83,6 @@ class RowParser:
 
     def read_tables(self, batch_row_count: int) -> Iterator[tuple[pa.Table, Words]]:
         next_number = self._header.row_number + 1
-        table = None
         for table in self._read_blocks(batch_row_count):
             skipped = np.array(self._skipped_numbers[:], dtype=np.int64)
             numbers = np.arange(next_number, next_number + len(table) + len(skipped))
@@ -77,8 +91,6 @@ class RowParser:
             del self._skipped_numbers[: np.count_nonzero(skipped < next_number)]
             self._check_multiline_cells(table, numbers)
             yield table, numbers
-        if table is not None:
-            self._check_last_cell(table.columns[-1][-1].as_py() or b"", next_number - 1)
 
     def _read_blocks(self, batch_row_count: int) -> Iterator[pa.Table]:
         names = [str(index) for index in range(len(self._header.names))]
@@ -145,11 +157,7 @@ class RowParser:
             cells, is_rows = column.filter(is_multiline).to_pylist(), is_multiline.to_numpy().copy()
             is_rows[is_rows.copy()] = [self._is_run_of_rows(cell, index) for cell in cells]
             ColumnLocation(self._path, self._header.names[index], row_numbers).refuse_cells(
-                is_rows,
-                lambda _: (
-                    "the cell's opening quote encloses lines that look like rows; if the quote is "
-                    'part of the value, quote the cell and double it ("""), else save as Parquet'
-                ),
+                is_rows, lambda _: ENCLOSED_ROWS_MESSAGE
             )
 
     def _is_run_of_rows(self, cell: bytes, index: int) -> bool:
@@ -164,15 +172,3 @@ class RowParser:
         cells = last[:-1] + first
         numbers = [cells[number_index] for number_index in self._number_indexes]
         return not numbers or any(map(is_number_text, numbers))
-
-    def _check_last_cell(self, cell: bytes, row_number: int) -> None:
-        """Arrow accepts a quote that is never closed, and reads all later rows into that cell."""
-        if b"\n" not in cell and b"\r" not in cell:
-            return
-        tail = b""
-        with _open_bytes(self._path) as file:
-            while block := file.read(_BLOCK_BYTES):
-                tail = (tail + block)[-len(cell) :]
-        if tail == cell or not tail.rstrip().endswith(b'"'):
-            location = ColumnLocation(self._path, self._header.names[-1], np.array([row_number]))
-            raise location.create_error(0, "the cell's opening quote is never closed; close it")

@@ -1,0 +1,70 @@
+"""Refuses the malformed quoting that Arrow, which has no strict mode, would read in silence."""
+
+import csv
+import re
+from collections.abc import Collection, Iterator
+from pathlib import Path
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from duotrain.data.cells import is_number_text
+from duotrain.data.csv_rows import ENCLOSED_ROWS_MESSAGE, Header, iterate_line_blocks, iterate_rows
+from duotrain.data.features import ColumnLocation
+
+_TRAILING_TEXT_MESSAGE = (
+    "text follows the cell's closing quote; if the quotes are part of the value, quote the whole "
+    'cell and double them ("""A"" shop")'
+)
+
+
+def check_quoting(
+    path: Path, header: Header, declared_indexes: Collection[int], number_indexes: Collection[int]
+) -> None:
+    """Raise DataError at the first row whose quotes lose text of a declared cell, or lose rows."""
+    if not any(_has_irregular_quotes(block, header) for block in iterate_line_blocks(path)):
+        return
+    delimiter = re.escape(header.delimiter)
+    cell_pattern = re.compile(
+        rf'(?:(")(?:[^"]++|"")*+("?))?([^{delimiter}\n]*)(?:{delimiter}|\n|\Z)'
+    )
+    for row_number, lines in enumerate(iterate_rows(path, header), header.row_number + 1):
+        if '"' not in lines[0]:
+            continue
+        for index, (name, cell) in enumerate(
+            zip(header.names, cell_pattern.finditer("".join(lines)), strict=False)
+        ):
+            opening_quote, closing_quote, rest = cell.groups()
+            if not opening_quote:
+                continue
+            is_multiline = "\n" in cell[0][:-1]
+            if not closing_quote:
+                message = "the cell's opening quote is never closed; close it"
+            elif is_multiline and sum(_iterate_row_matches(lines, header, number_indexes)) > 1:
+                message = ENCLOSED_ROWS_MESSAGE
+            elif rest.strip(" \t\x1a") and (is_multiline or index in declared_indexes):
+                message = _TRAILING_TEXT_MESSAGE
+            else:
+                continue
+            raise ColumnLocation(path, name, np.array([row_number])).create_error(0, message)
+
+
+def _has_irregular_quotes(block: bytes, header: Header) -> bool:
+    """Return whether a quoted cell has several lines, or does not end at its closing quote."""
+    if b'"' not in block:
+        return False
+    ends = rf"\x{ord(header.delimiter):02x}\r\n"
+    cell = rf'(?:"(?:[^"\r\n]|"")*"|[^"{ends}][^{ends}]*)?'
+    pattern = rf"\A(?:{cell}[{ends}])*{cell}\z"
+    return not pc.match_substring_regex(pa.scalar(block, pa.binary()), pattern).as_py()
+
+
+def _iterate_row_matches(
+    lines: list[str], header: Header, number_indexes: Collection[int]
+) -> Iterator[bool]:
+    """Yield whether each line is a row of its own if its quotes are ordinary characters."""
+    for cells in csv.reader(lines, delimiter=header.delimiter, quoting=csv.QUOTE_NONE):
+        yield len(cells) == len(header.names) and all(
+            is_number_text(cells[index].strip(' "')) for index in number_indexes
+        )
