@@ -91,6 +91,21 @@ def resolve_split(job: Job, row_counts: Mapping[str, int], earlier: SplitHistory
     return Split(_join_rows(silos), history)
 
 
+def predict_refusal(
+    job: Job, name: str, row_count: int, total_row_count: int | None, earlier: SplitHistory | None
+) -> str | None:
+    """Return the refusal that follows from one silo's row count, if the other silos are unchanged.
+
+    A total_row_count equal to the earlier total may be the same table cut differently.
+    """
+    if earlier is None:
+        return resolve_split(job, {name: row_count}, None).refusal
+    counts = {other: _count_rows(rows) for other, rows in earlier.silos.items()}
+    if total_row_count == sum(counts.values()) and name in counts:
+        row_count = counts[name]
+    return resolve_split(job, dict(sorted((counts | {name: row_count}).items())), earlier).refusal
+
+
 def iterate_held_out_rows(segments: Sequence[Segment], fraction: float) -> Iterator[Words]:
     """Yield the distinct global indexes of the held-out rows, in unordered chunks."""
     spans_by_origin, offset = defaultdict(list), 0

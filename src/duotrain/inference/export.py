@@ -4,6 +4,7 @@ from collections.abc import Collection
 from pathlib import Path
 
 from duotrain.errors import ConfigError
+from duotrain.inference.untrained_columns import neutralize_untrained_columns
 from duotrain.model_file import read_model, read_runnable_model, save_model
 from duotrain.output_file import replace_file
 
@@ -18,5 +19,5 @@ def export_model(model_path: Path, output_path: Path, factories: Collection[str]
     else:
         from duotrain.inference.onnx_graph import build_onnx_model
 
-        model = read_runnable_model(model_path, factories)
+        model = neutralize_untrained_columns(read_runnable_model(model_path, factories))
         replace_file(output_path, build_onnx_model(model).SerializeToString())

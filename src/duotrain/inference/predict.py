@@ -14,6 +14,7 @@ from duotrain.data.features import ValueBatch, prepare_rows
 from duotrain.data.files import PARQUET_SUFFIXES
 from duotrain.data.reader import read_values
 from duotrain.errors import ConfigError
+from duotrain.inference.untrained_columns import neutralize_untrained_columns
 from duotrain.model_file import Model, read_runnable_model
 from duotrain.nn.float_model import FloatModel
 from duotrain.nn.losses import compute_scores
@@ -65,7 +66,7 @@ def predict_file(
         raise ConfigError(
             f"the scores would replace the data file {data_path}; choose another name"
         )
-    model = read_runnable_model(model_path, factories)
+    model = neutralize_untrained_columns(read_runnable_model(model_path, factories))
     width = model.job.get_output_width()
     score_names = ["score"] if width == 1 else [f"score_{index}" for index in range(width)]
     schema = pa.schema({"row": pa.int64()} | dict.fromkeys(score_names, pa.float64()))
