@@ -29,8 +29,9 @@ _MIN_TRAINED_RATIO = 100
 def neutralize_untrained_columns(model: Model) -> Model:
     """Return `model` with weights that score every value of an untrained column like null."""
     job, layout = model.job, FloatModel(model.job).layout
+    layout.from_tensors(model.tensors)  # Refuses a missing tensor or a wrong shape.
     initial = layout.to_tensors(layout.create_initial_weights(job.seed))
-    tensors = layout.to_tensors(layout.from_tensors(model.tensors))
+    tensors = {name: tensor.copy() for name, tensor in model.tensors.items()}
     input_name = _find_input_matrix(model)
 
     def neutralize_rows(
