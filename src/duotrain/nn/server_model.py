@@ -4,12 +4,14 @@ Linear and ReLU layers commute with a positive factor on a row, if its bias inpu
 too. So the owner scales each row to the same norm, and a heavy tail costs no range.
 """
 
+import contextlib
 import math
 from typing import NamedTuple
 
+import msgspec
 import numpy as np
 
-from duotrain.config.job import Job
+from duotrain.config.job import Job, PrecisionSpec
 from duotrain.errors import ConfigError, RangeError
 from duotrain.mpc.engine import Engine, T
 from duotrain.nn.layers import Tape
@@ -17,6 +19,7 @@ from duotrain.nn.optimizers.server import ServerOptimizer
 from duotrain.nn.scales import (
     WEIGHT_NORM_BITS,
     NormCheck,
+    ServerPlan,
     get_outgoing_limit,
     get_weight_fraction_bits,
     plan_server_layers,
@@ -36,29 +39,39 @@ class RangeCheck(NamedTuple):
     message: str
 
 
+def _plan_arithmetic(
+    job: Job, input_width: int, needs_cut_gradient: bool
+) -> tuple[ServerPlan, ServerOptimizer]:
+    """Raise ConfigError if the job's limits do not fit into the ring."""
+    plan = plan_server_layers(job, input_width, needs_cut_gradient)
+    weight_bits = get_weight_fraction_bits(job)
+    largest_limit = max(map(get_outgoing_limit, plan.linears), default=2**WEIGHT_NORM_BITS)
+    return plan, ServerOptimizer(
+        job,
+        plan.gradient_fraction_bits,
+        weight_bits,
+        largest_limit / 2**weight_bits,
+        plan.gradient_bound,
+    )
+
+
 class ServerModel:
     """The range checks are in this order: weights, activations, row gradients, gradient sum."""
 
     def __init__(self, job: Job, input_width: int, needs_cut_gradient: bool) -> None:
         self.input_width = input_width
         self.needs_cut_gradient = needs_cut_gradient
-        self.plan = plan = plan_server_layers(job, input_width, needs_cut_gradient)
-        self.layout = plan.layout
+        self._job = job
+        plan, self.optimizer = _plan_arithmetic(job, input_width, needs_cut_gradient)
+        self.plan, self.layout = plan, plan.layout
         weight_bits, weight_limit = get_weight_fraction_bits(job), job.get_weight_limit()
-        largest_limit = max(map(get_outgoing_limit, plan.linears), default=2**WEIGHT_NORM_BITS)
-        self.optimizer = ServerOptimizer(
-            job,
-            plan.gradient_fraction_bits,
-            weight_bits,
-            largest_limit / 2**weight_bits,
-            plan.gradient_bound,
-        )
         weight_bound = self.optimizer.weight_bound * 2**weight_bits + 1
         self._weight_limit, self._remedy = weight_limit, describe_remedy(job)
         self.weight_checks = WeightChecks(plan.linears, weight_bound)
-        weight_remedy = describe_remedy(
-            job, "lower lr, add weight_decay or raise precision.weight_limit"
-        )
+        weight_remedy = "lower lr or add weight_decay"
+        if larger_limit := self._find_weight_limit([4 * weight_limit, 2 * weight_limit]):
+            weight_remedy = f"set precision.weight_limit = {larger_limit}, {weight_remedy}"
+        weight_remedy = describe_remedy(job, weight_remedy)
         self.weight_guards = [
             RangeCheck(
                 0,
@@ -95,11 +108,31 @@ class ServerModel:
     def create_state(self, weights: Floats) -> Words:
         """Return the initial state. The weight guards are sound only for bounded weights."""
         if np.abs(weights).max(initial=0) > self._weight_limit:
+            matrices = (
+                weights[layer.indexes].reshape(-1, layer.out_features)
+                for layer in self.plan.linears
+            )
+            norm = max(
+                np.linalg.norm(matrix, axis=axis).max() for matrix in matrices for axis in (0, 1)
+            )
+            least_limit = 2 ** math.ceil(math.log2(norm))
+            limit = self._find_weight_limit([2 * least_limit, least_limit])
             raise ConfigError(
                 f"a server weight of model.warm_start exceeds the limit {self._weight_limit}; "
-                "raise precision.weight_limit"
+                + (f"set precision.weight_limit = {limit}" if limit else "train a new model")
             )
         return self.optimizer.create_state(weights)
+
+    def _find_weight_limit(self, candidates: list[int]) -> int | None:
+        """Return the first candidate that leaves this job's layers and optimizer enough bits."""
+        for limit in candidates:
+            with contextlib.suppress(ConfigError, msgspec.ValidationError):
+                fields = msgspec.structs.asdict(self._job.precision) | {"weight_limit": limit}
+                precision = msgspec.convert(fields, PrecisionSpec)
+                job = msgspec.structs.replace(self._job, precision=precision)
+                _plan_arithmetic(job, self.input_width, self.needs_cut_gradient)
+                return limit
+        return None
 
     async def measure_activations(self, tape: Tape[T]) -> list[T]:
         """Return these rows' terms of the forward guards."""

@@ -1,0 +1,32 @@
+"""An error about `precision.weight_limit` names a value with which the job trains."""
+
+import re
+
+import pytest
+
+from cluster_harness import create_workspace, write_job
+from duotrain import api
+from duotrain.errors import ConfigError, RangeError
+from duotrain.model_file import MODEL_FILE_NAME
+
+
+def test_advised_weight_limit_trains_and_warm_starts(tmp_path):
+    workspace = create_workspace(tmp_path)
+
+    def train_job(weight_limit, output_name, **model):
+        training = {"steps": 60, "optimizer": {"type": "sgd", "lr": 0.2, "momentum": 0.9}}
+        model["server"] = [{"type": "linear", "out_features": 1}]
+        job = {"training": training, "model": model, "precision": {"weight_limit": weight_limit}}
+        write_job(workspace.job_path, job)
+        return api.train_reference(
+            workspace.job_path, workspace.data_directory, tmp_path / output_name
+        )
+
+    def follow_advice(error_type, output_name, **model):
+        with pytest.raises(error_type) as failure:
+            train_job(1, output_name, **model)
+        (limit,) = re.findall(r"set precision\.weight_limit = (\d+)", str(failure.value))
+        assert train_job(int(limit), output_name, **model)["steps"] == 60
+
+    follow_advice(RangeError, "first")
+    follow_advice(ConfigError, "second", warm_start=str(tmp_path / "first" / MODEL_FILE_NAME))
