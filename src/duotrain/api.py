@@ -92,11 +92,13 @@ def train_reference(
     replay_directory: PathLike | None = None,
     on_step: Callable[[int], None] | None = None,
     on_start: Callable[[dict[str, int]], None] | None = None,
+    on_warnings: Callable[[list[str]], None] | None = None,
 ) -> dict[str, Any]:
     """Train centrally in this process. Return the content of result.json.
 
     With `replay_directory`, a server's state directory, the plans come from its log, and `steps`
-    defaults to the number of committed steps. `on_start` receives each silo's row count.
+    defaults to the number of committed steps. `on_start` receives each silo's row count, and
+    `on_warnings` the warnings about the silos' column profiles.
     """
     from duotrain.float_reference import FloatRun
     from duotrain.reference import CentralRun, run_reference
@@ -109,7 +111,15 @@ def train_reference(
     if run_type is None:
         raise ConfigError(f"arithmetic is {arithmetic!r}; use 'fixed' or 'float64'")
     return run_reference(
-        job, data_path, Path(output_directory), steps, plans, on_step, run_type, on_start
+        job,
+        data_path,
+        Path(output_directory),
+        steps,
+        plans,
+        on_step,
+        run_type,
+        on_start,
+        on_warnings,
     )
 
 

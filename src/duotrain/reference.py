@@ -38,6 +38,7 @@ from duotrain.training.schedule import (
     get_stop_step,
 )
 from duotrain.training.silo_data import Chunk, SiloData
+from duotrain.training.silo_profile import add_baseline
 from duotrain.training.silo_state import SiloState
 from duotrain.training.topology import split_chunks, split_evenly
 
@@ -63,10 +64,22 @@ class CentralRun:
         summaries = list(executor.map(SiloData.scan_files, self._silos))
         row_counts = {name: item.row_count for name, item in zip(silos, summaries, strict=True)}
         self.layout = self.silo_state.create_layout(row_counts, 1)
-        self.silo_state.apply_setup(np.sum([summary.moments for summary in summaries], axis=0))
+        self._summaries = dict(zip(silos, summaries, strict=True))
+        self._setup_sum = np.sum([summary.moments for summary in summaries], axis=0)
+        self.silo_state.apply_setup(self._setup_sum)
         list(executor.map(lambda silo: silo.open_tables(self.silo_state.statistics), self._silos))
         self.has_validation_rows = any(summary.validation_row_count for summary in summaries)
         self.has_validation_rows |= bool(np.any(self.layout.stream.get_validation_counts()))
+
+    def list_profile_warnings(self) -> list[str]:
+        job, statistics = self.model.job, self.silo_state.statistics
+        return [
+            f"{name}: {warning}"
+            for name, summary in self._summaries.items()
+            for warning in add_baseline(
+                summary.profile, job, statistics, summary.moments, self._setup_sum
+            ).warnings
+        ]
 
     async def compute_server_state(self) -> Words:
         """Return the server weights and the optimizer's state after the newest step."""
@@ -157,11 +170,13 @@ def run_reference(
     on_step: Callable[[int], None] | None = None,
     run_type: type[CentralRun] = CentralRun,
     on_start: Callable[[dict[str, int]], None] | None = None,
+    on_warnings: Callable[[list[str]], None] | None = None,
 ) -> dict[str, object]:
     """Train, write the model and the result file, and return the result.
 
     plans holds each step's row count per silo, as a server logged them. By default, the plans are
-    those of the `wait` policy. on_start receives the row count of each silo's training file.
+    those of the `wait` policy. on_start receives the row count of each silo's training file,
+    and on_warnings the profile warnings that the silos of a cluster would print.
     """
     tune_allocator()
     if plans is None:
@@ -193,6 +208,8 @@ def run_reference(
         if process_count := choose_process_count(run.model, stop_step):
             run.row_pool = RowPool(run.model, process_count)
             resources.callback(run.row_pool.close)
+        if on_warnings is not None:
+            on_warnings(run.list_profile_warnings())
         last_step = asyncio.run(_follow_schedule(run, stop_step, plans, on_step))
     return run.write_outputs(output_directory, last_step)
 

@@ -147,3 +147,25 @@ def test_prediction_overlaps_the_server_update_with_a_distant_silo(predict_speed
 
     assert compute_adam_slowdown(0.001) > 1.3
     assert compute_adam_slowdown(20.0) == pytest.approx(1, abs=0.01)
+
+
+def test_check_predicts_the_refusal_of_a_warm_start(invoke, create_consortium, tmp_path):
+    create_workspace(tmp_path, job={"data": {"validation_fraction": 0.1}})
+    create_consortium()
+    (tmp_path / "data/bank-000.parquet").rename(tmp_path / "data/alpha.parquet")
+    invoke("reference", "job.toml", "--data-dir", "data", "--output-dir", "out")
+
+    def find_failure(fraction, data_name, *options):
+        model = {"warm_start": "out/model.safetensors"}
+        write_job(
+            tmp_path / "job.toml", {"data": {"validation_fraction": fraction}, "model": model}
+        )
+        data_option = "--data", f"data/{data_name}.parquet"
+        outcome = invoke("check", *SILO_ARGUMENTS, *data_option, "--offline", *options)
+        return get_results(outcome, "failed").get("data")
+
+    assert find_failure(0.1, "alpha") is None
+    assert "exceeds the file's 0.1" in find_failure(0.2, "alpha")
+    assert "alpha has 150 rows but had 400" in find_failure(0.1, "bank-001")
+    assert find_failure(0.1, "bank-001", "--total-rows", "600") is None
+    assert find_failure(0.0, "bank-001") is None

@@ -221,3 +221,13 @@ def test_column_without_training_values_does_not_move_a_score(invoke, tmp_path):
     inputs = {"numeric": np.array([[5.0, 250.0]]), "categorical": np.array([["pos", "1"]], object)}
     (scores,) = onnxruntime.InferenceSession(tmp_path / "model.onnx").run(["scores"], inputs)
     assert scores[0, 0] == pytest.approx(score, abs=1e-9)
+
+
+def test_reference_prints_the_warnings(invoke, tmp_path):
+    (tmp_path / "job.toml").write_text(JOB)
+    changes = {"amount": AMOUNTS * 100, "channel": NULLS}
+    write_table(tmp_path / "data/a.parquet", create_columns(0))
+    write_table(tmp_path / "data/b.parquet", create_columns(1) | changes)
+    outcome = invoke("reference", "job.toml", "--data-dir", "data", "--output-dir", "out")
+    assert "warning: b: 100% of column 'channel' is null" in outcome.stderr
+    assert "warning: b: column 'amount' of the training file differs" in outcome.stderr

@@ -5,8 +5,8 @@ from types import SimpleNamespace
 
 import numpy as np
 import pytest
-
 from duotrain.coordinator.task_dispatch import TaskDispatcher
+
 from duotrain.protocol import messages
 from duotrain.runtime.mailbox import Mailbox
 from duotrain.training.model import SplitModel

@@ -1,4 +1,4 @@
-"""Shows the silos' warnings about their data in the terminal of a local run."""
+"""Shows the silos' warnings about their data in the terminal of a local or central run."""
 
 import sys
 from collections.abc import Iterable
@@ -26,9 +26,13 @@ class WarningPrinter:
             if (line := f"{name}: {warning}") not in self._known_lines
         ]
         self._known_lines.update(lines)
-        if (omitted_count := len(lines) - MAX_PRINTED_WARNING_COUNT) > 0:
-            lines[MAX_PRINTED_WARNING_COUNT:] = [
-                f"{omitted_count:,} more; see each silo's profile.json or `duotrain report`"
-            ]
-        for line in lines:
-            print(f"warning: {line}", file=sys.stderr)
+        print_warnings(lines)
+
+
+def print_warnings(lines: list[str]) -> None:
+    if (omitted_count := len(lines) - MAX_PRINTED_WARNING_COUNT) > 0:
+        lines[MAX_PRINTED_WARNING_COUNT:] = [
+            f"{omitted_count:,} more; `duotrain check` shows all of a silo's warnings"
+        ]
+    for line in lines:
+        print(f"warning: {line}", file=sys.stderr)

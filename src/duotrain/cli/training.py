@@ -9,7 +9,7 @@ from typing import Annotated, Any
 from typer import Option
 
 from duotrain import api
-from duotrain.cli.data_warnings import WarningPrinter
+from duotrain.cli.data_warnings import WarningPrinter, print_warnings
 from duotrain.cli.display import describe_activity, print_json, show_progress
 from duotrain.cli.parameters import (
     DataDirectoryOption,
@@ -80,6 +80,7 @@ def train_centrally(
             arithmetic=arithmetic,
             replay_directory=replay,
             on_start=print_silos,
+            on_warnings=print_warnings,
             on_step=lambda step: show_step(step, ""),
         )
     print_result(result, output_directory)

@@ -15,8 +15,10 @@ from typing import Literal
 import msgspec
 import uvloop
 
+from duotrain.commit.silo_head import HEAD_FILE_NAME, find_current_slot
 from duotrain.config.consortium import Address, Server, load_consortium
 from duotrain.config.job_file import get_job_hash, load_job
+from duotrain.data.validation_split import predict_refusal
 from duotrain.errors import ConfigError, DuotrainError, StorageError
 from duotrain.inspection.formatting import format_duration
 from duotrain.net.certificates import inspect_certificate
@@ -183,7 +185,7 @@ class Preflight:
             return
         if options.data_path is None:
             raise ConfigError("a silo needs its data file; pass --data")
-        SiloState(self._model)  # Reads the warm-start file, if the job has one.
+        history = SiloState(self._model).earlier_history  # Reads the warm-start file, if any.
         cache_directory = options.state_directory / CACHE_DIRECTORY_NAME
         data = SiloData(self._job, options.data_path, options.validation_path, cache_directory)
         summary = data.scan_files()
@@ -196,6 +198,13 @@ class Preflight:
             "validation file; every declared cell is valid"
         )
         yield CheckResult("data", "ok", message)
+        if refusal := predict_refusal(
+            self._job, self._identity.name, summary.row_count, options.total_row_count, history
+        ):
+            head_path = options.state_directory / HEAD_FILE_NAME
+            has_begun = head_path.is_file() and find_current_slot(head_path.read_bytes())
+            if not has_begun:  # Only the setup is refused.
+                yield CheckResult("data", "failed", refusal)
         profile = restore_baseline(summary.profile, options.state_directory)
         for line in iterate_profile_lines(profile, has_cell_values=True):
             yield CheckResult("profile", "ok", line)
