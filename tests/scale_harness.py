@@ -4,7 +4,7 @@ import msgspec
 import numpy as np
 
 from duotrain.config.job import Job
-from duotrain.training.model import SplitModel
+from duotrain.training.model import SplitModel, Sum
 
 SGD = {"type": "sgd", "lr": 0.05, "momentum": 0.9}
 HEADROOM_OPTIONS = {"optimizer": {"type": "adam"}, "loss": {"type": "bce", "pos_weight": 1000}}
@@ -42,7 +42,25 @@ def create_job(
 
 
 def create_model(cut_width, layers, **job_options):
-    return SplitModel(create_job(cut_width, layers, **job_options))
+    return SplitModel(create_job(cut_width, layers, **job_options), worker_count=0)
+
+
+class RecordingRowPort:
+    """A `RowPort` for any engine. It serves the given rows of weights and records the terms."""
+
+    def __init__(self, *weight_rows):
+        self._weight_rows = weight_rows
+        self._terms = {Sum.SERVER: [], Sum.ROW_CHECKS: []}
+
+    async def load_weights(self, row_index=0):
+        return self._weight_rows[row_index]
+
+    def add_term(self, name, parts):
+        self._terms[name] += parts
+
+    def list_parts(self):
+        """Return the parts of the server gradient, followed by those of the row checks."""
+        return self._terms[Sum.SERVER] + self._terms[Sum.ROW_CHECKS]
 
 
 def run_owner(first_inputs, second_inputs, revealed_values=None):

@@ -10,7 +10,7 @@ from duotrain.commit.history import read_history
 from duotrain.commit.record import SERVER_NAMES, compute_payload_digest, derive_release_seed
 from duotrain.data.table import scan_table
 from duotrain.net.identity import load_identity
-from duotrain.protocol.sharing import derive_payload_seed, draw_mask_sum
+from duotrain.protocol.sharing import draw_released_mask
 from fault_injection.runner import start_run
 
 pytestmark = pytest.mark.cluster
@@ -24,10 +24,8 @@ def check_released_words(workspace, expected):
         run.finish_and_verify()
     record = read_history(run.get_state_directory("helper")).entries[0].record
     keys = [load_identity(run.get_identity_directory(name)).storage_key for name in SERVER_NAMES]
-    seeds = [
-        derive_payload_seed(derive_release_seed(key, record.attempt), "released") for key in keys
-    ]
-    payload = expected + draw_mask_sum(run.job, seeds, len(expected))
+    seeds = [derive_release_seed(key, record.attempt) for key in keys]
+    payload = expected + draw_released_mask(run.job, seeds, len(expected))
     assert record.payload_digests["released"] == compute_payload_digest(payload)
 
 

@@ -7,15 +7,20 @@ from duotrain.data.rows import Rows
 from duotrain.mpc.plain import PlainEngine, run_immediately
 from duotrain.ring.prg import Stream
 from duotrain.training.fused_step import own_fused_rows, train_fused_rows
-from duotrain.training.programs import join_outputs, list_parameter_tasks, run_parameter_program
+from duotrain.training.model import SplitModel
+from duotrain.training.plain_ports import PlainPort
+from duotrain.training.programs import TaskContext, update_state
 from duotrain.training.silo_data import Chunk
 from duotrain.training.step import train_rows
 from mpc_harness import ExtremeStream, run_on_shares
 from scale_harness import (
     HEADROOM_OPTIONS,
     ROW_PATTERNS,
+    SGD,
     WEIGHT_PATTERNS,
+    RecordingRowPort,
     create_activations,
+    create_job,
     create_model,
     create_weight_direction,
     encode_gradient_words,
@@ -58,24 +63,30 @@ def test_fused_rows_equal_the_layers_at_the_limits(model_index, weight_pattern, 
 
     expected_reveals, actual_reveals = [], []
     engine = PlainEngine(run_owner((inputs, unit), gradient, expected_reveals))
-    expected_sum = np.concatenate(run_immediately(train_rows(engine, model, weights, ROW_COUNT)))
+    expected_port = RecordingRowPort(weights)
+    run_immediately(train_rows(engine, model, expected_port, ROW_COUNT))
+    expected_sum = np.concatenate(expected_port.list_parts())
 
-    async def run_rows(engine, row_weights):
-        masked = await engine.mask(row_weights)
-        parts = await train_fused_rows(fused, engine, model, masked, ROW_COUNT)
-        await engine.reveal(row_weights[:1])  # The harness expects an answer to the last input.
-        return engine.concatenate(parts)
+    async def fold_weights(engine, weights):
+        return await fused.fold_weights(engine, await engine.mask(weights))
 
-    folded_weights = run_on_shares(fused.fold_weights, weights, **sharing)
+    async def run_rows(engine, weights, folded_weights):
+        port = RecordingRowPort(await engine.mask(weights), await engine.mask(folded_weights))
+        await train_fused_rows(fused, engine, model, port, ROW_COUNT)
+        await engine.reveal(weights[:1])  # The harness expects an answer to the last input.
+        return engine.concatenate(port.list_parts())
+
+    async def expand_terms(engine, weights, terms):
+        return await fused.expand_terms(engine, await engine.mask(weights), terms)
+
+    folded_weights = run_on_shares(fold_weights, weights, **sharing)
     owner = run_owner((inputs, unit), gradient, actual_reveals)
-    terms = run_on_shares(
-        run_rows, np.append(weights, folded_weights), owner=owner, ring=ring, **sharing
-    )
+    terms = run_on_shares(run_rows, weights, folded_weights, owner=owner, ring=ring, **sharing)
     derivatives, (expected_logits, expected_cut_gradient) = actual_reveals[0], expected_reveals
     logits = (np.hstack([inputs, unit]) * derivatives).sum(1, keepdims=True)
     np.testing.assert_array_equal(logits, expected_logits)
     np.testing.assert_array_equal(derivatives[:, :-1] * gradient[0], expected_cut_gradient)
-    actual_gradient = run_on_shares(fused.expand_terms, weights, terms[:-1], **sharing)
+    actual_gradient = run_on_shares(expand_terms, weights, terms[:-1], **sharing)
     np.testing.assert_array_equal(actual_gradient, expected_sum[:-1])
     assert ring.extend_sign(terms)[-1] == expected_sum[-1]
 
@@ -84,9 +95,9 @@ def test_owner_computes_a_cut_gradient_that_exceeds_a_word(monkeypatch):
     model, cut_gradients = create_model(2, list_layers(2, 1), **HEADROOM_OPTIONS), []
     activations = np.array([[3000, 4000]]) << 16
     monkeypatch.setattr(model.silo, "forward", lambda *_: (activations, None))
-    monkeypatch.setattr(model.silo, "backward", lambda _weights, _tape, gradient: gradient)
+    monkeypatch.setattr(model.silo, "backward", lambda *args: cut_gradients.append(args[2]))
     rows = Rows(activations, np.zeros((1, 0), np.int64), np.ones(1))
-    owner = own_fused_rows(model, None, Chunk(rows, np.arange(1)), 1, cut_gradients.append)
+    owner = own_fused_rows(model, None, Chunk(rows, np.arange(1)), 1, None)
     next(owner)
     # Both derivatives are -1,024, so the fraud row is misjudged and its loss gradient is -1,000.
     loss_gradient, _ = owner.send(np.array([[-(2**40), -(2**40), 0]]))
@@ -95,21 +106,27 @@ def test_owner_computes_a_cut_gradient_that_exceeds_a_word(monkeypatch):
     np.testing.assert_allclose(cut_gradients[0], [[1_024_000] * 2], rtol=1e-6)
 
 
-def test_divided_update_equals_the_whole_update():
-    model, generator = create_model(512, list_layers(128, 1)), np.random.default_rng(0)
-    server = model.server
+@pytest.mark.parametrize("optimizer", [SGD, {"type": "adam"}], ids=["sgd", "adam"])
+@pytest.mark.parametrize("widths", [(128, 1), (64, 16, 2)], ids=["fused", "layer by layer"])
+def test_divided_update_equals_the_whole_update(widths, optimizer):
+    job = create_job(512, list_layers(*widths), optimizer=optimizer)
+    whole, divided = SplitModel(job, worker_count=0), SplitModel(job, worker_count=3)
+    assert (len(whole.shards), len(divided.shards)) == (1, 3)
+    server, generator = whole.server, np.random.default_rng(0)
     state = server.optimizer.create_state(server.layout.create_initial_weights(0))
-    operands = np.vstack([state, generator.integers(-(2**30), 2**30, server.layout.size)])
-    tasks = [task for task in list_parameter_tasks(model, "step") if task.program_name == "update"]
-    assert len(tasks) > 1
+    gradient = generator.integers(-(2**30), 2**30, server.layout.size)
 
-    def run_update(columns):
-        program = run_parameter_program(PlainEngine(), model, "step", 2, "update", columns)
-        return run_immediately(program)
+    def run_update(model):
+        updated_state = np.zeros_like(state)
+        for index, shard in enumerate(model.shards):
+            stored = {"state": shard.take(state), "gradient": shard.take(gradient)}
+            context, port = TaskContext(model, "step", 2, index), PlainPort(model, "step", stored)
+            shard.put(updated_state, run_immediately(update_state(context, PlainEngine(), port)))
+        return updated_state
 
-    outputs = [run_update(operands.take(task.columns, 1)) for task in tasks]
-    actual = join_outputs(tasks, outputs, server.layout.size)
-    np.testing.assert_array_equal(actual, run_update(operands))
+    expected = run_update(whole)
+    assert (expected != state).any()
+    np.testing.assert_array_equal(run_update(divided), expected)
 
 
 @pytest.mark.parametrize(

@@ -16,19 +16,21 @@ import pytest
 
 from duotrain.errors import ConfigError, RangeError
 from duotrain.mpc.plain import PlainEngine, run_immediately
-from duotrain.nn import fused_layers, scales, server_model
+from duotrain.nn import fused_layers, scales, weight_checks
+from duotrain.nn.blocks import Block, get_row_count
 from duotrain.nn.fused_layers import FusedLayers
 from duotrain.nn.layers import Relu
 from duotrain.nn.server_model import ServerModel
-from duotrain.training.model import SplitModel
+from duotrain.training.model import SplitModel, Sum
 from duotrain.training.passes import get_row_pass
-from duotrain.training.programs import run_parameter_program
+from duotrain.training.programs import TaskContext, check_ranges
 from mpc_harness import ExtremeStream, run_on_shares
 from scale_harness import (
     HEADROOM_OPTIONS,
     ROW_PATTERNS,
     SGD,
     WEIGHT_PATTERNS,
+    RecordingRowPort,
     create_activations,
     create_job,
     create_model,
@@ -119,6 +121,37 @@ class UnboundedEngine(PlainEngine):
         await super().reveal(self.check_range("reveal", value, 2 ** (self._ring_bits - 1) - 1))
 
 
+class VerdictPort:
+    """The `ParameterPort` of `check_ranges`."""
+
+    def __init__(self, sums):
+        self.verdict = None
+        self._sums = sums
+
+    async def get_sum(self, name, size):
+        return self._sums[name]
+
+    def store(self, name, value):
+        self.verdict = value
+
+
+async def sum_weight_squares(model, engine, weights):
+    """Return Sum.WEIGHT_SQUARES, from one block per layer."""
+    blocks = [
+        Block(layer, slice(0, get_row_count(layer)), slice(0, layer.out_features))
+        for layer in model.server.plan.linears
+    ]
+    checks = model.server.weight_checks
+    terms, indexes = await checks.sum_squares(engine, blocks, await engine.mask(weights))
+    np.testing.assert_array_equal(indexes, np.arange(checks.size))
+    return terms
+
+
+async def count_weight_excesses(model, engine, weights):
+    squares = await sum_weight_squares(model, engine, weights)
+    return await model.server.weight_checks.count_excesses(engine, squares)
+
+
 class Batch(NamedTuple):
     """copy_count copies of one row. The batch's other rows have no loss gradient."""
 
@@ -142,29 +175,31 @@ class Batch(NamedTuple):
         except RangeError:
             return False
 
-        def run_program(name, *rows):
-            program = run_parameter_program(engine, model, "step", 1, name, np.stack(rows))
-            return run_immediately(program)[0]
-
-        row_weights = weights = (self.weight_direction * weight_norm).astype(np.int64).astype(dtype)
+        weights = (self.weight_direction * weight_norm).astype(np.int64).astype(dtype)
+        weight_rows = [weights]
         if model.fused is not None:
-            folded_weights = run_immediately(model.fused.fold_weights(engine, weights))
-            row_weights = np.concatenate([weights, folded_weights])
-        owner = run_owner((inputs, unit), gradient)
+            weight_rows.append(run_immediately(model.fused.fold_weights(engine, weights)))
+        owner, row_port = run_owner((inputs, unit), gradient), RecordingRowPort(*weight_rows)
         row_engine = create_engine(owner, ring_bits) if is_unbounded else PlainEngine(owner)
-        program = get_row_pass(model, "step").run_rows(row_engine, model, row_weights, 1)
-        if not (parts := run_immediately(program)):
+        run_immediately(get_row_pass(model, "step").run_rows(row_engine, model, row_port, 1))
+        if not (parts := row_port.list_parts()):
             return True
-        sums, guard_values = np.split(np.concatenate(parts) * self.copy_count, [len(weights)])
+        sums, row_values = np.split(np.concatenate(parts) * self.copy_count, [len(weights)])
+        guard_sums = {Sum.ROW_CHECKS: row_values}
         if model.get_sum_guards("step"):
-            guard_values = np.append(guard_values, run_program("measure_gradient_sum", sums))
+            program = server.measure_gradient_sum(engine, sums.reshape((1, -1)))
+            guard_sums[Sum.GRADIENT_SQUARES] = run_immediately(program)
         if is_unbounded:
-            sums = sums if model.fused is None else run_program("expand_gradient", weights, sums)
+            if model.fused is not None:
+                sums = run_immediately(model.fused.expand_terms(engine, weights, sums))
             engine.check_range("gradient sum", sums, GRADIENT_SUM_LIMIT)
             engine.check_range("optimizer bound", sums, int(server.plan.gradient_bound))
-            guard_values = engine.check_range("guard sum", guard_values)
-        values = np.concatenate([run_program("measure_weights", weights), guard_values])
-        return not run_program("compare_guards", values).any()
+            for name, values in guard_sums.items():
+                guard_sums[name] = engine.check_range("guard sum", values)
+        guard_sums[Sum.WEIGHT_SQUARES] = run_immediately(sum_weight_squares(model, engine, weights))
+        port = VerdictPort(guard_sums)
+        run_immediately(check_ranges(TaskContext(model, "step", 1, 0), engine, port))
+        return not port.verdict.any()
 
 
 def find_boundary(is_accepted, rejected):
@@ -196,7 +231,7 @@ def draw_model(shape, generator):
             max_grad_norm=choose_option(None, None, 1.0),
         )
         try:
-            return SplitModel(job)
+            return SplitModel(job, worker_count=0)
         except ConfigError:
             continue
     pytest.fail(f"every job with the shape {shape} is refused")
@@ -305,7 +340,7 @@ PLANTED_BUGS = {
     "product": (scales, "PRODUCT_BOUND", 2.0**80),
     "comparison": (scales, "Relu", NarrowRelu),
     "squares": (
-        server_model,
+        weight_checks,
         "plan_exact_norm_checks",
         lambda *arguments: scales.plan_exact_norm_checks(*arguments)[-1:],
     ),
@@ -332,11 +367,13 @@ def test_weight_guards_on_shares_detect_squares_that_wrap(weight):
     job = create_job(
         8, list_layers(4, 4, 1), batch_size=1, precision={"gradient_scale": 64}, optimizer=SGD
     )
-    server = SplitModel(job).server
+    model = SplitModel(job)
+    server = model.server
     assert server.optimizer.weight_bound * 2**16 > abs(weight)
     weights = np.zeros(server.layout.size, np.int64)
     weights[server.plan.linears[1].indexes.start] = weight
-    counts = run_on_shares(server.measure_weights, weights, stream_type=ExtremeStream)
+    program = functools.partial(count_weight_excesses, model)
+    counts = run_on_shares(program, weights, stream_type=ExtremeStream)
     assert (counts > 0).tolist() == [False, abs(weight) > 2**20, False]
 
 
@@ -344,13 +381,13 @@ def test_weight_guards_on_shares_detect_squares_that_wrap(weight):
 @pytest.mark.parametrize("optimizer", [SGD, ADAM], ids=["sgd", "adam"])
 @pytest.mark.parametrize("batch_size", [1, 4096])
 def test_weight_guards_enforce_exactly_the_documented_limit(shape, optimizer, batch_size):
-    server = create_model(*shape, optimizer=optimizer, batch_size=batch_size).server
-    generator = np.random.default_rng(0)
+    model = create_model(*shape, optimizer=optimizer, batch_size=batch_size)
+    server, generator = model.server, np.random.default_rng(0)
     for pattern in WEIGHT_PATTERNS:
         direction = create_weight_direction(server, pattern, generator)
         for fraction, should_fail in (1.0, False), (1.001, True):
             weights = (direction * fraction * 2**20).astype(np.int64)
-            counts = run_immediately(server.measure_weights(PlainEngine(), weights))
+            counts = run_immediately(count_weight_excesses(model, PlainEngine(), weights))
             assert (counts > 0).tolist() == [should_fail] * len(counts), pattern
 
 

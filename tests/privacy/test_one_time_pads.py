@@ -8,9 +8,11 @@ words are uniform whatever the others are, and can be removed. No word may remai
 """
 
 import itertools
+import math
 from collections import Counter
 from collections.abc import Callable
 
+import msgspec
 import numpy as np
 import pytest
 
@@ -21,11 +23,12 @@ from duotrain.mpc.server import ServerEngine
 from duotrain.ring.fixed import encode_fixed
 from duotrain.ring.prg import Stream
 from duotrain.ring.types import Words
-from duotrain.training.model import SplitModel
+from duotrain.training.model import SplitModel, Sum
 from duotrain.training.passes import get_row_pass
-from duotrain.training.programs import list_parameter_tasks, run_parameter_program
+from duotrain.training.programs import TaskContext, list_parameter_tasks, takes_dealer_input
 from duotrain.training.silo_data import Chunk
 from privacy.jobs import create_job_workspace
+from scale_harness import RecordingRowPort
 
 ROW_COUNT = 6
 RECEIVER_AND_PRIMARY_INDEXES = [(0, 0), (1, 0)]
@@ -105,8 +108,33 @@ class Experiment:
         return np.concatenate(received)
 
 
-def create_model(directory, job_name: str) -> SplitModel:
-    return SplitModel(load_job(create_job_workspace(directory, job_name).job_path))
+class OperandPort:
+    """A `ParameterPort` whose inputs are all prefixes of one shared vector."""
+
+    def __init__(self, engine, operands) -> None:
+        self._engine = engine
+        self._operands = operands
+
+    async def load(self, name, shape):
+        return self._operands[: math.prod(shape)].reshape(shape)
+
+    async def get_sum(self, name, size):
+        return self._operands[:size]
+
+    def add_term(self, name, term, indexes=None) -> None:
+        """Terms go to workers of the same server."""
+
+    def store(self, name, value) -> None:
+        """Results go to the same server's coordinator."""
+
+    async def publish_weights(self, row_index, weights):
+        return await self._engine.mask(weights)
+
+
+def create_model(directory, job_name: str, straggler_policy: str = "wait") -> SplitModel:
+    job = load_job(create_job_workspace(directory, job_name).job_path)
+    training = msgspec.structs.replace(job.training, straggler_policy=straggler_policy)
+    return SplitModel(msgspec.structs.replace(job, training=training))
 
 
 def create_row_run(model: SplitModel, kind: str) -> Callable[..., object]:
@@ -121,15 +149,16 @@ def create_row_run(model: SplitModel, kind: str) -> Callable[..., object]:
     server = model.server
     state = server.optimizer.create_state(server.layout.create_initial_weights(model.job.seed))
 
-    weights = np.resize(state[0], model.row_weight_count)
-    row_pass = get_row_pass(model, kind)
+    weights, row_pass = state[0], get_row_pass(model, kind)
 
     async def run_program(engine, weights):
-        await row_pass.run_rows(engine, model, await engine.mask(weights), ROW_COUNT)
+        rows = [await engine.mask(weights * 1) for _ in range(model.count_weight_rows(kind))]
+        await row_pass.run_rows(engine, model, RecordingRowPort(*rows), ROW_COUNT)
         await engine.reveal(weights[:1])  # The harness expects an answer to the last input.
 
     def run(**options):
-        owner = row_pass.own_rows(model, silo_weights, chunk, 1, lambda term: None)
+        silo_sum = np.zeros(model.get_sum_sizes(kind).get(Sum.SILO, 0), np.int64)
+        owner = row_pass.own_rows(model, silo_weights, chunk, 1, silo_sum)
         ring = model.get_ring(kind)
         mpc_harness.run_on_shares(run_program, weights, owner=owner, ring=ring, **options)
 
@@ -148,20 +177,37 @@ def test_row_programs_pad_every_word(tmp_path, job_name, kind, indexes):
 
 @pytest.mark.parametrize("indexes", RECEIVER_AND_PRIMARY_INDEXES, ids=str)
 @pytest.mark.parametrize(
-    "job_name",
-    ["one_hidden_layer", "no_silo_layers_adam", "clipped_sgd", "two_hidden_layers_weighted_adam"],
+    ("job_name", "straggler_policy"),
+    [
+        ("one_hidden_layer", "wait"),
+        ("no_silo_layers_adam", "wait"),
+        ("clipped_sgd", "wait"),
+        ("clipped_sgd", "defer"),
+        ("two_hidden_layers_weighted_adam", "wait"),
+    ],
 )
-def test_parameter_programs_pad_every_word(tmp_path, job_name, indexes):
-    model = create_model(tmp_path, job_name)
+def test_parameter_programs_pad_every_word(tmp_path, job_name, straggler_policy, indexes):
+    model = create_model(tmp_path, job_name, straggler_policy)
+    sizes = model.get_sum_sizes("step").values()
+    operands = np.ones(max(math.prod(model.server_state_shape), *sizes), np.int64)
     for task in list_parameter_tasks(model, "step"):
 
         def run(task=task, **options):
+            has_owner = takes_dealer_input(model, task)
+
             async def run_program(engine, operands):
-                await run_parameter_program(engine, model, "step", 2, task.program_name, operands)
+                context = TaskContext(model, "step", 2, task.part_index)
+                await task.program(context, engine, OperandPort(engine, operands))
+                if has_owner:
+                    await engine.reveal(operands[:1])
 
-            mpc_harness.run_on_shares(run_program, np.ones(task.shape, np.int64), **options)
+            def own_silo_squares():
+                yield [np.ones(model.clipper.summary_size, np.int64)]
 
-        assert Experiment(run, *indexes).count_unpadded_words() == 0, task.program_name
+            owner = own_silo_squares() if has_owner else None
+            mpc_harness.run_on_shares(run_program, operands, owner=owner, **options)
+
+        assert Experiment(run, *indexes).count_unpadded_words() == 0, task.program.__name__
 
 
 @pytest.mark.parametrize("indexes", RECEIVER_AND_PRIMARY_INDEXES, ids=str)

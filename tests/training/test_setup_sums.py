@@ -6,8 +6,7 @@ from hypothesis import strategies as st
 
 from data_fixtures import create_job
 from duotrain.data.statistics import RAW_VALUE_LIMIT, ColumnMoments, encode_moments
-from duotrain.mpc.plain import run_immediately
-from duotrain.reference import PlainAggregator
+from duotrain.mpc.plain import PlainEngine, run_immediately
 from duotrain.training.model import SplitModel
 from duotrain.training.setup_sums import normalize_moments
 
@@ -26,6 +25,5 @@ def encode_table(values):
 @given(st.lists(st.lists(VALUES, max_size=4), min_size=1, max_size=20))
 def test_normalized_moments_are_those_of_one_table(tables):
     summed_moments = np.sum([encode_table(values) for values in tables], axis=0)
-    aggregator = PlainAggregator(MODEL, "setup", 0, {})
-    released = run_immediately(normalize_moments(aggregator, summed_moments))
+    released = run_immediately(normalize_moments(PlainEngine(), summed_moments))
     np.testing.assert_array_equal(released, encode_table(list(itertools.chain(*tables))))
