@@ -29,10 +29,6 @@ MESSAGE_FIELDS: dict[str, Callable[[Any], dict[str, Any]]] = {
     "ChainAcknowledgement": lambda message: {"hash": message.record_hash.hex()},
     "ChainSynchronized": lambda message: {"hash": message.head_hash.hex()},
     "Release": lambda message: {"hash": compute_record_hash(message.record).hex()},
-    "Assignment": lambda message: {
-        "attempt": message.attempt.id.hex(),
-        "row_counts": message.attempt.row_counts,
-    },
     "Done": lambda message: {"attempt": message.attempt_id.hex()},
 }
 
@@ -78,7 +74,9 @@ class Hooks:
         self._hook_connections()
         if role == "silo":
             self._hook_silo()
-        elif role != "worker":
+        elif role == "worker":
+            self._hook_worker()
+        else:
             self._hook_server_disk()
         if role == "orchestrator":
             self._hook_step_limit()
@@ -129,6 +127,15 @@ class Hooks:
         def record_commit(original, monitor, step):
             self._record_event("report", step=step)
             original(monitor, step)
+
+    def _hook_worker(self) -> None:
+        from duotrain.worker.row_tasks import RowTasks
+
+        @wrap_function(RowTasks, "_run_route")
+        def run_route(original, tasks, silo_index, route_index, row_count):
+            attempt = tasks._work.attempt.id.hex()
+            self._record_event("rows", attempt=attempt, silo_index=silo_index, row_count=row_count)
+            return original(tasks, silo_index, route_index, row_count)
 
     def _hook_server_disk(self) -> None:
         from duotrain.commit.database import ChainDatabase

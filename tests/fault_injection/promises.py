@@ -103,10 +103,9 @@ def _check_batches(events: Sequence[Event], chain: History, job: Job) -> Iterato
         match event:
             case {"event": "send", "type": "Done"}:
                 finished_silos[event["attempt"]].add(_get_party_name(event))
-            case {"event": "send", "type": "Assignment"}:
+            case {"event": "rows"}:
                 counts = assigned_row_counts[_get_party_name(event), event["attempt"]]
-                for silo_index, _, row_count in event["routes"]:
-                    counts[silo_index] += row_count
+                counts[event["silo_index"]] += event["row_count"]
             case {"event": "store"}:
                 for stored in event["records"]:
                     if record := unchecked_records.pop(stored["hash"], None):
