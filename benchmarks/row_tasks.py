@@ -107,7 +107,7 @@ def run_task(model, row_count, words):
 
     start_time = time.perf_counter()
     dealer = DealerEngine([Stream(seed) for seed in seeds], 0, ring)
-    port = DealerRowPort(create_row_masks(model, "step", lambda *_: words[:size]))
+    port = DealerRowPort(create_row_masks(model, "step", *[lambda *_: words[:size]] * 2))
     run_immediately(row_pass.run_rows(dealer, model, port, row_count))
     material = [dealer.take_independent_material()]
     seconds["dealer ahead"] = time.perf_counter() - start_time

@@ -54,7 +54,7 @@ class DealerEngine:
         self._independent_material: list[Words] = []
         self._inputs: list[Sequence[Words]] = []
         self._pending_phases: list[list[tuple[Part, Words, Ring]]] = []
-        self._pending_outputs: list[tuple[Shared, Words]] = []
+        self._pending_outputs: list[tuple[Part, Words, int]] = []
 
     def take_independent_material(self) -> list[Words]:
         material, self._independent_material = self._independent_material, []
@@ -64,18 +64,17 @@ class DealerEngine:
         """Bind the owner's next inputs and return that phase's material. Each pad is used once."""
         self._inputs.append(inputs)
         return [
-            ring.pack(np.subtract(evaluate_part(value), pad, out=pad))
+            ring.pack_difference(evaluate_part(value), pad)
             for value, pad, ring in self._pending_phases.pop(0)
         ]
 
     def take_output_decoder(self) -> Callable[[Words], Words]:
         """Compute the next offset now. The function decodes the primary's next message."""
-        value, correction = self._pending_outputs.pop(0)
-        correction += evaluate_part(value.part)
+        offset, correction, shift = self._pending_outputs.pop(0)
+        correction += evaluate_part(offset)
 
         def decode_output(message: Words) -> Words:
-            words = self._ring.unpack(message, correction.shape)
-            return self._ring.extend_sign(np.add(words, correction, out=correction))
+            return self._ring.extend_sign(self._ring.unpack_sum(message, correction), shift)
 
         return decode_output
 
@@ -93,7 +92,8 @@ class DealerEngine:
             return value
         self._deal_offset(value, Ring(bit_count))
         first, second = await self._draw_round(value.shape)
-        return DealerMasked(LazyArray.from_words(np.add(first, second, out=first)))
+        mask = np.add(first, second, out=first)
+        return DealerMasked(LazyArray.from_words(mask), lambda: mask - 2 * second)
 
     async def open_low_bits(self, value: Secret, bit_count: int) -> Words:
         return evaluate_part((await self.mask_low_bits(value, bit_count)).part)
@@ -142,7 +142,7 @@ class DealerEngine:
         return await multiply_extended(self, value, bit_count, factors)
 
     def matmul(self, left: Secret, right: Secret) -> Secret:
-        return _compute_offset(kernels.matmul, (left.shape[0], right.shape[1]), left, right)
+        return _compute_offset(self._ring.matmul, (left.shape[0], right.shape[1]), left, right)
 
     def multiply(self, left: Secret, right: Secret) -> Secret:
         shape = broadcast_shapes(left.shape, right.shape)
@@ -229,7 +229,25 @@ class DealerEngine:
         return [receive_input(index, shape) for index, shape in enumerate(shapes)]
 
     async def reveal(self, value: Secret) -> None:
-        self._pending_outputs.append((value.to_shared(), self._pads.draw_words(value.shape)))
+        self._add_output(value.to_shared().part, 0)
+
+    async def reveal_product(
+        self, left: Secret, right: Secret, addend: Secret, bit_count: int
+    ) -> None:
+        if bit_count >= self._ring.bit_count:
+            await self.reveal(self.matmul(left, right) + addend)
+            return
+        get_left, get_right = _require_difference(left), _require_difference(right)
+        doubled = addend * 2
+
+        def compute_offset() -> Words:
+            offset = self._ring.matmul(get_left() * -2, get_right())
+            return offset + evaluate_part(doubled.part) if doubled.has_offset else offset
+
+        self._add_output(LazyArray((left.shape[0], right.shape[1]), compute_offset), 1)
+
+    def _add_output(self, offset: Part, shift: int) -> None:
+        self._pending_outputs.append((offset, self._pads.draw_words(offset.shape), shift))
 
     async def _mask(self, value: Secret) -> DealerMasked:
         return await self.mask_low_bits(value, self._ring.bit_count)
@@ -266,8 +284,7 @@ class DealerEngine:
 
     def _deal_words(self, value: Words, ring: Ring | None = None) -> None:
         pad = self._pads.draw_words(value.shape)
-        np.subtract(value, pad, out=pad)
-        self._independent_material.append((ring or self._ring).pack(pad))
+        self._independent_material.append((ring or self._ring).pack_difference(value, pad))
 
     def _deal_later(self, value: Part, ring: Ring) -> None:
         self._pending_phases[-1].append((value, self._pads.draw_words(value.shape), ring))
@@ -275,6 +292,12 @@ class DealerEngine:
 
 async def _skip_exchange(words: Words) -> Words:
     return words
+
+
+def _require_difference(value: Secret) -> Callable[[], Words]:
+    if not isinstance(value, DealerMasked) or value.get_difference is None:
+        raise TypeError(f"reveal_product needs operands that both servers masked, not {value!r}")
+    return value.get_difference
 
 
 def _compute_offset(

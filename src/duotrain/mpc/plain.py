@@ -124,6 +124,11 @@ class PlainEngine:
         with contextlib.suppress(StopIteration):
             self._inputs = self._owner.send(value)
 
+    async def reveal_product(
+        self, left: Words, right: Words, addend: Words, bit_count: int
+    ) -> None:
+        await self.reveal(self.matmul(left, right) + addend)
+
 
 @functools.cache
 def _list_table_indexes(bit_indexes: tuple[int, ...]) -> Words:

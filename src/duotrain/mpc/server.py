@@ -42,6 +42,8 @@ from duotrain.ring.prg import Stream
 from duotrain.ring.types import Words
 from duotrain.ring.wire import FULL_RING, Ring
 
+_NO_WORDS = np.empty(0, np.int64)
+
 
 class ServerLink(Protocol):
     """One task's ordered channels. Received arrays are flat and belong to the receiver."""
@@ -147,7 +149,7 @@ class ServerEngine:
         return await multiply_extended(self, value, bit_count, factors)
 
     def matmul(self, left: Secret, right: Secret) -> Secret:
-        return _compute_product(kernels.matmul, (left.shape[0], right.shape[1]), left, right)
+        return _compute_product(self._ring.matmul, (left.shape[0], right.shape[1]), left, right)
 
     def multiply(self, left: Secret, right: Secret) -> Secret:
         shape = broadcast_shapes(left.shape, right.shape)
@@ -238,11 +240,25 @@ class ServerEngine:
         share = evaluate_part(value.to_shared().part)
         self.round_count += 1
         if self._is_primary:
-            padded = self._ring.unpack(await self._link.receive_from_peer(), value.shape)
-            self._link.send_to_owner(self._ring.pack_exactly(np.add(padded, share, out=padded)))
+            padded = self._ring.unpack_sum(await self._link.receive_from_peer(), share)
+            self._link.send_to_owner(self._ring.pack_exactly(padded))
         else:
             pad = self._stream.draw_words(value.shape)
-            self._link.send_to_peer(self._ring.pack(np.subtract(share, pad, out=pad)))
+            self._link.send_to_peer(self._ring.pack_difference(share, pad))
+
+    async def reveal_product(
+        self, left: Secret, right: Secret, addend: Secret, bit_count: int
+    ) -> None:
+        if bit_count >= self._ring.bit_count:
+            await self.reveal(self.matmul(left, right) + addend)
+            return
+        if not (isinstance(left, Masked) and isinstance(right, Masked)):
+            raise TypeError(f"a product needs masked operands, not {left!r} and {right!r}")
+        # The servers' factors are x - d and x + d, where d is the difference of x's two masks. So
+        # their products add up to twice the sum of left @ right and the product of the differences.
+        share = self._ring.matmul(left.get_doubled_share(), right.get_doubled_share())
+        share += evaluate_part((addend * 2).part)
+        await self.reveal(Shared(share))
 
     async def _absorb_offset(self, value: Secret, ring: Ring) -> Shared:
         shared = value.to_shared()
@@ -280,8 +296,7 @@ class ServerEngine:
         mask = self._stream.draw_words(share.shape)
         public = np.add(share, mask, order="C")
         ring = ring or self._ring
-        public += ring.unpack(await self._lockstep.exchange(ring.pack(public)), share.shape)
-        return public, mask
+        return ring.unpack_sum(await self._lockstep.exchange(ring.pack(public)), public), mask
 
     async def _exchange(self, words: Words) -> Words:
         self.round_count += 1
@@ -291,7 +306,7 @@ class ServerEngine:
     async def _take_dealt(self, shape: Shape, phase: int) -> Words:
         if not self._is_primary:
             return self._stream.draw_words(shape)
-        count, material = math.prod(shape), self._material.get(phase, np.empty(0, np.int64))
+        count, material = math.prod(shape), self._material.get(phase, _NO_WORDS)
         while len(material) < count:
             words = await self._lockstep.wait_for(lambda: self._link.receive_material(phase))
             material = np.concatenate([material, words]) if len(material) else words

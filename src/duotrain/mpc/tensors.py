@@ -116,18 +116,24 @@ class Owned(Secret):
 
 
 class DealerMasked(Secret):
-    """The dealer's side of a masked tensor: the sum of the two masks."""
+    """The dealer's side of a masked tensor: the sum of the two masks.
 
-    __slots__ = ()
+    Only `reveal_product` calls get_difference, which returns mask 0 - mask 1.
+    """
 
-    def __init__(self, mask: Part) -> None:
+    __slots__ = ("get_difference",)
+
+    def __init__(self, mask: Part, get_difference: Callable[[], Words] | None = None) -> None:
         self.part = mask
+        self.get_difference = get_difference
 
     def to_shared(self) -> Shared:
         return Shared(LazyArray.from_zeros(self.shape))
 
     def apply_view(self, view: View) -> "DealerMasked":
-        return DealerMasked(apply_view(view, self.part))
+        source = self.get_difference
+        get_difference = None if source is None else lambda: view(source())
+        return DealerMasked(apply_view(view, self.part), get_difference)
 
 
 class Masked(Secret):
@@ -143,6 +149,12 @@ class Masked(Secret):
 
     def get_share(self) -> Words:
         return self.public - self.part if self.server_index == 0 else -self.part
+
+    def get_doubled_share(self) -> Words:
+        """Return public - 2 * mask. Both servers' results add up to 2 * value."""
+        share = self.part * -2
+        share += self.public
+        return share
 
     def to_shared(self) -> Shared:
         return Shared(self.get_share())

@@ -37,13 +37,17 @@ class FusedLayers:
         preactivations = await self.hidden.forward(tape, inputs)
         return await engine.mask(await engine.is_positive(preactivations, self.relu.bit_count))
 
-    def compute_input_gradients(self, tape: Tape[T], folded_weights: T, signs: T) -> T:
-        """Return u."""
+    async def reveal_input_gradients(self, tape: Tape[T], folded_weights: T, signs: T) -> None:
+        """Send u to the owner."""
         bias_factors = np.zeros(self.hidden.in_features + 1, np.int64)
         bias_factors[-1] = 2**self.output.unit_shift
-        products = tape.engine.matmul(signs, self.hidden.get_matrix(folded_weights).T)
-        gradients: T = products + tape.weights[-1:] * bias_factors
-        return gradients
+        matrix, bias_terms = (
+            self.hidden.get_matrix(folded_weights),
+            tape.weights[-1:] * bias_factors,
+        )
+        await tape.engine.reveal_product(
+            signs, matrix.T, bias_terms, _count_u_bits(self.hidden, self.output)
+        )
 
     async def sum_terms(self, tape: Tape[T], inputs: T, signs: T, loss_gradient: T) -> list[T]:
         """Return t at the indexes of W, zeros at those of v, and the output bias's gradient."""
@@ -83,7 +87,11 @@ def fuse_layers(plan: ServerPlan) -> FusedLayers | None:
     if (layers := plan.find_fusable_layers()) is None:
         return None
     hidden, relu, output = layers
+    t_bits = math.frexp(plan.input_norm * plan.gradient_sum_limit)[1] + 2
+    ring_bits = max(_count_u_bits(hidden, output), t_bits, relu.bit_count + 1)
+    return FusedLayers(hidden, relu, output, ring_bits)
+
+
+def _count_u_bits(hidden: Linear, output: Linear) -> int:
     u_bound = 2.0**WEIGHT_NORM_BITS * (get_outgoing_limit(hidden) + 2**output.unit_shift)
-    t_bound = plan.input_norm * plan.gradient_sum_limit
-    bit_counts = math.frexp(u_bound)[1] + 1, math.frexp(t_bound)[1] + 2, relu.bit_count + 1
-    return FusedLayers(hidden, relu, output, max(bit_counts))
+    return math.frexp(u_bound)[1] + 1

@@ -131,7 +131,7 @@ def _measure_chunk(model: SplitModel, row_count: int) -> Cost:
     inputs = next(owner, ())
     if model.has_server_layers:
         dealer, server = _create_engines(cost, ring)
-        mask: Secret = DealerMasked(LazyArray.from_words(zeros))
+        mask: Secret = DealerMasked(LazyArray.from_words(zeros), lambda: zeros)
         dealer_start_time = time.thread_time()
         port = DealerRowPort([mask, mask])
         run_immediately(program(dealer, model, port, row_count))

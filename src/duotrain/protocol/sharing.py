@@ -61,6 +61,12 @@ def draw_weight_mask(
     return draw_sum(row_seeds, shard.size, shard.offset)
 
 
+def draw_weight_mask_difference(model: SplitModel, seeds: Sequence[Seed], row_index: int) -> Words:
+    """Return server 0's mask on a row of weights minus that of server 1."""
+    first, second = (draw_weight_mask(model, [seed], row_index) for seed in seeds)
+    return np.subtract(first, second, out=first)
+
+
 def draw_released_mask(job: Job, release_seeds: Sequence[Seed], size: int) -> Words:
     """Return the first size words of the mask on a payload "released", from the servers' seeds."""
     servers = get_computing_servers(job)

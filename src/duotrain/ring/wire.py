@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from duotrain.ring.kernels import pack_low_bits, unpack_low_bits
+from duotrain.ring.kernels import matmul, pack_low_bits, unpack_low_bits
 from duotrain.ring.types import Words
 
 _BLOCK_SIZE = 512
@@ -48,11 +48,15 @@ class Ring(NamedTuple):
             return np.add(words, addend, out=words)
         return unpack_low_bits(packed, addend.size, self.bit_count, addend)
 
-    def extend_sign(self, words: Words) -> Words:
-        """Replace each word, in place, by the signed number that its low bits represent."""
+    def matmul(self, left: Words, right: Words) -> Words:
+        return matmul(left, right, self.bit_count)
+
+    def extend_sign(self, words: Words, shift: int = 0) -> Words:
+        """Replace each word, in place, by the signed number in its low bits, shifted right."""
         if self.bit_count < 64:
             words <<= 64 - self.bit_count
-            words >>= 64 - self.bit_count
+        if self.bit_count - shift < 64:
+            words >>= 64 - self.bit_count + shift
         return words
 
 

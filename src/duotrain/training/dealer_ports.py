@@ -15,11 +15,16 @@ DrawMask = Callable[[int, Shard | None], Words]
 """Returns the whole mask on a row of the published weights, or on one shard of it."""
 
 
-def create_row_masks(model: SplitModel, kind: str, draw_mask: DrawMask) -> list[Secret]:
+def create_row_masks(
+    model: SplitModel, kind: str, draw_mask: DrawMask, draw_difference: Callable[[int], Words]
+) -> list[Secret]:
     """Return the published weights as the dealer holds them, for all row tasks of an attempt."""
     shape = (model.server.layout.size,)
     return [
-        DealerMasked(LazyArray(shape, functools.partial(draw_mask, row_index, None)))
+        DealerMasked(
+            LazyArray(shape, functools.partial(draw_mask, row_index, None)),
+            LazyArray(shape, functools.partial(draw_difference, row_index)).evaluate,
+        )
         for row_index in range(model.count_weight_rows(kind))
     ]
 

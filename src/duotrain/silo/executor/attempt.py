@@ -18,7 +18,11 @@ from duotrain.mpc.engine import Owner
 from duotrain.mpc.plain import run_immediately
 from duotrain.net.connection import Connection
 from duotrain.protocol.data_messages import Material, TaskId, TaskSeed
-from duotrain.protocol.sharing import draw_weight_mask, get_computing_servers
+from duotrain.protocol.sharing import (
+    draw_weight_mask,
+    draw_weight_mask_difference,
+    get_computing_servers,
+)
 from duotrain.ring.prg import Seed, Stream
 from duotrain.ring.types import Words
 from duotrain.ring.wire import FULL_RING, Ring
@@ -64,7 +68,8 @@ class ExecutorAttempt:
         model = context.model
         seeds = [Seed(command.weight_seeds[index]) for index in get_computing_servers(model.job)]
         self._draw_mask = functools.partial(draw_weight_mask, model, seeds)
-        self._row_masks = create_row_masks(model, command.kind, self._draw_mask)
+        draw_difference = functools.partial(draw_weight_mask_difference, model, seeds)
+        self._row_masks = create_row_masks(model, command.kind, self._draw_mask, draw_difference)
         sizes = context.model.get_sum_sizes(command.kind) if command.row_indexes else {}
         self._terms = {
             name: context.memory.get_term(context.executor_index, name, sizes.get(name, 0))
