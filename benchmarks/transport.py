@@ -28,6 +28,8 @@ from duotrain.ring.types import Words
 
 MESSAGE_SIZES = (100_000, 1_000_000, 4_000_000)
 PING_COUNT = 10_000
+SMALL_MESSAGE_COUNT = 50_000
+BURST_SIZE = 10
 IDLE_SECONDS = 6
 
 
@@ -85,6 +87,22 @@ async def measure_throughput(connection: Connection, message_bytes: int, gigabyt
     )
 
 
+async def measure_small_messages(connection: Connection, word_count: int) -> None:
+    payload = [np.arange(word_count)] if word_count else []
+    receiver_start = await get_listener_cpu_seconds(connection)
+    sender_start = time.process_time()
+    for _ in range(SMALL_MESSAGE_COUNT // BURST_SIZE):
+        for _ in range(BURST_SIZE - 1):
+            connection.send(Tensor(), *payload)
+        receiver_end = await get_listener_cpu_seconds(connection)
+    scale = 1e6 / SMALL_MESSAGE_COUNT
+    print(
+        f"bursts of {word_count}-word messages, CPU us/message: "
+        f"sender {(time.process_time() - sender_start) * scale:.1f}, "
+        f"receiver {(receiver_end - receiver_start) * scale:.1f}"
+    )
+
+
 async def measure_latency(connection: Connection) -> None:
     durations = []
     cpu_start = await get_listener_cpu_seconds(connection)
@@ -121,6 +139,8 @@ async def run_client(
     connection = await endpoint.connect(address, "orchestrator", Ping())
     for message_bytes in MESSAGE_SIZES:
         await measure_throughput(connection, message_bytes, arguments.gigabytes)
+    for word_count in (0, 64):
+        await measure_small_messages(connection, word_count)
     await measure_latency(connection)
     if arguments.connections:
         await measure_connections(endpoint, address, connection, arguments.connections)

@@ -15,7 +15,7 @@ from duotrain.net import frames
 from duotrain.net.errors import ConnectionClosed, PeerRefused, ProtocolError
 from duotrain.net.send_thread import SendThread
 from duotrain.net.stream import TlsStream
-from duotrain.net.tls import TlsContext, TlsSession
+from duotrain.net.tls import BLOCK_BYTES, TlsContext, TlsSession
 from duotrain.ring.types import Words
 
 __all__ = ["Connection", "ConnectionClosed", "MessageHandler"]
@@ -172,19 +172,19 @@ class Connection:
         decoder, stream = self._frame_decoder, self.stream
         has_input = True
         while has_input and stream.error is None:
-            new_frames: Iterable[frames.Frame | None]
-            if (free_bytes := len(decoder.buffer)) >= frames.TLS_RECORD_BYTES:
+            if (free_bytes := len(decoder.buffer)) >= BLOCK_BYTES:
                 byte_count = session.decrypt_into(decoder.buffer)
                 has_input = byte_count == free_bytes
-                new_frames = map(decoder.advance, [byte_count])
-            else:
-                block = session.decrypt_block()
-                if block == frames.HEARTBEAT_FRAME and decoder.is_between_frames:
-                    return
-                has_input = len(block) == frames.TLS_RECORD_BYTES
-                new_frames = decoder.decode_block(block)
+                self.input_time = self._get_time()
+                if (frame := decoder.advance(byte_count)) is not None:
+                    self._handle_frames([frame])
+                continue
+            block = session.decrypt_block()
+            if not block or (block == frames.HEARTBEAT_FRAME and decoder.is_between_frames):
+                return
+            has_input = len(block) == BLOCK_BYTES
             self.input_time = self._get_time()
-            self._handle_frames(new_frames)
+            self._handle_frames(decoder.decode_block(block))
 
     def handle_close(self, error: ConnectionClosed) -> None:
         """Wake all waiters, free a partial frame and report a refusal."""
@@ -194,12 +194,11 @@ class Connection:
         if isinstance(error, PeerRefused):
             self._on_refusal(error.reason)
 
-    def _handle_frames(self, new_frames: Iterable[frames.Frame | None]) -> None:
+    def _handle_frames(self, new_frames: Iterable[frames.Frame]) -> None:
         try:
-            for frame in new_frames:
-                if frame is None or self.stream.error is not None:
+            for kind, header, payload in new_frames:
+                if self.stream.error is not None:
                     return
-                kind, header, payload = frame
                 if kind == frames.MESSAGE_KIND:
                     self._header_bytes = len(header)
                     message = frames.decode_message(self.message_decoder, header)

@@ -28,7 +28,7 @@ MAX_HEADER_BYTES = 64 * 2**20
 MAX_PAYLOAD_BYTES = 2**30
 MAX_REASON_LENGTH = 1000
 PREFIX = struct.Struct("<BBII")
-TLS_RECORD_BYTES = 16384
+_TLS_RECORD_BYTES = 16384
 
 
 class FrameKind(IntEnum):
@@ -62,7 +62,7 @@ def encode_message(message: msgspec.Struct, arrays: Sequence[Words]) -> list[byt
     """Return a MESSAGE frame as non-empty parts. Large contiguous arrays are not copied."""
     header, views, payload_bytes = encode_content(message, arrays)
     head = encode_head(MESSAGE_KIND, header, payload_bytes)
-    if len(head) + payload_bytes <= TLS_RECORD_BYTES:
+    if len(head) + payload_bytes <= _TLS_RECORD_BYTES:
         return [b"".join([head, *views])]
     return [head, *views]
 
@@ -130,27 +130,34 @@ class FrameDecoder:
     def decode_block(self, block: memoryview) -> Iterator[Frame]:
         """Yield the frames that `block` ends, and copy the start of an incomplete one.
 
-        This is quicker than `advance` for small messages, which it slices out of `block`.
+        This is quicker than `advance` for a message whose prefix and header are in `block`.
         """
         offset, size = 0, len(block)
         while offset < size:
             if self.buffer is self._prefix and (start := offset + PREFIX.size) <= size:
                 version, kind, header_bytes, payload_bytes = PREFIX.unpack_from(block, offset)
                 middle = start + header_bytes
-                end = middle + payload_bytes
+                end, word_count = middle + payload_bytes, payload_bytes // WORD_BYTES
                 is_message = version == PROTOCOL_VERSION and kind == MESSAGE_KIND
-                if is_message and end <= size and not payload_bytes % WORD_BYTES:
-                    payload = _NO_WORDS
-                    if payload_bytes:
-                        payload = np.frombuffer(block[middle:end], np.int64).copy()
-                    yield Frame(kind, bytearray(block[start:middle]), payload)
-                    offset = end
+                is_valid = payload_bytes <= MAX_PAYLOAD_BYTES and not payload_bytes % WORD_BYTES
+                if is_message and is_valid and middle <= size:
+                    payload = np.empty(word_count, np.int64) if word_count else _NO_WORDS
+                    frame = Frame(kind, bytearray(block[start:middle]), payload)
+                    offset = min(end, size)
+                    if word_count:
+                        target = payload.data.cast("B")
+                        target[: offset - middle] = block[middle:offset]
+                    if end > size:
+                        self._frame, self._is_reading_prefix = frame, False
+                        self.buffer = target[offset - middle :]
+                        return
+                    yield frame
                     continue
             byte_count = min(len(self.buffer), size - offset)
             self.buffer[:byte_count] = block[offset : offset + byte_count]
             offset += byte_count
-            if (frame := self.advance(byte_count)) is not None:
-                yield frame
+            if (last_frame := self.advance(byte_count)) is not None:
+                yield last_frame
 
     def advance(self, byte_count: int) -> Frame | None:
         """Account for `byte_count` bytes written into `buffer`. Return a frame that they end.

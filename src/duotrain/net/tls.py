@@ -15,11 +15,12 @@ from cryptography.hazmat.bindings.openssl.binding import Binding
 
 from duotrain.errors import ConfigError
 from duotrain.net.errors import ProtocolError
-from duotrain.net.frames import TLS_RECORD_BYTES
 
 # Plaintext bytes per socket call. A chunk stays in the L2 cache between the cipher and the kernel.
 CHUNK_BYTES = 256 * 1024
 RECORD_OVERHEAD_BYTES = 22
+# Plaintext bytes that are decrypted ahead of the frame decoder, at the cost of one more copy.
+BLOCK_BYTES = 4096
 _CIPHER_SUITE = b"TLS_AES_256_GCM_SHA384"
 
 _binding: Any = Binding()
@@ -44,7 +45,7 @@ class TlsContext:
         self.is_server = is_server
         self.handle = _ffi.gc(_lib.SSL_CTX_new(_lib.TLS_method()), _lib.SSL_CTX_free)
         self.input_buffer, self.input_pointer = _allocate_scratch(CHUNK_BYTES)
-        self.plaintext_buffer, self.plaintext_pointer = _allocate_scratch(TLS_RECORD_BYTES)
+        self.plaintext_buffer, self.plaintext_pointer = _allocate_scratch(BLOCK_BYTES)
         verify_mode = _lib.SSL_VERIFY_PEER | _lib.SSL_VERIFY_FAIL_IF_NO_PEER_CERT
         _lib.SSL_CTX_set_verify(self.handle, verify_mode, _ffi.NULL)
         # Without resumption, every connection verifies the peer's certificate.
@@ -127,11 +128,11 @@ class TlsSession:
             return self._decrypt(pointer, len(target))
 
     def decrypt_block(self) -> memoryview:
-        """Return TLS_RECORD_BYTES of plaintext, or fewer once the input is consumed.
+        """Return BLOCK_BYTES of plaintext, or fewer once the input is consumed.
 
         The context's next call overwrites the view.
         """
-        byte_count = self._decrypt(self._context.plaintext_pointer, TLS_RECORD_BYTES)
+        byte_count = self._decrypt(self._context.plaintext_pointer, BLOCK_BYTES)
         return self._context.plaintext_buffer[:byte_count]
 
     def encrypt(self, plaintext: bytes | memoryview) -> None:

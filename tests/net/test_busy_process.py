@@ -1,0 +1,39 @@
+"""Real nodes keep their connections to a process that computes for longer than the timeout."""
+
+import os
+
+import pytest
+
+from cluster_harness import create_workspace
+from duotrain.monitoring.status_files import EVENTS_FILE, read_json_lines
+
+pytestmark = pytest.mark.cluster
+
+STARTUP_CODE = """
+import pathlib, time
+from duotrain.net import liveness
+from duotrain.net.connection import Connection
+
+deliver_message = Connection.deliver_message
+
+def compute_then_deliver(connection, message, payload):
+    marker_path = pathlib.Path(__file__).with_name("has_computed")
+    if type(message).__name__ == "Contribution" and not marker_path.exists():
+        marker_path.touch()
+        deadline = time.monotonic() + liveness.TIMEOUT_TICKS * liveness.TICK_SECONDS + 2
+        while time.monotonic() < deadline:
+            pass
+    deliver_message(connection, message, payload)
+
+Connection.deliver_message = compute_then_deliver
+"""
+
+
+def test_long_computation_aborts_no_attempt(tmp_path, monkeypatch):
+    (tmp_path / "sitecustomize.py").write_text(STARTUP_CODE)
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
+    workspace = create_workspace(tmp_path / "run", job={"training": {"steps": 3}})
+    assert workspace.run_cluster()["model_digest"] == workspace.compute_reference_digest()
+    assert (tmp_path / "has_computed").exists()
+    events = read_json_lines(workspace.run_directory / "orchestrator" / EVENTS_FILE)
+    assert [event for event in events if event["event"] == "abort"] == []
