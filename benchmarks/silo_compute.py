@@ -63,7 +63,7 @@ def list_operations(profile: str, row_count: int, directory: Path) -> dict[str, 
         "forward": lambda: silo.forward(weights, chunk.rows, indexes, 1),
         "encode_activations": lambda: server.encode_activations(activations),
         "loss gradient": lambda: compute_loss_gradient(job.model.loss, logits, chunk.rows.labels),
-        "decode_cut_gradient": lambda: server.decode_cut_gradient(cut_gradient, unit),
+        "decode_cut_gradient": lambda: server.decode_cut_gradient(activations, unit, unit),
         "forward, backward, sum": run_both_passes,
     }
     if (clipper := model.clipper) is not None:

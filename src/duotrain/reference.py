@@ -59,6 +59,7 @@ class CentralRun:
         self.silo_state = SiloState(self.model)
         self._stored: dict[str, Words] = {"state": self.silo_state.create_server_state()}
         self._step = 0
+        self._next_batch: Chunk | None = None
         self._silos = list(silos.values())
         self._executor = executor
         summaries = list(executor.map(SiloData.scan_files, self._silos))
@@ -111,12 +112,15 @@ class CentralRun:
         return self.silo_state.write_outputs(directory, exported.ravel(), step)
 
     async def _run_pass(self, kind: Kind, step: int, local_indexes: Sequence[Words]) -> PlainPort:
-        silo_weights = self.silo_state.encode_weights()
+        silo_weights, offsets = self.silo_state.encode_weights(), self.layout.stream.offsets
         silo_indexes = np.repeat(np.arange(len(self._silos)), list(map(len, local_indexes)))
         row_indexes = np.concatenate(local_indexes)
 
         def read_span(span: slice) -> Chunk:
-            return self._read_chunk(silo_indexes[span], row_indexes[span])
+            silos, rows, batch = silo_indexes[span], row_indexes[span], self._next_batch
+            if batch is not None and np.array_equal(batch.indexes, offsets[silos] + rows):
+                return batch
+            return self._read_chunk(silos, rows)
 
         def run_chunk(inputs: RowInputs, span: slice) -> dict[Sum, Words]:
             sizes = self.model.get_sum_sizes(kind)
@@ -132,11 +136,20 @@ class CentralRun:
                 return
             for span in split_chunks(len(row_indexes), self.model.job.training.batch_size):
                 self.row_pool.start_rows(inputs, read_span(span))
+                if kind == "step":
+                    self._next_batch = self._read_wait_batch(step + 1)  # While the children work.
                 yield self.row_pool.finish_rows(kind)
 
         port = PlainPort(self.model, kind, self._stored, sum_rows)
         await port.run_tasks(step)
         return port
+
+    def _read_wait_batch(self, step: int) -> Chunk:
+        stream = self.layout.stream
+        counts = stream.get_wait_counts(step)
+        silo_indexes = np.repeat(np.arange(len(counts)), counts)
+        indexes = stream.get_batch(step, np.zeros_like(counts), counts)
+        return self._read_chunk(silo_indexes, indexes - stream.offsets[silo_indexes])
 
     def _split_rows(self, row_counts: Sequence[int]) -> list[slice]:
         """Return the chunks of a pass, given each silo's row count.

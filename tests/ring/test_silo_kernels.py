@@ -1,12 +1,15 @@
 """The kernels of a silo's plaintext work equal their NumPy definitions on every instruction set."""
 
 import itertools
+import math
+from fractions import Fraction
 
 import numpy as np
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
+from duotrain.errors import RangeError
 from duotrain.ring import silo_kernels
 from duotrain.ring.fixed import encode_fixed
 
@@ -55,6 +58,27 @@ def test_scale_rows(generator, shape, shift):
     values, factors = draw_words(generator, shape), draw_words(generator, (shape[0], 1))
     expected = round_words(values * factors, shift)
     assert_same_bits(silo_kernels.scale_rows(values, factors, shift), expected)
+
+
+@given(generators, shapes, st.sampled_from([1, -1, 2]))
+def test_decode_rows(generator, shape, column_step):
+    values = draw_words(generator, shape)[:, 1:][:, ::column_step]
+    first, second = generator.normal(size=(2, shape[0], 1))
+    assert_same_bits(silo_kernels.decode_rows(values, first, second), values * first * second)
+
+
+@given(generators, st.integers(0, 40), st.integers(0, 63))
+def test_encoding_is_exact_on_both_sides_of_the_vector_limit(generator, count, shift):
+    values = (draw_words(generator, count) >> shift) / 2
+    expected = [math.floor(Fraction(value) + Fraction(1, 2)) for value in values]
+    assert encode_fixed(values, 0).tolist() == expected
+
+
+@pytest.mark.parametrize("value", [np.nan, np.inf, -(2.0**64)])
+def test_encoding_refuses_an_unrepresentable_value_at_any_index(value):
+    for index in range(19):
+        with pytest.raises(RangeError):
+            encode_fixed(np.where(np.arange(19) == index, value, 1.0), 0)
 
 
 def compute_next_state(state, sums, rule, rates, flush_threshold):

@@ -4,11 +4,14 @@ import os
 import signal
 
 import msgspec
+import numpy as np
 import pytest
 
 from cluster_harness import create_workspace
 from duotrain import reference
 from duotrain.config.job_file import load_job, parse_job
+from duotrain.data.batches import BatchStream
+from duotrain.data.deferral import plan_step
 from duotrain.data.synthetic_profiles import PROFILES, format_job
 from duotrain.errors import HaltError, RangeError
 from duotrain.training import row_pool
@@ -66,6 +69,20 @@ def test_result_equals_that_of_one_process(tmp_path, monkeypatch, children, name
     workspace = create_workspace(tmp_path, (700, 400, 1), JOBS[name])
     expected = train_with_processes(monkeypatch, workspace, 0)
     assert train_with_processes(monkeypatch, workspace, 3) == expected
+
+
+def test_replayed_deferrals_do_not_use_the_prefetched_batch(tmp_path, monkeypatch, children):
+    row_counts, training = [200] * 8, {"batch_size": 256, "straggler_policy": "defer"}
+    workspace = create_workspace(tmp_path, row_counts, {"training": training})
+    stream = BatchStream(load_job(workspace.job_path), row_counts)
+    debts, plans = np.zeros(8, np.int64), []
+    for step in range(1, 6):
+        counts = plan_step(stream, step, debts, [0] if step == 3 else [])
+        debts += stream.get_wait_counts(step) - counts
+        plans.append(counts.tolist())
+    assert plans[2][0] == 0
+    expected = train_with_processes(monkeypatch, workspace, 0, plans=plans)
+    assert train_with_processes(monkeypatch, workspace, 3, plans=plans) == expected
 
 
 def test_range_error_of_a_child_reaches_the_caller(tmp_path, monkeypatch, children):

@@ -28,7 +28,7 @@ from duotrain.nn.silo_limits import ACTIVATION_FRACTION_BITS, describe_remedy
 from duotrain.nn.weight_checks import WeightChecks, count_positive, sum_row_squares
 from duotrain.ring.fixed import decode_fixed
 from duotrain.ring.kernels import get_row_norms
-from duotrain.ring.silo_kernels import scale_rows
+from duotrain.ring.silo_kernels import decode_rows, scale_rows
 from duotrain.ring.types import Floats, Words
 
 
@@ -201,9 +201,16 @@ class ServerModel:
             )
         return words, norms.sum(keepdims=True)
 
-    def decode_cut_gradient(self, gradient: Words | Floats, unit: Words) -> Floats:
+    def decode_cut_gradient(
+        self, gradient: Words, unit: Words, loss_gradient: Words | None = None
+    ) -> Floats:
+        """With loss_gradient, gradient is that for a loss gradient of 1 in each row.
+
+        Both are exact in float64, so their product is the rounded integer one and cannot wrap.
+        """
+        factors = np.ones(len(unit)) if loss_gradient is None else loss_gradient.astype(np.float64)
         fraction_bits = self.plan.loss_gradient_bits + self.plan.cut_gradient_bits
-        return np.multiply(gradient, decode_fixed(unit, fraction_bits))
+        return decode_rows(gradient, factors, decode_fixed(unit, fraction_bits))
 
 
 async def _compute_excess(engine: Engine[T], matrix: T, check: NormCheck) -> T:

@@ -124,6 +124,9 @@ def zero_inactive(values: Words, is_active: NDArray[np.bool], /) -> None:
 def scale_rows(a: Words, factors: Words, shift: int, /) -> Words:
     """Return `round_shift` of each row times its factor."""
 
+def decode_rows(a: Words, first_factors: Floats, second_factors: Floats, /) -> Floats:
+    """Return each row in float64 times its first factor, and that times its second factor."""
+
 def update_weights(
     state: Floats,
     gradient_sum: Words | Floats,

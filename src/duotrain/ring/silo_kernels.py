@@ -2,6 +2,7 @@
 
 from duotrain.ring._native import (
     compute_checksums,
+    decode_rows,
     evaluate_polynomial,
     finish_linear,
     read_records,
@@ -13,6 +14,7 @@ from duotrain.ring._native import (
 
 __all__ = [
     "compute_checksums",
+    "decode_rows",
     "evaluate_polynomial",
     "finish_linear",
     "read_records",

@@ -21,9 +21,8 @@ def own_fused_rows(
     outputs = np.einsum("ij,ij->i", inputs, input_gradients)[:, None] + unit * bias_gradient
     loss_gradient, gradient_norm = encode_loss_gradient(model, chunk, step, outputs, unit)
     yield loss_gradient, gradient_norm
-    # Both factors are exact in float64, so this equals the rounded integer product and cannot wrap.
-    products = input_gradients * loss_gradient.astype(np.float64)
-    model.silo.backward(weights, tape, model.server.decode_cut_gradient(products, unit), silo_sum)
+    cut_gradient = model.server.decode_cut_gradient(input_gradients, unit, loss_gradient)
+    model.silo.backward(weights, tape, cut_gradient, silo_sum)
 
 
 async def train_fused_rows(

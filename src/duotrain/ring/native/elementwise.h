@@ -1,4 +1,5 @@
 /* Elementwise kernels and row reductions. Included by kernel_table.h. */
+#include "conversion.h"
 
 #define NORM_LIMIT ((word)1 << 62)
 
@@ -23,8 +24,8 @@ KERNEL void select_share(const word *opened, const word *bit_share, const word *
     }
 }
 
-KERNEL bool encode_scaled(const double *input, ptrdiff_t count, double scale,
-                          word *restrict output) {
+INLINE bool encode_any_magnitude(const double *input, ptrdiff_t count, double scale,
+                                 word *restrict output) {
     word invalid = 0;
     for (ptrdiff_t index = 0; index < count; index++)
         invalid |= fabs(input[index] * scale) < 0x1p63 ? 0 : 1; /* NaN compares false. */
@@ -37,6 +38,22 @@ KERNEL bool encode_scaled(const double *input, ptrdiff_t count, double scale,
         output[index] = truncated + (word)(fraction >= 0.5) - (word)(fraction < -0.5);
     }
     return true;
+}
+
+KERNEL bool encode_scaled(const double *input, ptrdiff_t count, double scale,
+                          word *restrict output) {
+    Vector is_small = ~(Vector){0};
+    ptrdiff_t start = 0;
+    for (; start + LANE_COUNT <= count; start += LANE_COUNT) {
+        FloatVector scaled = *(const FloatVector *)(input + start) * scale;
+        is_small &= (Vector)(get_magnitudes(scaled) < 0x1p51);
+        *(Vector *)(output + start) = round_half_up(scaled);
+    }
+    word lanes[LANE_COUNT];
+    memcpy(lanes, &is_small, sizeof lanes);
+    for (int lane = 0; lane < LANE_COUNT; lane++)
+        if (!lanes[lane]) start = 0;
+    return encode_any_magnitude(input + start, count - start, scale, output + start);
 }
 
 INLINE word get_largest_magnitude(const word *row, ptrdiff_t width) {

@@ -102,6 +102,22 @@ static PyObject *scale_rows(PyObject *Py_UNUSED(module), PyObject *arguments) {
     return result;
 }
 
+static PyObject *decode_rows(PyObject *Py_UNUSED(module), PyObject *arguments) {
+    SCOPED_ARRAY *a = NULL, *first = NULL, *second = NULL;
+    if (!PyArg_ParseTuple(arguments, "O&O&O&:decode_rows", convert_strided_words, &a,
+                          convert_floats, &first, convert_floats, &second) ||
+        !check_matrix("a", a) || !check_element_count("first_factors", first, PyArray_DIM(a, 0)) ||
+        !check_element_count("second_factors", second, PyArray_DIM(a, 0)))
+        return NULL;
+    PyObject *result = create_matrix(PyArray_DIM(a, 0), PyArray_DIM(a, 1), NPY_FLOAT64);
+    if (!result) return NULL;
+    Matrix input = view_matrix(a);
+    RUN_KERNEL(input.row_count * input.column_count,
+               kernels->silo.decode_rows(input, PyArray_DATA(first), PyArray_DATA(second),
+                                         get_data(result)));
+    return result;
+}
+
 static PyObject *update_weights(PyObject *Py_UNUSED(module), PyObject *arguments) {
     SCOPED_ARRAY *state = NULL, *gradient_sum = NULL, *next_state = NULL, *weights = NULL;
     UpdateCoefficients rule;
@@ -221,6 +237,7 @@ static PyMethodDef silo_methods[] = {
     {"finish_linear", finish_linear, METH_VARARGS, NULL},
     {"zero_inactive", zero_inactive, METH_VARARGS, NULL},
     {"scale_rows", scale_rows, METH_VARARGS, NULL},
+    {"decode_rows", decode_rows, METH_VARARGS, NULL},
     {"update_weights", update_weights, METH_VARARGS, NULL},
     {"sum_limb_products", sum_limb_products, METH_VARARGS, NULL},
     {"evaluate_polynomial", evaluate_polynomial, METH_VARARGS, NULL},

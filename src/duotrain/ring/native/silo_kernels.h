@@ -37,6 +37,8 @@ typedef struct {
     void (*zero_inactive)(word *values, const uint8_t *is_active, ptrdiff_t count);
     void (*scale_rows)(const word *input, const word *factors, ptrdiff_t row_count, ptrdiff_t width,
                        int shift, word *output);
+    void (*decode_rows)(Matrix input, const double *first_factors, const double *second_factors,
+                        double *output);
     /* Returns the largest magnitude of a scaled weight, or NaN if one is NaN. */
     double (*update_weights)(UpdateArrays arrays, UpdateCoefficients coefficients);
     void (*sum_limb_products)(const word *input, ptrdiff_t count, int shift, int limb_bits,

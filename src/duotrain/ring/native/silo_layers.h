@@ -28,6 +28,21 @@ KERNEL void scale_rows(const word *input, const word *factors, ptrdiff_t row_cou
             output[index] = round_word(input[index] * factors[row], shift);
 }
 
+KERNEL void decode_rows(Matrix input, const double *first_factors, const double *second_factors,
+                        double *restrict output) {
+    for (ptrdiff_t row = 0; row < input.row_count; row++, output += input.column_count) {
+        const word *values = get_element(input, row, 0);
+        double first = first_factors[row], second = second_factors[row];
+        ptrdiff_t column = 0;
+        for (; input.column_stride == 1 && column + LANE_COUNT <= input.column_count;
+             column += LANE_COUNT)
+            *(FloatVector *)(output + column) =
+                convert_to_floats(*(const SignedVector *)(values + column)) * first * second;
+        for (; column < input.column_count; column++)
+            output[column] = (int64_t)values[column * input.column_stride] * first * second;
+    }
+}
+
 /* Horner's rule. Blocks that fit the L1 cache let the inner loop run across elements. */
 KERNEL void evaluate_polynomial(const double *coefficients, ptrdiff_t coefficient_count,
                                 const double *input, ptrdiff_t count, double *restrict output) {

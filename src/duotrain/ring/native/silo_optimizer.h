@@ -3,24 +3,11 @@
  * Each floating-point operation is rounded by itself, and their order determines the model digest.
  */
 
-/* Adding this to a magnitude below 2**51 rounds it to an integer in the low mantissa bits. */
-#define ROUNDING_BIAS 0x1.8p52
 #define LIMB_BLOCK_SIZE 256
-
-INLINE FloatVector get_magnitudes(FloatVector values) {
-    return (FloatVector)((Vector)values & INT64_MAX);
-}
 
 INLINE FloatVector compute_roots(FloatVector values) {
     for (int lane = 0; lane < LANE_COUNT; lane++) values[lane] = sqrt(values[lane]);
     return values;
-}
-
-/* Returns floor(values + 0.5) for magnitudes below 2**51. */
-INLINE Vector round_half_up(FloatVector values) {
-    FloatVector biased = values + ROUNDING_BIAS, bias = (FloatVector){0} + ROUNDING_BIAS;
-    /* The addition rounds ties to even. A true comparison is -1. */
-    return (Vector)biased - (Vector)bias - (Vector)(values - (biased - bias) == 0.5);
 }
 
 /* Updates LANE_COUNT elements from `index` on. Returns the bits of their scaled magnitudes. */
@@ -30,8 +17,7 @@ INLINE SignedVector update_vector(UpdateArrays arrays, UpdateCoefficients rule, 
         if (slot < arrays.slot_count)
             slots[slot] = *(const FloatVector *)(arrays.state + slot * arrays.count + index);
     SignedVector sums = *(const SignedVector *)((const word *)arrays.gradient_sum + index);
-    gradient =
-        arrays.has_float_gradient ? (FloatVector)sums : __builtin_convertvector(sums, FloatVector);
+    gradient = arrays.has_float_gradient ? (FloatVector)sums : convert_to_floats(sums);
     gradient *= rule.gradient_unit;
     if (rule.gradient_decay) gradient += slots[0] * rule.gradient_decay;
     if (arrays.slot_count > 1)
