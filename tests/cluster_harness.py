@@ -53,6 +53,19 @@ SMALL_JOB: dict[str, Any] = {
         "optimizer": {"type": "sgd", "lr": 0.05, "momentum": 0.9},
     },
 }
+DIVIDED_LAYERS: dict[str, Any] = {
+    "silo": [
+        {"type": "linear", "out_features": 128},
+        {"type": "relu"},
+        {"type": "linear", "out_features": 160},
+    ],
+    "server": [
+        {"type": "linear", "out_features": 64},
+        {"type": "relu"},
+        {"type": "linear", "out_features": 1},
+    ],
+}
+"""With these layers, each of two worker pairs owns a shard and a part of the silo sum."""
 
 T = TypeVar("T")
 

@@ -25,6 +25,14 @@ def test_stream_does_not_depend_on_the_draw_sizes(counts):
     assert_array_equal(np.concatenate(parts), Stream(SEED).draw_words(sum(counts)))
 
 
+@given(st.integers(0, 9) | st.integers(0, 30_000), st.lists(st.integers(0, 9000), max_size=3))
+def test_stream_from_start_index_continues_the_stream_from_zero(start_index, counts):
+    stream = Stream(SEED, start_index)
+    parts = [stream.draw_words(count) for count in [1, *counts]]
+    expected = Stream(SEED).draw_words(start_index + 1 + sum(counts))[start_index:]
+    assert_array_equal(np.concatenate(parts), expected)
+
+
 @pytest.mark.parametrize("shape", [(), (0, 4), (3,), (2, 3, 4)])
 def test_drawn_arrays_are_writable_words(shape):
     words = Stream(SEED).draw_words(shape)

@@ -8,6 +8,8 @@ from hypothesis import strategies as st
 from duotrain.training.topology import (
     CHUNK_ROW_COUNT,
     MAX_ROUTE_COUNT,
+    MAX_UNGROUPED_SILO_COUNT,
+    Topology,
     assign_routes,
     choose_dealers,
     split_chunks,
@@ -54,25 +56,37 @@ def test_equal_silos_load_the_workers_equally():
     assert Counter(worker for workers in routes for worker in workers) == dict.fromkeys(range(6), 4)
 
 
-@given(st.data(), table_sizes, batch_sizes, worker_counts, st.integers(0, 40))
-def test_only_participants_deal(data, sizes, batch_size, worker_count, task_count):
-    routes = assign_routes(sizes, batch_size, worker_count)
-    silo_indexes = st.integers(0, len(sizes) - 1)
-    row_counts = data.draw(st.dictionaries(silo_indexes, st.integers(0, batch_size), min_size=1))
-    dealers = choose_dealers(routes, row_counts, task_count)
-    assert len(dealers) == task_count
-    assert all(silo in row_counts and 0 <= route < len(routes[silo]) for silo, route in dealers)
+@given(st.data(), table_sizes, batch_sizes, worker_counts)
+def test_each_silo_has_one_listed_collector_per_owner(data, sizes, batch_size, worker_count):
+    owner_count = data.draw(st.integers(1, worker_count))
+    topology = Topology(sizes, batch_size, worker_count, owner_count)
+    collectors = [list(topology.list_collectors(index)) for index in range(owner_count)]
+    assert max(Counter(worker for workers in collectors for worker in workers).values()) == 1
+    for owner_index, workers in enumerate(collectors):
+        assert workers[0] == owner_index
+        assert workers[-1] < worker_count
+        assert len(workers) == 1 or len(sizes) > MAX_UNGROUPED_SILO_COUNT
+        assert all(topology.get_collector(i, owner_index) in workers for i in range(len(sizes)))
 
 
-def test_tasks_go_to_idle_workers_first():
-    routes = assign_routes([1000] * 8, 2048, 4)
-    dealers = choose_dealers(routes, dict.fromkeys(range(8), 256), 4)
-    assert {routes[silo][route] for silo, route in dealers} == set(range(4))
+def test_many_equal_silos_load_the_collector_groups_equally():
+    topology = Topology([1000] * 64, 4096, 8, 2)
+    collectors = Counter(topology.get_collector(index, 1) for index in range(64))
+    assert collectors == dict.fromkeys([1, 3, 5, 7], 16)
 
 
-def test_no_worker_gets_a_second_task_while_one_that_serves_only_large_silos_is_idle():
-    sizes = [1_000_000 // rank for rank in range(1, 15)]
-    routes = assign_routes(sizes, 4096, 8)
-    row_counts = {index: 4096 * size // sum(sizes) for index, size in enumerate(sizes)}
-    dealers = choose_dealers(routes, row_counts, 8)
-    assert sorted(routes[silo][route] for silo, route in dealers) == list(range(8))
+@given(
+    st.dictionaries(st.integers(0, 60), st.integers(0, 4096), min_size=1),
+    st.lists(st.integers(1, 500), max_size=40),
+)
+def test_only_participants_deal_and_no_dealer_could_pass_a_task_on(row_counts, task_costs):
+    dealers, loads = choose_dealers(row_counts, task_costs), dict(row_counts)
+    assert set(dealers) <= row_counts.keys()
+    tasks = list(zip(dealers, task_costs, strict=True))
+    for dealer, cost in tasks:
+        loads[dealer] += cost
+    assert all(loads[dealer] - cost <= min(loads.values()) for dealer, cost in tasks)
+
+
+def test_the_costliest_task_goes_to_the_silo_with_the_fewest_rows():
+    assert choose_dealers({0: 300, 1: 100, 2: 200}, [10, 500, 150]) == [0, 1, 2]

@@ -3,10 +3,8 @@
 import asyncio
 import sys
 import threading
-from types import SimpleNamespace
 from unittest import mock
 
-import numpy as np
 import pytest
 
 from duotrain.commit.errors import SessionError
@@ -16,6 +14,7 @@ from duotrain.coordinator.helper import Helper
 from duotrain.coordinator.orchestrator import AttemptFailedError, Orchestrator
 from duotrain.protocol import messages
 from duotrain.protocol.failures import describe_failure
+from duotrain.ring.prg import Seed
 from duotrain.runtime.links import open_endpoint
 from duotrain.training.schedule import ChainHead
 from net.harness import ALL_ROLES, ANY_PORT, Hello, Network
@@ -75,17 +74,18 @@ def test_error_beside_the_first_result_is_logged(read_logged_types):
     assert read_logged_types() == ["ValueError"]
 
 
-def test_error_in_the_early_send_is_logged(tmp_path, read_logged_types):
+def test_error_of_an_attempt_that_closes_before_its_record_is_logged(tmp_path, read_logged_types):
     _, context = create_context(tmp_path)
-    context.silos.iterate_links = lambda: [SimpleNamespace(send_early=raise_secret)]
+    context.silos.silo_key = Seed(bytes(32))
 
     async def run_attempt():
-        context.mailboxes.open().get = lambda key: asyncio.Event().wait()
-        attempt = messages.Attempt(bytes(32), "setup", 0, 0, [b""], [0], [], [], [])
+        context.mailboxes.open().get = raise_secret
+        attempt = messages.Attempt(bytes(32), "checkpoint", 1, 0, [b""], [0], [], [], [])
         execution = CoordinatorAttempt(context, attempt)
-        execution._send_early("released", np.zeros(2, np.int64))
-        await asyncio.sleep(0)
+        execution.start()
+        await wait_until(execution._task.done)
         execution.close()
+        await asyncio.sleep(0)
 
     asyncio.run(run_attempt())
     assert read_logged_types() == ["ValueError"]

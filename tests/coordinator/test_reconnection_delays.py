@@ -15,7 +15,7 @@ from duotrain.coordinator.standby_delay import MAX_DELAY_SECONDS
 from duotrain.net.endpoint import Endpoint
 from duotrain.net.errors import NetworkError, PeerRefused
 from duotrain.net.liveness import REPLACEMENT_TIMEOUT_SECONDS, SERVER_POLL_SECONDS
-from duotrain.protocol import messages
+from duotrain.protocol import data_messages, messages
 from duotrain.runtime.links import ExclusiveLink
 from node_harness import RecordingConnection, create_options
 from simulation.runtime import SimulatedLoop
@@ -49,7 +49,7 @@ def test_backoff_is_long_only_for_many_silos_or_a_refusal(
             raise error
         return RecordingConnection()
 
-    endpoint = Endpoint(options.identity, consortium, bytes(32), messages.Message, print)
+    endpoint = Endpoint(options.identity, consortium, bytes(32), data_messages.Message, print)
     endpoint._open_connection = open_connection
     run_simulated(endpoint.connect(options.consortium.helper.address, "helper", messages.Ping()))
     for start, end in itertools.pairwise(times[10:]):
@@ -102,7 +102,7 @@ def measure_welcome_times(options, arrivals, on_second_1=lambda ledger, connecti
     async def connect_replicas():
         loop, ledger = asyncio.get_running_loop(), mock.Mock(record_count=0)
         ledger.check_silo_head, ledger.get_latest = mock.AsyncMock(), lambda kind: None
-        registry = SiloRegistry(options, ReleaseSource(ledger, b"", 0), mock.Mock())
+        registry = SiloRegistry(options, ReleaseSource(ledger, b"", 0, True), mock.Mock())
         ledger.record_count, times = RECORD_COUNT, {}
         connections = [create_replica(*arrival[1:]) for arrival in arrivals]
 
@@ -158,7 +158,7 @@ def test_replay_starts_once_an_attempt_opens_or_after_a_timeout(tmp_path, openin
     async def measure_feed_time():
         loop, ledger = asyncio.get_running_loop(), mock.Mock(record_count=0)
         ledger.check_silo_head, ledger.get_latest = mock.AsyncMock(), lambda kind: None
-        options, source = create_options(tmp_path, "helper"), ReleaseSource(ledger, b"", 1)
+        options, source = create_options(tmp_path, "helper"), ReleaseSource(ledger, b"", 1, True)
         registry, connection = SiloRegistry(options, source, Notifier()), create_replica(0)
         subscription = messages.Subscribe(messages.Applied(-1, 0, False), 0)
         connection.receive = mock.AsyncMock(return_value=(subscription, None))
