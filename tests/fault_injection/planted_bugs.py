@@ -2,14 +2,18 @@
 
 import asyncio
 import os
+from types import SimpleNamespace
 
 from duotrain.commit.database import ChainDatabase
 from duotrain.commit.machine import CommitMachine
 from duotrain.commit.messages import ChainAcknowledgement
+from duotrain.coordinator.attempt import CoordinatorAttempt
+from duotrain.coordinator.helper import Helper
 from duotrain.coordinator.orchestrator import Orchestrator
 from duotrain.coordinator.planner import StragglerPolicy
 from duotrain.coordinator.release_gate import ReleaseGate
 from duotrain.protocol import messages
+from duotrain.protocol.attempts import AttemptRules
 from duotrain.silo.attempt import SiloAttempt
 from duotrain.training.silo_state import SiloState
 from fault_injection.hooks import wrap_function
@@ -18,9 +22,30 @@ AFFECTED_STEP = 3
 
 
 def acknowledge_before_write() -> None:
+    """The helper reads no proposal during the write, because it would refuse one as too early."""
+    is_idle = asyncio.Event()
+    is_idle.set()
+
+    @wrap_function(Helper, "__init__")
+    def create_helper(original, helper, context, inbox, *arguments):
+        async def get_message():
+            message = await inbox.get()
+            await is_idle.wait()
+            return message
+
+        original(helper, context, SimpleNamespace(get=get_message), *arguments)
+
+    @wrap_function(CoordinatorAttempt, "commit_record")
+    async def commit_record(original, attempt, record):
+        try:
+            await original(attempt, record)
+        finally:
+            is_idle.set()
+
     @wrap_function(CommitMachine, "_follow_commit")
     async def follow_commit(original, machine, proposal, decision):
         host = machine._host
+        is_idle.clear()
         host.send_message(ChainAcknowledgement(proposal.record_hash))
         host.send_message = lambda message: None
         try:
@@ -40,7 +65,11 @@ def omit_payload_fsync() -> None:
 
 
 def skip_silo() -> None:
-    """The record lists the first silo's rows, but that silo is not asked to compute them."""
+    """The record lists the first silo's rows, but that silo is not asked to compute them.
+
+    No party checks the plan, because each would refuse it.
+    """
+    AttemptRules.check_plan = lambda rules, attempt, validation_counts: None
 
     @wrap_function(StragglerPolicy, "find_plan")
     def find_plan(original, policy, kind, position):
