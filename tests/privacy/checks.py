@@ -1,5 +1,6 @@
 """The checks of a captured run. Each returns its findings, so a test can also require some."""
 
+import itertools
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from pathlib import Path
@@ -15,6 +16,11 @@ from duotrain.training.model import SplitModel
 from privacy.capture import Capture, Message
 from privacy.plaintext import Plaintext
 from privacy.statistics import find_bias, find_close_pairs, find_correlations
+
+UNMASKING_FUNCTIONS = ("CoordinatorAttempt._send_stored_shares", "RowTasks._receive_weights")
+"""The only functions that may repeat a server's mask. Neither opens a value under it."""
+INTERNAL_TYPES = ("Assignment", "StoredShare", "ResultShare", "PartialSum", "Weights", "ClipFactor")
+"""These hold a server's own seeds or shares, without a mask."""
 
 
 def search_server(capture: Capture, server_name: str, plaintext: Plaintext) -> list[str]:
@@ -91,22 +97,25 @@ def compute_retry_differences(capture: Capture, server_name: str) -> dict[int, l
 def find_key_reuse(capture: Capture) -> list[str]:
     """Check each construction of a stream against the two legitimate lifetimes of a key.
 
-    A key from the operating system has one stream at one silo and one at one server. A key from a
-    server's storage key masks one value, and may unmask it any number of times. A call site masks
-    if it is ever a server's first to use a key, and no key may reach such a site again.
+    A key from the operating system has one stream at one silo and one at one server. Each word of
+    a key from a server's storage key masks one value, and may unmask it any number of times. No
+    message to a server holds a key that derives from the other server's storage key.
     """
     identities = capture.workspace.run_directory / "identities"
     owners = {load_identity(identities / name).storage_key: name for name in SERVER_NAMES}
     root_counts = Counter(event.fields[0] for event in capture.find_events("generate"))
     parents = dict(event.fields for event in capture.find_events("derive"))
     findings = {"a root seed repeats" for count in root_counts.values() if count > 1}
-    used_keys, masking_sites, later_sites = set(), set(), set()
+
+    def find_root(key: bytes) -> bytes:
+        while key in parents:
+            key = parents[key]
+        return key
+
+    used_keys = set()
     for event in capture.find_events("stream"):
-        key, call_site = event.fields
-        root, is_server = key, event.party in SERVER_NAMES
-        while root in parents:
-            root = parents[root]
-        is_used = (key, is_server) in used_keys
+        (key,), is_server = event.fields, event.party in SERVER_NAMES
+        root, is_used = find_root(key), (key, is_server) in used_keys
         used_keys.add((key, is_server))
         if root in root_counts:
             findings.update(["a silo's key has a second stream"] * is_used)
@@ -114,16 +123,35 @@ def find_key_reuse(capture: Capture) -> list[str]:
             findings.add("a key derives from neither a fresh seed nor a storage key")
         elif is_server and owners[root] != event.party:
             findings.add("a server has a key of the other server")
-        elif is_server:
-            (later_sites if is_used else masking_sites).add(call_site)
-    findings.update(f"a storage mask is reused at {site}" for site in masking_sites & later_sites)
-    records = Counter((event.party, event.fields[0]) for event in capture.find_events("record"))
-    findings.update("an attempt ID has two records" for count in records.values() if count > 1)
-    keys_by_word = {}
-    for key, offset, word in (event.fields for event in capture.find_events("draw")):
+    for name, messages in capture.messages.items():
+        values = {v for message in messages for v in message.header_values if isinstance(v, bytes)}
+        if any(owners.get(find_root(value), name) != name for value in values):
+            findings.add("a server has a key of the other server")
+    masking_spans, keys_by_word = defaultdict(list), {}
+    for key, offset, size, word, caller in (event.fields for event in capture.find_events("draw")):
         if keys_by_word.setdefault((offset, word), key) != key:
             findings.add("two keys have the same keystream")
+        if caller and caller not in UNMASKING_FUNCTIONS and find_root(key) in owners:
+            masking_spans[key].append((offset, offset + size, caller))
+    for spans in masking_spans.values():
+        for (_, stop, _), (start, _, caller) in itertools.pairwise(sorted(spans)):
+            findings.update([f"a storage mask is reused in {caller}"] * (start < stop))
+    records = Counter((event.party, event.fields[0]) for event in capture.find_events("record"))
+    findings.update("an attempt ID has two records" for count in records.values() if count > 1)
     return sorted(findings)
+
+
+def find_misrouted_messages(capture: Capture) -> list[str]:
+    """A message without a mask stays inside its server, and no server gets a silo's messages."""
+    return sorted(
+        {
+            f"{message.node} received {message.type_name} from {message.sender}"
+            for name, messages in capture.messages.items()
+            for message in messages
+            if (message.type_name in INTERNAL_TYPES and message.sender != name)
+            or message.type_name in ("Release", "ReleaseSeed")
+        }
+    )
 
 
 def _group_masked_messages(capture: Capture, server_name: str) -> dict[bytes | None, list[Message]]:

@@ -19,8 +19,10 @@ from duotrain.commit.ledger import Ledger
 from duotrain.commit.messages import LEDGER_MESSAGE_TYPES
 from duotrain.commit.record import SERVER_NAMES
 from duotrain.net.connection import Connection
+from duotrain.protocol import sharing
 from duotrain.ring.prg import Seed, Stream
 from duotrain.silo.executor import attempt as executor_attempt
+from duotrain.training import model
 from fault_injection.hooks import wrap_function
 
 SETTINGS_VARIABLE = "PRIVACY_SETTINGS"
@@ -75,6 +77,7 @@ def install_hooks(arguments: list[str]) -> None:
         os.environ[NODE_VARIABLE] = str(state_directory.relative_to(settings.run_directory))
     recorder = Recorder(settings, os.environ[NODE_VARIABLE], is_child)
     executor_attempt.MATERIAL_MESSAGE_BYTES = 2**12  # The small jobs also divide their material.
+    model.MIN_SHARD_SIZE = model.MIN_ADAM_SHARD_SIZE = model.MIN_SILO_PART_SIZE = 16  # And sums.
     for name in settings.modifications:
         MODIFICATIONS[name](recorder)
     _record_randomness(recorder)
@@ -98,10 +101,10 @@ def _record_randomness(recorder: Recorder) -> None:
         return seed
 
     @wrap_function(Stream, "__init__")
-    def create_stream(original, stream, seed):
-        original(stream, seed)
-        positions[id(stream)] = seed.key, 0
-        recorder.record_event("stream", seed.key, _get_call_site())
+    def create_stream(original, stream, seed, start_index=0):
+        original(stream, seed, start_index)
+        positions[id(stream)] = seed.key, start_index
+        recorder.record_event("stream", seed.key)
 
     @wrap_function(Stream, "draw_words")
     def draw_words(original, stream, shape):
@@ -109,18 +112,18 @@ def _record_randomness(recorder: Recorder) -> None:
         key, offset = positions[id(stream)]
         positions[id(stream)] = key, offset + words.size
         if words.size:
-            recorder.record_event("draw", key, offset, int(words.flat[0]))
+            caller_name = _get_caller_name() if recorder.party in SERVER_NAMES else ""
+            recorder.record_event("draw", key, offset, words.size, int(words.flat[0]), caller_name)
         return words
 
 
-def _get_call_site() -> str:
-    """Return the two innermost lines of product code on the stack."""
-    lines = (
-        f"{Path(frame.f_code.co_filename).name}:{line_number}"
-        for frame, line_number in traceback.walk_stack(None)
-        if frame.f_globals["__name__"].startswith("duotrain.")
-    )
-    return " < ".join(itertools.islice(lines, 2))
+def _get_caller_name() -> str:
+    """Return the innermost product function on the stack that does more than draw words."""
+    for frame, _ in traceback.walk_stack(None):
+        module_name = frame.f_globals["__name__"]
+        if module_name.startswith("duotrain.") and module_name != sharing.__name__:
+            return frame.f_code.co_qualname
+    return ""
 
 
 def _record_server(recorder: Recorder) -> None:
@@ -181,8 +184,8 @@ def _zero_masks(recorder: Recorder, server_index: int) -> None:
         return Seed(seed.key[: -len(_ZERO_SUFFIX)] + _ZERO_SUFFIX) if is_known else seed
 
     @wrap_function(Stream, "__init__")
-    def create_stream(original, stream, seed):
-        original(stream, seed)
+    def create_stream(original, stream, seed, start_index=0):
+        original(stream, seed, start_index)
         if is_zeroed(seed.key):
             stream._encryptor = _IdentityCipher()
 
@@ -193,6 +196,16 @@ def _omit_attempt_ids(recorder: Recorder) -> None:
     @wrap_function(Seed, "derive")
     def derive(original, parent, *labels):
         return original(parent, *(label for label in labels if not isinstance(label, bytes)))
+
+
+def _ignore_start_indexes(recorder: Recorder) -> None:
+    """A planted bug: all shards' weights are masked with the start of one stream."""
+
+    @wrap_function(sharing, "draw_sum")
+    def draw_sum(original, seeds, size, start_index=0):
+        if start_index and _get_caller_name() == "ParameterTaskRunner.publish_weights":
+            original(seeds, size)  # The run still needs the right mask to finish.
+        return original(seeds, size, start_index)
 
 
 def _repeat_root_seed(recorder: Recorder) -> None:
@@ -243,6 +256,7 @@ MODIFICATIONS = {
     "zero_orchestrator_masks": lambda recorder: _zero_masks(recorder, 0),
     "zero_helper_masks": lambda recorder: _zero_masks(recorder, 1),
     "omit_attempt_ids": _omit_attempt_ids,
+    "ignore_start_indexes": _ignore_start_indexes,
     "repeat_root_seed": _repeat_root_seed,
     "raise_exceptions": _raise_exceptions,
 }

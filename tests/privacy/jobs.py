@@ -24,6 +24,9 @@ JOBS: dict[str, dict[str, Any]] = {
     },
     "one_hidden_layer": {"training": {"batch_size": CHILD_BATCH_SIZE}},
     "clipped_sgd": {"training": {"max_grad_norm": 0.1}},
+    "clipped_sgd_defer": {
+        "training": {"max_grad_norm": 0.1, "straggler_policy": "defer", "min_contributing_silos": 1}
+    },
     "two_hidden_layers_adam": {
         "data": {"categorical": {"merchant": {"buckets": 16, "embedding_dim": 2}}},
         "model": {"server": list_layers(5, 3, 1)},

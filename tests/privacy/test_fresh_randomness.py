@@ -100,6 +100,7 @@ def test_no_key_is_reused_through_kills_and_restores(tmp_path):
 
     capture = Capture(workspace)
     assert checks.find_key_reuse(capture) == []
+    assert checks.find_misrouted_messages(capture) == []
     assert any(event.is_child for event in capture.find_events("stream"))
     audit = run_cli("audit", "--run-dir", workspace.run_directory)
     assert audit.returncode == 0, audit.stdout + audit.stderr
@@ -135,3 +136,10 @@ def test_checks_detect_a_reused_seed(tmp_path, modifications, expected_finding, 
     audit = run_cli("audit", "--run-dir", workspace.run_directory)
     assert audit.returncode != 0
     assert "fingerprint" in audit.stdout + audit.stderr
+
+
+def test_checks_detect_shards_that_draw_the_same_words(tmp_path):
+    workspace = create_job_workspace(tmp_path, "one_hidden_layer")
+    workspace.run_cluster(**create_cluster_options(workspace, "ignore_start_indexes"))
+    expected_finding = "a storage mask is reused in ParameterTaskRunner.publish_weights"
+    assert checks.find_key_reuse(Capture(workspace)) == [expected_finding]

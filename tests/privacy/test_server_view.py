@@ -13,6 +13,7 @@ from privacy.plaintext import Plaintext
 
 pytestmark = pytest.mark.cluster
 
+MASKED_TYPES = ("TaskWords", "Contribution", "MaskedShare", "ReleasedPart", "Opening")
 NO_FINDINGS = {"search": [], "uniformity": [], "correlation": []}
 
 
@@ -41,8 +42,16 @@ def test_servers_see_only_uniform_words(tmp_path, job_name):
         kinds = {event.fields[1] for event in capture.find_events("record", server_name)}
         assert kinds == {"setup", "step", "validation", "checkpoint", "export"}
         receivers = {m.node for m in capture.messages[server_name] if m.has_foreign_words}
-        assert receivers == {server_name, f"{server_name}/worker-0", f"{server_name}/worker-1"}
+        expected = {server_name, f"{server_name}/worker-0", f"{server_name}/worker-1"}
+        assert {message.node for message in capture.messages[server_name]} == expected
+        # That worker's only work is a part of the silo sum, of which it gets only seeds.
+        is_seeded = (job_name, server_name) == ("no_server_layers", "orchestrator")
+        assert receivers == (expected - {"orchestrator/worker-0"} if is_seeded else expected)
     assert checks.find_key_reuse(capture) == []
+    assert checks.find_misrouted_messages(capture) == []
+    if job_name == "clipped_sgd":
+        for messages in capture.messages.values():
+            assert {m.type_name for m in messages} >= {*checks.INTERNAL_TYPES, *MASKED_TYPES}
     if job_name == "one_hidden_layer":
         assert any(event.is_child for event in capture.find_events("stream"))
 
