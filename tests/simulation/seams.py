@@ -34,7 +34,10 @@ SMALL_LIMITS = {
     "duotrain.training.topology.ROUTE_ROW_COUNT": 2,
     "duotrain.training.model.MIN_SHARD_SIZE": 2,
     "duotrain.training.model.MIN_ADAM_SHARD_SIZE": 4,
+    "duotrain.training.model.MAX_SHARD_SIZE": 4,
     "duotrain.training.model.MIN_SILO_PART_SIZE": 4,
+    "duotrain.worker.task_window.SHARD_WINDOW_SIZE": 1,
+    "duotrain.coordinator.attempt.OPENING_WORD_COUNT": 32,
     "duotrain.silo.executor.attempt.MATERIAL_MESSAGE_BYTES": 256,
 }
 """Like SCALED_CONSTANTS, but costly, so they apply only if `Scenario.has_small_limits`."""

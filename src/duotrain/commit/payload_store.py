@@ -20,7 +20,8 @@ from duotrain.ring.types import Words
 MAX_STAGED_AGE_RECORD_COUNT = 8
 MAX_STAGED_PAYLOAD_COUNT = 20
 CACHED_PAYLOAD_COUNT = 6
-"""The payloads of the newest records stay in memory."""
+"""The payloads of the newest records stay in memory, unless they exceed the next limit."""
+MAX_CACHED_PAYLOAD_BYTES = 2**23
 
 # Receives the name of a recovery action and a description for the log.
 RecoveryCallback = Callable[[str, str], None]
@@ -105,7 +106,8 @@ class PayloadStore:
                 staged_digests = [item.digest for item in self._staged]
                 if digest in staged_digests:
                     index = staged_digests.index(digest)
-                    self._cached.append(self._staged[index])
+                    if self._staged[index].payload.nbytes <= MAX_CACHED_PAYLOAD_BYTES:
+                        self._cached.append(self._staged[index])
                     del self._staged[index]
             self._appended_record_count += 1
             oldest_count = self._appended_record_count - MAX_STAGED_AGE_RECORD_COUNT

@@ -31,6 +31,9 @@ from duotrain.runtime.mailbox import Mailboxes
 from duotrain.training.model import SplitModel
 from duotrain.training.programs import UPDATE_KINDS, Input, check_verdict
 
+OPENING_WORD_COUNT = 2**21
+"""A longer payload is masked and exchanged in parts, so that no whole copy of it is made."""
+
 PHASE_NAMES: dict[ShareName, str] = {
     "state": "update",
     "gradient": "server_sum",
@@ -149,21 +152,27 @@ class CoordinatorAttempt:
         record, size = context.ledger.get_latest("setup", "step"), model.server.layout.size
         if record is None:
             raise ValueError("an update needs the setup record")
-        root_seed = derive_mask_seed(context.storage_key, record.attempt)
 
         def send_share(name: Input, shard_index: int, share: Words) -> None:
             header = data_messages.StoredShare(self.attempt.id, name, shard_index)
             context.workers.links[model.get_owner_index(shard_index)].send(header, share)
 
         for name in ("state", "gradient") if record.kind == "step" else ("state",):
-            public = await context.ledger.read_payload(record, name)
-            mask = Stream(derive_payload_seed(root_seed, name)).draw_words(public.shape)
-            share = Masked(public, mask, context.server_index).get_share()
+            share = await self._read_share(record, name)
             rows = share.reshape(-1, size) if name == "state" else share[:size]
             for index, shard in enumerate(model.shards):
                 send_share(name, index, shard.take(rows))
                 if name == "gradient" and model.clipper is not None and index < model.owner_count:
                     send_share("clip_factor", index, share[size:])
+
+    async def _read_share(self, record: Record, name: PayloadName) -> Words:
+        context = self._context
+        public = await context.ledger.read_payload(record, name)
+        root_seed = derive_mask_seed(context.storage_key, record.attempt)
+        stream, share = Stream(derive_payload_seed(root_seed, name)), np.empty_like(public)
+        for part, output in zip(_split_payload(public), _split_payload(share), strict=True):
+            output[:] = Masked(part, stream.draw_words(part.size), context.server_index).get_share()
+        return share
 
     async def _open_verdict(self) -> None:
         """Open which range checks failed: the only plaintext that a server computes."""
@@ -176,24 +185,31 @@ class CoordinatorAttempt:
 
     async def _store_shares(self, name: PayloadName, share_name: ShareName, row_count: int) -> None:
         """Mask this server's share with its storage mask, and add the other server's."""
-        context = self._context
+        context, model = self._context, self._context.model
+        has_factor = name == "gradient" and model.clipper is not None
+        masked = np.empty(row_count * model.server.layout.size + has_factor, np.int64)
         if not self._is_computing:
-            await self._stage_payload(name, await self._mailbox.get(("opening", name)))
+            for part in _split_payload(masked):
+                part[:] = await self._mailbox.get(("opening", name))
+            await self._stage_payload(name, masked)
             return
-        masked = await self._collect_shares(share_name, row_count)
+        await self._collect_shares(share_name, row_count, masked)
         mask_seed = derive_mask_seed(context.storage_key, self.attempt.id)
         seed = derive_payload_seed(self._release_seed if name == "released" else mask_seed, name)
-        masked += Stream(seed).draw_words(masked.size)
-        context.peer.send(messages.Opening(self.attempt.id, name), masked)
-        if not self._is_plaintext:
-            masked += await self._mailbox.get(("opening", name))
+        stream = Stream(seed)
+        for part in _split_payload(masked):
+            part += stream.draw_words(part.size)
+            context.peer.send(messages.Opening(self.attempt.id, name), part)
+            if self._is_plaintext:
+                await context.peer.wait_for_capacity()
+            else:
+                part += await self._mailbox.get(("opening", name))
         await self._stage_payload(name, masked)
 
-    async def _collect_shares(self, name: ShareName, row_count: int) -> Words:
-        """Return the shards' results in the order of the parameters, then any clip factor."""
+    async def _collect_shares(self, name: ShareName, row_count: int, share: Words) -> None:
+        """Fill share with the shards' results in the order of the parameters, then any clip factor."""
         model, shards = self._context.model, dict(enumerate(self._context.model.shards))
         size = row_count * model.server.layout.size
-        share = np.empty(size + (name == "gradient" and model.clipper is not None), np.int64)
         while shards:
             shard_index, words = await self._mailbox.get(name)
             rows = share[:size].reshape(row_count, -1)
@@ -202,7 +218,6 @@ class CoordinatorAttempt:
         if share.size > size:
             _, share[size:] = await self._mailbox.get("clip_factor")
             self._mark_time(PHASE_NAMES["clip_factor"])
-        return share
 
     async def _store_sum(self) -> None:
         """Join the masked parts, of which each server's workers finish some."""
@@ -224,3 +239,9 @@ class CoordinatorAttempt:
 
     def _mark_time(self, phase: str) -> None:
         self._end_times[phase] = time.monotonic()
+
+
+def _split_payload(payload: Words) -> list[Words]:
+    """Return at least one view."""
+    starts = range(0, max(1, payload.size), OPENING_WORD_COUNT)
+    return [payload[start : start + OPENING_WORD_COUNT] for start in starts]

@@ -105,7 +105,10 @@ class Material(BaseMessage, frozen=True):
 
 
 class TaskWords(BaseMessage, frozen=True):
-    """Worker to peer or to silo. Payload: what the server engine sends, or masked weights."""
+    """Worker to peer or to silo. Payload: what the server engine sends, or masked weights.
+
+    From a shard's task to its dealer, it has no payload and requests the task's material.
+    """
 
     attempt_id: bytes
     task: TaskId

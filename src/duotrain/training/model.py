@@ -87,6 +87,8 @@ class SplitModel:
         part_count = max(1, len(self.shards), self._count_silo_parts(self.silo.layout.size))
         self.owner_count = min(part_count, max(1, worker_count))
         """The number of worker pairs that own shards or parts. The last also runs the checks."""
+        self.has_shard_window = len(self.shards) > self.owner_count
+        """Whether a worker runs a few shards at a time, and requests their material as it goes."""
         self._parts: dict[tuple[str, Sum], list[SumPart]] = {}
 
     def get_ring(self, kind: str, name: Sum = Sum.SERVER) -> Ring:

@@ -6,6 +6,7 @@ from duotrain.worker.parameter_tasks import ParameterTaskRunner
 from duotrain.worker.row_tasks import RowTasks
 from duotrain.worker.state_cache import ShardValues
 from duotrain.worker.sums import Sums
+from duotrain.worker.task_window import TaskWindow
 from duotrain.worker.work import Work
 
 
@@ -18,8 +19,9 @@ class WorkerAttempt:
         self._work = work
         self._sums = sums = Sums(work, self.results)
         self._rows = RowTasks(work, sums)
+        windows = TaskWindow(), TaskWindow()
         self._parameter_tasks = [
-            ParameterTaskRunner(work, sums, inputs, self.results, index)
+            ParameterTaskRunner(work, sums, inputs, self.results, index, windows)
             for index, task in enumerate(list_parameter_tasks(work.model, work.attempt.kind))
             if task.worker_index == work.worker_index
         ]

@@ -1,6 +1,9 @@
 """A worker's tasks on its shards and on the batch's sums, in one attempt."""
 
+import contextlib
 from typing import Any
+
+import numpy as np
 
 from duotrain.mpc.engine import Shape
 from duotrain.mpc.tensors import Masked, Shared
@@ -10,18 +13,29 @@ from duotrain.ring.prg import Seed
 from duotrain.ring.types import Words
 from duotrain.ring.wire import FULL_RING
 from duotrain.training.model import Sum
-from duotrain.training.programs import Input, Output, TaskContext, list_parameter_tasks
+from duotrain.training.programs import Input, Output, TaskContext, list_parameter_tasks, run_shard
 from duotrain.worker.state_cache import ShardValues
 from duotrain.worker.sums import Sums
 from duotrain.worker.task_engine import TaskLink, create_engine
+from duotrain.worker.task_window import TaskWindow
 from duotrain.worker.work import Work, get_share
 
 
 class ParameterTaskRunner:
-    """Runs one task, and is its `ParameterPort`."""
+    """Runs one task, and is its `ParameterPort`.
+
+    With a shard window, a shard's task holds a slot of windows[0] until it waits for the gradient,
+    which needs the weights of all shards, and afterwards a slot of windows[1].
+    """
 
     def __init__(
-        self, work: Work, sums: Sums, inputs: ShardValues, results: ShardValues, task_index: int
+        self,
+        work: Work,
+        sums: Sums,
+        inputs: ShardValues,
+        results: ShardValues,
+        task_index: int,
+        windows: tuple[TaskWindow, TaskWindow],
     ) -> None:
         self.round_count = 0
         self._work = work
@@ -30,6 +44,9 @@ class ParameterTaskRunner:
         self._results = results
         self._task_index = task_index
         self._task = list_parameter_tasks(work.model, work.attempt.kind)[task_index]
+        self._is_windowed = work.model.has_shard_window and self._task.program is run_shard
+        self._windows = windows
+        self._slot = contextlib.AsyncExitStack()
         self._link: TaskLink
         self._released_share: Words | None = None
 
@@ -38,18 +55,31 @@ class ParameterTaskRunner:
         task_id = data_messages.TaskId(attempt.dealers[self._task_index], None, self._task_index)
         engine, self._link = await create_engine(work, task_id, FULL_RING)
         context = TaskContext(work.model, attempt.kind, attempt.step, self._task.part_index)
-        await self._task.program(context, engine, self)
+        async with self._slot:
+            if self._is_windowed:
+                await self._inputs.get("state", self._task.part_index)
+                await self._take_slot(self._windows[0])
+                if work.server_index == task_id.primary_index and not work.is_plaintext:
+                    self._link.send_to_owner(np.empty(0, np.int64))
+            await self._task.program(context, engine, self)
         self.round_count += engine.round_count
         if self._released_share is not None:
             last_part = work.model.list_released_parts(attempt.kind)[-1]
             await self._sums.release_part(last_part, self._released_share)
 
     async def load(self, name: Input, shape: Shape) -> Any:
-        return self._wrap((await self._inputs.get(name, self._task.part_index)).reshape(shape))
+        share = await self._inputs.get(name, self._task.part_index)
+        if self._work.attempt.kind == "step" and name != "clip_factor":
+            self._inputs.discard(name, self._task.part_index)  # A retry reloads it from the log.
+        return self._wrap(share.reshape(shape))
 
     async def get_sum(self, name: Sum, size: int) -> Any:
         part_index = self._task.part_index if name in (Sum.SERVER, Sum.SILO) else 0
-        return self._wrap(await self._sums.get_total(name, part_index))
+        await self._slot.aclose()
+        total = await self._sums.get_total(name, part_index)
+        if self._is_windowed:
+            await self._take_slot(self._windows[1])
+        return self._wrap(total)
 
     def add_term(self, name: Sum, term: Any, indexes: Words | None = None) -> None:
         self._sums.add_term(name, [get_share(term)], indexes)
@@ -83,6 +113,10 @@ class ParameterTaskRunner:
         if work.routes:
             work.mailbox.put(("weights", row_index), (shard_index, packed))
         return weights if work.is_plaintext else Masked(public, mask, work.server_index)
+
+    async def _take_slot(self, window: TaskWindow) -> None:
+        ordinal = self._task.part_index // self._work.model.owner_count
+        await self._slot.enter_async_context(window.hold_slot(ordinal))
 
     def _wrap(self, share: Words) -> Any:
         return share if self._work.is_plaintext else Shared(share)

@@ -33,6 +33,7 @@ class RowTasks:
     async def run(self) -> None:
         routes = [self._run_route(*route) for route in self._work.routes]
         await run_all([*map(self._receive_weights, range(len(self._weights))), *routes])
+        self._weights.clear()
 
     async def load_weights(self, row_index: int = 0) -> Any:
         return await self._weights[row_index]
@@ -42,10 +43,15 @@ class RowTasks:
 
     async def _receive_weights(self, row_index: int) -> None:
         work, shards = self._work, dict(enumerate(self._work.model.shards))
+        arrivals = []
+        if work.model.has_shard_window:  # A large mask is not drawn steps ahead of its use.
+            arrivals = await work.mailbox.get_all(("weights", row_index))
         mask = draw_weight_mask(work.model, [Seed(work.assignment.weight_seed)], row_index)
         public = np.empty_like(mask)
         while shards:
-            for shard_index, packed in await work.mailbox.get_all(("weights", row_index)):
+            arrivals = arrivals or await work.mailbox.get_all(("weights", row_index))
+            while arrivals:
+                shard_index, packed = arrivals.pop()
                 shard = shards.pop(shard_index)
                 shard.put(public, self._ring.unpack(packed, (shard.size,)))
         weights = Masked(public, mask, work.server_index)

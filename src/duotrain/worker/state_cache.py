@@ -27,6 +27,10 @@ class ShardValues:
         future = self._get_future(name, shard_index)
         return future.result() if future.done() else await asyncio.shield(future)
 
+    def discard(self, name: Input, shard_index: int) -> None:
+        """Free a value that has no further reader."""
+        del self._futures[name, shard_index]
+
     def _get_future(self, name: Input, shard_index: int) -> asyncio.Future[Words]:
         return self._futures[name, 0 if name == "clip_factor" else shard_index]
 

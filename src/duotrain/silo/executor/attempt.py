@@ -37,7 +37,12 @@ from duotrain.silo.executor.messages import (
 from duotrain.training.dealer_ports import DealerParameterPort, DealerRowPort, create_row_masks
 from duotrain.training.model import SILO_TERM_SUMS, SplitModel, Sum
 from duotrain.training.passes import get_row_pass
-from duotrain.training.programs import TaskContext, list_parameter_tasks, takes_dealer_input
+from duotrain.training.programs import (
+    TaskContext,
+    list_parameter_tasks,
+    run_shard,
+    takes_dealer_input,
+)
 from duotrain.training.silo_data import SiloData
 from duotrain.training.topology import CHUNK_WINDOW, split_chunks
 
@@ -65,6 +70,7 @@ class ExecutorAttempt:
         self._is_plaintext = context.model.job.mode == "plaintext"
         self._root_seed = context.fingerprints.generate_seed().derive(self.id)
         self._has_started = asyncio.Event()
+        self._dealing_lock = asyncio.Lock()
         model = context.model
         seeds = [Seed(command.weight_seeds[index]) for index in get_computing_servers(model.job)]
         self._draw_mask = functools.partial(draw_weight_mask, model, seeds)
@@ -102,9 +108,31 @@ class ExecutorAttempt:
 
         task = TaskId(self._context.settings.silo_index, None, task_index)
         connections = await self._context.get_connections(definition.worker_index)
+        if model.has_shard_window and definition.program is run_shard and not self._is_plaintext:
+            await self._deal_on_request(task, connections, run_program)
+            return
         dealer = self._open_task(task, connections, run_program)
         if takes_dealer_input(model, definition):
             self._send_inputs(task, connections, dealer, 1, [await self.mailbox.get("input")])
+
+    async def _deal_on_request(
+        self,
+        task: TaskId,
+        connections: list[Connection],
+        run_program: Callable[[DealerEngine], None],
+    ) -> None:
+        """Send the seeds now, and the material once the task enters the primary's window."""
+        seeds = self._derive_seeds(task)
+        for seed, connection in zip(seeds, connections, strict=True):
+            connection.send(TaskSeed(self.id, task, seed.key))
+        await self.mailbox.get(task)
+        primary = connections[task.primary_index]
+        async with self._dealing_lock:
+            await primary.wait_for_capacity()
+            dealer = _run_dealer(task, seeds, run_program, FULL_RING)
+            for group in _group_material(dealer.take_independent_material()):
+                primary.send(Material(self.id, task, 0), *group)
+            await asyncio.sleep(0)  # Rows and Pings are served between two tasks.
 
     async def _run_route(self, route_index: int) -> None:
         context, command, model = self._context, self._command, self._context.model
@@ -184,10 +212,8 @@ class ExecutorAttempt:
         if self._is_plaintext:
             connections[0].send(TaskSeed(self.id, task, b""))
             return None
-        route_label = "parameters" if task.route_index is None else task.route_index
-        seeds = [self._root_seed.derive(route_label, task.index, index) for index in range(2)]
-        dealer = DealerEngine([Stream(seed) for seed in seeds], task.primary_index, ring)
-        run_program(dealer)
+        seeds = self._derive_seeds(task)
+        dealer = _run_dealer(task, seeds, run_program, ring)
         first_group, *groups = _group_material(dealer.take_independent_material())
         for index, (seed, connection) in enumerate(zip(seeds, connections, strict=True)):
             material = first_group if index == task.primary_index else []
@@ -196,10 +222,22 @@ class ExecutorAttempt:
             connections[task.primary_index].send(Material(self.id, task, 0), *group)
         return dealer
 
+    def _derive_seeds(self, task: TaskId) -> list[Seed]:
+        route_label = "parameters" if task.route_index is None else task.route_index
+        return [self._root_seed.derive(route_label, task.index, index) for index in range(2)]
+
     def _count_chunk(self, name: Sum) -> None:
         self._missing_chunk_counts[name] -= 1
         if not self._missing_chunk_counts[name]:
             self._context.send_event(SumReady(self.id, name))
+
+
+def _run_dealer(
+    task: TaskId, seeds: list[Seed], run_program: Callable[[DealerEngine], None], ring: Ring
+) -> DealerEngine:
+    dealer = DealerEngine([Stream(seed) for seed in seeds], task.primary_index, ring)
+    run_program(dealer)
+    return dealer
 
 
 def _group_material(arrays: list[Words]) -> list[list[Words]]:
