@@ -24,7 +24,6 @@ from duotrain.launcher.status import get_run_status
 from duotrain.monitoring.status_files import TIMING_FILE
 
 WATCH_INTERVAL_SECONDS = 0.5
-MAX_TIMING_NODES = 40
 
 
 def print_status(
@@ -101,19 +100,23 @@ def _collect_timing(directory: Path) -> dict[str, StepTiming]:
 def _render_timing(timings: dict[str, StepTiming]) -> RenderableType:
     if not timings:
         return "No step has been timed yet."
-    rows = [
-        (
-            name,
-            ", ".join(f"{key} {1e3 * value:.1f}" for key, value in timing.seconds_by_phase.items()),
-            ", ".join(f"{key} {value / 1e6:.2f}" for key, value in timing.bytes_by_link.items()),
-            f"{timing.round_count:.0f}",
+    tables: list[RenderableType] = []
+    for name, timing in timings.items():
+        phases = sorted(timing.seconds_by_phase.items(), key=lambda item: item[1])
+        links = sorted(timing.bytes_by_link.items())
+        title = (
+            f"{'This node' if name == '.' else name}: mean of the last {timing.step_count} "
+            f"step(s), {timing.round_count:.0f} rounds between the servers"
         )
-        for name, timing in timings.items()
-    ]
-    table = create_table(
-        ("Node", "End of each phase, ms into the step", "MB per step by link", "Rounds"),
-        rows[:MAX_TIMING_NODES],
-    )
-    if len(rows) > MAX_TIMING_NODES:
-        table.caption = f"{MAX_TIMING_NODES} of {len(rows)} nodes; --json lists all"
-    return table
+        tables += [
+            title,
+            create_table(
+                ("Phase", "Ends at, ms"),
+                [(phase, f"{1e3 * value:11,.1f}") for phase, value in phases],
+            ),
+            "",
+            create_table(
+                ("Link", "MB per step"), [(link, f"{value / 1e6:11,.3f}") for link, value in links]
+            ),
+        ]
+    return Group(*tables)

@@ -28,7 +28,7 @@ from duotrain.protocol.sharing import derive_payload_seed, derive_weight_seed, g
 from duotrain.ring.prg import Stream
 from duotrain.ring.types import Words
 from duotrain.runtime.mailbox import Mailboxes
-from duotrain.training.model import SplitModel
+from duotrain.training.model import SplitModel, Sum
 from duotrain.training.programs import UPDATE_KINDS, Input, check_verdict
 
 OPENING_WORD_COUNT = 2**21
@@ -82,14 +82,10 @@ class CoordinatorAttempt:
         self._is_plaintext = context.model.job.mode == "plaintext"
         self._is_computing = context.server_index in get_computing_servers(context.model.job)
         self._digests: dict[PayloadName, bytes] = {}
-        self._start_time = 0.0
-        self._end_times: dict[str, float] = {}
+        self.opening_time = self.parent_commit_time = time.monotonic()
+        self.end_times: dict[str, float] = {}
+        """The monotonic time at which each phase that has any work ended. Phases overlap."""
         self._task: asyncio.Future[Any]
-
-    @property
-    def seconds_by_phase(self) -> dict[str, float]:
-        """When each phase ended, since the parent's commit. Phases overlap."""
-        return {name: max(0, end - self._start_time) for name, end in self._end_times.items()}
 
     def start(self) -> None:
         """Assign the work to the workers, and start to collect its results."""
@@ -123,7 +119,7 @@ class CoordinatorAttempt:
 
     async def compute_record(self, peer_seed_hash: bytes) -> Record:
         """Return the record, once its payloads are durable. Nothing is decided yet."""
-        self._start_time = time.monotonic()
+        self.parent_commit_time = time.monotonic()
         attempt, context = self.attempt, self._context
         await self._task
         seed_hashes = [peer_seed_hash]
@@ -207,14 +203,14 @@ class CoordinatorAttempt:
         await self._stage_payload(name, masked)
 
     async def _collect_shares(self, name: ShareName, row_count: int, share: Words) -> None:
-        """Fill share with the shards' results in the order of the parameters, then any clip factor."""
+        """Fill share with the shards' results in parameter order, then any clip factor."""
         model, shards = self._context.model, dict(enumerate(self._context.model.shards))
         size = row_count * model.server.layout.size
         while shards:
             shard_index, words = await self._mailbox.get(name)
             rows = share[:size].reshape(row_count, -1)
             shards.pop(shard_index).put(rows, words.reshape(row_count, -1))
-        self._mark_time(PHASE_NAMES[name])
+            self._mark_time(PHASE_NAMES[name])
         if share.size > size:
             _, share[size:] = await self._mailbox.get("clip_factor")
             self._mark_time(PHASE_NAMES["clip_factor"])
@@ -223,6 +219,7 @@ class CoordinatorAttempt:
         """Join the masked parts, of which each server's workers finish some."""
         context = self._context
         parts = dict(enumerate(context.model.list_released_parts(self.attempt.kind)))
+        sum_part_count = len(context.model.list_parts(self.attempt.kind, Sum.SILO))
         payload = np.empty(sum(part.size for part in parts.values()), np.int64)
         while parts:
             header, words = await self._mailbox.get("released")
@@ -230,15 +227,17 @@ class CoordinatorAttempt:
             if part.primary_index == context.server_index:
                 context.peer.send(header, words)
             payload[part.span] = words
-        self._mark_time("silo_sum")
+            if part.part_index < sum_part_count:  # The clip factor is a phase of its own.
+                self._mark_time("silo_sum")
         await self._stage_payload("released", payload)
 
     async def _stage_payload(self, name: PayloadName, payload: Words) -> None:
         self._digests[name] = await self._context.ledger.stage(payload)
-        self._mark_time(f"store_{name}")
+        if payload.size:
+            self._mark_time(f"store_{name}")
 
     def _mark_time(self, phase: str) -> None:
-        self._end_times[phase] = time.monotonic()
+        self.end_times[phase] = time.monotonic()
 
 
 def _split_payload(payload: Words) -> list[Words]:

@@ -7,7 +7,6 @@ state, so its successor runs beside it and only commits after it.
 
 import asyncio
 import secrets
-from collections import Counter
 from typing import Any, cast
 
 from duotrain.commit.record import Record
@@ -17,11 +16,12 @@ from duotrain.coordinator.planner import Plan, StragglerPolicy
 from duotrain.coordinator.record_stream import SiloLink
 from duotrain.coordinator.release_gate import ReleaseGate
 from duotrain.coordinator.retry_policy import RetryPolicy
+from duotrain.coordinator.step_timing import StepTimingLog
 from duotrain.errors import ConfigError, DuotrainError, RangeError
 from duotrain.monitoring.wait_report import WaitFilter, WaitForwarder
 from duotrain.protocol import messages
 from duotrain.protocol.failures import RunHalted
-from duotrain.runtime.links import ExclusiveLink, TrafficMeter
+from duotrain.runtime.links import ExclusiveLink
 from duotrain.runtime.options import NodeOptions
 from duotrain.training.programs import UPDATE_KINDS, list_parameter_tasks
 from duotrain.training.schedule import ChainHead, Kind, get_next_kind, get_stop_step
@@ -84,7 +84,9 @@ class Orchestrator:
         self._missing_at_helper: list[str] = []
         self._is_export_overdue = False
         self._cache_id = b""
-        self._traffic = TrafficMeter()
+        self._timing = StepTimingLog(context.monitor, context.model.worker_count)
+        context.peer.on_transfer = self._timing.meter.count_peer
+        context.workers.on_traffic = self._timing.add_report
         context.workers.on_failure = self._handle_failure
         context.silos.on_message = self._handle_silo_message
         context.silos.on_disconnection = self._handle_disconnection
@@ -101,6 +103,7 @@ class Orchestrator:
             )
         finally:
             self._drop_attempts()
+            self._timing.write_steps(max_pending_count=0)
         context = self._context
         is_final = self._stop_step == self._job.training.steps or any(
             link.applied.has_stopped for link in context.silos.iterate_links()
@@ -244,6 +247,8 @@ class Orchestrator:
         attempt.execution.start()
         if kind in UPDATE_KINDS:
             self._cache_id = accepted.id
+        for link in context.silos.iterate_links():
+            link.connection.on_transfer = self._timing.meter.count_silo
         for link in plan.links:
             link.connection.send(announcement)
         self._open_successor()
@@ -267,10 +272,13 @@ class Orchestrator:
         await execution.commit_record(record)
         self._attempts.remove(attempt)
         execution.close()
-        seconds = execution.seconds_by_phase["commit"]
+        self._timing.write_steps()
+        seconds = execution.end_times["commit"] - execution.parent_commit_time
         if record.kind == "step":
             self._stragglers.record_step(record.attempt, self._checkpoint_seconds + seconds)
-            self._record_timing(execution)
+            self._timing.add_step(
+                record.attempt, record.step, execution.opening_time, execution.end_times
+            )
         self._checkpoint_seconds = seconds if record.kind == "checkpoint" else 0.0
 
     async def _compute_record(self, attempt: OpenAttempt) -> tuple[CoordinatorAttempt, Record]:
@@ -400,17 +408,3 @@ class Orchestrator:
                 forwarder.send_names(names, [context.peer, *connections])
             rate_limit_seconds = len(forwarder.sent_names) / MAX_STATUS_MESSAGES_PER_SECOND
             await asyncio.sleep(max(STATUS_INTERVAL_SECONDS, rate_limit_seconds))
-
-    def _record_timing(self, execution: CoordinatorAttempt) -> None:
-        workers, peer = self._context.workers, self._context.peer
-        connections = [link.connection for link in self._context.silos.iterate_links()]
-        bytes_by_link = workers.bytes_by_link + Counter(
-            self._traffic.count_new_bytes(connections, peer)
-        )
-        self._context.monitor.record_timing(
-            execution.attempt.step,
-            execution.seconds_by_phase,
-            bytes_by_link,
-            sum(workers.round_counts),
-        )
-        workers.bytes_by_link.clear()

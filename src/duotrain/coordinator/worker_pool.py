@@ -1,6 +1,5 @@
 """A coordinator's connections to its workers."""
 
-from collections import Counter
 from collections.abc import Callable
 from typing import Any
 
@@ -20,8 +19,7 @@ class WorkerPool:
     ) -> None:
         self.links = [ExclusiveLink(f"worker {index}") for index in range(worker_count)]
         self.on_failure: Callable[[messages.Failure], None] = lambda failure: None
-        self.bytes_by_link: Counter[str] = Counter()
-        self.round_counts = [0, 0]
+        self.on_traffic: Callable[[messages.Traffic], None] = lambda report: None
         self._server_name = server_name
         self._mailboxes = mailboxes
         self._changes = changes
@@ -88,10 +86,8 @@ class WorkerPool:
                 self._mailboxes.put(attempt_id, name, (shard_index, payload))
             case data_messages.ReleasedPart(attempt_id):
                 self._mailboxes.put(attempt_id, "released", (message, payload))
-            case messages.Traffic(bytes_by_link, row_round_count, parameter_round_count):
-                self.bytes_by_link.update(bytes_by_link)
-                new_counts = row_round_count, parameter_round_count
-                self.round_counts = list(map(max, self.round_counts, new_counts))
+            case messages.Traffic():
+                self.on_traffic(message)
             case messages.WorkerState(is_paired):
                 self._set_ready(index, is_paired)
             case messages.RunEnded():

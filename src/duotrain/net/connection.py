@@ -18,13 +18,15 @@ from duotrain.net.stream import TlsStream
 from duotrain.net.tls import BLOCK_BYTES, TlsContext, TlsSession
 from duotrain.ring.types import Words
 
-__all__ = ["Connection", "ConnectionClosed", "MessageHandler"]
+__all__ = ["Connection", "ConnectionClosed", "MessageHandler", "TransferHandler"]
 
 MAX_QUEUE_BYTES = 64 * 2**20
 MAX_QUEUE_LENGTH = 4096
 SEND_CAPACITY_BYTES = 16 * 2**20
 
 MessageHandler: TypeAlias = Callable[[Any, Words], object]
+TransferHandler: TypeAlias = Callable[[Any, int, bool], None]
+"""Gets a message, the bytes of its header and payload, and whether it was received."""
 
 
 class Connection:
@@ -46,6 +48,7 @@ class Connection:
         on_refusal: Callable[[str], None],
     ) -> None:
         self.hello: Any = None
+        self.on_transfer: TransferHandler | None = None
         self.message_decoder = message_decoder
         self.input_time = -math.inf
         """The event loop's time of the latest input other than a heartbeat."""
@@ -92,7 +95,10 @@ class Connection:
         The arrays are encrypted before this returns, so the caller may reuse them. On a closed
         connection the message is dropped. A message above the frame limits raises NetworkError.
         """
-        self.stream.write(frames.encode_message(message, arrays))
+        parts = frames.encode_message(message, arrays)
+        self.stream.write(parts)
+        if self.on_transfer is not None:
+            self.on_transfer(message, sum(map(len, parts)) - frames.PREFIX.size, False)
 
     def send_bulk(self, message: msgspec.Struct, *arrays: Words) -> None:
         """Like `send`, but any later `send` may overtake `message`, even in mid-payload.
@@ -100,8 +106,10 @@ class Connection:
         It overtakes no earlier message of either class. The arrays are not copied, so the caller
         must not modify them afterwards.
         """
-        header, views, _ = frames.encode_content(message, arrays)
+        header, views, payload_bytes = frames.encode_content(message, arrays)
         self.stream.write_bulk(message, header, views)
+        if self.on_transfer is not None:
+            self.on_transfer(message, len(header) + payload_bytes, False)
 
     def discard_bulk(self, is_obsolete: Callable[[Any], bool]) -> None:
         """Drop each bulk message that is not completely sent and that `is_obsolete` selects."""
@@ -202,6 +210,8 @@ class Connection:
                 if kind == frames.MESSAGE_KIND:
                     self._header_bytes = len(header)
                     message = frames.decode_message(self.message_decoder, header)
+                    if self.on_transfer is not None:
+                        self.on_transfer(message, len(header) + payload.nbytes, True)
                     self.deliver_message(message, payload)
                 elif kind == frames.FrameKind.REFUSAL:
                     reason = f"refused by {self.stream.peer_label}: {frames.decode_refusal(header)}"

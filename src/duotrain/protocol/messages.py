@@ -209,8 +209,9 @@ class Progress(BaseMessage, frozen=True):
 
 
 class Traffic(BaseMessage, frozen=True):
-    """Worker to coordinator: bytes since its last report, and its longest task's rounds."""
+    """Worker to coordinator: a closed attempt's bytes, and its longest tasks' rounds."""
 
+    attempt_id: bytes
     bytes_by_link: dict[str, int]
     row_round_count: int
     parameter_round_count: int

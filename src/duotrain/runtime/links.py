@@ -2,8 +2,7 @@
 
 import asyncio
 import contextlib
-from collections import Counter
-from collections.abc import AsyncIterator, Collection
+from collections.abc import AsyncIterator
 from typing import Any
 
 from duotrain.config.job_file import get_job_hash
@@ -42,24 +41,6 @@ async def open_endpoint(options: NodeOptions, monitor: Monitor | None) -> AsyncI
 
 def refuse_message(connection: Connection, message: object) -> None:
     connection.refuse(f"a {type(message).__name__} message is not valid on this connection")
-
-
-class TrafficMeter:
-    """Counts one server process's bytes by link. The silo links are those of this server alone."""
-
-    def __init__(self) -> None:
-        self._totals: Counter[str] = Counter()
-
-    def count_new_bytes(
-        self, silos: Collection[Connection], peer: Connection | None
-    ) -> dict[str, int]:
-        totals = Counter(
-            silos_to_orchestrator=sum(connection.bytes_received for connection in silos),
-            orchestrator_to_silos=sum(connection.bytes_sent for connection in silos),
-            between_servers=0 if peer is None else peer.bytes_sent + peer.bytes_received,
-        )
-        new_bytes, self._totals = totals - self._totals, totals
-        return dict(new_bytes)
 
 
 class ExclusiveLink:

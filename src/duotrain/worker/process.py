@@ -19,10 +19,11 @@ from duotrain.net.endpoint import Endpoint
 from duotrain.protocol import data_messages, messages
 from duotrain.protocol.failures import describe_failure
 from duotrain.ring.types import Words
-from duotrain.runtime.links import ExclusiveLink, TrafficMeter, open_endpoint, refuse_message
+from duotrain.runtime.links import ExclusiveLink, open_endpoint, refuse_message
 from duotrain.runtime.mailbox import Mailboxes
 from duotrain.runtime.options import NodeOptions
 from duotrain.runtime.run_end import RunEndFile, wait_until_idle
+from duotrain.runtime.traffic import TrafficMeter
 from duotrain.training.programs import UPDATE_KINDS
 from duotrain.worker.attempt import WorkerAttempt
 from duotrain.worker.links import WorkerLinks
@@ -96,6 +97,7 @@ class Worker:
             self._monitor.set_state("connecting", [server.name])
             hello = messages.WorkerHello(self._index)
             connection = await self._endpoint.connect(server.address, server.name, hello)
+            connection.on_transfer = self._traffic.count_inside
             self._coordinator.connection = connection
             self._coordinator.set_handler(connection, self._handle_coordinator_message)
             self._report_links()
@@ -125,7 +127,9 @@ class Worker:
         link = self._links.siblings.get(index, self._links.peer)
         name = f"{connection.peer_name}/worker-{index}"
         handle = self._handle_peer_message
+        connection.on_transfer = self._traffic.count_peer
         if link is not self._links.peer:
+            connection.on_transfer = self._traffic.count_inside if index < self._index else None
             handle = functools.partial(self._handle_sibling_message, index)
         if not await link.claim(connection):
             return
@@ -188,6 +192,7 @@ class Worker:
                 case _:
                     refuse_message(connection, message)
 
+        connection.on_transfer = self._traffic.count_silo
         self._links.silos[connection] = silo_index
         connection.set_handler(handle_message)
         try:
@@ -265,7 +270,7 @@ class Worker:
         if attempt_id in self._attempts:
             attempt, task = self._attempts.pop(attempt_id)
             task.cancel()
-            new_bytes = self._traffic.count_new_bytes(
-                self._links.silos, self._links.peer.connection
+            report = messages.Traffic(
+                attempt_id, self._traffic.take_counts(attempt_id), *attempt.get_round_counts()
             )
-            self._coordinator.send(messages.Traffic(new_bytes, *attempt.get_round_counts()))
+            self._coordinator.send(report)
