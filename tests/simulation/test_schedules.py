@@ -90,3 +90,18 @@ def test_a_seed_determines_the_whole_trace():
             text=True,
         )
         assert output.splitlines()[:-1] == trace
+
+
+@pytest.mark.parametrize(
+    ("target", "limit"),
+    [
+        ("duotrain.worker.links.MAX_SUM_BACKLOG_BYTES", 0),
+        ("duotrain.silo.released_sums.MAX_SUM_COUNT", 1),
+    ],
+)
+def test_clip_factor_dealer_gets_its_sum_beyond_each_queue_limit(monkeypatch, target, limit):
+    """The log cannot replace this sum, because the step commits only with the clip factor."""
+    monkeypatch.setattr(target, limit)
+    for seed in range(10):
+        outcome = run_schedule(seed, has_clipping=True, straggler_policy="wait", model="linear")
+        assert not outcome.violations, seed

@@ -100,14 +100,14 @@ class Silo:
             self._model, heads, options.state_directory, options.consortium
         )
         self._changes = Notifier()
-        self._sums = ReleasedSums(self._model, self._changes)
+        self._attempts: dict[bytes, tuple[SiloAttempt, asyncio.Task[None]]] = {}
+        self._sums = ReleasedSums(self._model, self._changes, self._attempts)
         self._status = SiloStatus(monitor, [server.name for server in options.consortium.servers])
         self._context: SiloContext | None = None
         self._has_open_tables = False
         self._announced_ids: deque[bytes] = deque(maxlen=MAX_REMEMBERED_ATTEMPTS)
         self._connections: list[Connection] = []
         self._helper_detector: PingDetector
-        self._attempts: dict[bytes, tuple[SiloAttempt, asyncio.Task[None]]] = {}
         self._result: asyncio.Future[None] = asyncio.get_running_loop().create_future()
 
     async def run(self, replica_index: int) -> None:

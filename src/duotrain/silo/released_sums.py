@@ -1,5 +1,6 @@
 """The masked sums that a silo gets from the workers, usually before their steps commit."""
 
+from collections.abc import Container
 from typing import Any
 
 import numpy as np
@@ -39,13 +40,20 @@ class MaskedSum:
 
 
 class ReleasedSums:
-    """A sum may never arrive, or arrive for an attempt that is aborted. The log has the rest."""
+    """A sum may never arrive, or arrive for an attempt that is aborted. The log has the rest.
 
-    def __init__(self, model: SplitModel, changes: Notifier) -> None:
+    The sums of open_attempt_ids do not count toward MAX_SUM_COUNT. The dealer of the clip factor
+    needs its sum before the commit, and a slow connection can deliver many older sums meanwhile.
+    """
+
+    def __init__(
+        self, model: SplitModel, changes: Notifier, open_attempt_ids: Container[bytes]
+    ) -> None:
         self.newest_step = -1
         """The step of the last message, or of the last attempt in which this silo had rows."""
         self._model = model
         self._changes = changes
+        self._open_attempt_ids = open_attempt_ids
         self._sums: dict[bytes, MaskedSum] = {}
 
     def handle_message(self, server_index: int, message: Any, payload: Words) -> None:
@@ -53,8 +61,9 @@ class ReleasedSums:
         self.newest_step = message.step
         if (item := self._sums.get(message.attempt_id)) is None:
             item = self._sums[message.attempt_id] = MaskedSum(self._model, message.step)
-            if len(self._sums) > MAX_SUM_COUNT:
-                del self._sums[next(iter(self._sums))]
+            other_ids = [key for key in self._sums if key not in self._open_attempt_ids]
+            for attempt_id in other_ids[:-MAX_SUM_COUNT]:
+                del self._sums[attempt_id]
         if isinstance(message, ReleaseSeed):
             item.add_seed(server_index, message.seed)
         elif part := item.missing_parts.pop(message.part_index, None):

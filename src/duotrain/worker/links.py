@@ -1,19 +1,31 @@
 """A worker's connections, as its attempts use them."""
 
+from collections import deque
 from collections.abc import Iterable
-from typing import Any
+from typing import Any, NamedTuple
 
 from duotrain.net.connection import Connection
+from duotrain.protocol.data_messages import ReleasedPart, ReleaseSeed
 from duotrain.ring.types import Words
 from duotrain.runtime.links import ExclusiveLink
+from duotrain.runtime.mailbox import MAX_OPEN_MAILBOXES
 
 MAX_SUM_BACKLOG_BYTES = 2**26
-"""A silo with this many unsent bytes gets no further sums, and requests them when it resumes."""
+"""A silo with this many unsent bytes gets only the sums of attempts that it takes part in.
+
+It requests the others after their commits. A participant cannot, because it may have to square the
+sum for the clip factor, without which the step does not commit.
+"""
+
+
+class ConnectedSilo(NamedTuple):
+    """attempt_ids holds the newest attempts for which this connection has carried a TermSeed."""
+
+    silo_index: int
+    attempt_ids: deque[bytes]
 
 
 class WorkerLinks:
-    """silos maps each connection to its silo's index."""
-
     def __init__(self, worker_index: int, worker_count: int) -> None:
         self.peer = ExclusiveLink(f"the orchestrator's worker {worker_index}")
         self.coordinator = ExclusiveLink("the coordinator")
@@ -22,8 +34,12 @@ class WorkerLinks:
             for index in range(worker_count)
             if index != worker_index
         }
-        self.silos: dict[Connection, int] = {}
+        self.silos: dict[Connection, ConnectedSilo] = {}
         self.table_sizes: list[int] = []
+
+    def add_silo(self, connection: Connection, silo_index: int) -> ConnectedSilo:
+        self.silos[connection] = silo = ConnectedSilo(silo_index, deque(maxlen=MAX_OPEN_MAILBOXES))
+        return silo
 
     def send_to_siblings(self, indexes: Iterable[int], message: Any, *arrays: Words) -> None:
         """This worker's own index is skipped."""
@@ -31,11 +47,12 @@ class WorkerLinks:
             if index in self.siblings:
                 self.siblings[index].send(message, *arrays)
 
-    def send_to_silos(self, message: Any, *arrays: Words) -> None:
+    def send_to_silos(self, message: ReleasedPart | ReleaseSeed, *arrays: Words) -> None:
         """Send to the silos for which this worker collects. The largest go first."""
-        connections = [connection for connection in self.silos if connection.hello.receives_sums]
+        items = [item for item in self.silos.items() if item[0].hello.receives_sums]
         if self.table_sizes:
-            connections.sort(key=lambda connection: -self.table_sizes[self.silos[connection]])
-        for connection in connections:
-            if connection.queued_bytes < MAX_SUM_BACKLOG_BYTES:
+            items.sort(key=lambda item: -self.table_sizes[item[1].silo_index])
+        for connection, silo in items:
+            has_capacity = connection.queued_bytes < MAX_SUM_BACKLOG_BYTES
+            if has_capacity or message.attempt_id in silo.attempt_ids:
                 connection.send(message, *arrays)

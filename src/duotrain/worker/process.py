@@ -171,6 +171,7 @@ class Worker:
 
     async def _serve_silo(self, connection: Connection) -> None:
         silo_index, put = self._silo_indexes[connection.peer_name], self._mailboxes.put
+        silo = self._links.add_silo(connection, silo_index)
 
         def handle_message(message: Any, payload: Words) -> None:
             match message:
@@ -186,6 +187,7 @@ class Worker:
                 case data_messages.Contribution(attempt_id, name, part_index):
                     put(attempt_id, ("term", name, part_index), (silo_index, payload))
                 case data_messages.TermSeed(attempt_id, seed):
+                    silo.attempt_ids.append(attempt_id)
                     put(attempt_id, "term seed", (silo_index, seed))
                 case messages.Ping():
                     connection.send(messages.Pong())
@@ -193,7 +195,6 @@ class Worker:
                     refuse_message(connection, message)
 
         connection.on_transfer = self._traffic.count_silo
-        self._links.silos[connection] = silo_index
         connection.set_handler(handle_message)
         try:
             await connection.wait_closed()
