@@ -105,6 +105,45 @@ stopped commits for 8.4 and 9.8 s, with four and five aborts. The tick is now 0.
   encrypted, which can exceed the heartbeat timeout. Each chunk now retries the backlog first. A 1 GiB payload took
   8.3 s before and 4.0 to 6.6 s after.
 
+## Cost per message
+
+A profile of `benchmarks/transport.py` gave, as shares of the samples outside OpenBLAS's idle threads: the kernel 40%,
+Python 22%, the cipher 14%, and copies in user space 9%. Those are five copies, four of them inside OpenSSL.
+
+The receiver made one `SSL_read` and one decoder call each for the prefix, the header and the payload. It now decrypts
+4 KiB at a time and slices whole messages out of that block. Long payloads are still decrypted into their arrays.
+
+Microseconds per message to send / receive, with both ends in one thread (10th percentile of 300 to 4,000 repetitions).
+The machine alternated between two speeds about 30% apart, so each figure is the best of several alternating runs.
+
+| Message | Released | Blocks of 16 KiB | Blocks of 4 KiB, and a fast path for a long message's head |
+|---|---|---|---|
+| No payload | 7.7 / 8.5 | 8.0 / 7.4 | 8.3 / 10.6 (only the slower speed occurred; released: 11.8 to 13.1) |
+| 64 words | 8.7 / 9.8 | 9.1 / 8.3 | 9.1 / 8.6 |
+| No payload, ten per read | 7.7 / 4.8 | 7.8 / 3.1 | 7.9 / 3.3 |
+| 100 KB | 32.8 / 26.8 | 34.0 / 30.2 | 35.3 / 28.3 |
+| 1 MB | 243 / 184 | 243 / 189 | 257 / 194 |
+
+So receiving a small message costs 12% to 33% less. Sending costs up to 5% more, and long messages up to 8% more:
+these columns include the lock and the second queue of [send priorities](send-priorities.md). Between two processes no
+difference appeared through the noise. The cost per byte did not improve.
+
+Not built:
+
+- **Coalescing the sends of one event-loop iteration.** Counted in real runs, a small message followed another on its
+  connection in the same iteration for 6% of the messages of `benchmark` (140 per step), and 32% of those of `many-silos`
+  with 30 silos (440 per step, 88% of them `TaskWords` between twins). At the 8 to 15 us of a send, that bounds the gain
+  at 2 ms and 7 ms of CPU time per step over all processes. A held message would wait for whatever computation comes
+  next, and arming the send thread against that takes two system calls to save one. Fewer, larger tasks remove the same
+  messages.
+- **Sending from OpenSSL's memory BIO without the copy.** The binding has no `BIO_reset`, so only a read empties it. One
+  copy is about 2% of the profile.
+- **Skipping the read that returns EAGAIN.** uvloop calls a reader only once after a socket error, so a reset behind data
+  would go unnoticed until the next write.
+- **A timer wheel for heartbeats.** A tick over 1,000 connections takes 0.34 ms (0.27 ms as released), or 0.14% of a
+  core. The rest of the 2.5% to 2.7% (2.2% to 2.5% as released) is the heartbeats themselves, which a connection in use
+  does not carry.
+
 ## A limit that was fixed later
 
 The binding has no call for a TLS key update, so a connection keeps its keys. RFC 8446 advises an update after about

@@ -79,9 +79,21 @@ def decode_frames(data, read_size):
 
 
 @atheris.instrument_func
+def decode_blocks(data, block_size):
+    decoder, results = frames.FrameDecoder(), []
+    try:
+        for offset in range(0, len(data), block_size):
+            for frame in decoder.decode_block(memoryview(data)[offset : offset + block_size]):
+                results.append((frame.kind, bytes(frame.header), frame.payload.tobytes()))
+    except ProtocolError as error:
+        results.append((0, str(error).encode(), b""))
+    return results
+
+
+@atheris.instrument_func
 def check_input(data):
     results = decode_frames(data, len(data))
-    assert decode_frames(data, 7) == results
+    assert decode_frames(data, 7) == decode_blocks(data, 61) == results
     # A mutation that changes a header's length breaks its frame, so the rest is also a header.
     for header in [data[frames.PREFIX.size :], *(header for _, header, _ in results)]:
         check_header(bytearray(header))

@@ -1,4 +1,4 @@
-"""Real nodes keep their connections to a process that computes for longer than the timeout."""
+"""Real nodes tell a process that computes for longer than the timeout from one that hangs."""
 
 import os
 
@@ -22,18 +22,19 @@ def compute_then_deliver(connection, message, payload):
         marker_path.touch()
         deadline = time.monotonic() + liveness.TIMEOUT_TICKS * liveness.TICK_SECONDS + 2
         while time.monotonic() < deadline:
-            pass
+            {statement}
     deliver_message(connection, message, payload)
 
 Connection.deliver_message = compute_then_deliver
 """
 
 
-def test_long_computation_aborts_no_attempt(tmp_path, monkeypatch):
-    (tmp_path / "sitecustomize.py").write_text(STARTUP_CODE)
+@pytest.mark.parametrize(("statement", "is_hung"), [("pass", False), ("time.sleep(10)", True)])
+def test_only_a_process_that_uses_no_cpu_time_times_out(tmp_path, monkeypatch, statement, is_hung):
+    (tmp_path / "sitecustomize.py").write_text(STARTUP_CODE.format(statement=statement))
     monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
     workspace = create_workspace(tmp_path / "run", job={"training": {"steps": 3}})
     assert workspace.run_cluster()["model_digest"] == workspace.compute_reference_digest()
     assert (tmp_path / "has_computed").exists()
     events = read_json_lines(workspace.run_directory / "orchestrator" / EVENTS_FILE)
-    assert [event for event in events if event["event"] == "abort"] == []
+    assert any(event["event"] == "abort" for event in events) == is_hung
