@@ -6,14 +6,15 @@ is empty in its arrays and the circuit's XOR gates cost it nothing.
 
 import functools
 import itertools
+import math
 from collections.abc import Iterable
 from dataclasses import dataclass
 from typing import Any, NamedTuple, Protocol
 
 import numpy as np
-from numpy.typing import NDArray
 
 from duotrain.mpc.comparison import BitDealer, BitServer
+from duotrain.ring import kernels
 from duotrain.ring.types import Words
 
 Monomial = tuple[int, ...]
@@ -51,8 +52,11 @@ class Gates(Protocol):
         """Return shares of the products of all subsets of a mask's bits, and the public bits.
 
         The first axis of `bits` runs over the subsets' members. The dealer passes the mask's bits,
-        and a server the public word's. The subsets are in binary order.
+        and a server the public word's. The subsets are in binary order, without the empty one.
         """
+
+    def compare_leaves(self, leaves: Words, public: Words) -> Words:
+        """Return shares of [public < mask] and [public == mask], on as many bits as public has."""
 
     async def open_wires(self, shares: Words) -> Wires:
         """Make bits into operands, in one round."""
@@ -70,67 +74,65 @@ class Gates(Protocol):
         """Return the row whose index is in bits, and the rows of `decode_index`."""
 
 
-def compare_leaves(table: Words, inverted_public: Words) -> tuple[Words, Words]:
-    """Return shares of [public < mask] and [public == mask] from the table of `share_leaves`."""
-    less = np.zeros(table.shape[1:], np.int64)
-    for plane in inverted_public[::-1]:
-        # Row 0 says that all bits folded so far are equal.
-        half = len(table) // 2
-        higher_equal, table = table[0], (table[:half] & plane) ^ table[half:]
-        less ^= plane & (higher_equal ^ table[0])
-    return less, table[0]
+class _Program(NamedTuple):
+    """The arguments of `kernels.run_gates`."""
 
+    gates: Words
+    result_count: int
+    scratch_count: int
 
-class _Expansion(NamedTuple):
-    """Polynomials in wire = public XOR mask, as terms (AND of publics) AND (AND of masks).
-
-    Both ANDs are rows of a table that holds the empty product, each wire, and then the rows of
-    `factors`: for each degree, the indexes of the two earlier rows whose AND they are.
-    """
-
-    factors: list[NDArray[np.intp]]
-    terms: list[NDArray[np.intp]]
-
-    def compute_table(self, wires: Words) -> Words:
-        start = 1 + len(wires)
-        row_count = start + sum(len(left) for left, _ in self.factors)
-        table = np.empty((row_count, *wires.shape[1:]), np.int64)
-        table[0], table[1:start] = -1, wires
-        for left, right in self.factors:
-            np.bitwise_and(table[left], table[right], out=table[start : start + len(left)])
-            start += len(left)
-        return table
+    def run(self, *operands: Words) -> Words:
+        result = kernels.run_gates(*self, *map(_flatten_rows, operands))
+        return result.reshape(self.result_count, *operands[0].shape[1:])
 
 
 @functools.cache
-def _expand_polynomials(wire_count: int, polynomials: Polynomials) -> _Expansion:
-    polynomials = tuple(tuple(tuple(sorted(term)) for term in terms) for terms in polynomials)
-    subsets = {
-        subset for monomial in itertools.chain(*polynomials) for subset in _list_subsets(monomial)
-    }
-    subsets.update((wire,) for wire in range(wire_count))
-    rows = {subset: row for row, subset in enumerate(sorted(sorted(subsets), key=len))}
-    factors = [
-        np.array([(rows[subset[:-1]], rows[subset[-1:]]) for subset in group]).T
-        for degree, group in itertools.groupby(rows, len)
-        if degree > 1
-    ]
+def _list_products(polynomials: Polynomials) -> list[Monomial]:
+    """Return every subset of a monomial that has several wires, after its own subsets."""
+    subsets = itertools.chain(*map(_list_subsets, itertools.chain(*polynomials)))
+    return sorted({subset for subset in subsets if len(subset) > 1}, key=lambda s: (len(s), s))
+
+
+def _number_rows(monomials: Iterable[Monomial], start: int) -> dict[Monomial, int]:
+    return {monomial: row for row, monomial in enumerate(monomials, start)}
+
+
+def _list_product_gates(rows: dict[Monomial, int]) -> list[tuple[int, int, int, int]]:
+    return [(row, 0, rows[s[:-1]], rows[s[-1:]]) for s, row in rows.items() if len(s) > 1]
+
+
+@functools.cache
+def _compile_for_dealer(wire_count: int, polynomials: Polynomials) -> _Program:
+    """Compute the products of the masks."""
+    products = _list_products(polynomials)
+    rows = _number_rows([*((wire,) for wire in range(wire_count)), *products], 2)
+    return _Program(np.array(_list_product_gates(rows), np.int64).reshape(-1, 4), len(products), 0)
+
+
+@functools.cache
+def _compile_for_server(wire_count: int, polynomials: Polynomials, has_one: bool) -> _Program:
+    """Expand each monomial in public XOR mask. The operands are publics, masks and dealt rows."""
+    wires, products = [(wire,) for wire in range(wire_count)], _list_products(polynomials)
+    masks = {(): int(has_one)} | _number_rows([*wires, *products], 2 + wire_count)
+    first_result = 2 + 2 * wire_count + len(products)
+    publics = {(): 1} | _number_rows(wires, 2)
+    publics |= _number_rows(products, first_result + len(polynomials))
     terms = [
-        np.array(
-            [
-                (rows[subset], rows[tuple(wire for wire in monomial if wire not in subset)])
-                for monomial in monomials
-                for subset in _list_subsets(monomial)
-            ]
-        ).T
-        for monomials in polynomials
+        (row, row, publics[subset], masks[tuple(sorted(set(monomial) - set(subset)))])
+        for row, monomials in enumerate(polynomials, first_result)
+        for monomial in monomials
+        for subset in _list_subsets(monomial)
     ]
-    return _Expansion(factors, terms)
+    return _Program(np.array(_list_product_gates(publics) + terms), len(polynomials), len(products))
+
+
+def _flatten_rows(planes: Words) -> Words:
+    return planes.reshape(len(planes), math.prod(planes.shape[1:]))
 
 
 def _list_subsets(monomial: Monomial) -> Iterable[Monomial]:
     sizes = range(len(monomial) + 1)
-    return itertools.chain(*(itertools.combinations(monomial, size) for size in sizes))
+    return itertools.chain(*(itertools.combinations(sorted(monomial), size) for size in sizes))
 
 
 def _sum_rows(products: Words, sums_rows: bool = True) -> Words:
@@ -151,14 +153,6 @@ def _decode_planes(planes: Words) -> Words:
     return rows
 
 
-def _permute_rows(rows: Words, planes: Words) -> Words:
-    """Swap, in place, row i with row i XOR the number whose bits are planes."""
-    for index, plane in enumerate(planes):
-        pairs = rows.reshape(-1, 2, 2**index, *rows.shape[1:])
-        pairs ^= ((pairs[:, 0] ^ pairs[:, 1]) & plane)[:, None]
-    return rows
-
-
 class DealerGates:
     one = 0
 
@@ -167,12 +161,11 @@ class DealerGates:
         self._word_count = word_count
 
     async def share_leaves(self, bits: Words) -> tuple[Words, Words]:
-        table = np.empty((2 ** len(bits), *bits.shape[1:]), np.int64)
-        table[0] = -1
-        for index, plane in enumerate(bits):
-            np.bitwise_and(table[: 2**index], plane, out=table[2**index : 2 ** (index + 1)])
-        self._dealer.deal_bits(table[1:])
-        return _create_empty_shares(table), _create_empty_shares(bits)
+        leaves = kernels.compute_leaf_tables(bytes([len(bits)]), _flatten_rows(bits))
+        return self._deal(leaves.reshape(len(leaves), *bits.shape[1:])), _create_empty_shares(bits)
+
+    def compare_leaves(self, leaves: Words, public: Words) -> Words:
+        return leaves[:2]
 
     async def open_wires(self, shares: Words) -> Wires:
         shape = (*shares.shape[:-1], self._word_count)
@@ -182,8 +175,7 @@ class DealerGates:
         return self._deal(_sum_rows(left.mask & right.mask, sums_rows))
 
     async def evaluate(self, wires: Wires, polynomials: Polynomials) -> Words:
-        table = _expand_polynomials(len(wires.mask), polynomials).compute_table(wires.mask)
-        self._dealer.deal_bits(table[1 + len(wires.mask) :])
+        self._dealer.deal_bits(_compile_for_dealer(len(wires.mask), polynomials).run(wires.mask))
         return np.empty((len(polynomials), *wires.public.shape[1:]), np.int64)
 
     async def decode_index(self, bits: Wires) -> OneHot:
@@ -193,7 +185,7 @@ class DealerGates:
 
     async def select_row(self, bits: Wires, rows: Wires) -> tuple[Words, Words]:
         one_hot = (await self.decode_index(bits)).rows
-        return self._deal(_permute_rows(rows.mask.copy(), bits.mask))[0], one_hot
+        return self._deal(kernels.permute_rows(rows.mask, bits.mask))[0], one_hot
 
     def _deal(self, planes: Words) -> Words:
         self._dealer.deal_bits(planes)
@@ -206,8 +198,12 @@ class ServerGates:
         self.one = -1 if server.server_index == 0 else 0
 
     async def share_leaves(self, bits: Words) -> tuple[Words, Words]:
-        dealt = await self._server.take_bits((2 ** len(bits) - 1, *bits.shape[1:]))
-        return np.concatenate([np.full_like(dealt[:1], self.one), dealt]), bits
+        return await self._server.take_bits((2 ** len(bits) - 1, *bits.shape[1:])), bits
+
+    def compare_leaves(self, leaves: Words, public: Words) -> Words:
+        operands = _flatten_rows(public), _flatten_rows(leaves[: 2 ** len(public) - 1])
+        nodes = kernels.evaluate_leaves(bytes([len(public)]), *operands, self._server.server_index)
+        return nodes.reshape(2, *public.shape[1:])
 
     async def open_wires(self, shares: Words) -> Wires:
         return Wires(*await self._server.open_bits(shares))
@@ -220,16 +216,14 @@ class ServerGates:
         return products
 
     async def evaluate(self, wires: Wires, polynomials: Polynomials) -> Words:
-        expansion = _expand_polynomials(len(wires.mask), polynomials)
-        publics = expansion.compute_table(wires.public)
-        dealt = await self._server.take_bits(publics[1 + len(wires.mask) :].shape)
-        masks = np.concatenate([np.full_like(publics[:1], self.one), wires.mask, dealt])
-        return np.array([_sum_rows(publics[i] & masks[j]) for i, j in expansion.terms])
+        shape = (len(_list_products(polynomials)), *wires.mask.shape[1:])
+        program = _compile_for_server(len(wires.mask), polynomials, self.one != 0)
+        return program.run(wires.public, wires.mask, await self._server.take_bits(shape))
 
     async def decode_index(self, bits: Wires) -> OneHot:
         # The dealt rows select the mask, so the public bits move them to the index.
         rows = await self._server.take_bits((2 ** len(bits.public), bits.public.shape[1]))
-        return OneHot(_permute_rows(rows, bits.public), _create_empty_shares(rows[0]))
+        return OneHot(kernels.permute_rows(rows, bits.public), _create_empty_shares(rows[0]))
 
     async def select_row(self, bits: Wires, rows: Wires) -> tuple[Words, Words]:
         # Dealt row i is the mask of the selected row if the public bits of the index are i.

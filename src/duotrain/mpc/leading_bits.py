@@ -12,7 +12,7 @@ import functools
 import numpy as np
 
 from duotrain.mpc.engine import MANTISSA_BITS, VIEW_SHIFT
-from duotrain.mpc.gates import Gates, Monomial, Polynomials, compare_leaves
+from duotrain.mpc.gates import Gates, Monomial, Polynomials
 from duotrain.mpc.lockstep import Lockstep
 from duotrain.ring.types import Words
 
@@ -47,9 +47,10 @@ _GROUP_BORROWS = (
 
 async def find_leading_bits(gates: Gates, lockstep: Lockstep, planes: Words) -> tuple[Words, Words]:
     """Return shares of the exponent's and the mantissa's bits. planes is [bit, view, word]."""
-    blocks = planes.reshape(GROUP_COUNT, BLOCK_COUNT, BLOCK_BITS, *planes.shape[1:]).swapaxes(0, 2)
-    circuit = _Circuit(gates, lockstep, *await gates.share_leaves(blocks))
+    blocks = planes.reshape(GROUP_COUNT, BLOCK_COUNT, BLOCK_BITS, *planes.shape[1:])
+    circuit = _Circuit(gates, lockstep, *await gates.share_leaves(blocks.swapaxes(0, 2).copy()))
     candidates, is_leading = await circuit.compute_candidates()
+    del circuit
     wires = await gates.open_wires(np.concatenate([is_leading[:, None], candidates], axis=1))
     window = await gates.multiply(wires[:, :1], wires[:, 1:], sums_rows=True)
     window, block_index = await _select_window(gates, window, BLOCK_BITS)
@@ -99,17 +100,19 @@ class _Circuit:
             for group in range(UPPER_GROUP if view else 0, GROUP_COUNT)
         ]
         self._groups, self._views = np.array(pairs).T
-        inverted = ~public
-        prefixes = [compare_leaves(leaves[: 2**n], inverted[:n]) for n in range(1, BLOCK_BITS + 1)]
-        self._less, self._equal = (np.array(field) for field in zip(*prefixes, strict=True))
-        self._unborrowed = leaves[2 ** np.arange(BLOCK_BITS)] ^ (public & gates.one)
+        prefixes = [gates.compare_leaves(leaves, public[:n]) for n in range(1, BLOCK_BITS + 1)]
+        self._less, self._equal = np.stack(prefixes, axis=1)
+        self._unborrowed = leaves[2 ** np.arange(BLOCK_BITS) - 1] ^ (public & gates.one)
         # Subtracting 1 from the public bits of a block inverts them up to the lowest 1.
-        is_zero_up_to = np.bitwise_and.accumulate(inverted)
-        inverted[1:] ^= is_zero_up_to[:-1]
-        inverted[0] ^= -1
-        self._is_near = self._equal[-1] ^ compare_leaves(leaves, inverted)[1]
+        is_zero, lowered = np.full_like(public[0], -1), np.empty_like(public)
+        for bit, plane in enumerate(public):
+            np.bitwise_xor(plane, is_zero, out=lowered[bit])
+            is_zero &= lowered[bit]
+        self._is_near = self._equal[-1] ^ gates.compare_leaves(leaves, lowered)[1]
         """Whether a block of public - mask is 0 or 1 without its borrow."""
-        self._is_public_zero = np.bitwise_and.accumulate(is_zero_up_to[-1])
+        for block in range(1, BLOCK_COUNT):
+            is_zero[block] &= is_zero[block - 1]
+        self._is_public_zero = is_zero
         """Whether the public bits of a group are 0 up to and including each block."""
 
     async def compute_candidates(self) -> tuple[Words, Words]:

@@ -19,9 +19,6 @@ from duotrain.mpc.tensors import Secret, Shared
 from duotrain.ring import kernels
 from duotrain.ring.types import Words
 
-LOOKUP_BLOCK_WORDS = 8
-"""A block's one-hot rows, expanded to words, stay in the L2 cache."""
-
 
 async def look_up_on_shares(
     party: Party,
@@ -51,7 +48,7 @@ async def look_up_on_shares(
     else:
         flag_plane = np.bitwise_xor.reduce(one_hots[0].rows[: len(flags)][flags])
         signed = [
-            _sum_table_rows(one_hot.rows[: len(table)], -table if is_primary else table, count)
+            kernels.sum_selected_rows(one_hot.rows, -table if is_primary else table, count)
             for one_hot, table in zip(one_hots, tables, strict=True)
         ]
     del one_hots
@@ -92,13 +89,3 @@ async def _sum_products(
         share += (terms * factor).sum(0)
     share -= (await party.share_words(rows[1:]) * rows[1:]).sum(0)
     return Shared(share, has_offset=True)
-
-
-def _sum_table_rows(one_hot: Words, table: Words, count: int) -> Words:
-    columns = np.ascontiguousarray(table.T)
-    sums = np.empty((len(columns), 64 * one_hot.shape[1]), np.int64)
-    for start in range(0, one_hot.shape[1], LOOKUP_BLOCK_WORDS):
-        block = one_hot[:, start : start + LOOKUP_BLOCK_WORDS].ravel()
-        rows = kernels.from_bit_plane(block, 64 * block.size).reshape(len(one_hot), -1)
-        sums[:, 64 * start : 64 * start + rows.shape[1]] = kernels.matmul(columns, rows)
-    return sums[:, :count]

@@ -46,6 +46,22 @@ def shift_share(
     mask_share needs only shift + 1 valid bits.
     """
 
+def run_gates(gates: Words, result_count: int, scratch_count: int, /, *operands: Words) -> Words:
+    """For each (target, addend, left, right) of gates, set row target to addend ^ (left & right).
+
+    Row 0 is all zeros and row 1 all ones. The rows of the one to three operands follow, and then
+    those that gates may set: the result's, which start as 0, and scratch rows, which are undefined.
+    """
+
+def permute_rows(rows: Words, planes: Words, /) -> Words:
+    """Move each element's bit in row i to row i XOR the number whose bits are in planes."""
+
+def sum_selected_rows(planes: Words, table: Words, count: int, /) -> Words:
+    """Return, as one column per element, the sum of each table[i] for which its plane i has a 1.
+
+    table has at most 4 columns.
+    """
+
 def compute_leaf_tables(leaf_sizes: bytes, masks: Words, /) -> Words:
     """Return, for each leaf's planes of masks, the AND of each nonempty subset in binary order."""
 

@@ -21,6 +21,7 @@
 #include "comparison.h"
 #include "elementwise.h"
 #include "keyed.h"
+#include "lookup.h"
 #include "matmul.h"
 #include "narrowing.h"
 #include "silo_layers.h"
@@ -49,6 +50,9 @@ const KernelTable TABLE = {
     .get_bit_plane = get_bit_plane,
     .convert_bits = convert_bits,
     .shift_share = shift_share,
+    .run_gates = run_gates,
+    .permute_rows = permute_rows,
+    .sum_selected_rows = sum_selected_rows,
     .silo.finish_linear = finish_linear,
     .silo.zero_inactive = zero_inactive,
     .silo.scale_rows = scale_rows,

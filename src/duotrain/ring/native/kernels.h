@@ -9,6 +9,7 @@
 /* Unsigned, because overflow must wrap. Kernels cast to int64_t where the sign matters. */
 typedef uint64_t word;
 
+#define SUM_COLUMN_COUNT 4
 #define PACKING_LANE_COUNT 8
 #define PACKING_BLOCK_SIZE (64 * PACKING_LANE_COUNT)
 
@@ -67,6 +68,12 @@ typedef struct {
                          word *output);
     void (*shift_share)(const word *share, int shift, const word *plane, const word *mask_share,
                         ptrdiff_t count, word one, word *output);
+    /* Each gate is four indexes into rows. */
+    void (*run_gates)(const int64_t *gates, ptrdiff_t gate_count, word *const *rows,
+                      ptrdiff_t word_count);
+    void (*permute_rows)(word *rows, int bit_count, ptrdiff_t row_size, const word *planes,
+                         ptrdiff_t plane_size);
+    void (*sum_selected_rows)(const word *planes, Matrix table, ptrdiff_t count, word *output);
 } KernelTable;
 
 extern const KernelTable portable_kernels;

@@ -3,6 +3,7 @@
  */
 #include "bindings.h"
 #include "comparison_bindings.h"
+#include "lookup_bindings.h"
 #include "silo_bindings.h"
 
 static const KernelTable *supported_tables[3];
@@ -303,6 +304,7 @@ PyMODINIT_FUNC PyInit__native(void) {
     detect_instruction_sets();
     PyObject *module = PyModule_Create(&module_definition);
     if (module && PyModule_AddFunctions(module, silo_methods) < 0) Py_CLEAR(module);
+    if (module && PyModule_AddFunctions(module, lookup_methods) < 0) Py_CLEAR(module);
     if (module && PyModule_AddFunctions(module, comparison_methods) < 0) Py_CLEAR(module);
     return module;
 }
