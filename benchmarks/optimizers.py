@@ -6,6 +6,7 @@ The three parties run in one thread over memory, so the times contain no transpo
 """
 
 import argparse
+import gc
 import time
 import timeit
 import tracemalloc
@@ -47,6 +48,27 @@ steps = 1000
 """
 
 
+def measure_peak_bytes(program, inputs):
+    """Return the dealer's peak, and half of the servers' peak without the dealt words."""
+    dealer_peaks, start_sizes = [], []
+
+    async def run_traced(engine, *operands):
+        if len(dealer_peaks) != len(start_sizes):
+            gc.collect()
+            tracemalloc.reset_peak()
+            start_sizes.append(tracemalloc.get_traced_memory()[0])
+        result = await program(engine, *operands)
+        if not dealer_peaks:
+            dealer_peaks.append(tracemalloc.get_traced_memory()[1])
+        return result
+
+    tracemalloc.start()
+    run_on_shares(run_traced, *inputs)
+    _, peak = tracemalloc.get_traced_memory()
+    tracemalloc.stop()
+    return dealer_peaks[0], (peak - start_sizes[0]) / 2
+
+
 def print_cost(name, program, *inputs):
     dealer_times, total_times = [], []
 
@@ -61,17 +83,14 @@ def print_cost(name, program, *inputs):
         traffic, start = Traffic(), time.thread_time()
         run_on_shares(run_timed, *inputs, traffic=traffic)
         total_times.append(time.thread_time() - start)
-    tracemalloc.start()
-    run_on_shares(program, *inputs)
-    _, peak_bytes = tracemalloc.get_traced_memory()
-    tracemalloc.stop()
+    dealer_bytes, server_bytes = measure_peak_bytes(program, inputs)
     count = inputs[0].shape[-1] if inputs[0].shape[-1] > 64 else 1
     dealer_ms, server_ms = 1e3 * min(dealer_times), 500 * (min(total_times) - min(dealer_times))
     print(
         f"{name:24} {traffic.round_count:3} rounds {traffic.dealt_words / count:7.1f} dealt "
         f"{traffic.peer_words / count / 2:7.1f} sent per server "
         f"{dealer_ms:5.1f} ms dealer {server_ms:5.1f} ms per server "
-        f"{peak_bytes / count:7.0f} B peak for all three"
+        f"{dealer_bytes / count:5.0f} B dealer {server_bytes / count:5.0f} B per server"
     )
 
 

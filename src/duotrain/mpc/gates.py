@@ -82,7 +82,7 @@ class _Program(NamedTuple):
     scratch_count: int
 
     def run(self, *operands: Words) -> Words:
-        result = kernels.run_gates(*self, *map(_flatten_rows, operands))
+        result = kernels.run_gates(*self, *map(flatten_rows, operands))
         return result.reshape(self.result_count, *operands[0].shape[1:])
 
 
@@ -126,8 +126,11 @@ def _compile_for_server(wire_count: int, polynomials: Polynomials, has_one: bool
     return _Program(np.array(_list_product_gates(publics) + terms), len(polynomials), len(products))
 
 
-def _flatten_rows(planes: Words) -> Words:
-    return planes.reshape(len(planes), math.prod(planes.shape[1:]))
+def flatten_rows(planes: Words, split_axis: int = 1) -> Words:
+    """Return a matrix whose columns run over the axes from split_axis on, which may be empty."""
+    return planes.reshape(
+        math.prod(planes.shape[:split_axis]), math.prod(planes.shape[split_axis:])
+    )
 
 
 def _list_subsets(monomial: Monomial) -> Iterable[Monomial]:
@@ -161,7 +164,7 @@ class DealerGates:
         self._word_count = word_count
 
     async def share_leaves(self, bits: Words) -> tuple[Words, Words]:
-        leaves = kernels.compute_leaf_tables(bytes([len(bits)]), _flatten_rows(bits))
+        leaves = kernels.compute_leaf_tables(bytes([len(bits)]), flatten_rows(bits))
         return self._deal(leaves.reshape(len(leaves), *bits.shape[1:])), _create_empty_shares(bits)
 
     def compare_leaves(self, leaves: Words, public: Words) -> Words:
@@ -201,7 +204,7 @@ class ServerGates:
         return await self._server.take_bits((2 ** len(bits) - 1, *bits.shape[1:])), bits
 
     def compare_leaves(self, leaves: Words, public: Words) -> Words:
-        operands = _flatten_rows(public), _flatten_rows(leaves[: 2 ** len(public) - 1])
+        operands = flatten_rows(public), flatten_rows(leaves[: 2 ** len(public) - 1])
         nodes = kernels.evaluate_leaves(bytes([len(public)]), *operands, self._server.server_index)
         return nodes.reshape(2, *public.shape[1:])
 

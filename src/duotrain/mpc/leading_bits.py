@@ -8,11 +8,12 @@ Arrays have the axes [bit, block, group, view, word], or the last few of those.
 """
 
 import functools
+import itertools
 
 import numpy as np
 
 from duotrain.mpc.engine import MANTISSA_BITS, VIEW_SHIFT
-from duotrain.mpc.gates import Gates, Monomial, Polynomials
+from duotrain.mpc.gates import Gates, Monomial, Polynomials, flatten_rows
 from duotrain.mpc.lockstep import Lockstep
 from duotrain.ring.types import Words
 
@@ -49,10 +50,12 @@ async def find_leading_bits(gates: Gates, lockstep: Lockstep, planes: Words) -> 
     """Return shares of the exponent's and the mantissa's bits. planes is [bit, view, word]."""
     blocks = planes.reshape(GROUP_COUNT, BLOCK_COUNT, BLOCK_BITS, *planes.shape[1:])
     circuit = _Circuit(gates, lockstep, *await gates.share_leaves(blocks.swapaxes(0, 2).copy()))
-    candidates, is_leading = await circuit.compute_candidates()
+    rows, is_leading = await circuit.compute_candidates()
     del circuit
-    wires = await gates.open_wires(np.concatenate([is_leading[:, None], candidates], axis=1))
-    window = await gates.multiply(wires[:, :1], wires[:, 1:], sums_rows=True)
+    used_rows, indexes = _index_candidates(planes.shape[1])
+    wires = await gates.open_wires(np.concatenate([rows[used_rows], is_leading]))
+    window = await gates.multiply(wires[len(used_rows) :, None], wires[indexes], sums_rows=True)
+    del rows, wires
     window, block_index = await _select_window(gates, window, BLOCK_BITS)
     mantissa, bit_index = await _select_window(gates, window, 1)
     return np.concatenate([bit_index, block_index, _encode_index(is_leading)]), mantissa
@@ -80,6 +83,27 @@ def _encode_index(one_hot: Words, values: Words | None = None) -> Words:
 
 
 @functools.cache
+def _list_candidates(view_count: int) -> Words:
+    """Return the group and the view of each candidate, lowest first."""
+    pairs = itertools.product(range(view_count), range(GROUP_COUNT))
+    return np.array([(group, view) for view, group in pairs if not view or group >= UPPER_GROUP]).T
+
+
+@functools.cache
+def _index_candidates(view_count: int) -> tuple[Words, Words]:
+    """Return the rows of `compute_candidates` that `_select_window` needs, and their indexes.
+
+    A candidate has the MANTISSA_BITS below it, its own bits, and the flags of its upper blocks.
+    """
+    groups, views = _list_candidates(view_count)[:, :, None]
+    bits = GROUP_BITS * groups + np.arange(-MANTISSA_BITS, GROUP_BITS)
+    flags = 64 + GROUP_COUNT * np.arange(BLOCK_COUNT - 1) + groups
+    rows = np.hstack([bits, flags]) * view_count + views
+    used_rows, indexes = np.unique(np.maximum(rows, -1), return_inverse=True)
+    return used_rows, indexes.reshape(rows.shape)
+
+
+@functools.cache
 def _list_enabled_products(view_count: int) -> Polynomials:
     """AND each boundary's wire with that of the lowest boundary of every higher view."""
     starts = range(GROUP_COUNT - 1, GROUP_COUNT - 1 + 2 * (view_count - 1), 2)
@@ -93,13 +117,8 @@ class _Circuit:
 
     def __init__(self, gates: Gates, lockstep: Lockstep, leaves: Words, public: Words) -> None:
         self._gates, self._gather = gates, lockstep.gather
-        self._view_count = view_count = public.shape[3]
-        pairs = [
-            (group, view)
-            for view in range(view_count)
-            for group in range(UPPER_GROUP if view else 0, GROUP_COUNT)
-        ]
-        self._groups, self._views = np.array(pairs).T
+        self._view_count = public.shape[3]
+        self._groups, self._views = _list_candidates(self._view_count)
         prefixes = [gates.compare_leaves(leaves, public[:n]) for n in range(1, BLOCK_BITS + 1)]
         self._less, self._equal = np.stack(prefixes, axis=1)
         self._unborrowed = leaves[2 ** np.arange(BLOCK_BITS) - 1] ^ (public & gates.one)
@@ -116,7 +135,7 @@ class _Circuit:
         """Whether the public bits of a group are 0 up to and including each block."""
 
     async def compute_candidates(self) -> tuple[Words, Words]:
-        """Return each candidate's rows for `_select_window`, and whether it has the leading 1."""
+        """Return the rows of `_apply_borrows`, and whether each candidate has the leading 1."""
         (less, equal), is_one = await self._gather([self._merge_blocks(), self._test_for_one()])
         (borrows, total), lowered = await self._gather(
             [self._compute_borrows(less, equal), self._compare_lowered(less[-1], equal[-1], is_one)]
@@ -188,8 +207,7 @@ class _Circuit:
         return result
 
     async def _apply_borrows(self, borrows: Words) -> Words:
-        """Return each candidate's bits, after the MANTISSA_BITS below them, and which of its three
-        highest blocks are not 0."""
+        """Return the views' bits, then whether each upper block is not 0, and then a row of 0s."""
         is_used = np.zeros(borrows.shape[:-1], bool)
         is_used[:, UPPER_GROUP:] = is_used[:, :, 0] = True
         is_used[-MANTISSA_BITS // BLOCK_BITS :, UPPER_GROUP - 1] = True
@@ -197,10 +215,6 @@ class _Circuit:
         wires = await self._gates.open_wires(np.concatenate([borrows[None], factors])[:, is_used])
         factors[:, is_used] = await self._gates.multiply(wires[:1], wires[1:])
         bits = self._unborrowed ^ np.concatenate([borrows[None], self._less[:-1] ^ factors[:-1]])
-        bits = bits.swapaxes(0, 2).reshape(64, *bits.shape[3:])
-        bits = np.concatenate([np.zeros_like(bits[:MANTISSA_BITS]), bits])
-        indexes = np.add.outer(GROUP_BITS * self._groups, np.arange(MANTISSA_BITS + GROUP_BITS))
-        is_nonzero = (self._equal[-1] ^ factors[-1] ^ self._gates.one)[
-            1:, self._groups, self._views
-        ]
-        return np.concatenate([bits[indexes, self._views[:, None]], is_nonzero.swapaxes(0, 1)], 1)
+        is_nonzero = (self._equal[-1] ^ factors[-1] ^ self._gates.one)[1:]
+        rows = [flatten_rows(planes, -1) for planes in (bits.swapaxes(0, 2), is_nonzero)]
+        return np.concatenate([*rows, np.zeros_like(rows[0][:1])])
