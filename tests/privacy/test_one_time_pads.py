@@ -19,7 +19,13 @@ import pytest
 import mpc_harness
 from duotrain.config.job_file import load_job
 from duotrain.data.rows import Rows
+from duotrain.mpc.engine import Rounding
 from duotrain.mpc.server import ServerEngine
+from duotrain.nn.optimizers.inverse_root import (
+    evaluate_inverse_root,
+    fit_coefficients,
+    list_exponents,
+)
 from duotrain.ring.fixed import encode_fixed
 from duotrain.ring.prg import Stream
 from duotrain.ring.types import Words
@@ -208,6 +214,39 @@ def test_parameter_programs_pad_every_word(tmp_path, job_name, straggler_policy,
             mpc_harness.run_on_shares(run_program, operands, owner=owner, **options)
 
         assert Experiment(run, *indexes).count_unpadded_words() == 0, task.program.__name__
+
+
+async def multiply_by_extension(engine, value):
+    return [await engine.multiply_extended(value[0], 43, await engine.mask(value))]
+
+
+async def look_up_inverse_root(engine, value):
+    exponents = list_exponents(2)
+    table = fit_coefficients(exponents, 2.0**50, 1.0)
+    return await evaluate_inverse_root(engine, value, table, exponents > 40)
+
+
+OPERATIONS = {
+    "one tree": lambda engine, x: engine.truncate_each(x, [Rounding(12, 0), Rounding(32, 2**31)]),
+    "two trees": lambda engine, x: engine.truncate_each(x, [Rounding(5, 16), Rounding(9, 32)]),
+    "squares": lambda engine, x: engine.square_truncations(x, [18, 34]),
+    "twice, opened at once": lambda engine, x: engine.truncate_twice(x, 22, x * 3, -1001, 38),
+    "twice, opened in turn": lambda engine, x: engine.truncate_twice(x, 22, x * 3, -1001, 48),
+    "extension": multiply_by_extension,
+    "lookup": look_up_inverse_root,
+}
+
+
+@pytest.mark.parametrize("indexes", [*RECEIVER_AND_PRIMARY_INDEXES, (0, 1), (1, 1)], ids=str)
+@pytest.mark.parametrize("name", OPERATIONS)
+def test_compound_operations_pad_every_word(name, indexes):
+    async def run_program(engine, value):
+        await engine.absorb_offset(engine.concatenate(await OPERATIONS[name](engine, value)))
+
+    def run(**options):
+        mpc_harness.run_on_shares(run_program, np.ones((2, 3), np.int64), **options)
+
+    assert Experiment(run, *indexes).count_unpadded_words() == 0
 
 
 @pytest.mark.parametrize("indexes", RECEIVER_AND_PRIMARY_INDEXES, ids=str)

@@ -10,7 +10,8 @@ KERNEL void run_gates(const int64_t *gates, ptrdiff_t gate_count, word *const *r
             Vector product = *(const Vector *)(left + index) & *(const Vector *)(right + index);
             *(Vector *)(target + index) = *(const Vector *)(addend + index) ^ product;
         }
-        for (; index < word_count; index++) target[index] = addend[index] ^ (left[index] & right[index]);
+        for (; index < word_count; index++)
+            target[index] = addend[index] ^ (left[index] & right[index]);
     }
 }
 

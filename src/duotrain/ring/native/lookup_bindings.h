@@ -1,6 +1,6 @@
 /* Python bindings of lookup.h. Included by module.c. */
 
-/* `run_gates` works on this many words of each row at a time, so that its scratch rows stay cached. */
+/* `run_gates` takes this many words of each row at a time, so its scratch rows stay cached. */
 #define GATE_BLOCK_WORDS 64
 #define CONSTANT_ROW_COUNT 2
 #define MAX_GATE_ROW_COUNT (1 << 20)
@@ -54,15 +54,17 @@ static PyObject *run_gates(PyObject *Py_UNUSED(module), PyObject *arguments) {
     npy_intp row_count = input_count + result_count + scratch_count;
     const int64_t *indexes = PyArray_DATA(gates);
     for (npy_intp index = 0; index < PyArray_SIZE(gates); index++)
-        if (!check_range("each row index", indexes[index], index % 4 ? 0 : input_count, row_count - 1))
+        if (!check_range("each row index", indexes[index], index % 4 ? 0 : input_count,
+                         row_count - 1))
             return NULL;
-    PyObject *result = PyArray_ZEROS(2, ((npy_intp[]){result_count, PyArray_DIM(first, 1)}), NPY_INT64, 0);
+    npy_intp shape[] = {result_count, PyArray_DIM(first, 1)};
+    PyObject *result = PyArray_ZEROS(2, shape, NPY_INT64, 0);
     if (!result) return NULL;
     arrays[operand_count] = (PyArrayObject *)result;
-    bool succeeded = true;
-    if (PyArray_DIM(first, 1))
-        RUN_KERNEL(PyArray_DIM(gates, 0) * PyArray_DIM(first, 1),
-                   succeeded = run_gate_blocks(gates, arrays, operand_count + 1, scratch_count, row_count));
+    bool succeeded;
+    RUN_KERNEL(PyArray_DIM(gates, 0) * shape[1],
+               succeeded = run_gate_blocks(gates, arrays, operand_count + 1, scratch_count,
+                                           row_count));
     if (succeeded) return result;
     Py_DECREF(result);
     return PyErr_NoMemory();
@@ -78,7 +80,8 @@ static PyObject *permute_rows(PyObject *Py_UNUSED(module), PyObject *arguments) 
         return NULL;
     int bit_count = PyArray_DIM(planes, 0);
     npy_intp row_count = 1 << bit_count, plane_size = PyArray_DIM(planes, 1);
-    if (PyArray_DIM(rows, 0) != row_count || PyArray_DIM(rows, PyArray_NDIM(rows) - 1) != plane_size)
+    if (PyArray_DIM(rows, 0) != row_count ||
+        PyArray_DIM(rows, PyArray_NDIM(rows) - 1) != plane_size)
         return PyErr_Format(PyExc_ValueError, "rows must have the shape (%zd, ..., %zd)", row_count,
                             plane_size);
     PyObject *result = PyArray_NewCopy(rows, NPY_CORDER);
@@ -103,8 +106,9 @@ static PyObject *sum_selected_rows(PyObject *Py_UNUSED(module), PyObject *argume
         return NULL;
     PyObject *result = create_matrix(PyArray_DIM(table, 1), count, NPY_INT64);
     if (!result) return NULL;
-    RUN_KERNEL(PyArray_SIZE(planes), kernels->sum_selected_rows(PyArray_DATA(planes), view_matrix(table),
-                                                                count, get_data(result)));
+    RUN_KERNEL(PyArray_SIZE(planes),
+               kernels->sum_selected_rows(PyArray_DATA(planes), view_matrix(table), count,
+                                          get_data(result)));
     return result;
 }
 
