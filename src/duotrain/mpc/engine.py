@@ -135,7 +135,8 @@ class Engine(Protocol[T]):
 
         The integer's exponent selects a row of exponent_table, which holds a constant, coefficients
         and the flag. Its mantissa selects a row of each mantissa table. The function is the
-        constant plus the dot products of those rows with the leading coefficients. There are at most two.
+        constant plus the dot products of those rows with the leading coefficients.
+        exponent_table has at most four columns.
 
         views[i] approximates the integer / 2**(VIEW_SHIFT * i) modulo 2**64. The last view of at
         least 2**VIEW_SHIFT is read, or else view 0, so a view below that must be an upper bound.
