@@ -6,6 +6,7 @@ writes the same bytes.
 """
 
 import hashlib
+import json
 from collections.abc import Collection, Mapping
 from dataclasses import dataclass
 from pathlib import Path
@@ -236,6 +237,14 @@ def write_outputs(
         result["validation"] = metrics
     write_result(directory, result)
     return result
+
+
+def read_result(directory: Path) -> dict[str, Any]:
+    """Return the content of `directory`/result.json, or {} if it is missing or corrupt."""
+    try:
+        return dict(json.loads((directory / RESULT_FILE_NAME).read_bytes()))
+    except (OSError, TypeError, ValueError):
+        return {}
 
 
 def write_result(directory: Path, result: Mapping[str, object]) -> None:

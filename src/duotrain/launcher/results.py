@@ -1,9 +1,7 @@
 """Compares a run directory with the arguments before a run, and collects the result after it."""
 
 import contextlib
-import json
 from collections.abc import Sequence
-from pathlib import Path
 from typing import Any
 
 import numpy as np
@@ -15,7 +13,7 @@ from duotrain.errors import ConfigError, HaltError, StorageError
 from duotrain.inspection.formatting import format_names
 from duotrain.inspection.step_log import check_same_run
 from duotrain.launcher.run_directory import ORCHESTRATOR, RunDirectory
-from duotrain.model_file import MODEL_FILE_NAME, RESULT_FILE_NAME, write_result
+from duotrain.model_file import MODEL_FILE_NAME, read_result, write_result
 from duotrain.output_file import replace_file
 
 
@@ -62,7 +60,7 @@ def collect_result(
     """
     results: dict[str, dict[str, Any]] = {}
     for names in replica_names:
-        silo_results = {name: _read_result(run.path / name) for name in names}
+        silo_results = {name: read_result(run.path / name) for name in names}
         current_names = [name for name in names if silo_results[name].get("steps") == final_step]
         if not current_names:
             return None
@@ -91,10 +89,3 @@ def summarize_commit_times(commit_times: Sequence[float]) -> dict[str, Any]:
         "steps_per_minute": round(60 / float(gaps.mean()), 2) if gaps.mean() > 0 else 0.0,
         "commit_gap_seconds": {"p50": p50, "p99": p99, "max": longest},
     }
-
-
-def _read_result(state_directory: Path) -> dict[str, Any]:
-    try:
-        return dict(json.loads((state_directory / RESULT_FILE_NAME).read_bytes()))
-    except (OSError, ValueError):
-        return {}

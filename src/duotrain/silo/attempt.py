@@ -216,7 +216,7 @@ class SiloAttempt:
         follower, options = self._context.follower, self._context.options
         if follower.state.has_stopped:
             refuse_attempt(self.attempt, "early stopping has ended the run")
-        if not options.allows_gradient_sharing:
+        if not options.allows_gradient_sharing and self.attempt.step > follower.released_step:
             check_rows_after_release(follower.released_step, [options.identity.name])
 
     def _get_term(self, name: Sum) -> Words:

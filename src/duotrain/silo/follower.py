@@ -18,7 +18,7 @@ from duotrain.commit.silo_head import SiloHeadStore
 from duotrain.config.consortium import Consortium
 from duotrain.config.job_file import get_job_hash
 from duotrain.errors import HaltError
-from duotrain.model_file import MODEL_FILE_NAME, RESULT_FILE_NAME
+from duotrain.model_file import MODEL_FILE_NAME, RESULT_FILE_NAME, read_result
 from duotrain.nn.metrics import compute_metrics, get_curve
 from duotrain.protocol import messages
 from duotrain.protocol.failures import ProtocolViolation
@@ -57,8 +57,8 @@ class SiloFollower:
         self._end_file = RunEndFile(state_directory, get_job_hash(model.job))
         self.export_hash = self._find_final_export_hash()
         """The hash of the record whose model is in the silo's files, or empty if unknown."""
-        self.released_step = 0
-        """The step of the newest export that this process has applied."""
+        self.released_step: int = read_result(state_directory).get("steps", 0)
+        """The step of the model in the silo's files, whose record a rewind may have removed."""
         self.setup_sum = b""
         state_bytes = WORD_BYTES * model.get_sum_sizes("checkpoint")[Sum.SILO]
         self._snapshots = SnapshotStore(state_directory, state_bytes, consortium)
