@@ -13,7 +13,7 @@ from duotrain.runtime.options import DEFAULT_LINGER_SECONDS
 from simulation.faults import FaultInjector
 from simulation.scenario import get_root_directory
 from simulation.seams import install_seams
-from simulation.stored_chain import read_chain
+from simulation.stored_chain import get_payload_path, read_chain
 from simulation.world import World
 
 MAX_FAULT_COUNT = 16
@@ -115,8 +115,9 @@ def _check_server_disks(world: World):
         chain = read_chain(node.image, is_durable=True)
         is_equal = chain.hashes == world.checker.reported_hashes
         world.checker.require(is_equal, f"P1: {node.name} has exited without the whole chain")
-        # A process that is killed at the end leaves its staged payloads and its spare files.
-        paths = [path for path in node.image.files if "/spare-" not in path]
-        file_count = sum(path.startswith("payloads/") for path in paths)
-        limit = len(chain.list_required_digests()) + MAX_STAGED_PAYLOAD_COUNT + 1
-        world.checker.require(file_count <= limit, f"{node.name} has {file_count} payload files")
+        paths = {path for path in node.image.files if path.startswith("payloads/")}
+        extra_count = len(paths - set(map(get_payload_path, chain.list_required_digests())))
+        # A process that never reached the other server does not know what that server still needs.
+        has_synchronized = node.monitor.committed_step > 0
+        limit = 0 if has_synchronized else MAX_STAGED_PAYLOAD_COUNT
+        world.checker.require(extra_count <= limit, f"{node.name} has {extra_count} extra payloads")
