@@ -56,6 +56,40 @@ def test_servers_stay_until_each_silo_has_acknowledged_finish(tmp_path):
     asyncio.run(end_run())
 
 
+def test_orchestrator_with_an_empty_disk_awaits_a_spare_that_the_helper_has_seen(tmp_path):
+    def create_shutdown(server_index, role):
+        options = create_options(tmp_path / role, role)
+        ledger, peer = mock.Mock(head_hash=HEAD_HASH), mock.Mock()
+        workers = mock.Mock(links=[], get_unfinished_names=list)
+        ledger.head.kind = "export"
+        shutdown = Shutdown(options, server_index, ledger, peer, workers, Notifier(), mock.Mock())
+        return shutdown, peer, [silo.name for silo in options.consortium.silos]
+
+    def create_connection(name, replica_index):
+        return mock.Mock(peer_name=name, hello=mock.Mock(replica_index=replica_index))
+
+    async def finish_replica(shutdown, name, replica_index):
+        shutdown.finish_replica(connection := create_connection(name, replica_index))
+        connection.set_handler.call_args.args[0](messages.Finished(), np.empty(0, np.int64))
+        await run_ready_tasks()
+
+    async def end_run():
+        helper, helper_peer, names = create_shutdown(1, "helper")
+        helper.add_replica(create_connection(names[0], 1))
+        helper.begin_session()
+        orchestrator, _, _ = create_shutdown(0, "orchestrator")
+        orchestrator.expect_replicas(helper_peer.send.call_args.args[0].replicas)
+        task = asyncio.create_task(orchestrator.run())
+        orchestrator.handle_peer_message(RUN_END)
+        for name in names:
+            await finish_replica(orchestrator, name, 0)
+        assert not task.done()
+        await finish_replica(orchestrator, names[0], 1)
+        assert task.done()
+
+    asyncio.run(end_run())
+
+
 def test_no_flipped_bit_changes_the_stored_end(tmp_path):
     RunEndFile(tmp_path, b"job").store(RUN_END)
     assert RunEndFile(tmp_path, b"job").run_end == RUN_END

@@ -5,6 +5,7 @@ from pathlib import Path
 
 import msgspec
 
+from duotrain.atomic_file import open_replacement, sync_path
 from duotrain.commit.files import add_checksum, read_checked_file
 
 PENDING_NODES_FILE_NAME = "pending-nodes.v1"
@@ -14,7 +15,7 @@ NodeKey = tuple[str, int]
 
 
 class PendingNodes:
-    """The file only lengthens a wait, so it is not fsynced, and a corrupt one counts as empty."""
+    """The file only lengthens a wait, so a corrupt or unwritable one counts as empty."""
 
     def __init__(self, state_directory: Path) -> None:
         self.keys: set[NodeKey] = set()
@@ -27,4 +28,6 @@ class PendingNodes:
         if self.keys != self._stored_keys:
             self._stored_keys = set(self.keys)
             with contextlib.suppress(OSError):
-                self._path.write_bytes(add_checksum(msgspec.msgpack.encode(self.keys)))
+                with open_replacement(self._path) as file:
+                    file.write(add_checksum(msgspec.msgpack.encode(sorted(self.keys))))
+                sync_path(self._path.parent)

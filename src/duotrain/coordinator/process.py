@@ -228,6 +228,8 @@ class Coordinator:
                 self._mailboxes.put(message.attempt_id, ("opening", message.name), payload)
             elif isinstance(message, ReleasedPart):
                 self._mailboxes.put(message.attempt_id, "released", (message, payload))
+            elif isinstance(message, messages.KnownReplicas) and not self._server_index:
+                self._shutdown.expect_replicas(message.replicas)
             elif not isinstance(message, messages.Finish | messages.RunEnded) or (
                 self._server_index and isinstance(message, messages.RunEnded)
             ):

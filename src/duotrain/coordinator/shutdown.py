@@ -9,13 +9,14 @@ ends after linger_seconds without progress, because the awaited node has probabl
 
 import asyncio
 import math
+from collections.abc import Iterable
 from typing import Any
 
 from duotrain.commit.ledger import Ledger
 from duotrain.commit.record import RosterEntry
 from duotrain.concurrency import Notifier, run_first
 from duotrain.config.job_file import get_job_hash
-from duotrain.coordinator.pending_nodes import PendingNodes
+from duotrain.coordinator.pending_nodes import NodeKey, PendingNodes
 from duotrain.coordinator.record_stream import SiloLink
 from duotrain.coordinator.silo_registry import SiloRegistry
 from duotrain.coordinator.worker_pool import WorkerPool
@@ -59,6 +60,7 @@ class Shutdown:
         self._has_peer_message = False
         self._has_progressed = False
         self._pending = PendingNodes(options.state_directory)
+        self._silo_names = {silo.name for silo in options.consortium.silos}
         self._seen_replicas: set[tuple[str, int]] = set()
         self._finished_replicas: set[tuple[str, int]] = set()
 
@@ -79,6 +81,9 @@ class Shutdown:
     def begin_session(self) -> None:
         if not self._is_orchestrator:
             self._run_end, self._has_peer_message = self._file.run_end, False
+            self._peer.send(
+                messages.KnownReplicas(sorted(self._select_replicas(self._pending.keys)))
+            )
 
     def record_synchronization(self) -> None:
         """Records that this process only loaded or copied do not count as committed by it."""
@@ -95,8 +100,16 @@ class Shutdown:
     def add_replica(self, connection: Connection) -> None:
         name, index = key = _get_replica_key(connection)
         self._seen_replicas.add(key)
-        if index and self._is_orchestrator and not self.has_ended:  # Either may be the spare.
-            self._pending.keys |= {key, (name, 0)}
+        if index:  # Either may be the spare.
+            self.expect_replicas([key, (name, 0)])
+
+    def expect_replicas(self, keys: Iterable[NodeKey]) -> None:
+        """Only the orchestrator awaits them. The helper keeps a copy until the run ends."""
+        if not self.has_ended:
+            self._pending.keys |= self._select_replicas(keys)
+
+    def _select_replicas(self, keys: Iterable[NodeKey]) -> set[NodeKey]:
+        return {key for key in keys if key[0] in self._silo_names}
 
     def has_model(self, silo: Connection) -> bool:
         """Such a silo is told to finish without a session, since the helper may have exited."""
@@ -170,6 +183,8 @@ class Shutdown:
         if self.has_ended:
             keys -= {(name, 0) for name in self._get_unacknowledged_names()}
             self._pending.keys -= keys | self._finished_replicas
+            if not self._is_orchestrator:
+                self._pending.keys -= self._select_replicas(self._pending.keys)
         elif self._has_committed():
             self._pending.keys |= keys
         self._pending.store_changes()

@@ -82,8 +82,8 @@ class SiloHello(BaseMessage, frozen=True):
     export_hash: bytes = b""
     applied_index: int = -1
     split_history: SplitHistory | None = None
-    allows_gradient_sharing: bool = False
     """From the warm-start file, if the job holds out rows. It determines the batches."""
+    allows_gradient_sharing: bool = False
 
 
 class RouteHello(BaseMessage, frozen=True):
@@ -154,6 +154,13 @@ class RunEnded(BaseMessage, frozen=True):
 
 
 # Between the coordinators
+
+
+class KnownReplicas(BaseMessage, frozen=True):
+    """Helper to orchestrator, when a session begins: the name and replica index of each replica of
+    the silos that have several. The orchestrator may have lost them with its disk."""
+
+    replicas: list[tuple[PrintableText, int]]
 
 
 class Propose(BaseMessage, frozen=True):
@@ -279,7 +286,7 @@ class Done(BaseMessage, frozen=True):
 ControlMessage = (
     PeerHello | CopyHello | WorkerHello | SiloHello | RouteHello
     | Ping | Pong | Announce | Close | Failure | Finish | Finished | RunEnded
-    | Propose | Accept | Begin | Opening | Waiting | LedgerMessage
+    | KnownReplicas | Propose | Accept | Begin | Opening | Waiting | LedgerMessage
     | WorkerState | Progress | Traffic
     | SessionConfig | Subscribe | Release | PayloadRequest | ReleasedHalf | Applied | Done
 )  # fmt: skip
