@@ -114,6 +114,14 @@ class TaskWords(BaseMessage, frozen=True):
     task: TaskId
 
 
+class TaskBatch(BaseMessage, frozen=True):
+    """Worker to peer. Payload: those of several small TaskWords, in the order of tasks."""
+
+    attempt_id: bytes
+    tasks: list[TaskId]
+    word_counts: list[int]
+
+
 class TermSeed(BaseMessage, frozen=True):
     """Silo to each collector: its share of each part for which its server is not the primary."""
 
@@ -156,7 +164,7 @@ class ReleaseSeed(BaseMessage, frozen=True):
 
 DataMessage = (
     Assignment | StoredShare | ResultShare | PartialSum | Weights | ClipFactor
-    | TaskSeed | Material | TaskWords | TermSeed | Contribution
+    | TaskSeed | Material | TaskWords | TaskBatch | TermSeed | Contribution
     | MaskedShare | ReleasedPart | ReleaseSeed
 )  # fmt: skip
 Message = ControlMessage | DataMessage

@@ -27,6 +27,7 @@ from duotrain.runtime.traffic import TrafficMeter
 from duotrain.training.programs import UPDATE_KINDS
 from duotrain.worker.attempt import WorkerAttempt
 from duotrain.worker.links import WorkerLinks
+from duotrain.worker.peer_outbox import split_batch
 from duotrain.worker.state_cache import ShardValues, StateCache
 from duotrain.worker.work import Work, WorkerContext
 
@@ -146,6 +147,9 @@ class Worker:
     def _handle_peer_message(self, connection: Connection, message: Any, payload: Words) -> None:
         if type(message) is data_messages.TaskWords:
             self._mailboxes.put(message.attempt_id, (message.task, "peer"), payload)
+        elif type(message) is data_messages.TaskBatch:
+            for task, words in split_batch(message, payload):
+                self._mailboxes.put(message.attempt_id, (task, "peer"), words)
         elif type(message) is data_messages.MaskedShare:
             self._mailboxes.put(message.attempt_id, ("masked share", message.part_index), payload)
         else:

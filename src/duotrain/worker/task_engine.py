@@ -18,11 +18,11 @@ class TaskLink:
     def __init__(self, work: Work, task: TaskId, owner: Connection) -> None:
         self._header = TaskWords(work.attempt.id, task)
         self._mailbox = work.mailbox
-        self._peer = work.links.peer
+        self._peer_outbox = work.peer_outbox
         self._owner = owner
 
     def send_to_peer(self, words: Words) -> None:
-        self._peer.send(self._header, words)
+        self._peer_outbox.send(self._header.task, words)
 
     async def receive_from_peer(self) -> Words:
         words: Words = await self._mailbox.get((self._header.task, "peer"))

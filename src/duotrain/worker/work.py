@@ -15,6 +15,7 @@ from duotrain.training.passes import ROW_KINDS
 from duotrain.training.programs import list_parameter_tasks, list_task_sums
 from duotrain.training.topology import Topology, split_chunks, split_evenly
 from duotrain.worker.links import WorkerLinks
+from duotrain.worker.peer_outbox import PeerOutbox
 
 
 class WorkerContext(NamedTuple):
@@ -56,6 +57,10 @@ class Work:
             index for index, first in self._first_collectors.items() if first == own_first
         }
         """The participants for which this worker is a collector."""
+
+    @functools.cached_property
+    def peer_outbox(self) -> PeerOutbox:
+        return PeerOutbox(self.attempt.id, self.links.peer.send)
 
     def list_term_silos(self, part: SumPart) -> set[int]:
         """Return the silos whose terms of a part this worker collects."""
