@@ -111,7 +111,7 @@ def test_killed_child_ends_the_run_without_a_model(tmp_path, monkeypatch, childr
 @pytest.mark.parametrize(
     ("profile", "step_count", "batch_size", "expected"),
     [
-        ("benchmark", 14649, 4096, 24),
+        ("benchmark", 14649, 4096, 23),
         ("benchmark", 14649, 512, 4),
         ("benchmark", 100, 4096, 5),
         ("benchmark", 20, 4096, 0),

@@ -36,6 +36,8 @@ from duotrain.training.plain_rows import (
 from duotrain.training.silo_data import Chunk
 from duotrain.training.topology import split_chunks, split_evenly
 
+MIN_SPARE_CORE_COUNT = 8
+"""From this many cores on, the parent keeps one to read the next batch."""
 MIN_PROCESS_ROW_COUNT = 128
 MIN_STEP_PRODUCT_COUNT = 2**22
 """Multiplications in the forward pass of one step that justify waking another process."""
@@ -62,8 +64,9 @@ def choose_process_count(model: SplitModel, step_count: int) -> int:
     parameters = [*model.silo.layout.parameters, *model.server.layout.parameters]
     batch_size = model.job.training.batch_size
     product_count = batch_size * sum(math.prod(p.shape) for p in parameters if p.is_transposed)
+    core_count = get_core_count()
     count = min(
-        get_core_count(),
+        core_count - (core_count >= MIN_SPARE_CORE_COUNT),
         batch_size // MIN_PROCESS_ROW_COUNT,
         product_count // MIN_STEP_PRODUCT_COUNT,
         product_count * step_count // MIN_RUN_PRODUCT_COUNT,
