@@ -15,10 +15,9 @@ from typing import Any
 
 import numpy as np
 
-from duotrain.mpc import rounding
 from duotrain.mpc.comparison import PendingPlane, deal_bit, deal_gated_bit, deal_two_bits
-from duotrain.mpc.engine import Branch, MantissaTable, Rounding, Shape
-from duotrain.mpc.extension import multiply_extended
+from duotrain.mpc.compound import CompoundOperations
+from duotrain.mpc.engine import Branch, MantissaTable, Shape
 from duotrain.mpc.gates import DealerGates
 from duotrain.mpc.lazy_array import LazyArray, Part, broadcast_shapes, evaluate_part, remove_axis
 from duotrain.mpc.lockstep import Lockstep
@@ -39,7 +38,7 @@ from duotrain.ring.types import Words
 from duotrain.ring.wire import FULL_RING, Ring
 
 
-class DealerEngine:
+class DealerEngine(CompoundOperations):
     """Runs a program without suspending, then hands out its material phase by phase."""
 
     is_dealer = True
@@ -117,6 +116,7 @@ class DealerEngine:
         return [Shared(LazyArray.from_zeros(value.shape)) for _ in shifts]
 
     async def share_words(self, secret: Words, ring: Ring = FULL_RING) -> Words:
+        self._require_full_ring()
         self._deal_words(secret, ring)
         return secret
 
@@ -136,10 +136,6 @@ class DealerEngine:
 
     async def extend(self, value: Secret, bit_count: int) -> Secret:
         return (await self.shift_shares(await self.absorb_offset(value), [64 - bit_count]))[0]
-
-    async def multiply_extended(self, value: Secret, bit_count: int, factors: Secret) -> Secret:
-        self._require_full_ring()
-        return await multiply_extended(self, value, bit_count, factors)
 
     def matmul(self, left: Secret, right: Secret) -> Secret:
         return _compute_offset(self._ring.matmul, (left.shape[0], right.shape[1]), left, right)
@@ -188,17 +184,6 @@ class DealerEngine:
         await self.select(bits, masked)
         plane = await deal_gated_bit(self, evaluate_part(masked.part), shift)
         return await self._deal_rounding(value.shape, shift, plane)
-
-    async def truncate_each(self, value: Secret, roundings: Sequence[Rounding]) -> list[Secret]:
-        return await rounding.truncate_each(self, value, roundings)
-
-    async def square_truncations(self, value: Secret, shifts: Sequence[int]) -> list[Secret]:
-        return await rounding.square_truncations(self, value, shifts)
-
-    async def truncate_twice(
-        self, value: Secret, shift: int, base: Secret, factor: int, second_shift: int
-    ) -> tuple[Secret, Secret]:
-        return await rounding.truncate_twice(self, value, shift, base, factor, second_shift)
 
     async def look_up(
         self, views: Secret, exponent_table: Words, mantissa_tables: Sequence[MantissaTable]

@@ -12,7 +12,6 @@ from typing import Any, Protocol
 
 import numpy as np
 
-from duotrain.mpc import rounding
 from duotrain.mpc.comparison import (
     PendingPlane,
     extract_bit,
@@ -20,8 +19,8 @@ from duotrain.mpc.comparison import (
     extract_gated_bit,
     extract_two_bits,
 )
-from duotrain.mpc.engine import Branch, MantissaTable, Rounding, Shape
-from duotrain.mpc.extension import multiply_extended
+from duotrain.mpc.compound import CompoundOperations
+from duotrain.mpc.engine import Branch, MantissaTable, Shape
 from duotrain.mpc.gates import ServerGates
 from duotrain.mpc.lazy_array import broadcast_shapes, evaluate_part, remove_axis
 from duotrain.mpc.lockstep import Lockstep
@@ -55,7 +54,7 @@ class ServerLink(Protocol):
         """Return the next words of a phase's material. Phase 0 may have several messages."""
 
 
-class ServerEngine:
+class ServerEngine(CompoundOperations):
     """See `Engine` for the contracts and dealer.py for the phases of the material."""
 
     is_dealer = False
@@ -145,9 +144,6 @@ class ServerEngine:
         share = evaluate_part((await self.absorb_offset(value)).part) << (64 - bit_count)
         return (await self.shift_shares(Shared(share), [64 - bit_count]))[0]
 
-    async def multiply_extended(self, value: Secret, bit_count: int, factors: Secret) -> Secret:
-        return await multiply_extended(self, value, bit_count, factors)
-
     def matmul(self, left: Secret, right: Secret) -> Secret:
         return _compute_product(self._ring.matmul, (left.shape[0], right.shape[1]), left, right)
 
@@ -203,17 +199,6 @@ class ServerEngine:
         gate = kernels.get_bit_plane(evaluate_part(bits.part), 0)
         plane = await extract_gated_bit(self, masked.public + 2 ** (shift - 1), shift, gate)
         return await self._round_share(selected, shift, plane)
-
-    async def truncate_each(self, value: Secret, roundings: Sequence[Rounding]) -> list[Secret]:
-        return await rounding.truncate_each(self, value, roundings)
-
-    async def square_truncations(self, value: Secret, shifts: Sequence[int]) -> list[Secret]:
-        return await rounding.square_truncations(self, value, shifts)
-
-    async def truncate_twice(
-        self, value: Secret, shift: int, base: Secret, factor: int, second_shift: int
-    ) -> tuple[Secret, Secret]:
-        return await rounding.truncate_twice(self, value, shift, base, factor, second_shift)
 
     async def look_up(
         self, views: Secret, exponent_table: Words, mantissa_tables: Sequence[MantissaTable]

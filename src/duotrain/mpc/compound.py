@@ -1,0 +1,12 @@
+"""The operations that the dealer and the servers run with the same code. See `Engine`."""
+
+from duotrain.mpc import extension, rounding
+
+
+class CompoundOperations:
+    """The base of an engine that is a `Party`. Each function takes that party first."""
+
+    multiply_extended = extension.multiply_extended
+    truncate_each = rounding.truncate_each
+    square_truncations = rounding.square_truncations
+    truncate_twice = rounding.truncate_twice
