@@ -8,8 +8,9 @@ import pytest
 from duotrain.mpc.engine import MANTISSA_BITS, VIEW_SHIFT, MantissaTable
 from duotrain.mpc.lockstep import Lockstep
 from duotrain.mpc.plain import PlainEngine, run_immediately
-from duotrain.ring.prg import Stream
+from duotrain.ring.prg import Seed, Stream
 from mpc_harness import ExtremeStream, Traffic, run_on_shares
+from mpc_strategies import check_program
 
 sharings = pytest.mark.parametrize(
     "sharing",
@@ -65,6 +66,33 @@ def test_lookup_selects_by_exponent_and_mantissa(view_count, sharing):
     views = create_views(integers, view_count)
     np.testing.assert_array_equal(run_immediately(program(PlainEngine(), views)), expected)
     np.testing.assert_array_equal(run_on_shares(program, views, **sharing), expected)
+
+
+class RunStream(Stream):
+    """Draws 0 or words with long runs of equal bits, through which borrows pass."""
+
+    def draw_words(self, shape):
+        choices, first, second, third = super().draw_words((4, *np.atleast_1d(shape)))
+        runs = (-1 << (first & 63)) ^ (-1 << (second & 63)) ^ (-1 << (third & 63))
+        return np.where(choices & 1, 0, runs ^ -(choices >> 1 & 1))
+
+
+@pytest.mark.parametrize("view_count", [1, 2, 3, 8])
+def test_lookup_is_exact_for_long_borrow_chains(view_count):
+    """The views are unrelated, and the tables give every exponent and mantissa its own result."""
+    views = RunStream(Seed(bytes(32))).draw_words((view_count, 20_000))
+    views[0] += views[0] == 0
+    exponents = np.arange(VIEW_SHIFT * (view_count + 1))
+    table = np.column_stack([exponents << MANTISSA_BITS, np.ones_like(exponents), exponents & 1])
+    mantissa_tables = [
+        MantissaTable(tuple(range(6)), np.arange(64)[:, None]),
+        MantissaTable(tuple(range(6, MANTISSA_BITS)), 64 * np.arange(32)[:, None]),
+    ]
+
+    async def program(engine, views):
+        return engine.concatenate(await engine.look_up(views, table, mantissa_tables))
+
+    check_program(program, [views], {"stream_type": RunStream})
 
 
 @sharings

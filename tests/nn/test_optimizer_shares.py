@@ -78,6 +78,27 @@ def test_cost_per_parameter(options, round_count, dealt_words, peer_words):
     assert traffic.peer_words <= peer_words * 640
 
 
+@pytest.mark.parametrize(("options", "later_round_count"), [(SGD, 6), (ADAM, 19)])
+def test_clip_factor_is_loaded_after_the_rounds_that_do_not_need_it(options, later_round_count):
+    optimizer = create_server_optimizer(create_job(options, "max_grad_norm = 1"))
+    sums = draw_extreme_sums(np.random.default_rng(0), 1)[0] >> 20
+    inputs, traffic, load_rounds = (optimizer.create_state(sums * 0.0), sums), Traffic(), []
+
+    async def run_update(engine, state, gradient, factor):
+        async def load_factor():
+            load_rounds.append(getattr(engine, "round_count", None))
+            return factor
+
+        return await optimizer.update(engine, state, gradient, 1, load_factor)
+
+    factor = np.array([12345])
+    expected = run_immediately(optimizer.update(PlainEngine(), *inputs, 1, factor))
+    actual = run_on_shares(run_update, *inputs, factor, traffic=traffic)
+    np.testing.assert_array_equal(actual, expected)
+    assert load_rounds == [None, 4, 4]
+    assert traffic.round_count == 4 + later_round_count
+
+
 class ZeroStream:
     def draw_words(self, shape):
         return np.zeros(shape, np.int64)
