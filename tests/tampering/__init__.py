@@ -1,0 +1,1 @@
+"""An orchestrator that alters its control messages, against honest node processes."""
