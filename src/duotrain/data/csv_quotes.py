@@ -2,7 +2,8 @@
 
 import csv
 import re
-from collections.abc import Collection, Iterator
+from collections.abc import Collection, Iterator, Sequence
+from itertools import islice
 from pathlib import Path
 
 import numpy as np
@@ -13,6 +14,7 @@ from duotrain.data.cells import is_number_text
 from duotrain.data.csv_rows import ENCLOSED_ROWS_MESSAGE, Header, iterate_line_blocks, iterate_rows
 from duotrain.data.features import ColumnLocation
 
+_BATCH_ROW_COUNT = 256
 _TRAILING_TEXT_MESSAGE = (
     "text follows the cell's closing quote; if the quotes are part of the value, quote the whole "
     'cell and double them ("""A"" shop")'
@@ -23,15 +25,14 @@ def check_quoting(
     path: Path, header: Header, declared_indexes: Collection[int], number_indexes: Collection[int]
 ) -> None:
     """Raise DataError at the first row whose quotes lose text of a declared cell, or lose rows."""
-    if not any(_has_irregular_quotes(block, header) for block in iterate_line_blocks(path)):
+    blocks = (block for block in iterate_line_blocks(path) if b'"' in block)
+    if not any(_find_irregular_texts([block], header) for block in blocks):
         return
     delimiter = re.escape(header.delimiter)
     cell_pattern = re.compile(
         rf'(?:(")(?:[^"]++|"")*+("?))?([^{delimiter}\n]*)(?:{delimiter}|\n|\Z)'
     )
-    for row_number, lines in enumerate(iterate_rows(path, header), header.row_number + 1):
-        if '"' not in lines[0]:
-            continue
+    for row_number, lines in _iterate_irregular_rows(path, header):
         for index, (name, cell) in enumerate(
             zip(header.names, cell_pattern.finditer("".join(lines)), strict=False)
         ):
@@ -50,14 +51,20 @@ def check_quoting(
             raise ColumnLocation(path, name, np.array([row_number])).create_error(0, message)
 
 
-def _has_irregular_quotes(block: bytes, header: Header) -> bool:
-    """Return whether a quoted cell has several lines, or does not end at its closing quote."""
-    if b'"' not in block:
-        return False
+def _iterate_irregular_rows(path: Path, header: Header) -> Iterator[tuple[int, list[str]]]:
+    rows = enumerate(iterate_rows(path, header), header.row_number + 1)
+    while batch := list(islice(rows, _BATCH_ROW_COUNT)):
+        for index in _find_irregular_texts([lines[0] for _, lines in batch], header):
+            yield batch[index]
+
+
+def _find_irregular_texts(texts: Sequence[bytes | str], header: Header) -> list[int]:
+    """Return the indexes of texts with a quoted cell that does not end at a quote on its line."""
     ends = rf"\x{ord(header.delimiter):02x}\r\n"
     cell = rf'(?:"(?:[^"\r\n]|"")*"|[^"{ends}][^{ends}]*)?'
     pattern = rf"\A(?:{cell}[{ends}])*{cell}\z"
-    return not pc.match_substring_regex(pa.scalar(block, pa.binary()), pattern).as_py()
+    is_regular = pc.match_substring_regex(pa.array(texts, pa.binary()), pattern)
+    return np.flatnonzero(~np.asarray(is_regular)).tolist()
 
 
 def _iterate_row_matches(
