@@ -24,11 +24,13 @@ from duotrain.protocol.attempts import AttemptRules
 from duotrain.ring.prg import Stream
 from duotrain.silo.attempt import SiloAttempt
 from duotrain.silo.follower import SiloFollower
+from duotrain.training.run_layout import RunLayout
 from fault_injection.control import Control
 from fault_injection.hooks import wrap_function
 from fault_injection.node import PR_SET_PDEATHSIG
 from tampering.cases import MESSAGE_TYPES, RECURRING_NAMES, Case, alter_message, create_value
 
+UNCHECKED_FILE_NAME = "unchecked"
 SKIPPED_COUNT = 2
 """The earlier messages of a recurring type, so that the deviation concerns step 2."""
 REORDER_SECONDS = 0.1
@@ -46,11 +48,25 @@ def run_node(directory: Path, name: str, arguments: list[str], case: Case | None
     def record_event(event: str, **fields: Any) -> None:
         control.append_event({"node": name, "event": event} | fields)
 
+    if (directory / UNCHECKED_FILE_NAME).exists():
+        remove_attempt_checks()
     if name.startswith("orchestrator"):
         Deviation(case, record_event).install()
     else:
         install_recorders(record_event)
     sys.exit(run_command(arguments))
+
+
+def remove_attempt_checks() -> None:
+    """A planted bug: no node checks a plan, and an attempt ID does not depend on the plan."""
+    AttemptRules.check_plan = lambda *arguments: None
+    RunLayout.check_counts = lambda *arguments, **keywords: None
+
+    @wrap_function(AttemptRules, "bind_proposal")
+    def bind_proposal(original, rules, proposal, nonce):
+        plan = {"participants": [], "row_counts": [], "dealers": []}
+        bound = original(rules, msgspec.structs.replace(proposal, **plan), nonce)
+        return msgspec.structs.replace(proposal, id=bound.id)
 
 
 def install_recorders(record_event) -> None:
@@ -82,6 +98,11 @@ def install_recorders(record_event) -> None:
         for entry in (entries := list(entries)):
             record_position(decode_record(entry.encoded))
         original(database, start_index, entries, *arguments)
+
+    @wrap_function(ChainDatabase, "_update_prune_index")
+    def update_prune_index(original, database, *arguments):
+        record_event("prune", index=arguments[-1])
+        original(database, *arguments)
 
     @wrap_function(SiloHeadStore, "accept_record")
     def accept_record(original, store, record):

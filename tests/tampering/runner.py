@@ -24,6 +24,7 @@ JOB = {
     "training": {"steps": 4, "checkpoint_interval": 3, "export_interval": 4},
 }
 RESUMED_STEP = 2
+LINGER_SECONDS = 3
 APPROVAL_REQUEST = "restart the helper with --steps"
 
 
@@ -52,9 +53,12 @@ class Runner:
         self._context = multiprocessing.get_context("forkserver")
         self._context.set_forkserver_preload(["tampering.preload"])
         self._stopped_directory = directory / "stopped"
-        self._run_cluster(self._stopped_directory, None, RESUMED_STEP)
+        self._run_cluster(self._stopped_directory, None, RESUMED_STEP, lambda _: False)
 
-    def run_case(self, directory: Path, initial_state: str, case: Case | None) -> Outcome:
+    def run_case(
+        self, directory: Path, initial_state: str, case: Case | None, is_proven=lambda _: False
+    ) -> Outcome:
+        """The run ends early once `is_proven` accepts the outcome so far."""
         if initial_state == "new":
             names = [f"{name}/{CACHE_DIRECTORY_NAME}" for name in SILO_NAMES]
         else:
@@ -64,9 +68,11 @@ class Runner:
             shutil.copytree(self._stopped_directory / name, directory / name)
         for path in directory.glob("*/result.json"):
             path.unlink()
-        return self._run_cluster(directory, case)
+        return self._run_cluster(directory, case, None, is_proven)
 
-    def _run_cluster(self, directory: Path, case: Case | None, steps: int | None = None) -> Outcome:
+    def _run_cluster(
+        self, directory: Path, case: Case | None, steps: int | None, is_proven
+    ) -> Outcome:
         """Return when an honest node has failed or asks its operator, or all have finished."""
         directory.mkdir(exist_ok=True)
         (directory / "history.jsonl").touch()
@@ -81,6 +87,8 @@ class Runner:
             processes[name] = process
 
         def has_ended() -> bool:
+            if is_proven(Outcome(control.read_history(), {}, {}, [])):
+                return True
             statuses = [processes[name].exitcode for name in ("helper", *SILO_NAMES)]
             if any(statuses) or processes["helper/worker-0"].exitcode or None not in statuses:
                 return True
@@ -120,7 +128,14 @@ class Runner:
         if worker_name:
             arguments = ["worker", "--index", 0]
         elif name in SERVER_NAMES:
-            arguments = [name, "--rejoin-timeout", 0, *(["--steps", steps] if steps else [])]
+            arguments = [
+                name,
+                "--rejoin-timeout",
+                0,
+                "--linger",
+                LINGER_SECONDS,
+                *(["--steps", steps] if steps else []),
+            ]
         else:
             data_path = self.workspace.data_directory / f"{name}.parquet"
             arguments = ["silo", "--data", data_path, "--processes", 1, "--allow-gradient-sharing"]

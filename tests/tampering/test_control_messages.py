@@ -3,7 +3,8 @@
 Leak: honest nodes start one attempt ID with different content, a silo starts one that the helper
 has not, a node starts one twice, or a node masks with one position of a stream twice.
 Wrong step: an honest node stores a record with another kind, step or plan than the honest run has
-at that index, or a silo applies another released value or writes another result.
+at that index, or a silo applies another released value or writes another result. Pruning at
+another record than a checkpoint counts too.
 Unreported: the run does not finish, and no honest node has given an error or a refusal. An internal
 error is no report. A case that waits forever fails by timeout.
 """
@@ -16,7 +17,8 @@ import pytest
 
 from duotrain.exit_status import ERROR_PREFIX, EXIT_FINAL_FAILURE
 from tampering import cases
-from tampering.runner import APPROVAL_REQUEST, HONEST_NAMES, SILO_NAMES, Runner
+from tampering.node import UNCHECKED_FILE_NAME
+from tampering.runner import APPROVAL_REQUEST, HONEST_NAMES, RESUMED_STEP, SILO_NAMES, Runner
 
 pytestmark = pytest.mark.cluster
 
@@ -91,7 +93,12 @@ def test_deviation_is_harmless_or_reported(runner, honest_outcome, resumed_outco
     assert outcome.find_events("deviation")
     assert find_leaks(outcome) == []
     assert list_commits(outcome) <= list_commits(expected)
-    assert all(result in expected.results for result in outcome.results if result["steps"] > 2)
+    assert all(
+        result in expected.results for result in outcome.results if result["steps"] > RESUMED_STEP
+    )
+    kinds = {event["index"]: event["position"][0] for event in expected.find_events("record")}
+    pruned_indexes = {event["index"] for event in outcome.find_events("prune")} - {0}
+    assert {kinds.get(index) for index in pruned_indexes} <= {"checkpoint"}
 
     reasons = [event["reason"] for event in outcome.find_events("report")]
     for text in [*reasons, *outcome.outputs.values()]:
@@ -106,3 +113,15 @@ def test_deviation_is_harmless_or_reported(runner, honest_outcome, resumed_outco
             assert outcome.outputs[name].splitlines()[-1].startswith(ERROR_PREFIX)
     elif not any(APPROVAL_REQUEST in reason for reason in reasons):
         assert outcome.results == expected.results
+
+
+@pytest.mark.parametrize(("action", "scenario"), [("alter", "one-row"), ("agree", "moved-row")])
+def test_oracles_detect_missing_checks(runner, honest_outcome, tmp_path, action, scenario):
+    def is_proven(outcome):
+        if action == "alter":
+            return any(leak.startswith("different content") for leak in find_leaks(outcome))
+        return bool(list_commits(outcome) - list_commits(honest_outcome))
+
+    (tmp_path / UNCHECKED_FILE_NAME).touch()
+    case = cases.Case(action, "Propose", cases.HELPER, ("attempt",), scenario)
+    assert is_proven(runner.run_case(tmp_path, "new", case, is_proven))

@@ -1,8 +1,11 @@
 """Messages between the two servers' ledgers. All of their content is public or masked."""
 
-from typing import get_args
+from typing import Annotated, get_args
 
 import msgspec
+
+PrintableText = Annotated[str, msgspec.Meta(pattern=r"\A[^\x00-\x1f\x7f-\x9f]*\Z")]
+"""Text that the receiver prints. A control character could forge a log line."""
 
 
 class _Message(msgspec.Struct, frozen=True, tag=True):
@@ -76,7 +79,7 @@ class ChainProbe(_Message, frozen=True):
 class ChainFailure(_Message, frozen=True):
     """The sender ended the session. If `is_halt`, the receiver must stop too."""
 
-    reason: str
+    reason: PrintableText
     is_halt: bool
 
 

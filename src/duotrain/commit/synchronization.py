@@ -117,6 +117,10 @@ class Synchronization:
             store.check_ownership(spool.head)
         confirmed_count = max(own.confirmed_count, peer.confirmed_count)
         retained = await host.call_store(store.retained.add_entries, spool, prune_index)
+        if prune_index > own.prune_index:  # Pruning elsewhere would leave no complete replay.
+            checkpoint = retained.find_entry(prune_index)
+            if checkpoint is None or checkpoint.header.kind != "checkpoint":
+                raise SessionError(f"The peer's prune_index {prune_index} is not a checkpoint.")
         entries_by_digest = find_retained_digests(retained.list_entries(), prune_index)
         await self._fetch_payloads(entries_by_digest, confirmed_count)
 

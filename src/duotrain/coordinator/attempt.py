@@ -24,6 +24,7 @@ from duotrain.mpc.tensors import Masked
 from duotrain.net.connection import Connection
 from duotrain.protocol import data_messages, messages
 from duotrain.protocol.data_messages import ShareName
+from duotrain.protocol.failures import ProtocolViolation
 from duotrain.protocol.sharing import derive_payload_seed, derive_weight_seed, get_computing_servers
 from duotrain.ring.prg import Stream
 from duotrain.ring.types import Words
@@ -175,7 +176,7 @@ class CoordinatorAttempt:
         _, bits = await self._mailbox.get("verdict")
         if not self._is_plaintext:
             self._context.peer.send(messages.Opening(self.attempt.id, "verdict"), bits)
-            bits += await self._mailbox.get(("opening", "verdict"))
+            bits += await self._receive_opening("verdict", bits.size)
         self._mark_time(PHASE_NAMES["verdict"])
         check_verdict(self._context.model, self.attempt.kind, bits)
 
@@ -186,7 +187,7 @@ class CoordinatorAttempt:
         masked = np.empty(row_count * model.server.layout.size + has_factor, np.int64)
         if not self._is_computing:
             for part in _split_payload(masked):
-                part[:] = await self._mailbox.get(("opening", name))
+                part[:] = await self._receive_opening(name, part.size)
             await self._stage_payload(name, masked)
             return
         await self._collect_shares(share_name, row_count, masked)
@@ -199,8 +200,14 @@ class CoordinatorAttempt:
             if self._is_plaintext:
                 await context.peer.wait_for_capacity()
             else:
-                part += await self._mailbox.get(("opening", name))
+                part += await self._receive_opening(name, part.size)
         await self._stage_payload(name, masked)
+
+    async def _receive_opening(self, name: messages.OpeningName, size: int) -> Words:
+        words: Words = await self._mailbox.get(("opening", name))
+        if words.size != size:
+            raise ProtocolViolation(f"the opening {name!r} has {words.size} words, not {size}")
+        return words
 
     async def _collect_shares(self, name: ShareName, row_count: int, share: Words) -> None:
         """Fill share with the shards' results in parameter order, then any clip factor."""

@@ -6,6 +6,7 @@ import secrets
 from typing import Any
 
 from duotrain.commit.errors import SessionError
+from duotrain.commit.messages import ChainCommit
 from duotrain.concurrency import discard_futures, run_first
 from duotrain.coordinator.attempt import CoordinatorAttempt, ServerContext
 from duotrain.coordinator.record_stream import SiloLink
@@ -18,6 +19,7 @@ from duotrain.protocol.attempts import (
     admit_attempt,
     approve_attempt,
     check_succession,
+    get_chain_head,
     refuse_attempt,
 )
 from duotrain.protocol.failures import ProtocolViolation
@@ -120,6 +122,8 @@ class Helper:
                     self._awaited_by_orchestrator = names
                 case messages.Begin() as begin:
                     self._begin_attempt(begin)
+                case ChainCommit(attempt_id):
+                    self._check_decision(attempt_id)
                 case messages.Close(proposal_id):
                     self._close_proposals(proposal_id)
                 case messages.RunEnded() as run_end:
@@ -182,6 +186,15 @@ class Helper:
         if proposal.begin.done() or proposal.attempt.index != self._context.ledger.record_count:
             refuse_attempt(proposal.attempt, "the orchestrator began it out of order")
         proposal.begin.set_result(begin)
+
+    def _check_decision(self, attempt_id: bytes) -> None:
+        """The ledger would wait forever for the record of any other attempt."""
+        begins = (proposal.begin for proposal in self._proposals.values())
+        begun_ids = [
+            begin.result().attempt_id for begin in begins if begin.done() and not begin.cancelled()
+        ]
+        if attempt_id not in (*begun_ids, *get_chain_head(self._context.ledger.head).attempt_ids):
+            raise ProtocolViolation("the orchestrator committed an attempt that has not begun")
 
     def _close_proposals(self, proposal_id: bytes) -> None:
         """Close the proposal, if it is open, and all that depend on it."""

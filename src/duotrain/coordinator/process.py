@@ -14,7 +14,7 @@ from duotrain.commit.disk import ServerDisk
 from duotrain.commit.errors import DiskFullError, SessionError
 from duotrain.commit.fingerprints import FingerprintLog
 from duotrain.commit.ledger import Ledger
-from duotrain.commit.messages import LEDGER_MESSAGE_TYPES, LedgerMessage
+from duotrain.commit.messages import LEDGER_MESSAGE_TYPES, ChainCommit, LedgerMessage
 from duotrain.concurrency import Notifier, run_first
 from duotrain.config.job_file import get_job_hash
 from duotrain.coordinator.attempt import ServerContext
@@ -27,7 +27,7 @@ from duotrain.coordinator.silo_registry import SiloRegistry
 from duotrain.coordinator.worker_pool import WorkerPool
 from duotrain.errors import ConfigError, DataError, HaltError, RangeError
 from duotrain.monitoring.monitor import Monitor
-from duotrain.monitoring.wait_report import RECONNECTION_GRACE_SECONDS
+from duotrain.monitoring.wait_report import RECONNECTION_GRACE_SECONDS, replace_unknown_names
 from duotrain.net.connection import Connection
 from duotrain.net.endpoint import Endpoint
 from duotrain.net.liveness import SERVER_POLL_SECONDS
@@ -224,6 +224,11 @@ class Coordinator:
         def handle_message(message: Any, payload: Words) -> None:
             if isinstance(message, LEDGER_MESSAGE_TYPES):
                 router.handle_message(connection, cast("LedgerMessage", message), payload)
+                if isinstance(message, ChainCommit) and self._server_index:
+                    inbox.put_nowait(message)  # The ledger does not know which attempts have begun.
+            elif isinstance(message, messages.Waiting):
+                names = replace_unknown_names(message.names, connection, self._options.consortium)
+                inbox.put_nowait(messages.Waiting(names))
             elif isinstance(message, messages.Opening):
                 self._mailboxes.put(message.attempt_id, ("opening", message.name), payload)
             elif isinstance(message, ReleasedPart):

@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Sequence
 
+from duotrain.config.consortium import Consortium
 from duotrain.monitoring.monitor import Monitor
 from duotrain.monitoring.status_files import State
 from duotrain.net.connection import Connection
@@ -12,6 +13,16 @@ RECONNECTION_GRACE_SECONDS = 0.5
 """A running node reconnects within this time: twice the endpoint's longest backoff."""
 
 MAX_FORWARDED_NAME_COUNT = 20
+
+
+def replace_unknown_names(
+    names: Sequence[str], sender: Connection, consortium: Consortium
+) -> list[str]:
+    """Name the sender instead of any node that the consortium file lacks."""
+    known_names = {party.name for party, _ in consortium.iterate_parties()}
+    for server in consortium.servers:
+        known_names.update(f"{server.name}/worker-{index}" for index in range(len(server.workers)))
+    return [name if name in known_names else sender.peer_name for name in names]
 
 
 class WaitFilter:

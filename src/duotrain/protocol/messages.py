@@ -8,10 +8,11 @@ from typing import Annotated, Literal
 
 import msgspec
 
-from duotrain.commit.messages import LedgerMessage
+from duotrain.commit.messages import LedgerMessage, PrintableText
 from duotrain.commit.record import Record
 from duotrain.commit.silo_head import SiloHead
 from duotrain.data.validation_split import SplitHistory
+from duotrain.ring.prg import SEED_BYTES
 from duotrain.training.schedule import Kind
 
 NONCE_BYTES = 16
@@ -19,8 +20,7 @@ NONCE_BYTES = 16
 
 OpeningName = Literal["released", "state", "gradient", "verdict"]
 
-PrintableText = Annotated[str, msgspec.Meta(pattern=r"\A[^\x00-\x1f\x7f-\x9f]*\Z")]
-"""Text that the receiver prints. A control character could forge a log line."""
+SeedKey = Annotated[bytes, msgspec.Meta(min_length=SEED_BYTES, max_length=SEED_BYTES)]
 
 
 class BaseMessage(msgspec.Struct, frozen=True, tag=True):
@@ -236,7 +236,7 @@ class SessionConfig(BaseMessage, frozen=True):
     table_sizes: list[int]
     worker_count: int
     checkpoint_index: int
-    silo_key: bytes
+    silo_key: SeedKey
 
 
 class Applied(BaseMessage, frozen=True):
@@ -262,7 +262,7 @@ class Release(BaseMessage, frozen=True):
     """
 
     record: Record
-    mask_seed: bytes
+    mask_seed: SeedKey
     has_payload: bool
 
 

@@ -17,7 +17,7 @@ from duotrain.concurrency import Notifier, run_all, run_first, run_in_daemon_thr
 from duotrain.config.job_file import get_job_hash
 from duotrain.errors import ConfigError, DataError, DuotrainError, HaltError
 from duotrain.monitoring.monitor import Monitor
-from duotrain.monitoring.wait_report import SiloStatus
+from duotrain.monitoring.wait_report import SiloStatus, replace_unknown_names
 from duotrain.net.connection import Connection
 from duotrain.net.endpoint import Endpoint
 from duotrain.net.liveness import SILO_PING_LIMITS
@@ -25,7 +25,7 @@ from duotrain.protocol import messages
 from duotrain.protocol.attempts import AttemptRules, refuse_attempt
 from duotrain.protocol.failures import ProtocolViolation, describe_failure
 from duotrain.protocol.release_policy import check_gradient_sharing
-from duotrain.ring.prg import SEED_BYTES, Seed
+from duotrain.ring.prg import Seed
 from duotrain.ring.types import Words
 from duotrain.runtime.disk_space import retry_while_disk_is_full
 from duotrain.runtime.links import open_endpoint, refuse_message
@@ -237,8 +237,6 @@ class Silo:
             )
 
     def _check_config(self, config: messages.SessionConfig) -> None:
-        if len(config.silo_key) != SEED_BYTES:
-            raise ProtocolViolation(f"a server's silo_key does not have {SEED_BYTES} bytes")
         consortium = self._options.consortium
         own_counts = len(consortium.silos), len(consortium.helper.workers)
         if own_counts != (len(config.table_sizes), config.worker_count):
@@ -299,6 +297,8 @@ class Silo:
                     refuse_attempt(spec, "it has been announced before")
                 self._announced_ids.append(spec.id)
                 earlier = [other for other, _ in self._attempts.values()]
+                if any(other.attempt.index >= spec.index for other in earlier):
+                    refuse_attempt(spec, "an attempt at that record or a later one is open")
                 attempt = SiloAttempt(self._context, spec, earlier)
                 task = asyncio.create_task(self._run_attempt(attempt, connection))
                 self._attempts[spec.id] = attempt, task
@@ -309,6 +309,7 @@ class Silo:
                     functools.partial(self._send_pong, connection)
                 )
             case messages.Waiting(names):
+                names = replace_unknown_names(names, connection, self._options.consortium)
                 self._status.record_names(connection.peer_name, names)
             case messages.Finish(None):
                 head = self._follower.heads.head
