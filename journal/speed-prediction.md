@@ -92,3 +92,21 @@ Two errors remain:
   material delaying the activations. Neither was tested.
 
 Many silos were not compared with a run.
+
+## Replaced by a bound
+
+The second model described the path through the coordinators: two cycles, a relay and a commit that
+each step waited for. Sharding and the pipelined commit removed all three, and its error was already
+37% on the path that it did describe. A third model would have to follow every later change of the
+send order.
+
+`check` now reports only what no schedule can beat: the time that one link needs for a step's bytes,
+or one party for its dependent round trips. The estimate, the delays and the dry run shrank from 569
+lines to about 210. The dry run no longer times anything and needs no dealer, because the secondary
+server draws one word for each word that the primary is dealt. A test compares its count of the bytes
+between the servers with `timing.jsonl` of a real run.
+
+A processor term was considered and left out. It needs a timed run of both engines and a guess at how
+well tasks spread over cores, and a guess is not a bound. So on loopback the figure is far above any
+real rate, and the message says that it omits computation. The bound was not compared with runs on
+separate machines.

@@ -1,19 +1,23 @@
-"""The preflight check and its model of the speed."""
+"""The preflight check and its bound on the speed."""
 
 import json
+import re
+import subprocess
+import sys
 
 import msgspec
 import pytest
 
-from cluster_harness import create_workspace, write_job
+from cluster_harness import create_workspace, wait_until, write_job
+from duotrain import api
 from duotrain.config.consortium import load_consortium
-from duotrain.config.job_file import load_job
+from duotrain.config.job_file import get_job_hash, load_job
 from duotrain.launcher.ports import reserve_addresses
 from duotrain.net.probe import LinkMeasurement
 from duotrain.preflight import checks
-from duotrain.preflight.measurements import PartyMeasurement
-from duotrain.preflight.prediction import SpeedModel
-from duotrain.preflight.step_cost import measure_step_cost
+from duotrain.preflight.measurements import PartyMeasurement, read_measurement
+from duotrain.preflight.prediction import compute_step_bound
+from duotrain.preflight.step_cost import measure_parameter_cost, measure_row_cost
 from duotrain.training.model import SplitModel
 
 SILO_ARGUMENTS = [
@@ -44,9 +48,6 @@ def predict_speed(create_consortium, tmp_path):
         party="north",
         job_hash="",
         row_count=None,
-        core_count=4,
-        products_per_second=1e10,
-        fsync_seconds=0.001,
         links={"south": LinkMeasurement(0.001, 1e9, 1e9)},
     )
 
@@ -57,8 +58,7 @@ def predict_speed(create_consortium, tmp_path):
             name: msgspec.structs.replace(own, party=name, links={"north": link})
             for name, link in links_by_party.items()
         }
-        cost = measure_step_cost(model)
-        return SpeedModel(model, cost, consortium, own, others, None).predict_speed()
+        return compute_step_bound(model, consortium, {"north": own, **others}, None)
 
     return predict_job_speed
 
@@ -117,8 +117,8 @@ def test_identity_that_the_consortium_does_not_list_fails(invoke, create_consort
 )
 def test_prediction_names_the_slow_party(predict_speed, job, slow_party, link, resource):
     baseline, prediction = predict_speed(job), predict_speed(job, **{slow_party: link})
-    assert (prediction.limiting_party, prediction.resource) == (slow_party, resource)
-    assert prediction.steps_per_minute < baseline.steps_per_minute
+    assert (prediction.party, prediction.resource) == (slow_party, resource)
+    assert prediction.seconds > baseline.seconds
 
 
 @pytest.mark.parametrize(
@@ -126,14 +126,14 @@ def test_prediction_names_the_slow_party(predict_speed, job, slow_party, link, r
     [
         ({}, 2),
         ({"server": [{"type": "linear", "out_features": 1}]}, 3),
-        ({"silo": []}, 2),
+        ({"silo": []}, 1),
         ({"silo": [{"type": "linear", "out_features": 1}], "server": []}, 1),
     ],
     ids=["fused", "not-fused", "no-silo-layers", "no-server-layers"],
 )
 def test_prediction_counts_a_silos_round_trips(predict_speed, model, expected_count):
     prediction = predict_speed({"model": model}, alpha=LinkMeasurement(60.0, 1e9, 1e9))
-    assert 1 / prediction.steps_per_minute == pytest.approx(expected_count, abs=0.01)
+    assert prediction.seconds / 60 == pytest.approx(expected_count, abs=0.01)
 
 
 def test_prediction_overlaps_the_server_update_with_a_distant_silo(predict_speed):
@@ -143,7 +143,7 @@ def test_prediction_overlaps_the_server_update_with_a_distant_silo(predict_speed
             "alpha": LinkMeasurement(silo_round_trip_seconds, 1e9, 1e9),
         }
         adam = predict_speed({"training": {"optimizer": {"type": "adam"}}}, **links)
-        return predict_speed({}, **links).steps_per_minute / adam.steps_per_minute
+        return adam.seconds / predict_speed({}, **links).seconds
 
     assert compute_adam_slowdown(0.001) > 1.3
     assert compute_adam_slowdown(20.0) == pytest.approx(1, abs=0.01)
@@ -169,3 +169,53 @@ def test_check_predicts_the_refusal_of_a_warm_start(invoke, create_consortium, t
     assert "alpha has 150 rows but had 400" in find_failure(0.1, "bank-001")
     assert find_failure(0.1, "bank-001", "--total-rows", "600") is None
     assert find_failure(0.0, "bank-001") is None
+
+
+@pytest.mark.parametrize("optimizer", ["sgd", "adam"])
+def test_dry_run_counts_most_bytes_of_a_real_step_and_no_more(tmp_path, optimizer):
+    layers = [{"type": "linear", "out_features": 256}, {"type": "relu"}]
+    job = {
+        "model": {"server": [*layers, {"type": "linear", "out_features": 1}]},
+        "training": {"steps": 2, "optimizer": {"type": optimizer}},
+    }
+    create_workspace(tmp_path, job=job)
+    api.train_local(tmp_path / "job.toml", tmp_path / "data", tmp_path / "run")
+    entry = json.loads((tmp_path / "run/orchestrator/timing.jsonl").read_text().splitlines()[-1])
+    model = SplitModel(load_job(tmp_path / "job.toml"))
+    byte_count = model.job.training.batch_size * measure_row_cost(model).peer_bytes
+    byte_count += model.server.layout.size * measure_parameter_cost(model).peer_bytes
+    assert 0.6 < byte_count / entry["bytes_by_link"]["between_servers"] <= 1
+
+
+def test_version_1_measurement_is_read(create_consortium, tmp_path):
+    create_workspace(tmp_path)
+    create_consortium()
+    job_hash = get_job_hash(load_job(tmp_path / "job.toml"))
+    link = LinkMeasurement(0.02, 1e8, 2e8)
+    content = {"version": 1, "party": "beta", "job_hash": job_hash.hex(), "row_count": 150}
+    content |= {"core_count": 4, "products_per_second": 1e10, "fsync_seconds": 0.001}
+    (tmp_path / "beta.json").write_bytes(msgspec.json.encode(content | {"links": {"north": link}}))
+    consortium = load_consortium(tmp_path / "consortium.toml")
+    measurement = read_measurement(tmp_path / "beta.json", job_hash, consortium)
+    assert (measurement.row_count, measurement.links) == (150, {"north": link})
+
+
+def test_server_check_names_an_unreachable_sibling(invoke, create_consortium, tmp_path):
+    create_workspace(tmp_path)
+    create_consortium()
+    (tmp_path / "consortium.toml").unlink()
+    with reserve_addresses(6) as addresses:
+        north, south = (",".join(map(str, addresses[index::2])) for index in range(2))
+        certificates = [f"{name}/certificate.pem" for name in ("north", "south", "alpha")]
+        invoke(
+            "consortium", *certificates, f"--orchestrator=north={north}", f"--helper=south={south}"
+        )
+        worker = [sys.executable, "-m", "duotrain", "worker", "--identity=north", "--state-dir=w0"]
+        with subprocess.Popen(worker) as process:
+            try:
+                wait_until((tmp_path / "w0/status.json").exists, "worker 0 has started")
+                outcome = invoke("check", "--identity=north", "--state-dir=state", "--wait=1")
+            finally:
+                process.terminate()
+    assert re.search(r"ok +link +north worker 0 at", outcome.stdout)
+    assert re.search(r"failed +link +north worker 1: .*firewalls", outcome.stdout)

@@ -197,7 +197,7 @@ MUTANTS = {
         [
             Edit(
                 "coordinator.attempt:CoordinatorAttempt._store_shares",
-                "masked += Stream(seed).draw_words(masked.size)",
+                "part += stream.draw_words(part.size)",
                 "pass",
             )
         ],

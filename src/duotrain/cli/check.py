@@ -46,7 +46,7 @@ def check_party(
     ] = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Test one party's job, data, certificates, disk and links, and predict the speed."""
+    """Test one party's job, data, certificates, memory, disk and links, and bound the speed."""
     from duotrain.preflight.checks import Preflight, PreflightOptions
 
     options = PreflightOptions(

@@ -30,16 +30,12 @@ from duotrain.net.probe import LinkMeasurement
 from duotrain.nn.module_fingerprint import compute_module_fingerprint
 from duotrain.preflight.measurements import (
     PartyMeasurement,
-    measure_product_rate,
     read_measurement,
     write_measurement,
 )
-from duotrain.preflight.prediction import SpeedModel
-from duotrain.preflight.step_cost import measure_step_cost
+from duotrain.preflight.prediction import compute_step_bound
 from duotrain.protocol.data_messages import Message
 from duotrain.protocol.release_policy import check_gradient_sharing
-from duotrain.resources import get_core_count
-from duotrain.ring.allocator import tune_allocator
 from duotrain.ring.types import WORD_BYTES
 from duotrain.runtime.options import CACHE_DIRECTORY_NAME
 from duotrain.target_trial import check_target_range
@@ -85,7 +81,6 @@ class Preflight:
         self._options = options
         self._row_count: int | None = None
         self._prepared_bytes = 0
-        self._fsync_seconds = 0.0
         self._links: dict[str, LinkMeasurement] = {}
 
     def run_checks(self) -> Iterator[CheckResult]:
@@ -215,7 +210,7 @@ class Preflight:
         directory = self._options.state_directory
         try:
             directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-            self._fsync_seconds = _measure_fsync_seconds(directory)
+            fsync_seconds = _measure_fsync_seconds(directory)
             free_bytes = shutil.disk_usage(directory).free
         except OSError as error:
             raise StorageError(
@@ -228,7 +223,7 @@ class Preflight:
         sizes = f"{free_bytes / 1e9:,.1f} GB free, about {needed_bytes / 1e9:,.1f} GB needed"
         if free_bytes < needed_bytes:
             raise StorageError(f"{directory} has {sizes}; free space or use another --state-dir")
-        return f"{sizes}; fsync takes {1e3 * self._fsync_seconds:.1f} ms"
+        return f"{sizes}; fsync takes {1e3 * fsync_seconds:.1f} ms"
 
     def _estimate_disk_bytes(self) -> int:
         """A silo stores its prepared rows; a server, two checkpoint intervals and the chain."""
@@ -298,9 +293,6 @@ class Preflight:
             party=self._identity.name,
             job_hash=self._job_hash.hex(),
             row_count=self._row_count,
-            core_count=get_core_count(),
-            products_per_second=measure_product_rate(),
-            fsync_seconds=self._fsync_seconds,
             links=self._links,
         )
         if options.save_path is not None:
@@ -309,23 +301,16 @@ class Preflight:
             read_measurement(path, self._job_hash, self._consortium)
             for path in options.measurement_paths
         ]
-        others = {measurement.party: measurement for measurement in measurements}
-        tune_allocator()
-        cost = measure_step_cost(SplitModel(self._job, len(self._consortium.helper.workers)))
-        prediction = SpeedModel(
-            self._model, cost, self._consortium, own_measurement, others, options.total_row_count
-        ).predict_speed()
-        total_seconds = 60 * self._job.training.steps / prediction.steps_per_minute
+        by_party = {item.party: item for item in (*measurements, own_measurement)}
+        model = SplitModel(self._job, len(self._consortium.helper.workers))
+        bound = compute_step_bound(model, self._consortium, by_party, options.total_row_count)
         message = (
-            f"about {prediction.steps_per_minute:,.0f} steps per minute "
-            f"({format_duration(total_seconds)} in all), limited by the {prediction.resource} of "
-            f"{prediction.limiting_party}"
+            f"at most {60 / bound.seconds:,.0f} steps per minute (at least "
+            f"{format_duration(self._job.training.steps * bound.seconds)} in all), limited by the "
+            f"{bound.resource} of {bound.party}; this bound omits computation"
         )
-        measured_names = {*others, self._identity.name}
-        if prediction.limiting_party not in measured_names:
-            message += ", if its machine equals this one"
-        if unknown_count := 2 + len(self._consortium.silos) - len(measured_names):
-            message += f"; {unknown_count} other parties may be slower (see --with)"
+        if unknown_count := 2 + len(self._consortium.silos) - len(by_party):
+            message += f", and {unknown_count} other parties may be slower (see --with)"
         yield CheckResult("speed", "ok", message)
 
 
