@@ -35,8 +35,10 @@ Words after the last full block of 512 are sent unpacked, so that no message has
 [independent review](independent-review.md) found that in a reveal, their 21 high bits told the
 row's owner something about inactive units' weights. They are now cleared.
 
-## Not built
+## One product for `u`
 
-`u` costs each server two matrix products. With the masks doubled, one product per server gives `2u`
-in a 44-bit ring, and the dealer's offset is `-2 (a0 - a1) @ (b0 - b1)`. That would save 0.5 of a
-step's 4.7 billion multiplications.
+`u` first cost each server two matrix products. With the masks doubled, one product per server gives
+`2u`, and the dealer's offset is `-2 (a0 - a1) @ (b0 - b1)`. The guess was that this needs a 44-bit
+ring, but `u` has only 42 bits: it is `t` that needs 43. The ring's width is part of the stored
+gradient's format, so a model whose `u` fills the ring keeps the two products.
+[Row tasks](row-tasks.md) has the gain.

@@ -86,7 +86,8 @@ Winograd and float64 gain little on Zen 5 with AVX-512. They stay because of AVX
   so it would save about 7 ms of processor time per step, spread over all silos. It issues three
   instructions where FMA issues two, so it should lose on a core with two 512-bit ports, and it would
   need a fourth kernel table selected by processor vendor. It is kept as
-  `experiments/ifma-small-operands.patch`; apply it if silo products dominate a profile on Zen 5.
+  `experiments/ifma-small-operands.patch`; it applies to commit 2c5c32f. Port it if silo products
+  dominate a profile on Zen 5.
 - **Winograd alternating with plain FMA** has the highest roofline but measured below IFMA. It needs
   30 loads per 64 arithmetic instructions, and operands of similar magnitude to stay exact.
 
@@ -108,3 +109,26 @@ have no Python wrappers.
 The tests compare every instruction set with NumPy, including sums exactly at the float64 limit. In
 a one-time check, 600 random cases gave one checksum under GCC with AddressSanitizer and
 UndefinedBehaviorSanitizer, under Clang, and on aarch64 in QEMU.
+
+## Later: products in a narrow ring
+
+Fused rows need only 43 bits, so `matmul` takes a bit count. Best of 300 alternating samples on a
+loaded Zen 5, GMAC/s:
+
+| Rows x depth x columns | AVX-512, 64 bits | AVX-512, 43 bits | AVX2, 64 bits | AVX2, 43 bits |
+|---|---|---|---|---|
+| 144 x 512 x 128 | 33.8 | 42.9 | 9.6 | 11.1 |
+| 144 x 128 x 513, `B.T` | 38.3 | 42.6 | 9.5 | 10.8 |
+| 512 x 144 x 128, `A.T` | 36.6 | 40.8 | 9.1 | 10.5 |
+
+- **AVX-512** uses Winograd with IFMA up to 52 bits, if the processor has it. The roofline is 59.
+  The tile takes 80% of the product's time, so it runs at about 53.
+- **AVX2** splits a word at bit 31, up to 47 bits. That takes 12 vector instructions per 16 MAC in
+  place of 14, so the roofline is 15 at four instructions per cycle. The guess was that the word
+  kernel lost much to its small tile, and that the split would gain 50%. Both kernels are in fact
+  limited by their instruction counts.
+- **Counted, not built, for AVX2:** three 16-bit limbs (12 instructions), float64 for a 22-bit limb
+  with 32-bit cross terms (12), and float64 for a 27-bit limb with a 16-bit correction (10).
+- **Packing a step's weights once was not built.** All packing is 12% of a narrow product on AVX-512
+  and 4% on AVX2. The weights are under half of that, and the dealer would have to hold them packed
+  too, for about 3% of a task.

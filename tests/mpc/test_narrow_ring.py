@@ -86,10 +86,9 @@ def test_owner_masked_products_and_reveal(bit_count, sharing):
 
 
 @pytest.mark.parametrize("sharing", SHARINGS)
-@pytest.mark.parametrize("spare_bit_count", [0, 1, 5])
 @pytest.mark.parametrize("ring_bits", [9, 43, 50, 64])
-def test_revealed_product_uses_all_its_bits(ring_bits, spare_bit_count, sharing):
-    generator, bit_count, revealed = np.random.default_rng(0), ring_bits - spare_bit_count, []
+def test_revealed_product_uses_all_but_one_bit(ring_bits, sharing):
+    generator, bit_count, revealed = np.random.default_rng(0), ring_bits - 1, []
     left, right = (generator.integers(-(2**63), 2**63, (28, 40)) for _ in range(2))
     expected = draw_values(generator, 2 ** (bit_count - 1) - 1)[: 28 * 28].reshape(28, 28)
     expected[0, 0] = -(2 ** (bit_count - 1))
@@ -102,17 +101,17 @@ def test_revealed_product_uses_all_its_bits(ring_bits, spare_bit_count, sharing)
         await engine.receive_inputs()
         left, right = await engine.mask(left), await engine.mask(right)
         addend += engine.multiply(left[:, 0], left[:, 0])  # It has an offset.
-        await engine.reveal_product(left, right.T, addend, bit_count)
+        await engine.reveal_product(left, right.T, addend)
 
     run_immediately(program(PlainEngine(run_owner()), left, right, addend.copy()))
     run_on_shares(program, left, right, addend, owner=run_owner(), ring=Ring(ring_bits), **sharing)
     np.testing.assert_array_equal(revealed, [expected] * 2)
 
 
-@pytest.mark.parametrize("bit_count", [42, 43])
+@pytest.mark.parametrize("is_doubled", [False, True])
 @pytest.mark.parametrize("primary_index", [0, 1])
 @pytest.mark.parametrize("row_count", [3, 30])
-def test_owner_learns_only_the_revealed_value(monkeypatch, row_count, primary_index, bit_count):
+def test_owner_learns_only_the_revealed_value(monkeypatch, row_count, primary_index, is_doubled):
     """The owner knows every mask, so its message must not depend on anything but that value."""
     generator, messages = np.random.default_rng(0), []
     signs = np.tile(np.arange(400) % 2, (row_count, 1))
@@ -129,7 +128,10 @@ def test_owner_learns_only_the_revealed_value(monkeypatch, row_count, primary_in
     async def program(engine, signs, weights):
         await engine.receive_inputs((1,))
         signs, weights = await engine.mask(signs), await engine.mask(weights)
-        await engine.reveal_product(signs, weights, weights[:1] * 0, bit_count)
+        if is_doubled:
+            await engine.reveal_product(signs, weights, weights[:1] * 0)
+        else:
+            await engine.reveal(engine.matmul(signs, weights))
 
     monkeypatch.setattr(MemoryLink, "send_to_owner", record_message)
     options = {"ring": Ring(43), "primary_index": primary_index}

@@ -226,7 +226,13 @@ async def look_up_inverse_root(engine, value):
     return await evaluate_inverse_root(engine, value, table, exponents > 40)
 
 
+async def truncate_selection(engine, value):
+    return [await engine.truncate_selected(await engine.is_positive(value, 1), value, 16)]
+
+
 OPERATIONS = {
+    "with sign": lambda engine, x: engine.truncate_with_sign(x, 16, 19),
+    "selected": truncate_selection,
     "one tree": lambda engine, x: engine.truncate_each(x, [Rounding(12, 0), Rounding(32, 2**31)]),
     "two trees": lambda engine, x: engine.truncate_each(x, [Rounding(5, 16), Rounding(9, 32)]),
     "squares": lambda engine, x: engine.square_truncations(x, [18, 34]),

@@ -216,12 +216,7 @@ class DealerEngine(CompoundOperations):
     async def reveal(self, value: Secret) -> None:
         self._add_output(value.to_shared().part, 0)
 
-    async def reveal_product(
-        self, left: Secret, right: Secret, addend: Secret, bit_count: int
-    ) -> None:
-        if bit_count >= self._ring.bit_count:
-            await self.reveal(self.matmul(left, right) + addend)
-            return
+    async def reveal_product(self, left: Secret, right: Secret, addend: Secret) -> None:
         get_left, get_right = _require_difference(left), _require_difference(right)
         doubled = addend * 2
 

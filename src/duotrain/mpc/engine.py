@@ -156,8 +156,8 @@ class Engine(Protocol[T]):
     async def reveal(self, value: T) -> None:
         """Send value to the owner. Neither server learns it."""
 
-    async def reveal_product(self, left: T, right: T, addend: T, bit_count: int) -> None:
-        """Reveal left @ right + addend, which fits bit_count signed bits, for masked matrices.
+    async def reveal_product(self, left: T, right: T, addend: T) -> None:
+        """Reveal left @ right + addend for masked matrices, with one product per server, not two.
 
-        If the ring has a bit to spare, each server computes one matrix product and not two.
+        Twice the result must fit the ring.
         """

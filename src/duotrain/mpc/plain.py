@@ -124,9 +124,7 @@ class PlainEngine:
         with contextlib.suppress(StopIteration):
             self._inputs = self._owner.send(value)
 
-    async def reveal_product(
-        self, left: Words, right: Words, addend: Words, bit_count: int
-    ) -> None:
+    async def reveal_product(self, left: Words, right: Words, addend: Words) -> None:
         await self.reveal(self.matmul(left, right) + addend)
 
 

@@ -231,12 +231,7 @@ class ServerEngine(CompoundOperations):
             pad = self._stream.draw_words(value.shape)
             self._link.send_to_peer(self._ring.pack_difference(share, pad))
 
-    async def reveal_product(
-        self, left: Secret, right: Secret, addend: Secret, bit_count: int
-    ) -> None:
-        if bit_count >= self._ring.bit_count:
-            await self.reveal(self.matmul(left, right) + addend)
-            return
+    async def reveal_product(self, left: Secret, right: Secret, addend: Secret) -> None:
         if not (isinstance(left, Masked) and isinstance(right, Masked)):
             raise TypeError(f"a product needs masked operands, not {left!r} and {right!r}")
         # The servers' factors are x - d and x + d, where d is the difference of x's two masks. So

@@ -45,9 +45,10 @@ class FusedLayers:
             self.hidden.get_matrix(folded_weights),
             tape.weights[-1:] * bias_factors,
         )
-        await tape.engine.reveal_product(
-            signs, matrix.T, bias_terms, _count_u_bits(self.hidden, self.output)
-        )
+        if _count_u_bits(self.hidden, self.output) < self.ring_bits:
+            await tape.engine.reveal_product(signs, matrix.T, bias_terms)
+        else:
+            await tape.engine.reveal(tape.engine.matmul(signs, matrix.T) + bias_terms)
 
     async def sum_terms(self, tape: Tape[T], inputs: T, signs: T, loss_gradient: T) -> list[T]:
         """Return t at the indexes of W, zeros at those of v, and the output bias's gradient."""

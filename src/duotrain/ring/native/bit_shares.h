@@ -6,7 +6,8 @@
                   offset = 0, index, bit;                                             \
              index = start + offset, bit = bits >> (offset & 63) & 1, offset < size; offset++)
 
-KERNEL void get_bit_plane(const word *input, ptrdiff_t count, int bit_index, word *restrict output) {
+KERNEL void get_bit_plane(const word *input, ptrdiff_t count, int bit_index,
+                          word *restrict output) {
     for (ptrdiff_t start = 0; start < count; start += 64) {
         word bits = 0, size = get_minimum(count - start, 64);
         for (word offset = 0; offset < size; offset++)

@@ -17,7 +17,8 @@ INLINE Vector read_plane(const word **cursor, ptrdiff_t count, ptrdiff_t plane_s
     if (count == LANE_COUNT)
         value = *(const Vector *)*cursor;
     else
-        for (int lane = 0; lane < LANE_COUNT; lane++) value[lane] = lane < count ? (*cursor)[lane] : 0;
+        for (int lane = 0; lane < LANE_COUNT; lane++)
+            value[lane] = lane < count ? (*cursor)[lane] : 0;
     *cursor += plane_size;
     return value;
 }
@@ -56,7 +57,8 @@ KERNEL void compute_leaf_tables(TreeLevel leaves, const word *mask_planes, word 
         for (ptrdiff_t leaf = 0; leaf < leaves.node_count; leaf++) {
             Vector table[TABLE_SIZE];
             table[0] = ~(Vector){0};
-            for (int bit = 0; bit < leaves.sizes[leaf]; bit++) extend_table(table, bit, READ(masks));
+            for (int bit = 0; bit < leaves.sizes[leaf]; bit++)
+                extend_table(table, bit, READ(masks));
             for (int subset = 1; subset < 1 << leaves.sizes[leaf]; subset++)
                 WRITE(dealt, table[subset]);
         }
@@ -89,8 +91,8 @@ KERNEL void evaluate_leaves(TreeLevel leaves, const word *public_planes, const w
 
 /* A group of top + 1 nodes opens `less` of nodes 0 to top - 1, `equal` of nodes 1 to top, and then
  * `equal` of node 0 unless it is the lowest group. Its three tables run over the `equal` masks of
- * nodes 1 to top, and multiply: 1; the `less` masks, summed by Horner's rule; node 0's `equal` mask.
- * Entries that are a single mask are not dealt. */
+ * nodes 1 to top, and multiply: 1; the `less` masks, summed by Horner's rule; node 0's `equal`
+ * mask. Entries that are a single mask are not dealt. */
 KERNEL void compute_group_tables(TreeLevel groups, const word *mask_planes, word *output) {
     ptrdiff_t plane_size = groups.plane_size;
     FOR_EACH_PLANE_VECTOR(start, count, plane_size) {
@@ -121,7 +123,8 @@ KERNEL void compute_group_tables(TreeLevel groups, const word *mask_planes, word
 }
 
 KERNEL void merge_groups(TreeLevel groups, const word *node_planes, const word *opened_planes,
-                         const word *mask_planes, const word *dealt_planes, word one, word *output) {
+                         const word *mask_planes, const word *dealt_planes, word one,
+                         word *output) {
     ptrdiff_t plane_size = groups.plane_size;
     FOR_EACH_PLANE_VECTOR(start, count, plane_size) {
         const word *nodes = node_planes + start, *opened = opened_planes + start;

@@ -83,8 +83,8 @@ static PyObject *evaluate_leaves(PyObject *Py_UNUSED(module), PyObject *argument
     PyObject *result = create_matrix(2 * level.node_count, level.plane_size, NPY_INT64);
     if (!result) return NULL;
     RUN_KERNEL(PyArray_SIZE(dealt),
-               kernels->evaluate_leaves(level, PyArray_DATA(public_planes), PyArray_DATA(dealt), one,
-                                        get_data(result)));
+               kernels->evaluate_leaves(level, PyArray_DATA(public_planes), PyArray_DATA(dealt),
+                                        one, get_data(result)));
     return result;
 }
 

@@ -59,8 +59,8 @@ typedef struct {
     /* `one` is this server's XOR share of a word of ones. */
     void (*compute_leaf_tables)(TreeLevel leaves, const word *masks, word *output);
     void (*compute_group_tables)(TreeLevel groups, const word *masks, word *output);
-    void (*evaluate_leaves)(TreeLevel leaves, const word *public_planes, const word *dealt, word one,
-                            word *output);
+    void (*evaluate_leaves)(TreeLevel leaves, const word *public_planes, const word *dealt,
+                            word one, word *output);
     void (*merge_groups)(TreeLevel groups, const word *nodes, const word *opened, const word *masks,
                          const word *dealt, word one, word *output);
     void (*get_bit_plane)(const word *input, ptrdiff_t count, int bit_index, word *output);

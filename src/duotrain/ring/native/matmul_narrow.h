@@ -53,7 +53,8 @@ INLINE void prepare_narrow_strip(Vector *strip, DepthBlock block, bool is_left) 
         Vector first_low = first & low_mask, second_low = second & low_mask;
         correction += (Vector)_mm256_mul_epu32((__m256i)first_low, (__m256i)second_low);
         strip[index] = is_left ? first_low | second_low << 32 : second_low | first_low << 32;
-        strip[index + 1] = join_short_limbs(first, is_left) | join_short_limbs(second, is_left) << 32;
+        strip[index + 1] =
+            join_short_limbs(first, is_left) | join_short_limbs(second, is_left) << 32;
     }
     strip[block.strip_size - 1] = correction;
 }
@@ -74,7 +75,8 @@ INLINE void multiply_narrow_tile(const Vector *a, const Vector *b, DepthBlock bl
     for (ptrdiff_t index = 1; index <= block.depth; index += 2) {
         FOR_EACH_TILE_VECTOR(row, vector, TILE_VECTORS) {
             __m256i limbs = _mm256_set1_epi64x(*get_packed_element(a, block, row, index));
-            __m256i products = _mm256_madd_epi16(limbs, (__m256i)b[vector * block.strip_size + index]);
+            __m256i products =
+                _mm256_madd_epi16(limbs, (__m256i)b[vector * block.strip_size + index]);
             sums[row][vector] = _mm256_add_epi32(sums[row][vector], products);
         }
     }
