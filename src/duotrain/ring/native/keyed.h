@@ -7,6 +7,7 @@
 #define FEISTEL_ROUND_COUNT 8
 /* Feistel networks on fewer bits give visibly non-uniform permutations. */
 #define MINIMUM_FEISTEL_BITS 6
+#define WALK_BLOCK_SIZE 1024
 
 /* The SplitMix64 output function, which is a bijection. */
 INLINE word mix_word(word value) {
@@ -51,6 +52,30 @@ INLINE word apply_feistel(const word *round_keys, int bit_count, word value) {
     return high << low_bits | low;
 }
 
+/* Applies the network to each position until its image is below `size`. That terminates, because
+ * each cycle contains its position. The unfinished values are kept contiguous, to vectorize. */
+INLINE void walk_cycles(const word *round_keys, int bit_count, word size, const word *positions,
+                        ptrdiff_t count, word *restrict output) {
+    word values[WALK_BLOCK_SIZE];
+    uint16_t targets[WALK_BLOCK_SIZE];
+    for (ptrdiff_t index = 0; index < count; index++) {
+        values[index] = positions[index];
+        targets[index] = index;
+    }
+    while (count > 0) {
+        for (ptrdiff_t index = 0; index < count; index++)
+            values[index] = apply_feistel(round_keys, bit_count, values[index]);
+        ptrdiff_t unfinished_count = 0;
+        for (ptrdiff_t index = 0; index < count; index++) {
+            word value = output[targets[index]] = values[index];
+            values[unfinished_count] = value;
+            targets[unfinished_count] = targets[index];
+            unfinished_count += value >= size;
+        }
+        count = unfinished_count;
+    }
+}
+
 KERNEL bool permute_indexes(word key, const word *positions, ptrdiff_t count, word size,
                             word *restrict output) {
     for (ptrdiff_t index = 0; index < count; index++)
@@ -61,12 +86,8 @@ KERNEL bool permute_indexes(word key, const word *positions, ptrdiff_t count, wo
     int bit_count = MINIMUM_FEISTEL_BITS;
     while (((word)1 << bit_count) < size) bit_count++;
 
-    /* The first application is a separate loop, because only that one vectorizes. */
-    for (ptrdiff_t index = 0; index < count; index++)
-        output[index] = apply_feistel(round_keys, bit_count, positions[index]);
-    /* Cycle walking terminates, because each cycle contains its position, which is in range. */
-    for (ptrdiff_t index = 0; index < count; index++)
-        while (output[index] >= size)
-            output[index] = apply_feistel(round_keys, bit_count, output[index]);
+    for (ptrdiff_t start = 0; start < count; start += WALK_BLOCK_SIZE)
+        walk_cycles(round_keys, bit_count, size, positions + start,
+                    get_minimum(count - start, WALK_BLOCK_SIZE), output + start);
     return true;
 }
