@@ -56,6 +56,8 @@ class Scenario:
     has_collector_groups: bool
     has_small_limits: bool
     """Whether the tiny model is divided into several routes, tasks and messages, as a large one."""
+    has_several_hosts: bool
+    """Whether each worker has its own host. Their weights then change at random."""
 
     @classmethod
     def draw(cls, random: Random):
@@ -78,6 +80,7 @@ class Scenario:
             replica_counts=tuple(choose({1: 4, 2: 1}) for _ in SILO_NAMES),
             has_collector_groups=choose({False: 2, True: 1}),
             has_small_limits=choose({False: 3, True: 1}),
+            has_several_hosts=choose({False: 1, True: 1}),
         )
 
     def create_job(self) -> Job:
@@ -112,7 +115,8 @@ class Scenario:
 
         def create_server(name):
             address, *workers = (
-                Address(f"{name}.invalid", port) for port in range(1, self.worker_count + 2)
+                Address(f"{name}-{port * self.has_several_hosts}.invalid", port)
+                for port in range(1, self.worker_count + 2)
             )
             return Server(name, address, tuple(workers), create_certificates(name))
 

@@ -13,9 +13,11 @@ from unittest import mock
 from duotrain import internal_errors
 from duotrain.commit.fingerprints import FingerprintLog
 from duotrain.commit.silo_head import SiloHeadStore
+from duotrain.coordinator.load_balancer import WorkerBalancer
 from duotrain.coordinator.record_stream import SiloLink
 from duotrain.training import silo_data
 from duotrain.training.silo_state import SiloState
+from duotrain.worker.shard_moves import ShardMoves
 from simulation.disk import list_disk_substitutes
 from simulation.process import get_current_process, leave_process
 from simulation.scenario import get_root_directory
@@ -23,6 +25,7 @@ from simulation.scenario import get_root_directory
 EARLY_SUM_EVENT = "sum unmasked before its commit"
 
 SCALED_CONSTANTS = {
+    "duotrain.worker.round_trips.PROBE_INTERVAL_SECONDS": 0.2,
     "duotrain.commit.synchronization.RECORD_BATCH_SIZE_BYTES": 1000,
     "duotrain.commit.synchronization.PAYLOAD_WINDOW_COUNT": 3,
     "duotrain.silo.snapshots.MIN_STATE_BYTES": 0,
@@ -99,6 +102,11 @@ def install_seams(world):
             world.record_event(EARLY_SUM_EVENT, f"{process.node.name} {step}")
         world.checker.observe_sum(process, released, step)
 
+    def draw_weights(process, balancer):
+        weights = [process.random.choice([0, 1, 4]) for _ in range(world.scenario.worker_count)]
+        weights[process.random.randrange(len(weights))] = 4
+        return weights
+
     numbers = itertools.count()
     substitutes = [
         *list_disk_substitutes(),
@@ -114,6 +122,8 @@ def install_seams(world):
         _substitute_in_process(
             threading.Thread, "start", lambda process, self: process.run_in_executor(None, self.run)
         ),
+        _substitute_in_process(WorkerBalancer, "get_weights", draw_weights),
+        _observe_method(ShardMoves, "_send_shard", count_event("shard moved")),
         _share_tables("scan_table"),
         _share_tables("open_table"),
         _observe_method(FingerprintLog, "append_seed", world.checker.observe_seed),

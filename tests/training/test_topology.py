@@ -60,19 +60,27 @@ def test_equal_silos_load_the_workers_equally():
 def test_each_silo_has_one_listed_collector_per_owner(data, sizes, batch_size, worker_count):
     owner_count = data.draw(st.integers(1, worker_count))
     topology = Topology(sizes, batch_size, worker_count, owner_count)
-    collectors = [list(topology.list_collectors(index)) for index in range(owner_count)]
-    assert max(Counter(worker for workers in collectors for worker in workers).values()) == 1
-    for owner_index, workers in enumerate(collectors):
-        assert workers[0] == owner_index
-        assert workers[-1] < worker_count
-        assert len(workers) == 1 or len(sizes) > MAX_UNGROUPED_SILO_COUNT
-        assert all(topology.get_collector(i, owner_index) in workers for i in range(len(sizes)))
+    workers = [pair[0] for group in topology.groups for pair in group]
+    assert workers == list(range(len(topology.groups) * owner_count))
+    assert len(workers) <= worker_count
+    assert all(first == second for group in topology.groups for first, second in group)
+    assert topology.groups[0] == topology.owners
+    assert len(topology.groups) == 1 or len(sizes) > MAX_UNGROUPED_SILO_COUNT
+    assert all(topology.get_collectors(index) in topology.groups for index in range(len(sizes)))
 
 
 def test_many_equal_silos_load_the_collector_groups_equally():
     topology = Topology([1000] * 64, 4096, 8, 2)
-    collectors = Counter(topology.get_collector(index, 1) for index in range(64))
+    collectors = Counter(topology.get_collectors(index)[1][0] for index in range(64))
     assert collectors == dict.fromkeys([1, 3, 5, 7], 16)
+
+
+def test_each_server_divides_its_work_by_its_own_weights():
+    topology = Topology([1000] * 16, 4096, 4, 4, [[4, 4, 0, 0], [1, 1, 2, 4]])
+    routes = [pair for pairs in topology.routes for pair in pairs]
+    assert Counter(first for first, _ in routes) == {0: 8, 1: 8}
+    assert Counter(second for _, second in routes) == {0: 2, 1: 2, 2: 4, 3: 8}
+    assert Counter(first for first, _ in topology.owners) == {0: 2, 1: 2}
 
 
 @given(

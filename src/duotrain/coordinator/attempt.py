@@ -150,9 +150,12 @@ class CoordinatorAttempt:
         if record is None:
             raise ValueError("an update needs the setup record")
 
+        topology = model.get_topology(context.silos.layout.table_sizes, self.attempt.worker_weights)
+
         def send_share(name: Input, shard_index: int, share: Words) -> None:
             header = data_messages.StoredShare(self.attempt.id, name, shard_index)
-            context.workers.links[model.get_owner_index(shard_index)].send(header, share)
+            owner = topology.owners[model.get_owner_index(shard_index)]
+            context.workers.links[owner[context.server_index]].send(header, share)
 
         for name in ("state", "gradient") if record.kind == "step" else ("state",):
             share = await self._read_share(record, name)

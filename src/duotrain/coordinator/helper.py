@@ -30,6 +30,7 @@ from duotrain.runtime.options import NodeOptions
 from duotrain.training.plan_history import PLAN_REFUSAL, PlanHistory
 from duotrain.training.programs import UPDATE_KINDS
 from duotrain.training.schedule import ChainHead
+from duotrain.training.topology import MAX_WORKER_WEIGHT
 
 MAX_OPEN_PROPOSAL_COUNT = 8
 APPROVAL_GRACE_SECONDS = 1.0
@@ -65,6 +66,7 @@ class Helper:
         self._proposals: dict[bytes, Proposal] = {}
         self._error: asyncio.Future[None] = asyncio.get_running_loop().create_future()
         self._has_stopped_early = False
+        self._requested_weights = [MAX_WORKER_WEIGHT] * context.model.worker_count
         self._cache_id = b""
         self._awaited_by_orchestrator: list[str] = []
         context.workers.on_failure = context.peer.send
@@ -237,8 +239,16 @@ class Helper:
         finally:
             execution.close()
         self._proposals.pop(attempt.id, None)
+        self._request_weights()
         if attempt.kind == "export":
             context.changes.notify()
+
+    def _request_weights(self) -> None:
+        balancer = self._context.workers.balancer
+        balancer.update_weights()
+        if (weights := balancer.get_weights()) != self._requested_weights:
+            self._requested_weights = weights
+            self._context.peer.send(messages.WorkerWeights(weights))
 
     async def _check_kind(self, attempt: messages.Attempt, parent: ChainHead) -> None:
         """The kind must be the next one of a run that continues, or of an approved release."""

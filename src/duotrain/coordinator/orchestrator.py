@@ -20,12 +20,12 @@ from duotrain.coordinator.step_timing import StepTimingLog
 from duotrain.errors import ConfigError, DuotrainError, RangeError
 from duotrain.monitoring.wait_report import WaitFilter, WaitForwarder
 from duotrain.protocol import messages
-from duotrain.protocol.failures import RunHalted
+from duotrain.protocol.failures import ProtocolViolation, RunHalted
 from duotrain.runtime.links import ExclusiveLink
 from duotrain.runtime.options import NodeOptions
 from duotrain.training.programs import UPDATE_KINDS, list_parameter_tasks
 from duotrain.training.schedule import ChainHead, Kind, get_next_kind, get_stop_step
-from duotrain.training.topology import choose_dealers
+from duotrain.training.topology import MAX_WORKER_WEIGHT, choose_dealers, is_balanced
 
 PIPELINE_DEPTH = 3
 """Open attempts. There is one less if plans can change, because no step then runs ahead."""
@@ -83,6 +83,8 @@ class Orchestrator:
         self._checkpoint_seconds = 0.0  # The next step has run for this long when it begins.
         self._missing_at_helper: list[str] = []
         self._is_export_overdue = False
+        self._is_balanced = is_balanced(options.consortium)
+        self._helper_weights = [MAX_WORKER_WEIGHT] * context.model.worker_count
         self._cache_id = b""
         self._timing = StepTimingLog(context.monitor, context.model.worker_count)
         context.peer.on_transfer = self._timing.meter.count_peer
@@ -236,8 +238,9 @@ class Orchestrator:
             list(row_counts),
             plan.row_counts,
             list(position.debts),
-            choose_dealers(row_counts, task_costs),
+            choose_dealers(self._stragglers.dealers.estimate_loads(row_counts), task_costs),
             self._cache_id if kind in UPDATE_KINDS else b"",
+            [context.workers.balancer.get_weights(), self._helper_weights] * self._is_balanced,
         )
         context.peer.send(messages.Propose(proposal))
         acceptance = await attempt.acceptance
@@ -273,6 +276,7 @@ class Orchestrator:
         self._attempts.remove(attempt)
         execution.close()
         self._timing.write_steps()
+        self._context.workers.balancer.update_weights()
         seconds = execution.end_times["commit"] - execution.parent_commit_time
         if record.kind == "step":
             self._stragglers.record_step(record.attempt, self._checkpoint_seconds + seconds)
@@ -356,6 +360,10 @@ class Orchestrator:
                 case messages.Accept(proposal_id):
                     for attempt in self._find_attempts(proposal_id):
                         attempt.acceptance.set_result(message)
+                case messages.WorkerWeights(weights):
+                    if not self._context.silos.rules.are_valid_weights(weights):
+                        raise ProtocolViolation("the helper's worker weights are not valid")
+                    self._helper_weights = weights
                 case messages.Waiting(names):
                     if self._context.peer.peer_name in set(names) - set(self._missing_at_helper):
                         reason = f"this early end needs the helper's --steps {self._stop_step}"

@@ -87,8 +87,10 @@ class Coordinator:
         self._mailboxes = Mailboxes()
         self._fingerprints = FingerprintLog(options.state_directory)
         self._peer = ExclusiveLink(self._other_server.name)
-        worker_count = len(self._server.workers)
-        self._workers = WorkerPool(self._server.name, worker_count, self._mailboxes, self._changes)
+        hosts = [address.host for address in self._server.workers]
+        self._workers = WorkerPool(
+            self._server.name, len(hosts), self._mailboxes, self._changes, hosts
+        )
         self._shutdown = Shutdown(
             options, server_index, ledger, self._peer, self._workers, self._changes, monitor
         )

@@ -21,6 +21,7 @@ from duotrain.ring.types import Words
 from duotrain.runtime.links import refuse_message
 from duotrain.runtime.options import NodeOptions
 from duotrain.training.run_layout import RunLayout
+from duotrain.training.topology import is_balanced
 
 MAX_FEED_DELAY_SECONDS = 0.2
 
@@ -158,7 +159,8 @@ class SiloRegistry:
         job, row_counts = self._options.job, dict(zip(self.names, sizes, strict=True))
         split = resolve_split(job, row_counts, hello.split_history)
         self.layout = RunLayout(job, sizes, worker_count, split.segments)
-        self.rules = AttemptRules(self._options.create_model(), self.layout)
+        model, consortium = self._options.create_model(), self._options.consortium
+        self.rules = AttemptRules(model, self.layout, is_balanced(consortium))
         self._largest_first = sorted(range(len(sizes)), key=sizes.__getitem__, reverse=True)
         self._may_welcome.set()
 

@@ -1,9 +1,10 @@
 """A coordinator's connections to its workers."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import Any
 
 from duotrain.concurrency import Notifier
+from duotrain.coordinator.load_balancer import WorkerBalancer
 from duotrain.net.connection import Connection
 from duotrain.protocol import data_messages, messages
 from duotrain.ring.types import Words
@@ -15,11 +16,17 @@ class WorkerPool:
     """on_failure gets an attempt's Failure; one with an empty attempt ID concerns all attempts."""
 
     def __init__(
-        self, server_name: str, worker_count: int, mailboxes: Mailboxes, changes: Notifier
+        self,
+        server_name: str,
+        worker_count: int,
+        mailboxes: Mailboxes,
+        changes: Notifier,
+        hosts: Sequence[str] = (),
     ) -> None:
         self.links = [ExclusiveLink(f"worker {index}") for index in range(worker_count)]
         self.on_failure: Callable[[messages.Failure], None] = lambda failure: None
         self.on_traffic: Callable[[messages.Traffic], None] = lambda report: None
+        self.balancer = WorkerBalancer(hosts or [""] * worker_count)
         self._server_name = server_name
         self._mailboxes = mailboxes
         self._changes = changes
@@ -86,6 +93,8 @@ class WorkerPool:
                 self._mailboxes.put(attempt_id, name, (shard_index, payload))
             case data_messages.ReleasedPart(attempt_id):
                 self._mailboxes.put(attempt_id, "released", (message, payload))
+            case messages.RoundTrip(seconds):
+                self.balancer.add_sample(index, seconds)
             case messages.Traffic():
                 self.on_traffic(message)
             case messages.WorkerState(is_paired):

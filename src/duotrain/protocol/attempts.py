@@ -23,6 +23,7 @@ from duotrain.training.plan_history import PlanHistory
 from duotrain.training.programs import list_parameter_tasks
 from duotrain.training.run_layout import RunLayout
 from duotrain.training.schedule import ChainHead
+from duotrain.training.topology import MAX_WORKER_WEIGHT
 
 _ID_CONTEXT = "duotrain attempt ID"
 
@@ -30,7 +31,8 @@ _ID_CONTEXT = "duotrain attempt ID"
 class AttemptRules:
     """What a party can derive about attempts from its own job file and the silos' table sizes."""
 
-    def __init__(self, model: SplitModel, layout: RunLayout) -> None:
+    def __init__(self, model: SplitModel, layout: RunLayout, is_balanced: bool = False) -> None:
+        self._is_balanced = is_balanced
         self._model = model
         self._layout = layout
         run = PROTOCOL_VERSION, get_job_hash(model.job), layout.table_sizes, model.worker_count
@@ -69,6 +71,15 @@ class AttemptRules:
         task_count = len(list_parameter_tasks(self._model, attempt.kind))
         if len(attempt.dealers) != task_count or not {*attempt.dealers} <= {*attempt.participants}:
             refuse_attempt(attempt, "its dealers are not one participant per task")
+        weights = attempt.worker_weights
+        has_valid_weights = len(weights) == 2 and all(map(self.are_valid_weights, weights))
+        if weights and not (self._is_balanced and has_valid_weights):
+            refuse_attempt(attempt, "its worker_weights do not fit the consortium file")
+
+    def are_valid_weights(self, weights: Sequence[int]) -> bool:
+        """Return whether these can be the weights of one server's workers."""
+        is_complete = len(weights) == self._model.worker_count
+        return is_complete and min(weights) >= 0 and 0 < max(weights) <= MAX_WORKER_WEIGHT
 
     def get_head_after(self, attempt: Attempt) -> ChainHead:
         """Return where the chain will end if the attempt commits."""

@@ -1,8 +1,8 @@
 """The messages to and from workers that carry an attempt's tensors and seeds.
 
 A docstring names the direction and any payload. Payloads are additive shares or masked values,
-except in plaintext mode. Siblings are workers of one server, and peers have the same index at the
-two servers.
+except in plaintext mode. Siblings are workers of one server, and peers are workers of different
+servers.
 """
 
 from typing import Literal
@@ -26,7 +26,7 @@ class TaskId(msgspec.Struct, frozen=True, array_like=True, gc=False):
     @property
     def primary_index(self) -> int:
         """The server that receives the task's material. It alternates to balance the links."""
-        if self.route_index is None:  # Task i runs on worker i; see `SplitModel._create_part`.
+        if self.route_index is None:  # Task i runs at owner i; see `SplitModel._create_part`.
             return self.index.bit_count() % 2
         return (self.silo_index + self.route_index + self.index) % 2
 
@@ -45,7 +45,8 @@ class Assignment(BaseMessage, frozen=True):
 
 
 class StoredShare(BaseMessage, frozen=True):
-    """Coordinator to worker, if the attempt has no cache_id. Payload: a share from the log."""
+    """To a shard's owner: from the coordinator if the attempt has no cache_id, or from the sibling
+    that owned the shard before. Payload: a share of the newest step's value."""
 
     attempt_id: bytes
     name: Input

@@ -37,7 +37,8 @@ class Attempt(msgspec.Struct, frozen=True):
     step counts the training steps up to and including this record. row_counts and debts are in
     order of silo name; debts are those before this attempt, and empty if all are zero. dealers
     holds a silo index for each parameter task. cache_id is the earlier attempt whose results the
-    workers start from. If it is empty, they load the newest step from the log.
+    workers start from. If it is empty, they load the newest step from the log. worker_weights is
+    empty, or each server's share of the work for each of its workers.
     """
 
     id: bytes
@@ -50,6 +51,7 @@ class Attempt(msgspec.Struct, frozen=True):
     debts: list[int]
     dealers: list[int]
     cache_id: bytes = b""
+    worker_weights: list[list[int]] = []
 
 
 # The first message of each connection
@@ -64,7 +66,7 @@ class CopyHello(BaseMessage, frozen=True):
 
 
 class WorkerHello(BaseMessage, frozen=True):
-    """A worker to its coordinator, to each sibling with a lower index, and to the helper's peer."""
+    """A worker to its coordinator, to each sibling with a lower index, and to its peers."""
 
     worker_index: int
 
@@ -200,7 +202,26 @@ class Waiting(BaseMessage, frozen=True):
     names: list[PrintableText]
 
 
-# Between a coordinator and its workers
+class WorkerWeights(BaseMessage, frozen=True):
+    """Helper to orchestrator: the weights that it asks for its own workers."""
+
+    weights: list[int]
+
+
+# Between a coordinator and its workers, and between the two servers' workers
+
+
+class Echo(BaseMessage, frozen=True):
+    """Worker to peer and back. send_time is on the first sender's clock."""
+
+    send_time: float
+    is_reply: bool = False
+
+
+class RoundTrip(BaseMessage, frozen=True):
+    """Worker to coordinator: the mean time of its recent Echo messages."""
+
+    seconds: float
 
 
 class WorkerState(BaseMessage, frozen=True):
@@ -287,6 +308,6 @@ ControlMessage = (
     PeerHello | CopyHello | WorkerHello | SiloHello | RouteHello
     | Ping | Pong | Announce | Close | Failure | Finish | Finished | RunEnded
     | KnownReplicas | Propose | Accept | Begin | Opening | Waiting | LedgerMessage
-    | WorkerState | Progress | Traffic
+    | WorkerWeights | Echo | RoundTrip | WorkerState | Progress | Traffic
     | SessionConfig | Subscribe | Release | PayloadRequest | ReleasedHalf | Applied | Done
 )  # fmt: skip

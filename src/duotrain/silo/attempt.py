@@ -38,7 +38,7 @@ from duotrain.training.programs import (
 )
 from duotrain.training.run_layout import RunLayout
 from duotrain.training.silo_data import SiloData
-from duotrain.training.topology import split_evenly
+from duotrain.training.topology import Topology, split_evenly
 
 
 class SiloContext(NamedTuple):
@@ -85,9 +85,13 @@ class SiloAttempt:
         if not admit_attempt(context.plans, context.layout, attempt, context.follower.record):
             orchestrator.send(messages.Failure(attempt.id, PLAN_REFUSAL))
             return
-        self._prepare_executors(indexes)
+        topology = context.model.get_topology(context.layout.table_sizes, attempt.worker_weights)
+        self._prepare_executors(indexes, topology)
         root_seed = context.fingerprints.generate_seed().derive(attempt.id)
-        collectors = await context.executors.first.get_collector_connections()
+        collectors = [
+            await context.executors.first.get_connections(pair)
+            for pair in topology.get_collectors(context.silo_index)
+        ]
         sharing = TermSharing(context.model, attempt, root_seed, collectors)
         sharing.send_seeds()
         await self._start_rows()
@@ -177,11 +181,19 @@ class SiloAttempt:
             return indexes
         return np.empty(0, np.int64)
 
-    def _prepare_executors(self, indexes: Words) -> None:
+    def _prepare_executors(self, indexes: Words, topology: Topology) -> None:
         context, attempt, executors = self._context, self.attempt, self._context.executors
         seeds = [derive_weight_seed(key, attempt.id).key for key in context.silo_keys]
         commands = [
-            Prepare(attempt.id, attempt.kind, attempt.step, seeds, {}, [])
+            Prepare(
+                attempt.id,
+                attempt.kind,
+                attempt.step,
+                seeds,
+                {},
+                topology.routes[context.silo_index],
+                {},
+            )
             for _ in executors.executors
         ]
         for route, span in enumerate(split_evenly(len(indexes), executors.route_count)):
@@ -190,7 +202,8 @@ class SiloAttempt:
         tasks = list_parameter_tasks(context.model, attempt.kind)
         own_tasks = [i for i, dealer in enumerate(attempt.dealers) if dealer == context.silo_index]
         for ordinal, task_index in enumerate(own_tasks):
-            commands[ordinal % executors.count].task_indexes.append(task_index)
+            pair = topology.owners[tasks[task_index].owner_index]
+            commands[ordinal % executors.count].task_pairs[task_index] = pair
             if takes_dealer_input(context.model, tasks[task_index]):
                 self._clip_executor = ordinal % executors.count
         self._row_executors = [
@@ -199,7 +212,7 @@ class SiloAttempt:
         for index, (executor, command) in enumerate(
             zip(executors.executors, commands, strict=True)
         ):
-            if index == 0 or command.row_indexes or command.task_indexes:
+            if index == 0 or command.row_indexes or command.task_pairs:
                 executor.send_command(command)
 
     def _check_parent(self) -> None:

@@ -49,6 +49,7 @@ from duotrain.silo.release_reader import ReleaseReader
 from duotrain.silo.released_sums import ReleasedSums
 from duotrain.silo.table_digest import TableDigestFile
 from duotrain.training.plan_history import PlanHistory
+from duotrain.training.topology import is_balanced
 
 
 async def run_silo(
@@ -270,7 +271,7 @@ class Silo:
             silo_index,
             self._model,
             layout,
-            AttemptRules(self._model, layout),
+            AttemptRules(self._model, layout, is_balanced(options.consortium)),
             [],
             self._data,
             self._moments,

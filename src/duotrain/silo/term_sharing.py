@@ -34,9 +34,9 @@ class TermSharing:
         self._collectors = collectors
 
     def send_seeds(self) -> None:
-        for connections in self._collectors:
-            for connection, seed in zip(connections, self._seeds, strict=False):
-                connection.send(TermSeed(self._attempt.id, seed.key))
+        for server_index, connections in enumerate(zip(*self._collectors, strict=True)):
+            for connection in dict.fromkeys(connections):
+                connection.send(TermSeed(self._attempt.id, self._seeds[server_index].key))
 
     def send_words(self, name: Sum, term: Words) -> None:
         model, attempt = self._model, self._attempt

@@ -1,6 +1,7 @@
 """The two parts of a job's model, and the sums of an attempt, as every party derives them."""
 
 import enum
+import functools
 from collections.abc import Sequence
 from typing import NamedTuple
 
@@ -42,7 +43,7 @@ SILO_TERM_SUMS = Sum.SERVER, Sum.ROW_CHECKS, Sum.SILO
 
 
 class SumPart(NamedTuple):
-    """The words of a sum that the worker pair owner_index finishes.
+    """The words of a sum that one owner finishes. `Topology` names the owner's workers.
 
     primary_index is the server that gets the silos' terms as words. The other gets seeds.
     """
@@ -86,9 +87,10 @@ class SplitModel:
         self.shards = create_shards(self.server.plan.linears, self.fused, shard_count)
         part_count = max(1, len(self.shards), self._count_silo_parts(self.silo.layout.size))
         self.owner_count = min(part_count, max(1, worker_count))
-        """The number of worker pairs that own shards or parts. The last also runs the checks."""
+        """The number of owners of shards or parts, at most one per worker. The last runs checks."""
         self.has_shard_window = len(self.shards) > self.owner_count
         """Whether a worker runs a few shards at a time, and requests their material as it goes."""
+        self._create_topology = functools.lru_cache(maxsize=4)(Topology)
         self._parts: dict[tuple[str, Sum], list[SumPart]] = {}
 
     def get_ring(self, kind: str, name: Sum = Sum.SERVER) -> Ring:
@@ -171,9 +173,11 @@ class SplitModel:
         rows = term.reshape(-1, self.server.layout.size)
         return self.shards[part.part_index].take(rows).reshape(-1)
 
-    def create_topology(self, table_sizes: Sequence[int]) -> Topology:
-        batch_size = self.job.training.batch_size
-        return Topology(table_sizes, batch_size, self.worker_count, self.owner_count)
+    def get_topology(
+        self, table_sizes: Sequence[int], worker_weights: Sequence[Sequence[int]] = ()
+    ) -> Topology:
+        counts = self.job.training.batch_size, self.worker_count, self.owner_count
+        return self._create_topology(tuple(table_sizes), *counts, tuple(map(tuple, worker_weights)))
 
     def get_owner_index(self, part_index: int) -> int:
         return part_index % self.owner_count

@@ -52,7 +52,7 @@ class ParameterTask(NamedTuple):
     """part_index selects the shard, or the part of the silo sum. cost is in rows of a batch."""
 
     program: Callable[["TaskContext", Engine[Any], ParameterPort[Any]], Coroutine[Any, Any, None]]
-    worker_index: int
+    owner_index: int
     part_index: int = 0
     cost: float = 10.0
 

@@ -1,65 +1,102 @@
-"""Which worker pair serves which rows, and which silo deals for which parameter task.
+"""Which workers serve which rows and shards, and which silo deals for which parameter task.
 
-A route is one silo's connection to one worker pair. A large silo has several. Every party derives
-the routes from the silos' table sizes. None of this affects the result.
+A route is a share of one silo's rows, which one worker of each server serves. A large silo has
+several. Every party derives all of this from the silos' table sizes and the attempt's worker
+weights. None of it affects the result.
 """
 
 import heapq
 import itertools
 from collections.abc import Mapping, Sequence
 
+from duotrain.config.consortium import Consortium
+
 ROUTE_ROW_COUNT = 256
 MAX_ROUTE_COUNT = 16
 MAX_UNGROUPED_SILO_COUNT = 32
+MAX_WORKER_WEIGHT = 4
 CHUNK_ROW_COUNT = 144
 """Two chunks per route overlap the upload of one with the download of the other."""
 CHUNK_WINDOW = 8
 """The number of a route's chunks that are in progress at a time, which bounds memory."""
 
 
+Pair = tuple[int, int]
+"""A worker index at the orchestrator, and one at the helper."""
+
+
+def is_balanced(consortium: Consortium) -> bool:
+    """Return whether the servers weigh their workers, so that any two of them may form a pair.
+
+    Otherwise all weights are equal, and a worker's only peer has the same index.
+    """
+    host_counts = [len({worker.host for worker in server.workers}) for server in consortium.servers]
+    return max(host_counts) > 1 and len(consortium.silos) <= MAX_UNGROUPED_SILO_COUNT
+
+
 def assign_routes(
-    table_sizes: Sequence[int], batch_size: int, worker_count: int
+    table_sizes: Sequence[int], batch_size: int, worker_count: int, weights: Sequence[int] = ()
 ) -> list[list[int]]:
-    """Return each silo's routes as worker indexes. The heaviest route takes the lightest worker."""
+    """Return each silo's routes as one server's worker indexes. Weights change no count."""
     total_size = sum(table_sizes)
-    weighted_routes = []
+    loads, silo_indexes = [], []
     for silo_index, size in enumerate(table_sizes):
         row_count = batch_size * size / total_size
         count = min(MAX_ROUTE_COUNT, max(1, round(row_count / ROUTE_ROW_COUNT)))
         # A task costs as much as some dozens of rows, and a tiny silo is absent from most steps.
-        load = row_count / count + 32 * min(1, row_count)
-        weighted_routes += [(-load, silo_index)] * count
-    workers = [(0.0, index) for index in range(worker_count)]
+        loads += [row_count / count + 32 * min(1, row_count)] * count
+        silo_indexes += [silo_index] * count
     routes: list[list[int]] = [[] for _ in table_sizes]
-    for negative_load, silo_index in sorted(weighted_routes):
-        load, worker_index = workers[0]
-        heapq.heapreplace(workers, (load - negative_load, worker_index))
+    workers = assign_loads(loads, weights or [1] * worker_count)
+    for silo_index, worker_index in zip(silo_indexes, workers, strict=True):
         routes[silo_index].append(worker_index)
     return routes
 
 
+def assign_loads(loads: Sequence[float], weights: Sequence[int]) -> list[int]:
+    """Return a worker index per load. The largest load goes where it would finish first."""
+    totals = {index: 0.0 for index, weight in enumerate(weights) if weight}
+    workers = [0] * len(loads)
+    for position in sorted(range(len(loads)), key=loads.__getitem__, reverse=True):
+        load = loads[position]
+        _, workers[position] = min(((total + load) / weights[i], i) for i, total in totals.items())
+        totals[workers[position]] += load
+    return workers
+
+
 class Topology:
-    """The workers that each silo talks to.
+    """The pair of workers for each route, for each owner of shards and parts, and for each silo.
 
     A silo sends each part of its terms to a collector, and gets that part of the sum from it. With
     few silos, the collector is the part's owner. With many, and workers that own nothing, the
-    workers form groups of owner_count, and each group collects for some of the silos.
+    workers form groups of owner_count, and each group collects for some of the silos. weights is
+    empty, or has a list for each server.
     """
 
     def __init__(
-        self, table_sizes: Sequence[int], batch_size: int, worker_count: int, owner_count: int
+        self,
+        table_sizes: Sequence[int],
+        batch_size: int,
+        worker_count: int,
+        owner_count: int,
+        weights: Sequence[Sequence[int]] = (),
     ) -> None:
-        self.routes = assign_routes(table_sizes, batch_size, worker_count)
-        self._owner_count = owner_count
-        has_groups = len(table_sizes) > MAX_UNGROUPED_SILO_COUNT
-        self._group_count = worker_count // owner_count if has_groups else 1
+        weights = weights or [[1] * worker_count] * 2
+        routes = [assign_routes(table_sizes, batch_size, worker_count, item) for item in weights]
+        self.routes = [list(zip(*item, strict=True)) for item in zip(*routes, strict=True)]
+        first, second = (assign_loads([1.0] * owner_count, item) for item in weights)
+        self.owners: list[Pair] = list(zip(first, second, strict=True))
+        self.groups = [self.owners]
+        """For each group, the collector of each owner's parts."""
+        if len(table_sizes) > MAX_UNGROUPED_SILO_COUNT:
+            for start in range(owner_count, worker_count - owner_count + 1, owner_count):
+                self.groups.append([(index, index) for index in range(start, start + owner_count)])
+        self.group_indexes = [
+            pairs[0][0] // owner_count % len(self.groups) for pairs in self.routes
+        ]
 
-    def get_collector(self, silo_index: int, owner_index: int) -> int:
-        group = self.routes[silo_index][0] // self._owner_count % self._group_count
-        return group * self._owner_count + owner_index
-
-    def list_collectors(self, owner_index: int) -> range:
-        return range(owner_index, self._group_count * self._owner_count, self._owner_count)
+    def get_collectors(self, silo_index: int) -> list[Pair]:
+        return self.groups[self.group_indexes[silo_index]]
 
 
 def split_evenly(size: int, count: int) -> list[slice]:
@@ -71,9 +108,9 @@ def split_chunks(row_count: int, chunk_row_count: int = CHUNK_ROW_COUNT) -> list
     return split_evenly(row_count, -(-row_count // chunk_row_count))
 
 
-def choose_dealers(row_counts: Mapping[int, int], task_costs: Sequence[float]) -> list[int]:
+def choose_dealers(row_loads: Mapping[int, float], task_costs: Sequence[float]) -> list[int]:
     """Return a silo index per task. The costliest task goes to the participant with least work."""
-    loads = [(float(count), silo_index) for silo_index, count in row_counts.items()]
+    loads = [(load, silo_index) for silo_index, load in row_loads.items()]
     heapq.heapify(loads)
     dealers = [0] * len(task_costs)
     for task_index in sorted(range(len(task_costs)), key=task_costs.__getitem__, reverse=True):

@@ -1,9 +1,10 @@
 """A worker's part of one attempt: its row tasks, its parameter tasks and its sums."""
 
 from duotrain.concurrency import run_all
-from duotrain.training.programs import list_parameter_tasks
+from duotrain.training.programs import UPDATE_KINDS, list_parameter_tasks
 from duotrain.worker.parameter_tasks import ParameterTaskRunner
 from duotrain.worker.row_tasks import RowTasks
+from duotrain.worker.shard_moves import ShardMoves
 from duotrain.worker.state_cache import ShardValues
 from duotrain.worker.sums import Sums
 from duotrain.worker.task_window import TaskWindow
@@ -19,16 +20,19 @@ class WorkerAttempt:
         self._work = work
         self._sums = sums = Sums(work, self.results)
         self._rows = RowTasks(work, sums)
-        windows = TaskWindow(), TaskWindow()
+        self._moves = ShardMoves(work, inputs)
+        if work.attempt.kind in UPDATE_KINDS:
+            self.results.owner_workers = work.owner_workers
+        windows = [(TaskWindow(), TaskWindow()) for _ in work.owner_workers]
         self._parameter_tasks = [
-            ParameterTaskRunner(work, sums, inputs, self.results, index, windows)
+            ParameterTaskRunner(work, sums, inputs, self.results, index, windows[task.owner_index])
             for index, task in enumerate(list_parameter_tasks(work.model, work.attempt.kind))
-            if task.worker_index == work.worker_index
+            if work.is_owner(task.owner_index)
         ]
 
     async def run(self) -> None:
         tasks = (task.run() for task in self._parameter_tasks)
-        await run_all([*tasks, self._rows.run(), self._sums.run()])
+        await run_all([*tasks, self._rows.run(), self._sums.run(), self._moves.run()])
 
     def get_round_counts(self) -> tuple[int, int]:
         """Return the rounds of a row task, and of the longest parameter task."""

@@ -10,7 +10,7 @@ from duotrain.ring.types import Words
 from duotrain.runtime.links import ExclusiveLink
 from duotrain.runtime.mailbox import MAX_OPEN_MAILBOXES
 
-MAX_SUM_BACKLOG_BYTES = 2**26
+MAX_SUM_BACKLOG_BYTES = 2**23
 """A silo with this many unsent bytes gets only the sums of attempts that it takes part in.
 
 It requests the others after their commits. A participant cannot, because it may have to square the
@@ -26,8 +26,11 @@ class ConnectedSilo(NamedTuple):
 
 
 class WorkerLinks:
-    def __init__(self, worker_index: int, worker_count: int) -> None:
-        self.peer = ExclusiveLink(f"the orchestrator's worker {worker_index}")
+    def __init__(self, worker_index: int, worker_count: int, is_balanced: bool = False) -> None:
+        self.peers = {
+            index: ExclusiveLink(f"the orchestrator's worker {index}")
+            for index in (range(worker_count) if is_balanced else [worker_index])
+        }
         self.coordinator = ExclusiveLink("the coordinator")
         self.siblings = {
             index: ExclusiveLink(f"worker {index}")
@@ -52,7 +55,8 @@ class WorkerLinks:
         items = [item for item in self.silos.items() if item[0].hello.receives_sums]
         if self.table_sizes:
             items.sort(key=lambda item: -self.table_sizes[item[1].silo_index])
+        limit_bytes = max(MAX_SUM_BACKLOG_BYTES, 4 * sum(array.nbytes for array in arrays))
         for connection, silo in items:
-            has_capacity = connection.queued_bytes < MAX_SUM_BACKLOG_BYTES
+            has_capacity = connection.queued_bytes < limit_bytes
             if has_capacity or message.attempt_id in silo.attempt_ids:
                 connection.send(message, *arrays)

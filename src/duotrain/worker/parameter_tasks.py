@@ -53,7 +53,8 @@ class ParameterTaskRunner:
     async def run(self) -> None:
         work, attempt = self._work, self._work.attempt
         task_id = data_messages.TaskId(attempt.dealers[self._task_index], None, self._task_index)
-        engine, self._link = await create_engine(work, task_id, FULL_RING)
+        pair = work.topology.owners[self._task.owner_index]
+        engine, self._link = await create_engine(work, task_id, pair, FULL_RING)
         context = TaskContext(work.model, attempt.kind, attempt.step, self._task.part_index)
         async with self._slot:
             if self._is_windowed:
@@ -91,7 +92,7 @@ class ParameterTaskRunner:
         if name == "state" or name == "clip_factor":
             self._results.put(name, part_index, share)
         if name == "clip_factor":
-            owners = range(min(len(work.model.shards), work.model.owner_count))
+            owners = set(work.owner_workers[: len(work.model.shards)])
             work.links.send_to_siblings(owners, data_messages.ClipFactor(work.attempt.id), share)
         if name != "moments":
             header = data_messages.ResultShare(work.attempt.id, name, part_index)

@@ -25,9 +25,11 @@ from duotrain.runtime.options import NodeOptions
 from duotrain.runtime.run_end import RunEndFile, wait_until_idle
 from duotrain.runtime.traffic import TrafficMeter
 from duotrain.training.programs import UPDATE_KINDS
+from duotrain.training.topology import is_balanced
 from duotrain.worker.attempt import WorkerAttempt
 from duotrain.worker.links import WorkerLinks
 from duotrain.worker.peer_outbox import split_batch
+from duotrain.worker.round_trips import RoundTripMeter
 from duotrain.worker.state_cache import ShardValues, StateCache
 from duotrain.worker.work import Work, WorkerContext
 
@@ -54,7 +56,10 @@ class Worker:
         self._index = worker_index
         self._monitor = monitor
         self._endpoint = endpoint
-        self._links = links = WorkerLinks(worker_index, len(options.consortium.helper.workers))
+        worker_count = len(options.consortium.helper.workers)
+        self._is_balanced = is_balanced(options.consortium)
+        self._links = links = WorkerLinks(worker_index, worker_count, self._is_balanced)
+        self._round_trips = RoundTripMeter(links)
         self._coordinator = links.coordinator
         self._context = WorkerContext(options.create_model(), server_index, worker_index, links)
         self._server = options.consortium.servers[server_index]
@@ -78,7 +83,10 @@ class Worker:
         loops = [self._follow_coordinator()]
         loops += [self._connect_to_worker(server, index) for index in range(self._index)]
         if not is_helper:
-            loops.append(self._connect_to_worker(self._options.consortium.helper, self._index))
+            helper = self._options.consortium.helper
+            loops += [self._connect_to_worker(helper, index) for index in self._links.peers]
+        if self._is_balanced:
+            loops.append(self._round_trips.run(lambda: self._attempts))
         try:
             await run_first(self._result, self._linger_after_end(), *loops)
         finally:
@@ -117,19 +125,19 @@ class Worker:
             case messages.RouteHello() if connection.peer_role == "silo":
                 await self._serve_silo(connection)
             case messages.WorkerHello(index) if connection.peer_role != "silo" and (
-                index in self._links.siblings if is_sibling else index == self._index
+                index in (self._links.siblings if is_sibling else self._links.peers)
             ):
                 await self._serve_worker(connection, index)
             case _:
                 connection.refuse(f"this is worker {self._index}; compare the consortium files")
 
     async def _serve_worker(self, connection: Connection, index: int) -> None:
-        """index is that of a sibling, or this worker's own for its peer."""
-        link = self._links.siblings.get(index, self._links.peer)
+        is_sibling = connection.peer_name == self._server.name
+        link = (self._links.siblings if is_sibling else self._links.peers)[index]
         name = f"{connection.peer_name}/worker-{index}"
         handle = self._handle_peer_message
         connection.on_transfer = self._traffic.count_peer
-        if link is not self._links.peer:
+        if is_sibling:
             connection.on_transfer = self._traffic.count_inside if index < self._index else None
             handle = functools.partial(self._handle_sibling_message, index)
         if not await link.claim(connection):
@@ -152,6 +160,8 @@ class Worker:
                 self._mailboxes.put(message.attempt_id, (task, "peer"), words)
         elif type(message) is data_messages.MaskedShare:
             self._mailboxes.put(message.attempt_id, ("masked share", message.part_index), payload)
+        elif type(message) is messages.Echo:
+            self._round_trips.handle_echo(connection, message)
         else:
             refuse_message(connection, message)
 
@@ -165,6 +175,8 @@ class Worker:
                 put(attempt_id, ("partial sum", name, part_index), (index, payload))
             case data_messages.Weights(attempt_id, row_index, shard_index):
                 put(attempt_id, ("weights", row_index), (shard_index, payload))
+            case data_messages.StoredShare(attempt_id):
+                put(attempt_id, "moved share", (message, payload))
             case data_messages.ReleasedPart():
                 self._links.send_to_silos(message, payload)
             case data_messages.ClipFactor(attempt_id):
@@ -241,6 +253,7 @@ class Worker:
             if not task.cancelled() and (error := task.exception()) is not None:
                 self._coordinator.send(describe_failure(spec.id, error))
 
+        self._round_trips.report_mean()
         self._links.table_sizes = assignment.table_sizes
         work = Work(self._context, assignment, self._mailboxes.open(spec.id))
         attempt = WorkerAttempt(work, inputs)
@@ -251,7 +264,7 @@ class Worker:
 
     def _get_missing_names(self) -> list[str]:
         other_server = self._options.consortium.servers[1 - self._context.server_index]
-        links = {f"{other_server.name}/worker-{self._index}": self._links.peer}
+        links = {f"{other_server.name}/worker-{i}": link for i, link in self._links.peers.items()}
         links |= {
             f"{self._server.name}/worker-{i}": link for i, link in self._links.siblings.items()
         }

@@ -62,9 +62,11 @@ class RowTasks:
         program = get_row_pass(work.model, work.attempt.kind).run_rows
 
         async def run_chunk(index: int) -> None:
-            engine, _ = await create_engine(
-                work, TaskId(silo_index, route_index, index), self._ring
+            task, pair = (
+                TaskId(silo_index, route_index, index),
+                work.topology.routes[silo_index][route_index],
             )
+            engine, _ = await create_engine(work, task, pair, self._ring)
             await program(engine, work.model, self, chunks[index].stop - chunks[index].start)
             self.round_count = engine.round_count
 

@@ -17,11 +17,15 @@ class ShardValues:
     """The state, gradient and clip factor of one step. Readers must not modify them."""
 
     def __init__(self) -> None:
+        self.owner_workers: list[int] = []
+        """The worker that holds each owner's values. Empty while they are loaded from the log."""
         create_future = asyncio.get_running_loop().create_future
         self._futures: dict[tuple[Input, int], asyncio.Future[Words]] = defaultdict(create_future)
 
     def put(self, name: Input, shard_index: int, share: Words) -> None:
-        self._get_future(name, shard_index).set_result(share)
+        future = self._get_future(name, shard_index)
+        if name != "clip_factor" or not future.done():  # Each shard may bring the same factor.
+            future.set_result(share)
 
     async def get(self, name: Input, shard_index: int) -> Words:
         future = self._get_future(name, shard_index)

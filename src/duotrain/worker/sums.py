@@ -37,8 +37,7 @@ class Sums:
             part
             for name in self._sizes
             for part in work.model.list_parts(work.attempt.kind, name)
-            if work.term_counts[name]
-            or part.owner_index == work.worker_index % work.model.owner_count
+            if work.term_counts[name] or part.owner_index in work.collected_owners
         ]
         await run_all([self._receive_seeds(), *map(self._sum_part, parts)])
 
@@ -68,13 +67,15 @@ class Sums:
         masked = Stream(seed, part.span.start).draw_words(part.size)
         masked += share
         if work.server_index != part.primary_index:
-            work.links.peer.send(data_messages.MaskedShare(attempt.id, part.part_index), masked)
+            work.get_peer(work.topology.owners[part.owner_index]).send(
+                data_messages.MaskedShare(attempt.id, part.part_index), masked
+            )
             return
         if not work.is_plaintext:
             masked += await work.mailbox.get(("masked share", part.part_index))
         header = data_messages.ReleasedPart(attempt.id, attempt.step, part.part_index)
         if attempt.kind == "step" and Sum.SILO in self._sizes:
-            collectors = work.topology.list_collectors(part.owner_index)
+            collectors = work.list_collectors(part.owner_index)
             work.links.send_to_siblings(collectors, header, masked)
             work.links.send_to_silos(header, masked)
         work.links.coordinator.send(header, masked)
@@ -88,7 +89,7 @@ class Sums:
                     raise ValueError(f"unexpected seed from silo {silo_index}")
                 self._seeds[silo_index] = Seed(seed)
         self._has_seeds.set()
-        is_first_collector = work.worker_index in work.topology.list_collectors(0)
+        is_first_collector = 0 in work.collected_owners
         has_silo_gradient = attempt.kind == "step" and Sum.SILO in self._sizes
         if is_first_collector and has_silo_gradient and work.model.has_final_plans:
             seed = work.assignment.release_seed
@@ -98,7 +99,7 @@ class Sums:
         work, attempt = self._work, self._work.attempt
         ring = work.model.get_ring(attempt.kind, part.name)
         silo_indexes = work.list_term_silos(part)
-        is_owner, has_tasks = part.owner_index == work.worker_index, work.term_counts[part.name]
+        is_owner, has_tasks = work.is_owner(part.owner_index), work.term_counts[part.name]
         if not (is_owner or has_tasks or silo_indexes):
             return
         total = np.zeros(part.size, np.int64)
@@ -113,7 +114,7 @@ class Sums:
             total += work.model.take_part(part, self._task_totals[part.name])
         if not is_owner:
             header = data_messages.PartialSum(attempt.id, part.name, part.part_index)
-            work.links.siblings[part.owner_index].send(header, ring.pack(total))
+            work.links.siblings[work.owner_workers[part.owner_index]].send(header, ring.pack(total))
             return
         siblings = work.list_summing_workers(part) - {work.worker_index}
         await self._add_messages("partial sum", part, siblings, total)

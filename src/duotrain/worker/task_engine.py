@@ -8,6 +8,7 @@ from duotrain.protocol.data_messages import TaskId, TaskWords
 from duotrain.ring.prg import Seed, Stream
 from duotrain.ring.types import Words
 from duotrain.ring.wire import Ring
+from duotrain.training.topology import Pair
 from duotrain.worker.plaintext import PlaintextServerEngine
 from duotrain.worker.work import Work
 
@@ -15,10 +16,10 @@ from duotrain.worker.work import Work
 class TaskLink:
     """The `ServerLink` of one task."""
 
-    def __init__(self, work: Work, task: TaskId, owner: Connection) -> None:
+    def __init__(self, work: Work, task: TaskId, pair: Pair, owner: Connection) -> None:
         self._header = TaskWords(work.attempt.id, task)
         self._mailbox = work.mailbox
-        self._peer_outbox = work.peer_outbox
+        self._peer_outbox = work.get_outbox(pair)
         self._owner = owner
 
     def send_to_peer(self, words: Words) -> None:
@@ -36,10 +37,10 @@ class TaskLink:
         return words
 
 
-async def create_engine(work: Work, task: TaskId, ring: Ring) -> tuple[Any, TaskLink]:
+async def create_engine(work: Work, task: TaskId, pair: Pair, ring: Ring) -> tuple[Any, TaskLink]:
     """Wait for the dealer's seed. Return a ServerEngine, or its stand-in in plaintext mode."""
     seed, owner = await work.mailbox.get((task, "seed"))
-    link = TaskLink(work, task, owner)
+    link = TaskLink(work, task, pair, owner)
     if work.is_plaintext:
         return PlaintextServerEngine(link), link
     stream = Stream(Seed(seed))

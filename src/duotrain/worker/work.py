@@ -1,6 +1,5 @@
 """What a worker derives from an assignment: its tasks, and who sends it which terms."""
 
-import functools
 from collections import Counter
 from typing import Any, NamedTuple
 
@@ -9,11 +8,12 @@ from duotrain.mpc.tensors import Secret
 from duotrain.protocol.data_messages import Assignment
 from duotrain.protocol.sharing import list_contributors
 from duotrain.ring.types import Words
+from duotrain.runtime.links import ExclusiveLink
 from duotrain.runtime.mailbox import Mailbox
 from duotrain.training.model import SplitModel, Sum, SumPart
 from duotrain.training.passes import ROW_KINDS
 from duotrain.training.programs import list_parameter_tasks, list_task_sums
-from duotrain.training.topology import Topology, split_chunks, split_evenly
+from duotrain.training.topology import Pair, split_chunks, split_evenly
 from duotrain.worker.links import WorkerLinks
 from duotrain.worker.peer_outbox import PeerOutbox
 
@@ -34,7 +34,9 @@ class Work:
         self.attempt = attempt = assignment.attempt
         self.mailbox = mailbox
         self.is_plaintext = self.model.job.mode == "plaintext"
-        self.topology = _create_topology(self.model, tuple(assignment.table_sizes))
+        self.topology = self.model.get_topology(assignment.table_sizes, attempt.worker_weights)
+        self.owner_workers = [pair[self.server_index] for pair in self.topology.owners]
+        self._outboxes: dict[int, PeerOutbox] = {}
         self.routes: list[tuple[int, int, int]] = []
         self.row_workers: set[int] = set()
         if attempt.kind in ROW_KINDS and self.model.has_server_layers:
@@ -46,25 +48,35 @@ class Work:
         self._term_workers[Sum.SERVER] = self._term_workers[Sum.ROW_CHECKS] = self.row_workers
         for task in list_parameter_tasks(self.model, attempt.kind):
             for name in list_task_sums(self.model, attempt.kind, task):
-                self._term_workers[name].add(task.worker_index)
-                self.term_counts[name] += task.worker_index == self.worker_index
-        self._first_collectors = {
-            silo_index: self.topology.get_collector(silo_index, 0)
-            for silo_index in attempt.participants
-        }
-        own_first = self.worker_index - self.worker_index % self.model.owner_count
-        self.collected_silos = {
-            index for index, first in self._first_collectors.items() if first == own_first
-        }
-        """The participants for which this worker is a collector."""
+                self._term_workers[name].add(self.owner_workers[task.owner_index])
+                self.term_counts[name] += self.is_owner(task.owner_index)
+        self.collected_owners: set[int] = set()
+        self.collected_silos: set[int] = set()
+        """The participants whose parts of collected_owners this worker collects."""
+        for group_index, collectors in enumerate(self.topology.groups):
+            if owners := {i for i, pair in enumerate(collectors) if self._is_member(pair)}:
+                groups = self.topology.group_indexes
+                self.collected_owners = owners
+                self.collected_silos = {i for i in attempt.participants if groups[i] == group_index}
 
-    @functools.cached_property
-    def peer_outbox(self) -> PeerOutbox:
-        return PeerOutbox(self.attempt.id, self.links.peer.send)
+    def is_owner(self, owner_index: int) -> bool:
+        return self.owner_workers[owner_index] == self.worker_index
+
+    def get_peer(self, pair: Pair) -> ExclusiveLink:
+        return self.links.peers[pair[1 - self.server_index]]
+
+    def get_outbox(self, pair: Pair) -> PeerOutbox:
+        peer_index = pair[1 - self.server_index]
+        if peer_index not in self._outboxes:
+            self._outboxes[peer_index] = PeerOutbox(self.attempt.id, self.get_peer(pair).send)
+        return self._outboxes[peer_index]
+
+    def list_collectors(self, owner_index: int) -> list[int]:
+        return [group[owner_index][self.server_index] for group in self.topology.groups]
 
     def list_term_silos(self, part: SumPart) -> set[int]:
         """Return the silos whose terms of a part this worker collects."""
-        if part.owner_index != self.worker_index % self.model.owner_count:
+        if part.owner_index not in self.collected_owners:
             return set()
         contributors = list_contributors(self.model.job, self.attempt, part.name)
         return self.collected_silos.intersection(contributors)
@@ -72,20 +84,21 @@ class Work:
     def list_summing_workers(self, part: SumPart) -> set[int]:
         """Return the workers that have any term of a part."""
         contributors = list_contributors(self.model.job, self.attempt, part.name)
-        firsts = set(map(self._first_collectors.__getitem__, contributors))
-        return self._term_workers[part.name] | {first + part.owner_index for first in firsts}
+        groups = set(map(self.topology.group_indexes.__getitem__, contributors))
+        collectors = self.list_collectors(part.owner_index)
+        return self._term_workers[part.name] | {collectors[index] for index in groups}
+
+    def _is_member(self, pair: Pair) -> bool:
+        return pair[self.server_index] == self.worker_index
 
     def _assign_rows(self) -> None:
         for silo_index in self.attempt.participants:
-            workers, row_count = (
-                self.topology.routes[silo_index],
-                self.attempt.row_counts[silo_index],
-            )
-            spans = split_evenly(row_count, len(workers)) if workers[1:] else [slice(0, row_count)]
+            pairs, row_count = self.topology.routes[silo_index], self.attempt.row_counts[silo_index]
+            spans = split_evenly(row_count, len(pairs)) if pairs[1:] else [slice(0, row_count)]
             for route_index, span in enumerate(spans):
                 if span.stop > span.start:
-                    self.row_workers.add(workers[route_index])
-                    if workers[route_index] == self.worker_index:
+                    self.row_workers.add(pairs[route_index][self.server_index])
+                    if self._is_member(pairs[route_index]):
                         self.routes.append((silo_index, route_index, span.stop - span.start))
 
 
@@ -93,8 +106,3 @@ def get_share(value: Any) -> Words:
     """Return this server's share of a tensor without an offset, or the tensor in plaintext mode."""
     share: Words = evaluate_part(value.to_shared().part) if isinstance(value, Secret) else value
     return share
-
-
-@functools.lru_cache(maxsize=1)
-def _create_topology(model: SplitModel, table_sizes: tuple[int, ...]) -> Topology:
-    return model.create_topology(table_sizes)

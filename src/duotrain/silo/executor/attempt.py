@@ -44,7 +44,7 @@ from duotrain.training.programs import (
     takes_dealer_input,
 )
 from duotrain.training.silo_data import SiloData
-from duotrain.training.topology import CHUNK_WINDOW, split_chunks
+from duotrain.training.topology import CHUNK_WINDOW, Pair, split_chunks
 
 MATERIAL_MESSAGE_BYTES = 2**19
 """A task starts with its first message, so its rounds overlap with the upload of the others."""
@@ -57,7 +57,7 @@ class ExecutorContext(NamedTuple):
     memory: ExecutorMemory
     data: SiloData
     fingerprints: FingerprintLog
-    get_connections: Callable[[int], Awaitable[list[Connection]]]
+    get_connections: Callable[[Pair], Awaitable[list[Connection]]]
     send_event: Callable[[Event], None]
 
 
@@ -94,7 +94,7 @@ class ExecutorAttempt:
         self._has_started.set()
 
     async def run(self) -> None:
-        routes, tasks = self._row_indexes, self._command.task_indexes
+        routes, tasks = self._row_indexes, self._command.task_pairs
         await run_all([*map(self._deal_parameter_task, tasks), *map(self._run_route, routes)])
 
     async def _deal_parameter_task(self, task_index: int) -> None:
@@ -107,7 +107,7 @@ class ExecutorAttempt:
             run_immediately(definition.program(context, dealer, port))
 
         task = TaskId(self._context.settings.silo_index, None, task_index)
-        connections = await self._context.get_connections(definition.worker_index)
+        connections = await self._context.get_connections(self._command.task_pairs[task_index])
         if model.has_shard_window and definition.program is run_shard and not self._is_plaintext:
             await self._deal_on_request(task, connections, run_program)
             return
@@ -138,7 +138,7 @@ class ExecutorAttempt:
         context, command, model = self._context, self._command, self._context.model
         row_indexes = self._row_indexes[route_index]
         spans = split_chunks(len(row_indexes))
-        connections = await context.get_connections(context.settings.worker_indexes[route_index])
+        connections = await context.get_connections(command.route_pairs[route_index])
 
         async def run_chunk(index: int) -> None:
             chunk = context.data.read_chunk(

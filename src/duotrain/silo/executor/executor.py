@@ -37,6 +37,7 @@ from duotrain.silo.executor.messages import (
 )
 from duotrain.training.model import SplitModel
 from duotrain.training.silo_data import SiloData
+from duotrain.training.topology import Pair
 
 SumHandler = Callable[[int, Any, Words], None]
 """Gets a server index, and a message about a step's sum with its payload."""
@@ -60,7 +61,7 @@ class Executor:
         handle_sum: SumHandler | None = None,
     ) -> None:
         self._handle_sum = handle_sum
-        self._own_workers = {*settings.worker_indexes.values(), *settings.collector_indexes}
+        self._own_workers = {*settings.worker_indexes, *settings.sum_worker_indexes}
         self._workers = set(self._own_workers)  # Also those that it has dealt for.
         self._settings = settings
         self._endpoint = endpoint
@@ -101,16 +102,14 @@ class Executor:
         is_ready = all(map(self._is_connected, self._own_workers))
         return messages.Pong(is_ready, is_stalled=any(stalls))
 
-    async def get_connections(self, worker_index: int) -> list[Connection]:
-        """Wait for the connection to that worker of each server."""
-        if worker_index not in self._workers:
-            self._workers.add(worker_index)
+    async def get_connections(self, pair: Pair) -> list[Connection]:
+        """Wait for the connection to the pair's worker at each server."""
+        if not self._workers.issuperset(pair):
+            self._workers.update(pair)
             self._changes.notify()
-        await self._changes.wait_until(lambda: self._is_connected(worker_index))
-        return [self._detectors[index, worker_index].connection for index in self._servers]
-
-    async def get_collector_connections(self) -> list[list[Connection]]:
-        return [await self.get_connections(index) for index in self._settings.collector_indexes]
+        keys = [(index, pair[index]) for index in self._servers]
+        await self._changes.wait_until(lambda: all(key in self._detectors for key in keys))
+        return [self._detectors[key].connection for key in keys]
 
     def _is_connected(self, worker_index: int) -> bool:
         return all((index, worker_index) in self._detectors for index in self._servers)
@@ -166,7 +165,7 @@ class Executor:
             else:
                 refuse_message(connection, message)
 
-        hello = messages.RouteHello(worker_index in self._settings.collector_indexes)
+        hello = messages.RouteHello(worker_index in self._settings.sum_worker_indexes)
         while True:
             connection = await self._endpoint.connect(address, server.name, hello)
             self._detectors[key] = PingDetector(connection, SILO_PING_LIMITS)

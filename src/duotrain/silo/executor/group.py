@@ -22,6 +22,7 @@ from duotrain.silo.executor.messages import (
 from duotrain.silo.executor.process import ExecutorProcess
 from duotrain.training.model import SplitModel
 from duotrain.training.run_layout import RunLayout
+from duotrain.training.topology import is_balanced
 
 PRODUCTS_PER_EXECUTOR = 2**24
 """Multiplications in a silo's forward pass of one step that justify another process."""
@@ -41,8 +42,10 @@ class ExecutorGroup:
         send_event: Callable[[Event], None],
         handle_sum: SumHandler,
     ) -> None:
-        topology = model.create_topology(layout.table_sizes)
+        topology = model.get_topology(layout.table_sizes)
         worker_indexes = layout.routes[settings.silo_index]
+        # With weights, any worker may get any work.
+        any_indexes = list(range(model.worker_count)) * is_balanced(settings.consortium)
         offset = int(layout.stream.offsets[settings.silo_index])
         self.route_count = len(worker_indexes)
         share = layout.table_sizes[settings.silo_index] / sum(layout.table_sizes)
@@ -55,8 +58,7 @@ class ExecutorGroup:
         self.memory = ExecutorMemory(model, self.count, descriptor)
 
         def get_settings(executor_index: int) -> ExecutorSettings:
-            routes = range(executor_index, self.route_count, self.count)
-            own_workers = {route: worker_indexes[route] for route in routes}
+            own_workers = any_indexes or worker_indexes[executor_index :: self.count]
             return msgspec.structs.replace(
                 settings, global_offset=offset, worker_indexes=own_workers
             )
@@ -66,10 +68,10 @@ class ExecutorGroup:
                 executor.process_id for executor in children if executor.process_id
             )
 
-        collectors = [
-            topology.get_collector(settings.silo_index, i) for i in range(model.owner_count)
+        collectors = any_indexes or [
+            pair[0] for pair in topology.get_collectors(settings.silo_index)
         ]
-        first_settings = msgspec.structs.replace(get_settings(0), collector_indexes=collectors)
+        first_settings = msgspec.structs.replace(get_settings(0), sum_worker_indexes=collectors)
         self.first = Executor(
             first_settings, 0, model, self.memory, endpoint, send_event, handle_sum
         )

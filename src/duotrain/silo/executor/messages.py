@@ -15,12 +15,13 @@ from duotrain.protocol.messages import Close, Failure, Ping, Pong
 from duotrain.ring.types import Words
 from duotrain.training.model import SILO_TERM_SUMS, SplitModel, Sum
 from duotrain.training.schedule import Kind
+from duotrain.training.topology import Pair
 
 
 class ExecutorSettings(msgspec.Struct, frozen=True):
-    """worker_indexes maps each route of the executor to its worker pair.
+    """The executor stays connected to worker_indexes at both servers.
 
-    Only executor 0 has collector_indexes: for each owner of parts, this silo's collector.
+    Only executor 0 has sum_worker_indexes: those of them that may be this silo's collectors.
     """
 
     job: Job
@@ -31,8 +32,8 @@ class ExecutorSettings(msgspec.Struct, frozen=True):
     validation_path: str | None
     silo_index: int
     global_offset: int = 0
-    worker_indexes: dict[int, int] = {}
-    collector_indexes: list[int] = []
+    worker_indexes: list[int] = []
+    sum_worker_indexes: list[int] = []
 
 
 class OpenTables(msgspec.Struct, frozen=True, tag=True):
@@ -49,7 +50,8 @@ class Prepare(msgspec.Struct, frozen=True, tag=True):
     step: int
     weight_seeds: list[bytes]
     row_indexes: dict[int, bytes]
-    task_indexes: list[int]
+    route_pairs: list[Pair]
+    task_pairs: dict[int, Pair]
 
 
 class Start(msgspec.Struct, frozen=True, tag=True):

@@ -1,0 +1,87 @@
+"""Moves work away from a server's slow machines, and dealing away from slow silos.
+
+journal/placement.md has the measurements behind the constants.
+"""
+
+import statistics
+from collections import defaultdict
+from collections.abc import Mapping, Sequence
+
+from duotrain.training.topology import MAX_WORKER_WEIGHT
+
+SMOOTHING = 0.3
+TOLERANCE_SECONDS = 0.003
+"""A machine loses work while its round trips exceed the fastest machine's by more than this."""
+WEIGHT_STEP = 0.2
+MAX_DECREASE_STEPS = 2
+HYSTERESIS = 0.75
+
+LATENESS_SMOOTHING = 0.2
+MIN_LATENESS = 0.15
+"""A silo that finishes this fraction of a step after the median silo counts as having more rows."""
+
+
+class WorkerBalancer:
+    """Sets the weights of one server's workers so that its machines' round trips become equal.
+
+    A round trip to the other server includes the queues of the machine's link and of the worker's
+    event loop, so it grows with load whichever of the two is scarce.
+    """
+
+    def __init__(self, hosts: Sequence[str]) -> None:
+        self._hosts = hosts
+        self._samples: defaultdict[str, list[float]] = defaultdict(list)
+        self._round_trips: dict[str, float] = {}
+        self._levels = dict.fromkeys(hosts, float(MAX_WORKER_WEIGHT))
+        self._weights = dict.fromkeys(hosts, MAX_WORKER_WEIGHT)
+
+    def get_weights(self) -> list[int]:
+        return [self._weights[host] for host in self._hosts]
+
+    def add_sample(self, worker_index: int, round_trip_seconds: float) -> None:
+        self._samples[self._hosts[worker_index]].append(round_trip_seconds)
+
+    def update_weights(self) -> None:
+        """Call once per step. Nothing changes until every machine has a new sample."""
+        if len(self._samples) < len(self._weights):
+            return
+        for host, samples in self._samples.items():
+            mean = statistics.fmean(samples)
+            previous = self._round_trips.get(host, mean)
+            self._round_trips[host] = previous + SMOOTHING * (mean - previous)
+        self._samples.clear()
+        fastest_seconds = min(self._round_trips.values())
+        for host, seconds in self._round_trips.items():
+            step_count = max(
+                -MAX_DECREASE_STEPS, 1 - (seconds - fastest_seconds) / TOLERANCE_SECONDS
+            )
+            self._levels[host] = max(0.0, self._levels[host] + WEIGHT_STEP * step_count)
+        # Only ratios matter, so the highest level is always the maximum.
+        shift = max(0.0, MAX_WORKER_WEIGHT - max(self._levels.values()))
+        for host, level in self._levels.items():
+            self._levels[host] = level = min(float(MAX_WORKER_WEIGHT), level + shift)
+            if abs(level - self._weights[host]) >= HYSTERESIS:
+                self._weights[host] = round(level)
+
+
+class DealerBalancer:
+    """Estimates each silo's load in rows, from its row count and from how late it finishes."""
+
+    def __init__(self, batch_size: int) -> None:
+        self._batch_size = batch_size
+        self._lateness: dict[int, float] = {}
+
+    def record_step(self, done_times: Mapping[int, float], step_seconds: float) -> None:
+        """done_times maps each participant to the time of its Done."""
+        median_time = statistics.median_low(done_times.values() or [0.0])
+        for silo_index, done_time in done_times.items():
+            lateness = min(1.0, (done_time - median_time) / max(step_seconds, 1e-3))
+            previous = self._lateness.get(silo_index, 0.0)
+            self._lateness[silo_index] = previous + LATENESS_SMOOTHING * (lateness - previous)
+
+    def estimate_loads(self, row_counts: Mapping[int, int]) -> dict[int, float]:
+        return {
+            index: count
+            + self._batch_size * max(0.0, self._lateness.get(index, 0.0) - MIN_LATENESS)
+            for index, count in row_counts.items()
+        }

@@ -1,0 +1,46 @@
+"""Moves cached shares between siblings when an attempt's weights give a shard another worker."""
+
+from duotrain.concurrency import run_all
+from duotrain.protocol.data_messages import StoredShare
+from duotrain.training.programs import Input
+from duotrain.worker.state_cache import ShardValues
+from duotrain.worker.work import Work
+
+
+class ShardMoves:
+    """A share stays inside its server, so each server moves shards without the other."""
+
+    def __init__(self, work: Work, inputs: ShardValues) -> None:
+        self._work = work
+        self._inputs = inputs
+        self._names: list[Input] = ["state"]
+        if work.attempt.step > (work.attempt.kind == "step"):
+            self._names += (
+                ["gradient"] if work.model.clipper is None else ["gradient", "clip_factor"]
+            )
+        self._targets: dict[int, int] = {}
+        self._incoming_count = 0
+        is_moving = inputs.owner_workers not in ([], work.owner_workers)
+        for shard_index in range(len(work.model.shards) if is_moving else 0):
+            owner_index = work.model.get_owner_index(shard_index)
+            source, target = inputs.owner_workers[owner_index], work.owner_workers[owner_index]
+            if source == work.worker_index != target:
+                self._targets[shard_index] = target
+            self._incoming_count += source != work.worker_index == target
+
+    async def run(self) -> None:
+        if self._targets or self._incoming_count:
+            await run_all([self._receive_shares(), *map(self._send_shard, self._targets)])
+
+    async def _send_shard(self, shard_index: int) -> None:
+        link = self._work.links.siblings[self._targets[shard_index]]
+        for name in self._names:
+            share = await self._inputs.get(name, shard_index)
+            link.send(StoredShare(self._work.attempt.id, name, shard_index), share)
+            if name != "clip_factor":
+                self._inputs.discard(name, shard_index)
+
+    async def _receive_shares(self) -> None:
+        for _ in range(self._incoming_count * len(self._names)):
+            message, share = await self._work.mailbox.get("moved share")
+            self._inputs.put(message.name, message.shard_index, share)

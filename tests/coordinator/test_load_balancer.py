@@ -1,0 +1,57 @@
+"""The weights follow a model in which a machine's round trip grows with its share of the work."""
+
+import random
+
+import pytest
+
+from duotrain.coordinator.load_balancer import DealerBalancer, WorkerBalancer
+from duotrain.training.topology import MAX_WORKER_WEIGHT, choose_dealers
+
+HOSTS = ["a", "b", "c", "d"] * 2
+
+
+def run_steps(balancer, speeds, step_count, seed=0):
+    generator, history = random.Random(seed), []
+    for _ in range(step_count):
+        weights = balancer.get_weights()
+        for index, host in enumerate(HOSTS):
+            queue_seconds = 0.04 * weights[index] / sum(weights) / speeds.get(host, 1)
+            balancer.add_sample(index, 0.005 + queue_seconds * generator.uniform(0.7, 1.3))
+        balancer.update_weights()
+        history.append(balancer.get_weights())
+    return history
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_equal_machines_keep_equal_weights(seed):
+    history = run_steps(WorkerBalancer(HOSTS), {}, 200, seed)
+    assert history == [[MAX_WORKER_WEIGHT] * 8] * 200
+
+
+def test_slow_machine_loses_work_and_regains_it():
+    balancer = WorkerBalancer(HOSTS)
+    history = run_steps(balancer, {"b": 1 / 3}, 60)[20:]
+    assert sum(weights[1] for weights in history) <= 2.2 * len(history)  # The tolerance allows 2.
+    for weights in history:
+        assert weights[1] == weights[5] < MAX_WORKER_WEIGHT
+        assert weights[0] == weights[2] == weights[3] == MAX_WORKER_WEIGHT
+    assert run_steps(balancer, {}, 30)[-1] == [MAX_WORKER_WEIGHT] * 8
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_some_worker_always_has_a_weight(seed):
+    generator, balancer = random.Random(seed), WorkerBalancer(HOSTS)
+    for _ in range(500):
+        for index in range(len(HOSTS)):
+            balancer.add_sample(index, generator.random())
+        balancer.update_weights()
+        assert min(balancer.get_weights()) >= 0
+        assert 0 < max(balancer.get_weights()) <= MAX_WORKER_WEIGHT
+
+
+def test_late_small_silo_stops_dealing():
+    balancer, row_counts = DealerBalancer(4096), {0: 2000, 1: 700, 2: 650, 3: 646, 4: 100}
+    assert 4 in choose_dealers(balancer.estimate_loads(row_counts), [400] * 3)
+    for _ in range(10):
+        balancer.record_step({0: 0.15, 1: 0.1, 2: 0.1, 3: 0.1, 4: 0.3}, 0.3)
+    assert sorted(choose_dealers(balancer.estimate_loads(row_counts), [400] * 3)) == [1, 2, 3]
