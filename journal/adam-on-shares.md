@@ -46,6 +46,8 @@ zeros and noise, as a fraction of the bound in docs/optimizers.md:
 
 ## Cost
 
+[Fewer rounds](optimizer-rounds.md) replaced the circuit and the products with the same integers.
+
 Per parameter, for tasks of 11,008. CPU time is for all three parties, best of 25 on a loaded machine,
 where repeated measurements of one variant gave 24 to 38 ms.
 

@@ -67,7 +67,7 @@ def test_update_of_a_slice_equals_the_slice_of_the_update(options):
 
 
 @pytest.mark.parametrize(
-    ("options", "round_count", "dealt_words", "peer_words"), [(SGD, 4, 10, 5), (ADAM, 18, 64, 52)]
+    ("options", "round_count", "dealt_words", "peer_words"), [(SGD, 4, 10, 5), (ADAM, 17, 64, 53)]
 )
 def test_cost_per_parameter(options, round_count, dealt_words, peer_words):
     optimizer, run_step = create_step_program(create_job(options), 0)
@@ -78,7 +78,7 @@ def test_cost_per_parameter(options, round_count, dealt_words, peer_words):
     assert traffic.peer_words <= peer_words * 640
 
 
-@pytest.mark.parametrize(("options", "later_round_count"), [(SGD, 6), (ADAM, 19)])
+@pytest.mark.parametrize(("options", "later_round_count"), [(SGD, 6), (ADAM, 18)])
 def test_clip_factor_is_loaded_after_the_rounds_that_do_not_need_it(options, later_round_count):
     optimizer = create_server_optimizer(create_job(options, "max_grad_norm = 1"))
     sums = draw_extreme_sums(np.random.default_rng(0), 1)[0] >> 20

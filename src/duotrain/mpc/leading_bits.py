@@ -1,8 +1,8 @@
-"""The circuit that finds the leading 1 of public - mask, and the bits below it, in six rounds.
+"""The circuit that finds the leading 1 of public - mask, and the bits below it, in five rounds.
 
 A view has GROUP_COUNT groups of BLOCK_COUNT blocks of BLOCK_BITS bits. Three rounds compute the
-borrows, and beside them which group has the leading 1. Three more select that group, its leading
-block and that block's leading bit. See journal/optimizer-rounds.md for the alternatives.
+borrows, and beside them which block has the leading 1. One selects that block with the bits below
+it, and one shifts those by the block's leading bit. See journal/optimizer-rounds.md.
 
 Arrays have the axes [bit, block, group, view, word], or the last few of those.
 """
@@ -32,8 +32,10 @@ def _list_borrow_terms(node_count: int) -> tuple[Monomial, ...]:
 _BLOCK_PREFIXES = (
     *(_list_borrow_terms(count) for count in (2, 3, 4)),
     *(((6, *range(3, 2 + count)),) for count in (2, 3, 4)),
+    *((tuple(range(2 + start, 6)),) for start in (1, 2, 3)),
 )
-"""`less`, then `equal`, of 2, 3 and 4 nodes. Wire 6 is `equal` of node 0."""
+"""`less`, then `equal`, of the lowest 2, 3 and 4 nodes, then `equal` from nodes 1, 2 and 3 upward.
+Wire 6 is `equal` of node 0."""
 
 _GROUP_BORROWS = (
     *(_list_borrow_terms(count) for count in (2, 3, 4)),
@@ -46,38 +48,34 @@ _GROUP_BORROWS = (
 """`less` of 2, 3 and 4 groups, then each borrow into a group AND each of its three wires."""
 
 
+_UPPER_PRODUCTS = (((0, 1, 2, 3),), ((4, 5, 6),), ((7, 8),))
+"""The AND of a wire for each block from block 0, from block 1 and from block 2 upward."""
+
+
 async def find_leading_bits(gates: Gates, lockstep: Lockstep, planes: Words) -> tuple[Words, Words]:
     """Return shares of the exponent's and the mantissa's bits. planes is [bit, view, word]."""
     blocks = planes.reshape(GROUP_COUNT, BLOCK_COUNT, BLOCK_BITS, *planes.shape[1:])
     circuit = _Circuit(gates, lockstep, *await gates.share_leaves(blocks.swapaxes(0, 2).copy()))
-    rows, is_leading = await circuit.compute_candidates()
+    bits, is_leading = await circuit.find_leading_block()
     del circuit
-    used_rows, indexes = _index_candidates(planes.shape[1])
-    wires = await gates.open_wires(np.concatenate([rows[used_rows], is_leading]))
+    used_rows, indexes = _index_windows(planes.shape[1])
+    wires = await gates.open_wires(np.concatenate([bits[used_rows], is_leading]))
     window = await gates.multiply(wires[len(used_rows) :, None], wires[indexes], sums_rows=True)
-    del rows, wires
-    window, block_index = await _select_window(gates, window, BLOCK_BITS)
-    mantissa, bit_index = await _select_window(gates, window, 1)
-    return np.concatenate([bit_index, block_index, _encode_index(is_leading)]), mantissa
+    wires = await gates.open_wires(window)
+    shifts = np.array([upper_bits.bit_length() for upper_bits in range(2 ** (BLOCK_BITS - 1))])
+    mantissas = wires[np.add.outer(shifts, np.arange(MANTISSA_BITS))]
+    mantissa, one_hot = await gates.select_row(wires[1 - BLOCK_BITS :], mantissas)
+    block_index = _encode_index(is_leading, np.arange(len(is_leading)))
+    return np.concatenate([_encode_index(one_hot, shifts), block_index]), mantissa
 
 
-async def _select_window(gates: Gates, bits: Words, stride: int) -> tuple[Words, Words]:
-    """Shift bits right by 0 to 3 strides, as the highest 1 among their last three rows says.
-
-    Return the remaining bits and the stride count. For a stride of 1, those rows are the highest
-    bits, and otherwise they follow them.
-    """
-    wires = await gates.open_wires(bits)
-    width = len(bits) - 3 - (1 if stride == 1 else 3 * stride)
-    counts = np.array([flags.bit_length() for flags in range(8)])
-    rows = wires[np.add.outer(stride * counts, np.arange(width))]
-    window, one_hot = await gates.select_row(wires[-3:], rows)
-    return window, _encode_index(one_hot, counts)
+def _choose(condition: Words, if_set: Words, otherwise: Words) -> Words:
+    """condition is public, so this also applies to shares."""
+    return otherwise ^ ((otherwise ^ if_set) & condition)
 
 
-def _encode_index(one_hot: Words, values: Words | None = None) -> Words:
-    """Return the bits of the selected row's value, which is its index by default."""
-    values = np.arange(len(one_hot)) if values is None else values
+def _encode_index(one_hot: Words, values: Words) -> Words:
+    """Return the bits of the selected row's value."""
     bit_indexes = range(int(values.max()).bit_length())
     return np.array([np.bitwise_xor.reduce(one_hot[values >> bit & 1 == 1]) for bit in bit_indexes])
 
@@ -90,26 +88,36 @@ def _list_candidates(view_count: int) -> Words:
 
 
 @functools.cache
-def _index_candidates(view_count: int) -> tuple[Words, Words]:
-    """Return the rows of `compute_candidates` that `_select_window` needs, and their indexes.
-
-    A candidate has the MANTISSA_BITS below it, its own bits, and the flags of its upper blocks.
-    """
-    groups, views = _list_candidates(view_count)[:, :, None]
-    bits = GROUP_BITS * groups + np.arange(-MANTISSA_BITS, GROUP_BITS)
-    flags = 64 + GROUP_COUNT * np.arange(BLOCK_COUNT - 1) + groups
-    rows = np.hstack([bits, flags]) * view_count + views
+def _index_windows(view_count: int) -> tuple[Words, Words]:
+    """Return which rows of [bit, view] the candidates need, where row -1 is a bit below 0, and the
+    indexes among those of each block's MANTISSA_BITS lower bits and own bits."""
+    groups, views = _list_candidates(view_count).repeat(BLOCK_COUNT, axis=1)[:, :, None]
+    starts = GROUP_BITS * groups + BLOCK_BITS * (np.arange(len(groups))[:, None] % BLOCK_COUNT)
+    rows = (starts + np.arange(-MANTISSA_BITS, BLOCK_BITS)) * view_count + views
     used_rows, indexes = np.unique(np.maximum(rows, -1), return_inverse=True)
     return used_rows, indexes.reshape(rows.shape)
 
 
 @functools.cache
-def _list_enabled_products(view_count: int) -> Polynomials:
-    """AND each boundary's wire with that of the lowest boundary of every higher view."""
-    starts = range(GROUP_COUNT - 1, GROUP_COUNT - 1 + 2 * (view_count - 1), 2)
-    return tuple(
-        ((wire, *(start for start in starts if start > wire)),) for wire in range(starts.stop)
-    )
+def _list_zero_tests(view_count: int) -> Polynomials:
+    """Return whether all bits are 0 from each block of each candidate upward, but for the first.
+
+    The wires are the borrow, `equal` and `near` from each upper block on, as [block, candidate],
+    and then whether its view is below each boundary.
+    """
+    views = _list_candidates(view_count)[1].tolist()
+    count = len(views)
+    field_size = (BLOCK_COUNT - 1) * count
+    boundary_wires = range(3 * field_size - 1, 3 * field_size - 1 + count)
+    tests: list[tuple[Monomial, ...]] = []
+    for candidate in range(count):
+        higher = range(candidate + 1, count)
+        above = [boundary_wires[i] for i in higher if i == higher[0] or views[i] != views[i - 1]]
+        for borrow in range(candidate, field_size, count):
+            tests.append(((borrow + field_size, *above), (borrow, borrow + 2 * field_size, *above)))
+        if above:
+            tests.append((tuple(above),))
+    return tuple(tests)
 
 
 class _Circuit:
@@ -127,52 +135,60 @@ class _Circuit:
         for bit, plane in enumerate(public):
             np.bitwise_xor(plane, is_zero, out=lowered[bit])
             is_zero &= lowered[bit]
-        self._is_near = self._equal[-1] ^ gates.compare_leaves(leaves, lowered)[1]
-        """Whether a block of public - mask is 0 or 1 without its borrow."""
-        for block in range(1, BLOCK_COUNT):
-            is_zero[block] &= is_zero[block - 1]
+        self._is_one = gates.compare_leaves(leaves, lowered)[1]
+        """Whether a block of public - mask is 1 without its borrow."""
         self._is_public_zero = is_zero
-        """Whether the public bits of a group are 0 up to and including each block."""
 
-    async def compute_candidates(self) -> tuple[Words, Words]:
-        """Return the rows of `_apply_borrows`, and whether each candidate has the leading 1."""
-        (less, equal), is_one = await self._gather([self._merge_blocks(), self._test_for_one()])
-        (borrows, total), lowered = await self._gather(
-            [self._compute_borrows(less, equal), self._compare_lowered(less[-1], equal[-1], is_one)]
+    async def find_leading_block(self) -> tuple[Words, Words]:
+        """Return the rows of `_index_windows`, and whether each block has the leading 1."""
+        (less, equal, upper_equal), is_one = await self._gather(
+            [self._merge_blocks(), self._test_for_one()]
         )
-        is_below = lowered ^ total[self._views[1:]]
-        candidates, is_below = await self._gather(
+        (borrows, total), lowered = await self._gather(
             [
-                self._apply_borrows(borrows),
-                self._evaluate(is_below, _list_enabled_products(self._view_count)),
+                self._compute_borrows(less, equal),
+                self._compare_lowered(less[-1], equal[-1], is_one[0]),
             ]
         )
-        is_leading = np.concatenate([is_below, np.full_like(is_below[:1], self._gates.one)])
-        is_leading[1:] ^= is_below
-        return candidates, is_leading
+        # Bits are 0 if they are `equal` and get no borrow, or 1 and get one. `near` is either.
+        fields = np.array([borrows[1:], upper_equal, upper_equal ^ is_one[1:]])
+        shares = flatten_rows(fields[:, :, self._groups, self._views], -1)
+        shares = np.concatenate([shares, lowered ^ total[self._views[1:]]])
+        bits, is_zero = await self._gather(
+            [
+                self._apply_borrows(borrows),
+                self._evaluate(shares, _list_zero_tests(self._view_count)),
+            ]
+        )
+        is_leading = np.concatenate([is_zero, np.full_like(is_zero[:1], self._gates.one)])
+        is_leading[1:] ^= is_zero
+        return bits, is_leading
 
     async def _evaluate(self, shares: Words, polynomials: Polynomials) -> Words:
         return await self._gates.evaluate(await self._gates.open_wires(shares), polynomials)
 
-    async def _merge_blocks(self) -> tuple[Words, Words]:
-        """Return `less` and `equal` of the lowest 1 to 4 blocks of each group."""
+    async def _merge_blocks(self) -> tuple[Words, Words, Words]:
+        """Return `less` and `equal` up to each block of a group, and `equal` from blocks 1 to 3."""
         less, equal = self._less[-1].copy(), self._equal[-1].copy()
         wires = np.concatenate([less[:-1], equal[1:], equal[:1]])
         products = await self._evaluate(wires, _BLOCK_PREFIXES)
         less[1:] ^= products[:3]
-        equal[1:] = products[3:]
-        return less, equal
+        equal[1:] = products[3:6]
+        return less, equal, products[6:]
 
     async def _test_for_one(self) -> Words:
-        """Return whether public - mask is 1 without its borrow, in the group at each boundary."""
-        wires = self._is_near.copy()
-        wires[1:] &= self._is_public_zero[:-1]
-        wires = (wires ^ self._equal[-1])[:, self._groups[1:], self._views[1:]]
-        is_one: Words = np.zeros_like(self._is_near[0])
-        (is_one[self._groups[1:], self._views[1:]],) = await self._evaluate(
-            wires, (((0, 1, 2, 3),),)
-        )
-        return is_one
+        """Return whether a candidate is 1 from each block upward, without that block's borrow."""
+        candidates = np.s_[:, self._groups, self._views]
+        equal, is_one = self._equal[-1][candidates], self._is_one[candidates]
+        is_zero, wires = self._is_public_zero[candidates], []
+        for start in range(BLOCK_COUNT - 1):
+            borrow = np.full_like(equal[0], -1)  # Of subtracting 1 from the public bits.
+            for block in range(start, BLOCK_COUNT):
+                wires.append(_choose(borrow, is_one[block], equal[block]))
+                borrow &= is_zero[block]
+        result: Words = self._is_one.copy()
+        result[:-1][candidates] = await self._evaluate(np.array(wires), _UPPER_PRODUCTS)
+        return result
 
     async def _compute_borrows(self, less: Words, equal: Words) -> tuple[Words, Words]:
         """Return the borrow into each block, and out of each view."""
@@ -192,14 +208,14 @@ class _Circuit:
         XOR [public < mask], that is whether the view is below K, modulo 2**64.
         """
         views, starts = self._views[1:], self._groups[1:, None]
-        is_zero = self._is_public_zero[-1][:, views]
+        is_zero = np.bitwise_and.reduce(self._is_public_zero)[:, views]
         less, equal, is_one = less[:, views], equal[:, views], is_one[:, views]
         borrow = np.zeros_like(is_zero[0])  # Of the public subtraction.
         for group in range(1, GROUP_COUNT):
             borrow |= np.where(starts == group, -1, 0)
             lowered_less = (less[group] ^ equal[group]) & ~is_zero[group]
-            less[group] ^= (less[group] ^ lowered_less) & borrow
-            equal[group] ^= (equal[group] ^ is_one[group]) & borrow
+            less[group] = _choose(borrow, lowered_less, less[group])
+            equal[group] = _choose(borrow, is_one[group], equal[group])
             borrow &= is_zero[group]
         wires = np.concatenate([less[:-1], equal[1:]])
         (product,) = await self._evaluate(wires, (_list_borrow_terms(GROUP_COUNT),))
@@ -207,14 +223,13 @@ class _Circuit:
         return result
 
     async def _apply_borrows(self, borrows: Words) -> Words:
-        """Return the views' bits, then whether each upper block is not 0, and then a row of 0s."""
+        """Return the bits as rows of [bit, view], and then a row of zeros."""
         is_used = np.zeros(borrows.shape[:-1], bool)
         is_used[:, UPPER_GROUP:] = is_used[:, :, 0] = True
         is_used[-MANTISSA_BITS // BLOCK_BITS :, UPPER_GROUP - 1] = True
-        factors = np.concatenate([self._equal[:-1], self._is_near[None]])
-        wires = await self._gates.open_wires(np.concatenate([borrows[None], factors])[:, is_used])
-        factors[:, is_used] = await self._gates.multiply(wires[:1], wires[1:])
-        bits = self._unborrowed ^ np.concatenate([borrows[None], self._less[:-1] ^ factors[:-1]])
-        is_nonzero = (self._equal[-1] ^ factors[-1] ^ self._gates.one)[1:]
-        rows = [flatten_rows(planes, -1) for planes in (bits.swapaxes(0, 2), is_nonzero)]
-        return np.concatenate([*rows, np.zeros_like(rows[0][:1])])
+        factors = np.concatenate([borrows[None], self._equal[:-1]])
+        wires = await self._gates.open_wires(factors[:, is_used])
+        factors[1:, is_used] = await self._gates.multiply(wires[:1], wires[1:])
+        factors[1:] ^= self._less[:-1]
+        bits = flatten_rows((self._unborrowed ^ factors).swapaxes(0, 2), -1)
+        return np.concatenate([bits, np.zeros_like(bits[:1])])
