@@ -58,4 +58,7 @@ differ more, which is why a finding does not stop a run.
 Zeroing its weights would change the digest. A list of such columns in the model file would need
 code in every consumer, a user's PyTorch script included. A standard deviation of 1e300 rounds any
 value to the feature 0 everywhere, and training saw 0 before too. A constant column keeps 1, which
-is documented. A categorical column has no shared count, so only the warning covers it.
+is documented. A categorical or unstandardized column has no shared count, and sharing one would release
+something new. But its weights never received a gradient, so they equal the initial ones times one
+decay factor, which `predict` and the ONNX export test. Replaying the optimizer instead would also
+cover Adam's coupled decay, at a cost per training step in every `predict`.

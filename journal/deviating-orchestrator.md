@@ -10,8 +10,9 @@ every field of every control message is either checked or harmless.
 The cases derive from the message classes with `msgspec.inspect`, so a new field gets mutations by
 its type, and an unknown type fails the collection. An honest run fails the test if the orchestrator
 sends a class that has no cases. Most deviations halt the run, so cases cannot share a cluster. Six
-processes per case come from a fork server and reuse the row caches: 400 tests took 101 s on three
-pytest workers of a loaded machine.
+processes per case come from a fork server and reuse the row caches: 404 tests took 82 s on three
+pytest workers of a loaded machine, and 414 CPU s. They took 649 CPU s until the fork server also
+loaded what Typer imports on first use.
 
 A wrong attempt ID on an opening is the same as withholding it, which no party can tell from a delay.
 Restarting the orchestrator after a quiet period would hide every other silent wait, so such fields

@@ -42,8 +42,15 @@ addresses such as `a, b\nc, d` readable.
 
 Of 4,000 random files with unescaped quotes, 7 still lost rows with the first version. Handling the
 final line ending inside an unclosed quote left 2. In both, one quote closes in another column and a
-further stray quote restores the cell count. Refusing them needs a looser rule that also refuses
-ordinary notes.
+further stray quote restores the cell count. So a second rule looks at the raw lines: a multi-line
+row is refused if two of its lines are complete rows with valid numbers when quotes are ordinary
+characters. It also refuses text after a closing quote, which Arrow joins to the cell. Python's
+strict `csv` mode would refuse that in undeclared columns too, and `"a" ,`, which were read correctly.
+
+RE2 first checks whole blocks, and only a file with an irregular cell is parsed again. CPU seconds of
+the check per pass, for 300,000 rows of 31 cells, beside 0.3 to 0.8 for Arrow's parse: 0.03 without
+quotes, 0.25 with every cell quoted, and 1.6 to 1.9 with one multi-line cell as well (8.3 while every
+row was examined in Python). None of 2,000 seeded files with unescaped quotes is misread.
 
 ## Null rows in `predict`
 

@@ -1,13 +1,24 @@
-"""What the fork server imports once for all node processes."""
+"""What the fork server loads once for all node processes."""
 
+import contextlib
+import gc
 import importlib
+import io
+
+from duotrain.cli.main import run_command
 
 for name in (
     "pytest",  # Each process imports the main module again.
+    "encodings.idna",
+    "numpy.ma",
     "tampering.node",
-    "duotrain.cli.nodes",
     "duotrain.coordinator.process",
     "duotrain.silo.process",
     "duotrain.worker.process",
 ):
     importlib.import_module(name)
+
+# Typer imports its validators on first use. The missing --state-dir ends this command.
+with contextlib.redirect_stderr(io.StringIO()):
+    run_command(["worker", "--index", "0"])
+gc.freeze()
