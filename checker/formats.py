@@ -13,12 +13,20 @@ import msgspec
 
 Digest = Annotated[bytes, msgspec.Meta(min_length=32, max_length=32)]
 Fingerprint = Annotated[bytes, msgspec.Meta(max_length=32)]
+AttemptId = Annotated[bytes, msgspec.Meta(max_length=40)]
+Name = Annotated[str, msgspec.Meta(pattern=r"^[\w./-]{1,80}$")]
 # The checksum, the job hash, the record hash, the keys and a 64-bit step.
 MAX_RUN_END_BYTES = 160
 FIXED_SIZES_BYTES = {"rewind.v1": 32, "state.lock": 0}
 DATABASE_COLUMNS = {
     "records": ["record_index", "record", "record_hash", "committed_at", "is_confirmed"],
     "retention": ["prune_index"],
+    "metadata": ["name", "content"],
+}
+METADATA_TYPES = {"retained_indexes": tuple[int, list[int], list[int]]}
+CHECKED_FILE_TYPES = {
+    "deferred-plans.v1": list[tuple[int, list[int], list[int]]],
+    "pending-nodes.v1": list[tuple[Name, int]],
 }
 # A power loss can leave zeros, or a partial line to which the next one is appended.
 FINGERPRINT_LINE = re.compile(rb"[0-9a-f]{0,64}")
@@ -29,7 +37,7 @@ class Record(msgspec.Struct, array_like=True, forbid_unknown_fields=True):
     index: int
     kind: Literal["setup", "step", "validation", "checkpoint", "export"]
     step: int
-    attempt: Fingerprint
+    attempt: AttemptId
     parent_hash: Digest
     payload_digests: dict[Literal["released", "state", "gradient"], Digest]
     seed_hashes: tuple[Fingerprint, Fingerprint]
@@ -47,10 +55,18 @@ class RunEnd(msgspec.Struct, tag="RunEnded", forbid_unknown_fields=True):
 def decode_run_end(content):
     if len(content) > MAX_RUN_END_BYTES:
         raise msgspec.DecodeError(f"{len(content)} bytes; expected at most {MAX_RUN_END_BYTES}")
+    return decode_checked(content, tuple[Digest, RunEnd])[1]
+
+
+def remove_checksum(content):
     checksum, body = content[:32], content[32:]
     if blake3.blake3(body).digest() != checksum:
         raise msgspec.DecodeError("the checksum does not match")
-    return msgspec.msgpack.decode(body, type=tuple[Digest, RunEnd])[1]
+    return body
+
+
+def decode_checked(content, content_type):
+    return msgspec.msgpack.decode(remove_checksum(content), type=content_type)
 
 
 @contextmanager
@@ -80,6 +96,11 @@ def find_database_errors(state_directory):
         if columns != DATABASE_COLUMNS:
             yield f"has the columns {columns}"
         records = decode_records(database)
+        for name, content in database.execute("SELECT name, content FROM metadata"):
+            if name in METADATA_TYPES:
+                decode_checked(content, METADATA_TYPES[name])
+            else:
+                yield f"has the undocumented metadata {name!r}"
     for record in records:
         if {len(record.row_counts), len(record.debts)} - {0, len(records[0].roster)}:
             yield f"record {record.index} has a list without one entry per silo"
@@ -90,6 +111,11 @@ def find_format_errors(path, content):
     try:
         if path.name == "finished.v1":
             decode_run_end(content)
+        elif path.name in CHECKED_FILE_TYPES:
+            decode_checked(content, CHECKED_FILE_TYPES[path.name])
+        elif path.name == "module-fingerprint":
+            if not FINGERPRINT_LINE.fullmatch(remove_checksum(content)):
+                yield "does not hold a fingerprint"
         elif path.name == "chain.sqlite":
             yield from find_database_errors(path.parent)
     except (msgspec.DecodeError, sqlite3.DatabaseError) as error:

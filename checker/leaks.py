@@ -27,7 +27,10 @@ ARRAY_TEXT = re.compile(r"(?:-?\d[\d.e+-]*[,\s]+){8}|[A-Za-z0-9+/]{200}")
 TEXT_FILE = re.compile(
     r"(events|timing|progress)\.jsonl(\.1)?|fingerprints\.v1\.log|output\.log|\.?status\.json.*"
 )
-BINARY_FILE = re.compile(r"chain\.sqlite(-wal|-shm)?|(rewind|finished)\.v1|state\.lock")
+BINARY_FILE = re.compile(
+    r"chain\.sqlite(-wal|-shm)?|(rewind|finished|deferred-plans|pending-nodes)\.v1|state\.lock"
+    r"|module-fingerprint"
+)
 
 
 def read_secret_arrays(model_path, has_trained_weights):

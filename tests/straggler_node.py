@@ -25,7 +25,7 @@ from duotrain.coordinator.planner import StragglerPolicy
 from duotrain.net import liveness
 from duotrain.net.connection import Connection
 from duotrain.net.endpoint import Endpoint
-from duotrain.protocol import messages
+from duotrain.protocol import data_messages, messages
 from duotrain.training.run_layout import RunLayout
 from fault_injection.hooks import wrap_function
 from fault_injection.node import run_node
@@ -52,10 +52,8 @@ def install_pause_points(directory: Path, party_name: str) -> None:
                 armed_points.add((attempt.id, point))
 
     def reach_point(operation, message):
-        is_dealt = isinstance(message, messages.TaskSeed) and message.task.route_index is None
+        is_dealt = isinstance(message, data_messages.TaskSeed) and message.task.route_index is None
         point = f"{operation} {type(message).__name__}{' of the optimizer' * is_dealt}"
-        if isinstance(message, messages.Contribution) and message.seed:
-            point += " seed"  # It goes out during the parent attempt.
         if (key := (get_attempt_id(message), point)) in armed_points:
             armed_points.remove(key)
             for child in psutil.Process().children():

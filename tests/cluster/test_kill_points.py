@@ -2,7 +2,7 @@
 
 import pytest
 
-from cluster_harness import create_workspace
+from cluster_harness import DIVIDED_LAYERS, create_workspace
 from duotrain.commit.history import read_history
 from fault_injection.runner import start_run
 
@@ -20,16 +20,12 @@ SERVER_WRITES = [
     *(f"record {kind}" for kind in KINDS),
     *("payload following step", "fsync", "prune_index", "removal"),
 ]
-SUMS = ("server", "silo")
-SEEDS = [f"Contribution {name} seed" for name in SUMS]
-HALVES = [[f"Contribution {name} half {index}" for name in SUMS] for index in range(2)]
-PARTIAL_SUMS = [f"PartialSum {name} half {index}" for name in SUMS for index in range(2)]
-OPENINGS = [
-    *(f"Opening {name} part {index}" for name in ("released", "gradient") for index in range(2)),
-    *(f"Opening {name} part 0" for name in ("state", "verdict")),
-]
-TASK_INPUTS = ["TaskInput first rows", "TaskInput gradient"]
-TASK_MESSAGES = ["Assignment", *TASK_INPUTS, "TaskSeed", "TaskWords"]
+CONTRIBUTIONS = [f"Contribution {name}" for name in ("server", "row_checks", "silo")]
+OPENINGS = [f"Opening {name}" for name in ("released", "gradient", "state", "verdict")]
+STORED_SHARES = ["StoredShare state", "StoredShare gradient"]
+RESULT_SHARES = [f"ResultShare {name}" for name in ("state", "gradient", "verdict", "export")]
+TASK_MESSAGES = ["Assignment", *STORED_SHARES, "TaskSeed", "TaskWords", "TermSeed", "Close"]
+WORKER_OUTPUTS = ["TaskWords", *RESULT_SHARES, "ReleaseSeed"]
 # Each test kills at every point that occurs. These points must be among them.
 EXPECTED_OPERATIONS = {
     ("orchestrator", "store"): [*SERVER_WRITES, "mark step"],
@@ -42,7 +38,8 @@ EXPECTED_OPERATIONS = {
     ("orchestrator", "send"): [
         "Propose",
         "Announce",
-        *TASK_INPUTS,
+        "Assignment",
+        *STORED_SHARES,
         *OPENINGS,
         "ChainCommit",
         "Release",
@@ -51,34 +48,62 @@ EXPECTED_OPERATIONS = {
     ("orchestrator", "receive"): [
         "Accept",
         "Done",
-        *PARTIAL_SUMS,
+        *RESULT_SHARES,
+        "ReleasedPart",
         *OPENINGS,
         "ChainAcknowledgement",
         "Applied",
     ],
-    ("helper", "send"): ["Accept", *OPENINGS, "ChainAcknowledgement", "ChainSummary", "Release"],
+    ("helper", "send"): [
+        "Accept",
+        "Assignment",
+        *STORED_SHARES,
+        "ReleasedPart",
+        *OPENINGS,
+        "ChainAcknowledgement",
+        "ChainSummary",
+        "Release",
+    ],
     ("helper", "receive"): [
         "Propose",
         "Begin",
-        *PARTIAL_SUMS,
+        *RESULT_SHARES,
+        "ReleasedPart",
         *OPENINGS,
         "ChainCommit",
         "ChainSynchronized",
     ],
-    ("orchestrator/worker-0", "send"): ["TaskWords", *PARTIAL_SUMS],
-    ("orchestrator/worker-0", "receive"): [*TASK_MESSAGES, *SEEDS, *HALVES[0]],
-    ("helper/worker-0", "send"): ["TaskWords", *PARTIAL_SUMS],
-    ("helper/worker-0", "receive"): [*TASK_MESSAGES, *SEEDS, *HALVES[1]],
+    ("orchestrator/worker-0", "send"): [*WORKER_OUTPUTS, "MaskedShare"],
+    ("orchestrator/worker-0", "receive"): [*TASK_MESSAGES, "Material", *CONTRIBUTIONS[:2]],
+    ("helper/worker-0", "send"): [*WORKER_OUTPUTS, "ReleasedPart"],
+    ("helper/worker-0", "receive"): [*TASK_MESSAGES, "Material", "MaskedShare", CONTRIBUTIONS[2]],
     ("bank-000", "send"): [
         "SiloHello",
         "TaskSeed",
-        *SEEDS,
-        *HALVES[0],
-        *HALVES[1],
+        "Material",
+        "TermSeed",
+        *CONTRIBUTIONS,
         "Done",
         "Applied",
     ],
-    ("bank-000", "receive"): ["SessionConfig", "Announce", "TaskWords", "Release"],
+    ("bank-000", "receive"): [
+        "SessionConfig",
+        "Announce",
+        "TaskWords",
+        "ReleaseSeed",
+        "ReleasedPart",
+        "Release",
+    ],
+}
+# With two worker pairs, each owns a shard. The second also runs the checks and the clipping.
+DIVIDED_JOB = {"model": DIVIDED_LAYERS, "training": {"steps": 24, "max_grad_norm": 0.1}}
+CHECK_SUMS = [f"PartialSum {name}" for name in ("row_checks", "weight_squares", "clip_squares")]
+SHARD_MESSAGES = ["Weights", "PartialSum server"]
+EXPECTED_SIBLING_MESSAGES = {
+    (0, "send"): [*SHARD_MESSAGES, *CHECK_SUMS],
+    (0, "receive"): [*SHARD_MESSAGES, "ClipFactor"],
+    (1, "send"): [*SHARD_MESSAGES, "ClipFactor"],
+    (1, "receive"): [*SHARD_MESSAGES, *CHECK_SUMS],
 }
 
 
@@ -92,6 +117,22 @@ def test_kill_at_every_point(tmp_path, node_name, verb, timing):
         run.finish_and_verify()
     points = {event["point"] for event in run.control.find_events(event="kill")}
     assert points >= {f"{timing} {verb} {name}" for name in EXPECTED_OPERATIONS[node_name, verb]}
+
+
+@pytest.mark.parametrize("server_name", ["orchestrator", "helper"])
+@pytest.mark.parametrize(("worker_index", "verb"), EXPECTED_SIBLING_MESSAGES)
+def test_kill_of_a_shards_owner_around_each_sibling_message(
+    tmp_path, server_name, worker_index, verb
+):
+    names = [*EXPECTED_SIBLING_MESSAGES[worker_index, verb]]
+    names.append("StoredShare clip_factor" if verb == "receive" else "ResultShare gradient")
+    with start_run(create_workspace(tmp_path, (200, 200), DIVIDED_JOB), worker_count=2) as run:
+        run.advance_to(1)
+        for name in names:
+            run.control.add_kill(f"{server_name}/worker-{worker_index}", f"* {verb} {name}")
+        run.finish_and_verify()
+    points = {event["point"] for event in run.control.find_events(event="kill")}
+    assert points == {f"{timing} {verb} {name}" for timing in ("before", "after") for name in names}
 
 
 def test_kill_between_the_messages_of_one_phase(tmp_path):

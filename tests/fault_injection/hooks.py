@@ -29,6 +29,8 @@ MESSAGE_FIELDS: dict[str, Callable[[Any], dict[str, Any]]] = {
     "ChainAcknowledgement": lambda message: {"hash": message.record_hash.hex()},
     "ChainSynchronized": lambda message: {"hash": message.head_hash.hex()},
     "Release": lambda message: {"hash": compute_record_hash(message.record).hex()},
+    "PayloadRequest": lambda message: {"index": message.index},
+    "ReleaseSeed": lambda message: {"step": message.step},
     "Done": lambda message: {"attempt": message.attempt_id.hex()},
 }
 
@@ -193,6 +195,7 @@ class Hooks:
     def _hook_silo(self) -> None:
         from duotrain import model_file
         from duotrain.commit.silo_head import SiloDisk, SiloHeadStore
+        from duotrain.silo.follower import SiloFollower
         from duotrain.training.silo_state import SiloState
 
         @wrap_function(SiloHeadStore, "accept_record")
@@ -206,6 +209,11 @@ class Hooks:
             record_hash = compute_record_hash(record).hex()
             self._record_event("accept", hash=record_hash, kind="snapshot", step=record.step)
             original(store, record)
+
+        @wrap_function(SiloFollower, "prepare_step")
+        def prepare_step(original, follower, attempt_id, masked, *arguments):
+            self._record_event("run_ahead", step=masked.step, attempt=attempt_id.hex())
+            original(follower, attempt_id, masked, *arguments)
 
         @wrap_function(SiloState, "apply_step")
         def apply_step(original, state, released, step):

@@ -14,8 +14,10 @@ from duotrain.coordinator.planner import StragglerPolicy
 from duotrain.coordinator.release_gate import ReleaseGate
 from duotrain.protocol import messages
 from duotrain.protocol.attempts import AttemptRules
+from duotrain.protocol.data_messages import ReleaseSeed
 from duotrain.silo.attempt import SiloAttempt
 from duotrain.training.silo_state import SiloState
+from duotrain.worker.sums import Sums
 from fault_injection.hooks import wrap_function
 
 AFFECTED_STEP = 3
@@ -79,6 +81,16 @@ def skip_silo() -> None:
         return plan._replace(links=[link for link in plan.links if link.silo_index])
 
 
+def release_seeds_under_defer() -> None:
+    @wrap_function(Sums, "_receive_seeds")
+    async def receive_seeds(original, sums):
+        await original(sums)
+        work = sums._work
+        if work.attempt.kind == "step":
+            seed = work.assignment.release_seed
+            work.links.send_to_silos(ReleaseSeed(work.attempt.id, work.attempt.step, seed))
+
+
 def double_step() -> None:
     @wrap_function(SiloState, "apply_step")
     def apply_step(original, state, released, step):
@@ -128,6 +140,7 @@ PLANTED_BUGS = {
         omit_payload_fsync,
         skip_silo,
         double_step,
+        release_seeds_under_defer,
         upload_wrong_checkpoint,
         ignore_consent_at_orchestrator,
         ignore_consent_at_servers,

@@ -1,4 +1,4 @@
-"""Checks a run's recorded history and its final chain against promises P1, P2 and P5."""
+"""Checks a run's recorded history and its final chain against promises P1, P2, P3 and P5."""
 
 from collections import Counter, defaultdict
 from collections.abc import Iterator, Sequence
@@ -16,6 +16,7 @@ def find_violations(events: Sequence[Event], chain: History, job: Job) -> list[s
     return [
         *(f"P1: {line}" for line in _check_durability(events, chain)),
         *(f"P2: {line}" for line in _check_order(events, chain)),
+        *(f"P3: {line}" for line in _check_early_releases(events, job)),
         *(f"P5: {line}" for line in _check_batches(events, chain, job)),
     ]
 
@@ -78,6 +79,13 @@ def _check_order(events: Sequence[Event], chain: History) -> Iterator[str]:
                 if step != applied_steps[process] + 1:
                     yield f"{event['node']} applied step {step} after {applied_steps[process]}"
                 applied_steps[process] = step
+
+
+def _check_early_releases(events: Sequence[Event], job: Job) -> Iterator[str]:
+    """If a retry can have other rows, no seed of a sum leaves a server before its commit."""
+    for event in events if job.training.straggler_policy != "wait" else ():
+        if event.get("type") == "ReleaseSeed" or event["event"] == "run_ahead":
+            yield f"{event['node']} used the seed of step {event['step']} before its commit"
 
 
 def _check_batches(events: Sequence[Event], chain: History, job: Job) -> Iterator[str]:

@@ -14,6 +14,11 @@ from privacy.plaintext import Plaintext
 pytestmark = pytest.mark.cluster
 
 MASKED_TYPES = ("TaskWords", "Contribution", "MaskedShare", "ReleasedPart", "Opening")
+# Setting gradient_scale to its default skips the trial that would refuse these targets.
+LARGE_TARGETS = {
+    "data": {"label": "amount", "numeric": ["f0"], "log1p": []},
+    "precision": {"gradient_scale": 16},
+}
 NO_FINDINGS = {"search": [], "uniformity": [], "correlation": []}
 
 
@@ -103,7 +108,7 @@ def test_exception_text_never_reaches_a_server(tmp_path, monkeypatch):
     ("job_name", "overrides", "expected_text"),
     [
         ("no_silo_layers_adam", {"precision": {"weight_limit": 1}}, "the weights of server"),
-        ("linear_server", {"data": {"label": "amount", "numeric": ["f0"], "log1p": []}}, "a row's"),
+        ("linear_server", LARGE_TARGETS, "a row's"),
     ],
     ids=["on_shares", "in_a_silo"],
 )
