@@ -71,7 +71,7 @@ class ObservedRun(CentralRun):
         others = [indexes[:other_row_limit] for indexes in others]
 
         def compute_sum(indexes: list[Words]) -> Words:
-            return asyncio.run(self._run_pass("step", step, indexes))["released"]
+            return asyncio.run(self._run_pass("step", step, indexes)).get_released()
 
         remainder = compute_sum([own, *others]) - compute_sum([own] + [own[:0]] * len(others))
         silo_indexes = np.repeat(np.arange(1, 1 + len(others)), list(map(len, others)))

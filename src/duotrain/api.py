@@ -94,7 +94,7 @@ def train_reference(
     on_start: Callable[[dict[str, int]], None] | None = None,
     on_warnings: Callable[[list[str]], None] | None = None,
 ) -> dict[str, Any]:
-    """Train centrally in this process. Return the content of result.json.
+    """Train centrally on this machine. Return the content of result.json.
 
     With `replay_directory`, a server's state directory, the plans come from its log, and `steps`
     defaults to the number of committed steps. `on_start` receives each silo's row count, and

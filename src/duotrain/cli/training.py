@@ -69,7 +69,7 @@ def train_centrally(
     ] = "fixed",
     replay: ReplayOption = None,
 ) -> None:
-    """Train centrally in one process, on the same batches as a cluster."""
+    """Train centrally on this machine, on the same batches as a cluster."""
     total_steps = load_job(job).training.steps if steps is None else steps
     with show_progress("Reference", total_steps) as show_step:
         result = api.train_reference(
