@@ -31,6 +31,7 @@ from duotrain.internal_errors import get_first_error, install_error_handlers
 from duotrain.monitoring.monitor import Monitor
 from duotrain.net.identity import load_identity
 from duotrain.ring.allocator import tune_allocator
+from duotrain.runtime.memory import check_process_memory
 from duotrain.runtime.options import (
     DEFAULT_ABSENCE_TIMEOUT_SECONDS,
     DEFAULT_LINGER_SECONDS,
@@ -260,6 +261,7 @@ def _run_node(options: NodeOptions, role: str, run: Callable[[Monitor], Awaitabl
     async def run_with_monitor() -> None:
         async with monitor:
             try:
+                check_process_memory(options.create_model(), role)
                 await run(monitor)
             except ExceptionGroup as group:
                 raise get_first_error(group.subgroup(DuotrainError) or group) from None

@@ -37,6 +37,7 @@ from duotrain.launcher.supervisor import Node, Supervisor
 from duotrain.net.identity import generate_identity, has_identity, load_identity
 from duotrain.protocol.release_policy import SHARING_OPTION
 from duotrain.resources import get_core_count
+from duotrain.runtime.memory import check_local_memory
 from duotrain.runtime.options import CACHE_DIRECTORY_NAME
 from duotrain.training.model import SplitModel
 from duotrain.training.schedule import get_stop_step
@@ -99,6 +100,8 @@ class Launcher:
 
     def run(self, on_status: Callable[[RunStatus], None] | None = None) -> dict[str, Any]:
         """Train up to the stop step, and return the content of result.json."""
+        silo_count = len(self.silo_files) * self.options.replica_count
+        check_local_memory(SplitModel(self.job, self.worker_count), silo_count)
         with (
             self._run.acquire_lock() as lock_descriptor,
             reserve_addresses(2 * (1 + self.worker_count)) as addresses,

@@ -37,6 +37,7 @@ from duotrain.preflight.prediction import compute_step_bound
 from duotrain.protocol.data_messages import Message
 from duotrain.protocol.release_policy import check_gradient_sharing
 from duotrain.ring.types import WORD_BYTES
+from duotrain.runtime.memory import check_process_memory
 from duotrain.runtime.options import CACHE_DIRECTORY_NAME
 from duotrain.target_trial import check_target_range
 from duotrain.training.model import SplitModel
@@ -92,6 +93,7 @@ class Preflight:
             {
                 "certificates": self._check_certificates,
                 "data": self._check_data,
+                "memory": self._check_memory,
                 "disk": self._check_disk,
                 "link": self._check_links,
             },
@@ -205,6 +207,17 @@ class Preflight:
             yield CheckResult("profile", "ok", line)
         for warning in profile.warnings:
             yield CheckResult("profile", "warning", warning)
+
+    def _check_memory(self) -> Iterator[CheckResult]:
+        """Memory that is only in use gives a warning, because the nodes may be running."""
+        model = SplitModel(self._job, len(self._consortium.helper.workers))
+        for role in ["silo"] if self._role == "silo" else [self._role, "worker"]:
+            try:
+                yield CheckResult("memory", "ok", check_process_memory(model, role))
+            except ConfigError as error:
+                yield CheckResult(
+                    "memory", "warning" if error.is_transient else "failed", str(error)
+                )
 
     def _check_disk(self) -> str:
         directory = self._options.state_directory

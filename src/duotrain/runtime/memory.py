@@ -1,0 +1,54 @@
+"""An estimate of each process's peak memory, and the refusal of a job that cannot fit.
+
+The coefficients are fitted to runs of benchmarks/server_memory.py; see journal/server-memory.md.
+The estimate is on the low side, so that a job that fits is not refused.
+"""
+
+from duotrain.errors import ConfigError
+from duotrain.resources import read_memory_limits
+from duotrain.ring.types import WORD_BYTES
+from duotrain.training.model import SplitModel
+
+PROCESS_BYTES = 40 * 10**6
+"""The interpreter, without the library pages that processes share."""
+
+
+def estimate_process_bytes(model: SplitModel, role: str) -> int:
+    """role is "orchestrator", "helper", "worker" or "silo", without the silo's child processes."""
+    slot_count, parameter_count = model.server_state_shape
+    record_words = (slot_count + 1) * parameter_count  # One step's state and gradient.
+    silo_words = (model.silo_optimizer.slot_count + 1) * model.silo.layout.size
+    if role == "worker":  # Row tasks need the whole weights, and only a shard's owner its state.
+        word_count = 7 * parameter_count + (2 * record_words + silo_words) // model.owner_count
+    elif role == "silo":
+        word_count = 9 * parameter_count + 3 * silo_words
+    else:
+        word_count = 3 * record_words // 2 + 2 * silo_words
+    return PROCESS_BYTES + WORD_BYTES * word_count
+
+
+def check_process_memory(model: SplitModel, role: str) -> str:
+    remedy = "more workers or " if role == "worker" else ""
+    subject = f"the {role} process"
+    return _check_memory(estimate_process_bytes(model, role), subject, f"{remedy}a smaller model")
+
+
+def check_local_memory(model: SplitModel, silo_count: int) -> None:
+    """silo_count includes replicas."""
+    counts = {"orchestrator": 2, "worker": 2 * model.worker_count, "silo": silo_count}
+    byte_count = sum(count * estimate_process_bytes(model, role) for role, count in counts.items())
+    subject = f"a local run with {silo_count} silo(s) and {model.worker_count} worker(s) per server"
+    _check_memory(byte_count, subject, "fewer --workers, fewer --replicas or a smaller model")
+
+
+def _check_memory(needed_bytes: int, subject: str, remedy: str) -> str:
+    """Return the figures. The error is transient if only other processes' use is in the way."""
+    text = f"{subject} needs about {needed_bytes / 1e9:,.2f} GB of memory for this job"
+    if (limits := read_memory_limits()) is None:
+        return text
+    text += f", and {limits.available_bytes / 1e9:,.2f} of {limits.total_bytes / 1e9:,.2f} GB"
+    text += " are available"
+    if needed_bytes > limits.available_bytes:
+        error = ConfigError(f"{text}; free memory, raise the memory limit, or use {remedy}")
+        raise error.mark_transient(needed_bytes <= limits.total_bytes)
+    return text
