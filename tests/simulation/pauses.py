@@ -157,7 +157,8 @@ class World:
         silos = SimpleNamespace(names=NAMES, links=self._links, layout=self._layout)
         silos.validation_counts = [VALIDATION_BATCH_COUNT * BATCH_SIZE // len(NAMES)] * len(NAMES)
         monitor = SimpleNamespace(record_event=lambda event, **fields: None)
-        context = SimpleNamespace(silos=silos, ledger=self._ledger, monitor=monitor)
+        model = SimpleNamespace(has_final_plans=remedy != "defer")
+        context = SimpleNamespace(model=model, silos=silos, ledger=self._ledger, monitor=monitor)
         self.policy = StragglerPolicy(context, self.is_server_down)
 
     def add_partition(self, partition):
@@ -224,7 +225,7 @@ class World:
             for replicas in self._links:
                 for replica in replicas:
                     replica.release_record(step)
-            self.policy.record_step_seconds(self.loop.time() - start_time)
+            self.policy.record_step(b"", self.loop.time() - start_time)
             outcome.commit_times.append(self.loop.time())
             outcome.plans.append(plan.row_counts)
             position, plan, outcome.final_debts = next_position, successor, debts
