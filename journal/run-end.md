@@ -46,6 +46,18 @@ A longer `--linger` would delay every restart of a finished node. So each coordi
 that have yet to learn the end in `pending-nodes.v1`, and waits up to 60 s for those alone. A retired
 replica delays the servers' exit once, and no bank's. A node that is down for longer still waits.
 
+### Remembering a spare across the loss of the orchestrator's disk
+
+With two replicas of every bank, 9 of 1,200 simulated schedules still needed an operator. In each, the spare had
+connected earlier, and the orchestrator had since lost the file with its disk or in a power loss. The file is now
+replaced atomically and fsynced. The helper keeps the replicas too, and sends them when a session begins. 4 of
+the same 1,200 seeds then needed an operator, all after both servers had been restored from backups.
+
+No safe rule removes the rest. A spare that neither server remembers has a disk that is the same whether the run
+has ended or both servers are down, and in the second case it may be its bank's only working node. "It has seen the
+last step" does not separate the two: the validation and the export follow that step and need a replica of each bank.
+A replica that has applied the final export already exits by itself.
+
 ## Wrong guesses
 
 - "This process committed the export" was first tested as "the head has changed since start-up". An
