@@ -21,13 +21,13 @@ Each cell is 2c5c32f, then now. Words are per parameter, and the counts are dete
 | Clipped SGD, after the factor arrives | 13, 6 | 10.7, 13.1 | 3.5, 3.9 |
 | Clipped Adam, after the factor arrives | 27, 18 | 57.1, 66.6 | 44.6, 26.8 |
 
-One of a shard's rounds masks the old weights before the gradient arrives. At 2c5c32f it was part of
-another round, so the chain from the gradient is now 5 and 18 rounds.
-The figures include the [native comparisons](comparison.md), which alone took the gradient norm to 8
-rounds.
+In both versions, one of a shard's measured rounds only masks the old weights, which need not wait for
+the gradient. So the chain from the gradient fell from 10 to 5 rounds with SGD, and from 24 to 18 with
+Adam. The figures include the [native comparisons](comparison.md), which alone took the gradient norm
+to 8 rounds.
 
 The goal was to halve each figure. It holds for SGD's rounds only, and **dealt words rose by 14% to
-27%**: nearly every round was bought with them. Dealt words plus both servers' words fell from 147 to
+27% for a shard**: nearly every round was bought with them. Dealt words plus both servers' words fell from 147 to
 119 for Adam, and rose from 16.4 to 18.5 for SGD. No wide-area run timed these changes by themselves.
 
 CPU time of one update of 8,224 parameters, in ms, best of 60, alternating on a machine with a load
@@ -55,7 +55,7 @@ Differences in rounds, words dealt and words sent, with only that change switche
 | `square_truncations`: the estimates are masked while their carries are compared | Adam | -1 | +2.0 | 0 |
 | `truncate_each`: one opening and one wrap for several shifts | Adam | 0 | -0.6 | -0.4 |
 | `multiply_extended`: the wrap enters the product as a dealt term | Fused layers | -1 | +1.0 | -0.3 |
-| The lookup's circuit in three stages, and products of signed rows | Adam | -3 | +6.8 | -16.3 |
+| The lookup's circuit in three stages, and products of signed rows | Adam | -3 | +6.8 | -16.4 |
 | Overlapping windows open each bit once | Adam | 0 | 0 | -0.8 |
 | The leading block is found beside the borrows | Adam, clip factor | -1 | +0.3 | +0.5 |
 | The gradient is scaled and masked before the clip factor is loaded | Clipping | -4 | 0 | 0 |
@@ -76,7 +76,7 @@ made both shares, so it knows the sign and multiplies it into the Beaver terms: 
 by public borrows, so the zero tests reuse the subtraction's leaves.
 
 **Kernels.** Before them, the table sums were 11% of all three parties' samples, the row swaps 4% and
-the leaves and gates about 15%. After them the table sums are 4%. AES is now the largest entry, at 13%,
+the leaves and gates about 13%. After them the table sums are 4%. AES is now the largest entry, at 13%,
 and about 2 ms per server is Python's fixed cost.
 
 ## Measured and rejected
