@@ -363,5 +363,7 @@ def test_silos_refuse_a_plan_outside_the_bounds(tmp_path, remedy, row_counts, ro
         failed_names = run.wait_until(
             lambda: [name for name in names if run.nodes[name].process.poll()], "refusal"
         )
-        assert "the plan of step 11" in run.wait_for_failure(failed_names[0])
-        assert len(run.workspace.read_log()) <= 10
+        # Step 9 is held, and one successor is already planned, or two if plans are final.
+        step = 12 if remedy == "wait" else 11
+        assert f"the plan of step {step}" in run.wait_for_failure(failed_names[0])
+        assert len(run.workspace.read_log()) < step
