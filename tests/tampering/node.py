@@ -83,9 +83,9 @@ def install_recorders(record_event) -> None:
         original(execution)
 
     @wrap_function(SiloAttempt, "_prepare_executors")
-    def prepare_executors(original, execution, indexes):
+    def prepare_executors(original, execution, *arguments):
         record_attempt(execution.attempt)
-        original(execution, indexes)
+        original(execution, *arguments)
 
     @wrap_function(Stream, "__init__")
     def create_stream(original, stream, seed, start_index=0):
