@@ -9,6 +9,7 @@ import pyarrow as pa
 import pytest
 
 from cluster_harness import create_table, create_workspace, run_cli
+from duotrain.commit.record import compute_payload_digest
 from duotrain.errors import ConfigError, DuotrainError, RangeError
 from fault_injection import runner
 from fault_injection.runner import create_run, start_run
@@ -117,6 +118,17 @@ def test_helper_and_silos_refuse_an_end_without_a_release(tmp_path):
         assert "does not match the chain" in run.wait_for_failure("helper")
         for name in run.silo_names:
             assert re.search("without a model|does not match", run.wait_for_failure(name))
+
+
+def test_banks_without_silo_weights_get_no_clip_factor(tmp_path):
+    """It would give them the gradient's norm, which shows the batches that have a rare row."""
+    job = PRIVATE_JOB | {"training": {"max_grad_norm": 0.01}}
+    with create_run(create_workspace(tmp_path, (200, 100), job)) as run:
+        run.start_nodes(*run.nodes)
+        run.finish_and_verify()
+        records = [entry.record for entry in run.read_chain("helper").entries]
+    digests = {record.payload_digests["released"] for record in records if record.kind == "step"}
+    assert digests == {compute_payload_digest(np.empty(0, np.int64))}
 
 
 def test_early_stopping_needs_no_option(tmp_path):

@@ -85,7 +85,7 @@ def test_parts_hold_each_word_of_each_sum_once(model, kind):
 def test_released_parts_use_disjoint_words_of_the_mask(model, kind):
     parts = model.list_released_parts(kind)
     size = model.get_sum_sizes(kind).get(Sum.SILO, 0)
-    size += kind == "step" and model.clipper is not None
+    size += kind == "step" and model.clipper is not None and model.silo.layout.size > 0
     indexes = [index for part in parts for index in range(part.span.start, part.span.stop)]
     assert indexes == list(range(size))
 

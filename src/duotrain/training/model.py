@@ -79,6 +79,8 @@ class SplitModel:
         self.clipper = None
         if job.training.max_grad_norm is not None:
             self.clipper = GradientClipper(job, self.silo.layout.size + self.server.layout.size)
+        self.releases_clip_factor = self.clipper is not None and self.silo.layout.size > 0
+        """The factor reveals the gradient's norm, so only silos with weights to update get it."""
         self.has_final_plans = job.training.straggler_policy == "wait"
         """Whether every attempt at a step has the same rows, and therefore the same sums."""
         is_sgd = isinstance(job.training.optimizer, SgdSpec)
@@ -162,7 +164,7 @@ class SplitModel:
     def list_released_parts(self, kind: str) -> list[SumPart]:
         """Return the parts of the payload "released": those of Sum.SILO, then any clip factor."""
         parts = self.list_parts(kind, Sum.SILO)
-        if kind != "step" or self.clipper is None:
+        if kind != "step" or not self.releases_clip_factor:
             return parts
         span = slice(self.silo.layout.size, self.silo.layout.size + 1)
         return [*parts, self._create_part(Sum.SILO, len(parts), span, self.owner_count - 1)]

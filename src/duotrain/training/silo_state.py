@@ -91,7 +91,7 @@ class SiloState:
         self, released: Words, step: int, next_state: Floats, weights: Words | None
     ) -> bool:
         size = self._model.silo.layout.size
-        clip_factor = None if self._model.clipper is None else released[size:]
+        clip_factor = released[size:] if self._model.releases_clip_factor else None
         return self._model.silo_optimizer.update(
             self._optimizer_state, released[:size], step, clip_factor, next_state, weights
         )

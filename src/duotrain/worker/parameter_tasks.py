@@ -87,7 +87,7 @@ class ParameterTaskRunner:
 
     def store(self, name: Output, value: Any) -> None:
         work, share, part_index = self._work, get_share(value), self._task.part_index
-        if name in ("clip_factor", "moments"):
+        if name == "moments" or (name == "clip_factor" and work.model.releases_clip_factor):
             self._released_share = share
         if name == "state" or name == "clip_factor":
             self._results.put(name, part_index, share)
