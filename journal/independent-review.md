@@ -291,3 +291,59 @@ used only loopback. It found no defect in the product.
   test. The socket tests passed 12 of 12 runs on 2 cores beside 6 busy processes.
 
 At 80cf1d2, the frame and message decoders were fuzzed twice for 60 s: 654,570 inputs, and no failure.
+
+# Second review: sharded sums, the pipelined commit and the release rules
+
+A model that wrote none of these changes read the workers, the silo's attempt, both coordinators and
+`mpc/` against promises P1 to P7 and the previous release's threat model, up to commit 7bf8fbf. It
+then ran the reported faults and the upgrade as a user. It found no wrong digest and no leak to a server.
+
+## Faults that were fixed
+
+| Fault | Evidence | Fix |
+|---|---|---|
+| With `max_grad_norm` under `wait`, the run could hang while every node showed `training`. One silo must square the sum before the commit, but a worker dropped sums beyond 64 MiB of backlog | Real processes, 15 million embedding parameters, that silo paused for 3 s: no commit in the next 55 s. Without the pause the job ended, so no test had noticed | A connection that carried a seed for an attempt always gets that attempt's sum. The same pauses then cost only their duration |
+| The same hang, if 8 older sums from a slow connection evicted the current one at the silo | Simulation, with the limit lowered to 1 | Sums of open attempts are never evicted |
+| After a rewind past a release, a bank without `--allow-gradient-sharing` trained on to the end, while the others held the released model | Real processes | The silo takes the released step from its result file |
+| With `model.silo = []` and `max_grad_norm`, banks got each step's clip factor, and so the gradient's norm. They need no consent there and have no use for it. The previous release did so too | The stored `released` payloads | It is released only with silo weights |
+| A spare replica needed an operator after the orchestrator lost its disk | 9 of 1,200 schedules | [Both servers remember it](run-end.md#remembering-a-spare-across-the-loss-of-the-orchestrators-disk). 4 remain |
+
+Both hangs have one cause. The sum that workers push was designed as a cache, with the log as its
+fallback, and the clip factor then made it an input of the commit.
+
+## What parties learn that the threat model did not list
+
+These follow from the design, and the threat model now states them. They come from reading, not from a
+measured attack.
+
+- Under `wait`, silos unmask a step before it commits. After a range error or an early end, they hold the sums
+  of up to two steps that never commit. The page said that no silo alone learns an aborted attempt's sum.
+- Workers publish the next step's masked weights before its parent commits. So a server with any silo, not
+  only a dealing one, has the weights after an aborted attempt.
+- A bank may not contribute rows after a release, because the model and its later logits give the next
+  updates. Its *earlier* logits give the last updates in the same way, and no rule can withhold those. So even
+  the final release of a job without silo weights exposes its last steps. This holds for the previous release too.
+
+## Checked without a finding
+
+- **Pads.** In `mpc/`, a server sends only through `open_bits`, `_open_words` and `reveal`, and a dealer only through
+  `deal_bits`, `_deal_words` and `_deal_later`. Each draws a fresh pad. The lookup, the shared truncations and
+  `multiply_extended` use only these. A dealer receives only `reveal`, cut to the ring, so it sees no opened bit.
+  `reveal_product` gives it exactly twice the earlier value.
+- **Weight masks.** They derive from a server's key for the silos and from the attempt ID, which has both servers' nonces.
+  Each row and shard has its own words of the stream.
+- **The cache.** A commit needs every result that the successor reads, so `Close` cancels nothing that is still needed. A lost
+  sibling link clears the cache at both ends, and the retry loads the log.
+- **Upgrades.** Seven runs were stopped by the previous release and resumed, three of them with another worker count: clipping, Adam
+  under `defer`, plaintext mode, three server layers, no silo layers and no server layers. Three more, with two replicas, were
+  killed in mid-run. All ten gave the previous release's reference digest.
+- **Inputs.** All 22 sample exports gave their expected result, and 17 further directory layouts were read whole or refused.
+
+## A changed test
+
+The simulation's limit on a server's unreferenced payload files had been raised from 10 to 21, and it had stopped counting spare
+files. That was weaker than the manual, which says that a server removes both when it stops. In 1,200 schedules, up to 10 such files
+remained. The product is right to keep them: that server had restarted after the other's exit, and may delete nothing
+before it has compared chains. The manual now says so. The test allows 20 files in that case and none otherwise, spares included.
+
+`test_pauses.py` had been failing since a planner method was renamed. Only its call changed.

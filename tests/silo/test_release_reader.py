@@ -43,7 +43,7 @@ def read_release(send_sums, releases=(RELEASE, RELEASE)):
 
     async def run_reader():
         changes, inbox = Notifier(), Mailbox()
-        sums, servers = ReleasedSums(MODEL, changes), [RecordingConnection() for _ in range(2)]
+        sums, servers = ReleasedSums(MODEL, changes, ()), [RecordingConnection() for _ in range(2)]
         for index, half in enumerate(np.array_split(PAYLOAD, 2)):
             inbox.put(index, (releases[index], half if releases[index].has_payload else half[:0]))
             inbox.put(("half", index), half)
@@ -98,7 +98,7 @@ def test_different_records_halt_the_silo():
 
 
 def test_sum_can_be_unmasked_only_with_every_part_and_both_seeds():
-    sums = ReleasedSums(MODEL, Notifier())
+    sums = ReleasedSums(MODEL, Notifier(), ())
     send_parts(sums, COMMITTED_ID, [0])
     masked = sums.find_sum(COMMITTED_ID)
     for _ in range(2):
@@ -114,7 +114,7 @@ def test_sum_can_be_unmasked_only_with_every_part_and_both_seeds():
 
 
 def test_sums_of_aborted_attempts_take_bounded_memory():
-    sums, attempt_ids = ReleasedSums(MODEL, Notifier()), [bytes([i]) for i in range(50)]
+    sums, attempt_ids = ReleasedSums(MODEL, Notifier(), ()), [bytes([i]) for i in range(50)]
     for attempt_id in attempt_ids:
         send_parts(sums, attempt_id, [0])
     assert list(filter(sums.find_sum, attempt_ids)) == attempt_ids[-MAX_SUM_COUNT:]
