@@ -73,6 +73,7 @@ def run_on_shares(
     stream_type=Stream,
     traffic=None,
     ring=FULL_RING,
+    is_direct=False,
 ):
     """Share inputs, run `program(engine, *inputs)` and return the opened result."""
     traffic = traffic or Traffic()
@@ -93,13 +94,16 @@ def run_on_shares(
             values = next(owner)
             for phase in range(1, len(link.material)):
                 link.put_material(phase, dealer.take_input_material(values))
-                values = owner.send(dealer.take_output_decoder()(await link.owner_inbox.get()))
+                shares = [await link.owner_inbox.get() for _ in range(1 + is_direct)]
+                values = owner.send(dealer.take_output_decoder()(*shares))
 
     async def run_parties():
         queues = [asyncio.Queue() for _ in range(3)]
         links = [MemoryLink(traffic, queues[1 - j], queues[j], queues[2]) for j in range(2)]
+        pads = [stream_type(root.derive("reveal")) if is_direct else None for _ in range(2)]
         servers = [
-            ServerEngine(j, primary_index, stream_type(seeds[j]), links[j], ring) for j in (0, 1)
+            ServerEngine(j, primary_index, stream_type(seeds[j]), links[j], ring, pads[j])
+            for j in (0, 1)
         ]
         runs = [program(servers[j], *map(Shared, shares[j])) for j in range(2)]
         results = await asyncio.gather(*runs, run_owner(links[primary_index]))

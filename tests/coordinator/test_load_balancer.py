@@ -4,7 +4,7 @@ import random
 
 import pytest
 
-from duotrain.coordinator.load_balancer import DealerBalancer, WorkerBalancer
+from duotrain.coordinator.load_balancer import SiloBalancer, WorkerBalancer
 from duotrain.training.topology import MAX_WORKER_WEIGHT, choose_dealers
 
 HOSTS = ["a", "b", "c", "d"] * 2
@@ -50,8 +50,9 @@ def test_some_worker_always_has_a_weight(seed):
 
 
 def test_late_small_silo_stops_dealing():
-    balancer, row_counts = DealerBalancer(4096), {0: 2000, 1: 700, 2: 650, 3: 646, 4: 100}
+    balancer, row_counts = SiloBalancer(4096), {0: 2000, 1: 700, 2: 650, 3: 646, 4: 100}
     assert 4 in choose_dealers(balancer.estimate_loads(row_counts), [400] * 3)
     for _ in range(10):
         balancer.record_step({0: 0.15, 1: 0.1, 2: 0.1, 3: 0.1, 4: 0.3}, 0.3)
     assert sorted(choose_dealers(balancer.estimate_loads(row_counts), [400] * 3)) == [1, 2, 3]
+    assert balancer.list_idle_silos(row_counts) == [1, 2, 3]

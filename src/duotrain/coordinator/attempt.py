@@ -88,7 +88,7 @@ class CoordinatorAttempt:
         """The monotonic time at which each phase that has any work ended. Phases overlap."""
         self._task: asyncio.Future[Any]
 
-    def start(self) -> None:
+    def start(self, reveal_seed: bytes) -> None:
         """Assign the work to the workers, and start to collect its results."""
         context, attempt, model = self._context, self.attempt, self._context.model
         context.fingerprints.append_seed(self._release_seed)
@@ -96,7 +96,7 @@ class CoordinatorAttempt:
         parts: list[Callable[[], Awaitable[None]]] = []
         if self._is_computing:
             weight_seed = derive_weight_seed(context.silos.silo_key, attempt.id)
-            seeds = weight_seed.key, self._release_seed.key
+            seeds = weight_seed.key, self._release_seed.key, reveal_seed
             table_sizes = context.silos.layout.table_sizes
             context.workers.broadcast(data_messages.Assignment(attempt, table_sizes, *seeds))
             if attempt.kind in UPDATE_KINDS and model.shards and not attempt.cache_id:

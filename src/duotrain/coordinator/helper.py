@@ -25,6 +25,7 @@ from duotrain.protocol.attempts import (
 from duotrain.protocol.failures import ProtocolViolation
 from duotrain.protocol.messages import NONCE_BYTES
 from duotrain.protocol.release_policy import allows_release, list_next_kinds
+from duotrain.ring.prg import Seed
 from duotrain.runtime.links import ExclusiveLink
 from duotrain.runtime.options import NodeOptions
 from duotrain.training.plan_history import PLAN_REFUSAL, PlanHistory
@@ -224,10 +225,13 @@ class Helper:
         proposal.execution = execution = CoordinatorAttempt(context, accepted)
         if attempt.kind in UPDATE_KINDS:
             self._cache_id = accepted.id
-        execution.start()
+        reveal_seed = Seed(context.storage_key).derive("reveal pads", accepted.id).key
+        execution.start(reveal_seed)
         try:
             approval = approve_attempt(silos.silo_key, accepted.id)
-            context.peer.send(messages.Accept(attempt.id, nonce, approval, execution.seed_hash))
+            context.peer.send(
+                messages.Accept(attempt.id, nonce, approval, execution.seed_hash, reveal_seed)
+            )
             begin = await proposal.begin
             if begin.head_hash != context.ledger.head_hash:
                 raise SessionError("The orchestrator began an attempt on another head record.")

@@ -19,6 +19,7 @@ HYSTERESIS = 0.75
 LATENESS_SMOOTHING = 0.2
 MIN_LATENESS = 0.15
 """A silo that finishes this fraction of a step after the median silo counts as having more rows."""
+MAX_IDLE_LATENESS = 0.08
 
 
 class WorkerBalancer:
@@ -64,7 +65,7 @@ class WorkerBalancer:
                 self._weights[host] = round(level)
 
 
-class DealerBalancer:
+class SiloBalancer:
     """Estimates each silo's load in rows, from its row count and from how late it finishes."""
 
     def __init__(self, batch_size: int) -> None:
@@ -78,6 +79,19 @@ class DealerBalancer:
             lateness = min(1.0, (done_time - median_time) / max(step_seconds, 1e-3))
             previous = self._lateness.get(silo_index, 0.0)
             self._lateness[silo_index] = previous + LATENESS_SMOOTHING * (lateness - previous)
+
+    def list_idle_silos(self, row_counts: Mapping[int, int]) -> list[int]:
+        """Return the participants whose links can take a second copy of their download.
+
+        One with over half as many rows as the largest would then delay the step by itself, unless
+        it finishes as early as the others, as it does when the servers' links are the scarce ones.
+        """
+        largest_count = max(row_counts.values())
+        return [
+            index
+            for index, count in row_counts.items()
+            if self._lateness.get(index, float(2 * count > largest_count)) < MAX_IDLE_LATENESS
+        ]
 
     def estimate_loads(self, row_counts: Mapping[int, int]) -> dict[int, float]:
         return {

@@ -25,7 +25,7 @@ from duotrain.runtime.links import ExclusiveLink
 from duotrain.runtime.options import NodeOptions
 from duotrain.training.programs import UPDATE_KINDS, list_parameter_tasks
 from duotrain.training.schedule import ChainHead, Kind, get_next_kind, get_stop_step
-from duotrain.training.topology import MAX_WORKER_WEIGHT, choose_dealers, is_balanced
+from duotrain.training.topology import MAX_WORKER_WEIGHT, choose_dealers, is_balanced, is_remote
 
 PIPELINE_DEPTH = 3
 """Open attempts. There is one less if plans can change, because no step then runs ahead."""
@@ -84,6 +84,7 @@ class Orchestrator:
         self._missing_at_helper: list[str] = []
         self._is_export_overdue = False
         self._is_balanced = is_balanced(options.consortium)
+        self._may_reveal_directly = options.job.mode == "secure" and is_remote(options.consortium)
         self._helper_weights = [MAX_WORKER_WEIGHT] * context.model.worker_count
         self._cache_id = b""
         self._timing = StepTimingLog(context.monitor, context.model.worker_count)
@@ -238,16 +239,19 @@ class Orchestrator:
             list(row_counts),
             plan.row_counts,
             list(position.debts),
-            choose_dealers(self._stragglers.dealers.estimate_loads(row_counts), task_costs),
+            choose_dealers(self._stragglers.silo_loads.estimate_loads(row_counts), task_costs),
             self._cache_id if kind in UPDATE_KINDS else b"",
             [context.workers.balancer.get_weights(), self._helper_weights] * self._is_balanced,
+            self._stragglers.silo_loads.list_idle_silos(row_counts)
+            if self._may_reveal_directly
+            else [],
         )
         context.peer.send(messages.Propose(proposal))
         acceptance = await attempt.acceptance
         accepted = context.silos.rules.bind_proposal(proposal, acceptance.nonce)
         announcement = messages.Announce(accepted, acceptance.nonce, acceptance.approval)
         attempt.execution = CoordinatorAttempt(context, accepted)
-        attempt.execution.start()
+        attempt.execution.start(acceptance.reveal_seed)
         if kind in UPDATE_KINDS:
             self._cache_id = accepted.id
         for link in context.silos.iterate_links():

@@ -9,7 +9,7 @@ from typing import Any, NamedTuple
 
 from duotrain.coordinator.attempt import ServerContext
 from duotrain.coordinator.failure_detector import TICK_SECONDS, LatenessDetector
-from duotrain.coordinator.load_balancer import DealerBalancer
+from duotrain.coordinator.load_balancer import SiloBalancer
 from duotrain.coordinator.record_stream import SiloLink
 from duotrain.protocol import messages
 from duotrain.training.plan_history import PlanHistory
@@ -50,7 +50,7 @@ class StragglerPolicy:
     def __init__(self, context: ServerContext, is_server_down: Callable[[], object]) -> None:
         self.awaited_seconds: dict[str, float] = {}
         """The late silos that block the running attempt, and for how long they have done so."""
-        self.dealers = DealerBalancer(context.model.job.training.batch_size)
+        self.silo_loads = SiloBalancer(context.model.job.training.batch_size)
         self._context = context
         self._silos = context.silos
         self._detector = LatenessDetector(context.ledger, is_server_down)
@@ -69,7 +69,7 @@ class StragglerPolicy:
         """A step that runs ahead of its parent's commit starts when the parent's silos are done."""
         self._detector.record_step(seconds)
         done_times = self._done_times.pop(attempt_id, {})
-        self.dealers.record_step({link.silo_index: t for link, t in done_times.items()}, seconds)
+        self.silo_loads.record_step({link.silo_index: t for link, t in done_times.items()}, seconds)
         start_time = asyncio.get_running_loop().time() - seconds
         if self._context.model.has_final_plans:
             start_time = min(start_time, self._last_done_time)

@@ -67,13 +67,16 @@ class DealerEngine(CompoundOperations):
             for value, pad, ring in self._pending_phases.pop(0)
         ]
 
-    def take_output_decoder(self) -> Callable[[Words], Words]:
-        """Compute the next offset now. The function decodes the primary's next message."""
+    def take_output_decoder(self) -> Callable[..., Words]:
+        """Compute the next offset now. The function takes the servers' one or two messages."""
         offset, correction, shift = self._pending_outputs.pop(0)
         correction += evaluate_part(offset)
 
-        def decode_output(message: Words) -> Words:
-            return self._ring.extend_sign(self._ring.unpack_sum(message, correction), shift)
+        def decode_output(*messages: Words) -> Words:
+            total = correction
+            for message in messages:
+                total = self._ring.unpack_sum(message, total)
+            return self._ring.extend_sign(total, shift)
 
         return decode_output
 

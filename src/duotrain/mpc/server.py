@@ -66,7 +66,10 @@ class ServerEngine(CompoundOperations):
         stream: Stream,
         link: ServerLink,
         ring: Ring = FULL_RING,
+        reveal_pads: Stream | None = None,
     ) -> None:
+        """With reveal_pads, a stream of both servers and of no silo, each reveals directly."""
+        self._reveal_pads = reveal_pads
         self._ring = ring
         self.server_index = server_index
         self.round_count = 0
@@ -223,6 +226,9 @@ class ServerEngine(CompoundOperations):
         # pad, which the owner knows, hides the sum from the primary. The owner knows every mask, so
         # bits above the ring would give it further functions of the operands.
         share = evaluate_part(value.to_shared().part)
+        if self._reveal_pads is not None:
+            self._reveal_directly(share, self._reveal_pads.draw_words(value.shape))
+            return
         self.round_count += 1
         if self._is_primary:
             padded = self._ring.unpack_sum(await self._link.receive_from_peer(), share)
@@ -230,6 +236,15 @@ class ServerEngine(CompoundOperations):
         else:
             pad = self._stream.draw_words(value.shape)
             self._link.send_to_peer(self._ring.pack_difference(share, pad))
+
+    def _reveal_directly(self, share: Words, pad: Words) -> None:
+        """The pads cancel, so the owner learns only the sum of the two messages."""
+        if self._is_primary:
+            pad += share
+        else:
+            pad += self._stream.draw_words(share.shape)
+            np.subtract(share, pad, out=pad)
+        self._link.send_to_owner(self._ring.pack_exactly(pad))
 
     async def reveal_product(self, left: Secret, right: Secret, addend: Secret) -> None:
         if not (isinstance(left, Masked) and isinstance(right, Masked)):

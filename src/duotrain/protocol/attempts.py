@@ -71,6 +71,9 @@ class AttemptRules:
         task_count = len(list_parameter_tasks(self._model, attempt.kind))
         if len(attempt.dealers) != task_count or not {*attempt.dealers} <= {*attempt.participants}:
             refuse_attempt(attempt, "its dealers are not one participant per task")
+        may_be_direct = attempt.participants if self._model.job.mode == "secure" else []
+        if attempt.direct_silos != sorted({*attempt.direct_silos}.intersection(may_be_direct)):
+            refuse_attempt(attempt, "its direct_silos are not participants in secure mode")
         weights = attempt.worker_weights
         has_valid_weights = len(weights) == 2 and all(map(self.are_valid_weights, weights))
         if weights and not (self._is_balanced and has_valid_weights):

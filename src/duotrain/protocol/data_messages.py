@@ -36,12 +36,13 @@ class TaskId(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 class Assignment(BaseMessage, frozen=True):
     """Coordinator to worker, which derives its work. The seeds are those of this server's masks
-    on the row weights and on the payload "released"."""
+    on the row weights and on the payload "released". Both servers have reveal_seed."""
 
     attempt: Attempt
     table_sizes: list[int]
     weight_seed: bytes
     release_seed: bytes
+    reveal_seed: bytes = b""
 
 
 class StoredShare(BaseMessage, frozen=True):

@@ -38,7 +38,8 @@ class Attempt(msgspec.Struct, frozen=True):
     order of silo name; debts are those before this attempt, and empty if all are zero. dealers
     holds a silo index for each parameter task. cache_id is the earlier attempt whose results the
     workers start from. If it is empty, they load the newest step from the log. worker_weights is
-    empty, or each server's share of the work for each of its workers.
+    empty, or each server's share of the work for each of its workers. direct_silos get each
+    revealed tensor as two shares, which saves the servers a round and doubles the download.
     """
 
     id: bytes
@@ -52,6 +53,7 @@ class Attempt(msgspec.Struct, frozen=True):
     dealers: list[int]
     cache_id: bytes = b""
     worker_weights: list[list[int]] = []
+    direct_silos: list[int] = []
 
 
 # The first message of each connection
@@ -172,12 +174,16 @@ class Propose(BaseMessage, frozen=True):
 
 
 class Accept(BaseMessage, frozen=True):
-    """Helper to orchestrator: its own nonce for the proposal, and its approval for the silos."""
+    """Helper to orchestrator: its own nonce for the proposal, and its approval for the silos.
+
+    No silo gets reveal_seed, whose streams hide a server's share of a tensor from its owner.
+    """
 
     proposal_id: bytes
     nonce: bytes
     approval: bytes
     seed_hash: bytes
+    reveal_seed: bytes
 
 
 class Begin(BaseMessage, frozen=True):

@@ -193,6 +193,7 @@ class SiloAttempt:
                 {},
                 topology.routes[context.silo_index],
                 {},
+                context.silo_index in attempt.direct_silos,
             )
             for _ in executors.executors
         ]

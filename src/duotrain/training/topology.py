@@ -34,6 +34,12 @@ def is_balanced(consortium: Consortium) -> bool:
     return max(host_counts) > 1 and len(consortium.silos) <= MAX_UNGROUPED_SILO_COUNT
 
 
+def is_remote(consortium: Consortium) -> bool:
+    """Return whether the two servers' workers are on different hosts, so that rounds take time."""
+    first, second = ({worker.host for worker in server.workers} for server in consortium.servers)
+    return first != second
+
+
 def assign_routes(
     table_sizes: Sequence[int], batch_size: int, worker_count: int, weights: Sequence[int] = ()
 ) -> list[list[int]]:

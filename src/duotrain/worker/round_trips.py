@@ -10,6 +10,7 @@ from duotrain.protocol.messages import Echo, RoundTrip
 from duotrain.worker.links import WorkerLinks
 
 PROBE_INTERVAL_SECONDS = 0.012
+MAX_BACKLOG_SECONDS = 0.1
 MAX_SAMPLE_COUNT = 1024
 MAX_ROUND_TRIP_SECONDS = 1.0
 """A longer one shows a pause, which the failure detector handles."""
@@ -25,12 +26,18 @@ class RoundTripMeter:
         self._has_work = asyncio.Event()
 
     async def run(self, is_busy: Callable[[], object]) -> None:
+        due_time = self._get_time()
         for link in itertools.cycle(self._links.peers.values()):
             if not is_busy() or len(self._samples) >= MAX_SAMPLE_COUNT:
                 self._has_work.clear()
                 await self._has_work.wait()
-            link.send(Echo(self._get_time()))
-            await asyncio.sleep(PROBE_INTERVAL_SECONDS)
+                due_time = self._get_time()
+            # A probe counts from when it was due, or a stall of this process would go unseen.
+            link.send(Echo(due_time))
+            due_time = max(
+                due_time + PROBE_INTERVAL_SECONDS, self._get_time() - MAX_BACKLOG_SECONDS
+            )
+            await asyncio.sleep(due_time - self._get_time())
 
     def handle_echo(self, connection: Connection, echo: Echo) -> None:
         if not echo.is_reply:

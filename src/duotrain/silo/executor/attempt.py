@@ -125,7 +125,7 @@ class ExecutorAttempt:
         seeds = self._derive_seeds(task)
         for seed, connection in zip(seeds, connections, strict=True):
             connection.send(TaskSeed(self.id, task, seed.key))
-        await self.mailbox.get(task)
+        await self.mailbox.get((task, task.primary_index))
         primary = connections[task.primary_index]
         async with self._dealing_lock:
             await primary.wait_for_capacity()
@@ -174,6 +174,9 @@ class ExecutorAttempt:
             run_immediately(row_pass.run_rows(dealer, model, port, row_count))
 
         dealer = self._open_task(task, connections, run_program, model.get_ring(kind))
+        senders = [0 if dealer is None else task.primary_index]
+        if self._command.is_direct:
+            senders = [0, 1]
         await self._has_started.wait()
         inputs = next(owner)
         for phase in range(1, row_pass.input_count + 1):
@@ -185,7 +188,8 @@ class ExecutorAttempt:
             revealed: Words = np.empty(0, np.int64)
             if phase <= row_pass.reveal_count:
                 decode_output = np.asarray if dealer is None else dealer.take_output_decoder()
-                revealed = decode_output(await self.mailbox.get(task)).reshape(row_count, -1)
+                shares = [await self.mailbox.get((task, index)) for index in senders]
+                revealed = decode_output(*shares).reshape(row_count, -1)
             with contextlib.suppress(StopIteration):
                 inputs = owner.send(revealed)
 

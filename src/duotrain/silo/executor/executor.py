@@ -159,7 +159,9 @@ class Executor:
         def handle_message(message: Any, payload: Words) -> None:
             if type(message) is TaskWords:
                 if message.attempt_id in self._attempts:
-                    self._attempts[message.attempt_id][0].mailbox.put(message.task, payload)
+                    self._attempts[message.attempt_id][0].mailbox.put(
+                        (message.task, server_index), payload
+                    )
             elif isinstance(message, ReleasedPart | ReleaseSeed) and self._handle_sum is not None:
                 self._handle_sum(server_index, message, payload)
             else:

@@ -52,6 +52,7 @@ class Prepare(msgspec.Struct, frozen=True, tag=True):
     row_indexes: dict[int, bytes]
     route_pairs: list[Pair]
     task_pairs: dict[int, Pair]
+    is_direct: bool
 
 
 class Start(msgspec.Struct, frozen=True, tag=True):
