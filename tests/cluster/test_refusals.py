@@ -15,7 +15,7 @@ from duotrain.config.job_file import get_job_hash
 from duotrain.net import frames
 from duotrain.net.endpoint import Endpoint
 from duotrain.net.identity import generate_identity, load_identity, rotate_certificate
-from duotrain.protocol import messages
+from duotrain.protocol import data_messages, messages
 from fault_injection.runner import create_run, start_run
 
 pytestmark = pytest.mark.cluster
@@ -205,7 +205,9 @@ BAD_FRAMES = {
 async def send_frame(run, server, address, hello, frame):
     """Connect as bank-001, and return the reason for which the server closes the connection."""
     identity = load_identity(run.get_identity_directory("bank-001"))
-    endpoint = Endpoint(identity, run.consortium, get_job_hash(run.job), messages.Message, print)
+    endpoint = Endpoint(
+        identity, run.consortium, get_job_hash(run.job), data_messages.Message, print
+    )
     try:
         connection = await endpoint.connect(address, server.name, hello)
         connection.stream.write([frame])

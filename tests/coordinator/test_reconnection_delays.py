@@ -90,7 +90,7 @@ def test_subscription_pings_the_same_replicas_earlier_connection():
     links = [SiloLink(create_replica(index), 0, None) for index in (0, 1, 0)]
     for link in links:
         link.is_subscribed = True
-    context = SimpleNamespace(silos=SimpleNamespace(links=[links]), ledger=None)
+    context = SimpleNamespace(silos=SimpleNamespace(links=[links]), ledger=None, model=mock.Mock())
     policy = StragglerPolicy(context, lambda: False)
     policy.handle_message(links[2], messages.Subscribe(links[2].applied, 0))
     assert [len(link.connection.sent) for link in links] == [1, 0, 0]

@@ -17,7 +17,7 @@ from privacy.capture import Capture, Message
 from privacy.plaintext import Plaintext
 from privacy.statistics import find_bias, find_close_pairs, find_correlations
 
-UNMASKING_FUNCTIONS = ("CoordinatorAttempt._send_stored_shares", "RowTasks._receive_weights")
+UNMASKING_FUNCTIONS = ("CoordinatorAttempt._read_share", "RowTasks._receive_weights")
 """The only functions that may repeat a server's mask. Neither opens a value under it."""
 INTERNAL_TYPES = ("Assignment", "StoredShare", "ResultShare", "PartialSum", "Weights", "ClipFactor")
 """These hold a server's own seeds or shares, without a mask."""

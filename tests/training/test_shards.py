@@ -93,7 +93,7 @@ def test_released_parts_use_disjoint_words_of_the_mask(model, kind):
 @given(draw_models())
 def test_each_task_runs_on_the_owner_of_its_inputs(model):
     tasks = list_parameter_tasks(model, "step")
-    owners = [task.worker_index for task in tasks if task.program is run_shard]
+    owners = [task.owner_index for task in tasks if task.program is run_shard]
     assert owners == [part.owner_index for part in model.list_parts("step", Sum.SERVER)]
     counts = Counter(owners).values()
     assert max(counts) - min(counts) <= 1
