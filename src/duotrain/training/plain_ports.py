@@ -54,7 +54,7 @@ class PlainPort:
         return self._outputs | {"gradient": self._sums[Sum.SERVER]}
 
     def get_released(self) -> Words:
-        factor = self._outputs.get("clip_factor")
+        factor = self._outputs.get("clip_factor") if self._model.releases_clip_factor else None
         return self._sums[Sum.SILO] if factor is None else np.append(self._sums[Sum.SILO], factor)
 
     async def load(self, name: Input, shape: Shape) -> Words:
