@@ -169,14 +169,20 @@ class Orchestrator:
     async def _wait_for_subscriptions(self) -> None:
         """A plan treats a silo as late until it subscribes, a round trip after its SessionConfig.
 
-        A silo also needs the helper to answer, so the first subscription starts the timeout.
+        A silo also needs the helper to answer, so the first subscription starts the timeout. The
+        helper accepts no step before it has seen every silo, so an earlier deferral gains nothing.
         """
         silos, changes = self._context.silos, self._context.changes
 
         def has_every_subscription() -> bool:
             return all(any(link.is_subscribed for link in links) for links in silos.links)
 
-        await changes.wait_until(lambda: any(link.is_subscribed for link in silos.iterate_links()))
+        def may_start_timeout() -> bool:
+            is_ending = bool(self._absent_names) or self._gate.get_head().step >= self._stop_step
+            is_helper_ready = is_ending or set(self._missing_at_helper).isdisjoint(silos.names)
+            return is_helper_ready and any(link.is_subscribed for link in silos.iterate_links())
+
+        await changes.wait_until(may_start_timeout)
         await changes.wait_with_timeout(has_every_subscription, SUBSCRIPTION_GRACE_SECONDS)
 
     async def _wait_for_export(self, index: int) -> None:
@@ -373,6 +379,7 @@ class Orchestrator:
                         reason = f"this early end needs the helper's --steps {self._stop_step}"
                         self._context.monitor.record_event("refusal", reason=reason)
                     self._missing_at_helper = names
+                    self._context.changes.notify()
                 case messages.Failure():
                     self._handle_failure(message)
 
