@@ -20,9 +20,10 @@ def test_only_a_final_failure_ends_the_checkpoint_beside_it(
     first_kind, is_final, ends_first_attempt
 ):
     async def fail_successor():
-        options = mock.MagicMock(job=create_job(2, list_layers(1)), stop_step=None)
+        options = mock.Mock(job=create_job(2, list_layers(1)), stop_step=None)
         context = mock.Mock(model=SplitModel(options.job))
-        with mock.patch("duotrain.coordinator.orchestrator.StragglerPolicy"):
+        fakes = {"StragglerPolicy": mock.DEFAULT, "is_balanced": mock.DEFAULT}
+        with mock.patch.multiple("duotrain.coordinator.orchestrator", **fakes):
             orchestrator = Orchestrator(context, asyncio.Queue(), options, mock.Mock())
         attempts = [OpenAttempt(kind, ChainHead()) for kind in (first_kind, "step")]
         for attempt in attempts:

@@ -99,16 +99,23 @@ def find_key_reuse(capture: Capture) -> list[str]:
 
     A key from the operating system has one stream at one silo and one at one server. Each word of
     a key from a server's storage key masks one value, and may unmask it any number of times. No
-    message to a server holds a key that derives from the other server's storage key.
+    message to a server holds a key that derives from the other server's storage key. The one
+    exception is an attempt's reveal_seed: each server has one stream per key from it, and no silo.
     """
     identities = capture.workspace.run_directory / "identities"
     owners = {load_identity(identities / name).storage_key: name for name in SERVER_NAMES}
     root_counts = Counter(event.fields[0] for event in capture.find_events("generate"))
     parents = dict(event.fields for event in capture.find_events("derive"))
     findings = {"a root seed repeats" for count in root_counts.values() if count > 1}
+    fields = (v for m in capture.messages["orchestrator"] for v in m.header_values)
+    reveal_seeds = {value.get("reveal_seed") for value in fields if isinstance(value, dict)}
+    if any(
+        e.fields[0] in reveal_seeds and e.party != "helper" for e in capture.find_events("derive")
+    ):
+        findings.add("a party other than the helper derives a reveal_seed")
 
     def find_root(key: bytes) -> bytes:
-        while key in parents:
+        while key in parents and key not in reveal_seeds:
             key = parents[key]
         return key
 
@@ -117,7 +124,11 @@ def find_key_reuse(capture: Capture) -> list[str]:
         (key,), is_server = event.fields, event.party in SERVER_NAMES
         root, is_used = find_root(key), (key, is_server) in used_keys
         used_keys.add((key, is_server))
-        if root in root_counts:
+        if root in reveal_seeds:
+            is_repeated = (key, event.party) in used_keys
+            used_keys.add((key, event.party))
+            findings.update(["a reveal_seed has another stream"] * (is_repeated or not is_server))
+        elif root in root_counts:
             findings.update(["a silo's key has a second stream"] * is_used)
         elif root not in owners:
             findings.add("a key derives from neither a fresh seed nor a storage key")
