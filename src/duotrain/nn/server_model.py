@@ -106,7 +106,12 @@ class ServerModel:
             self.sum_guards.append(RangeCheck(plan.sum_check.limit, message))
 
     def create_state(self, weights: Floats) -> Words:
-        """Return the initial state. The weight guards are sound only for bounded weights."""
+        """Return the initial state."""
+        self.check_initial_weights(weights)
+        return self.optimizer.create_state(weights)
+
+    def check_initial_weights(self, weights: Floats) -> None:
+        """The weight guards are sound only for bounded weights."""
         if np.abs(weights).max(initial=0) > self._weight_limit:
             matrices = (
                 weights[layer.indexes].reshape(-1, layer.out_features)
@@ -121,7 +126,6 @@ class ServerModel:
                 f"a server weight of model.warm_start exceeds the limit {self._weight_limit}; "
                 + (f"set precision.weight_limit = {limit}" if limit else "train a new model")
             )
-        return self.optimizer.create_state(weights)
 
     def _find_weight_limit(self, candidates: list[int]) -> int | None:
         """Return the first candidate that leaves this job's layers and optimizer enough bits."""

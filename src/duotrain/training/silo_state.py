@@ -41,7 +41,8 @@ class SiloState:
         if self.earlier_history is not None:
             self.warm_start_digest += msgspec.msgpack.encode(self.earlier_history)
         self.split: Split
-        self._initial_server_state = model.server.create_state(server_weights)
+        model.server.check_initial_weights(server_weights)
+        self._initial_server_weights = server_weights
         self._optimizer_state = model.silo_optimizer.create_state(silo_weights)
         self._next_state = np.empty_like(self._optimizer_state)
         self._prepared_sum: Words | None = None
@@ -59,7 +60,7 @@ class SiloState:
 
     def create_server_state(self) -> Words:
         """A silo shares the initial server state, so a warm start stays hidden from the servers."""
-        return self._initial_server_state.copy()
+        return self._model.server.create_state(self._initial_server_weights)
 
     def encode_weights(self) -> Words:
         return self._model.silo.encode_weights(self._optimizer_state[0])

@@ -102,6 +102,8 @@ class Sums:
         is_owner, has_tasks = work.is_owner(part.owner_index), work.term_counts[part.name]
         if not (is_owner or has_tasks or silo_indexes):
             return
+        if not (is_owner or silo_indexes):  # No copy of the whole model is allocated steps ahead.
+            await self._has_task_terms[part.name].wait()
         total = np.zeros(part.size, np.int64)
         if work.server_index == part.primary_index:
             await self._add_messages("term", part, silo_indexes, total)
