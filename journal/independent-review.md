@@ -295,7 +295,7 @@ At 80cf1d2, the frame and message decoders were fuzzed twice for 60 s: 654,570 i
 # Second review: sharded sums, the pipelined commit and the release rules
 
 A model that wrote none of these changes read the workers, the silo's attempt, both coordinators and
-`mpc/` against promises P1 to P7 and the previous release's threat model, up to commit 7bf8fbf. It
+`mpc/` against promises P1 to P7 and the previous release's threat model, up to the direct reveal. It
 then ran the reported faults and the upgrade as a user. It found no wrong digest and no leak to a server.
 
 ## Faults that were fixed
@@ -329,7 +329,8 @@ measured attack.
 - **Pads.** In `mpc/`, a server sends only through `open_bits`, `_open_words` and `reveal`, and a dealer only through
   `deal_bits`, `_deal_words` and `_deal_later`. Each draws a fresh pad. The lookup, the shared truncations and
   `multiply_extended` use only these. A dealer receives only `reveal`, cut to the ring, so it sees no opened bit.
-  `reveal_product` gives it exactly twice the earlier value.
+  `reveal_product` gives it exactly twice the earlier value. In a direct reveal, the two shares have opposite pads from a
+  stream that is specific to the attempt and the task, and that no silo has.
 - **Weight masks.** They derive from a server's key for the silos and from the attempt ID, which has both servers' nonces.
   Each row and shard has its own words of the stream.
 - **The cache.** A commit needs every result that the successor reads, so `Close` cancels nothing that is still needed. A lost

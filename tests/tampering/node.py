@@ -78,9 +78,9 @@ def install_recorders(record_event) -> None:
         record_event("record", index=record.index, position=position)
 
     @wrap_function(CoordinatorAttempt, "start")
-    def start(original, execution):
+    def start(original, execution, *arguments):
         record_attempt(execution.attempt)
-        original(execution)
+        original(execution, *arguments)
 
     @wrap_function(SiloAttempt, "_prepare_executors")
     def prepare_executors(original, execution, *arguments):
