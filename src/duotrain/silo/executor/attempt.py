@@ -96,6 +96,7 @@ class ExecutorAttempt:
     async def run(self) -> None:
         routes, tasks = self._row_indexes, self._command.task_pairs
         await run_all([*map(self._deal_parameter_task, tasks), *map(self._run_route, routes)])
+        self._row_masks.clear()  # The next step draws its own before this one closes.
 
     async def _deal_parameter_task(self, task_index: int) -> None:
         model, kind, step = self._context.model, self._command.kind, self._command.step
