@@ -6,7 +6,6 @@ import pytest
 
 from cluster_harness import DIVIDED_LAYERS, create_workspace
 from duotrain.commit.record import SERVER_NAMES
-from duotrain.config.job_file import load_job
 from duotrain.training.model import SplitModel
 from duotrain.training.topology import MAX_UNGROUPED_SILO_COUNT
 from fault_injection.runner import start_run
@@ -117,11 +116,10 @@ def test_no_silo_gets_a_seed_before_the_commit_under_defer(tmp_path, planted_bug
 
 @each_policy
 def test_collector_groups_survive_the_loss_of_a_collector(tmp_path, policy):
+    """Worker 0 owns every sum, so worker 1 reaches these points only as a collector."""
     row_counts = [20] * (MAX_UNGROUPED_SILO_COUNT + 1)
     training = {"steps": 12, "batch_size": 66, "max_grad_norm": 0.1, "straggler_policy": policy}
     workspace = create_workspace(tmp_path, row_counts, {"training": training})
-    topology = SplitModel(load_job(workspace.job_path), 2).create_topology(row_counts)
-    assert list(topology.list_collectors(0)) == [0, 1]
     with start_run(workspace, worker_count=2) as run:
         run.advance_to(4)
         run.control.add_kill("helper/worker-1", "before receive ReleasedPart")

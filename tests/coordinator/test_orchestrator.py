@@ -9,7 +9,7 @@ from duotrain.coordinator.orchestrator import OpenAttempt, Orchestrator
 from duotrain.protocol import messages
 from duotrain.training.model import SplitModel
 from duotrain.training.schedule import ChainHead
-from scale_harness import create_job, list_layers
+from node_harness import create_options
 
 
 @pytest.mark.parametrize(
@@ -17,13 +17,12 @@ from scale_harness import create_job, list_layers
     [("checkpoint", True, True), ("checkpoint", False, False), ("step", True, False)],
 )
 def test_only_a_final_failure_ends_the_checkpoint_beside_it(
-    first_kind, is_final, ends_first_attempt
+    tmp_path, first_kind, is_final, ends_first_attempt
 ):
     async def fail_successor():
-        options = mock.Mock(job=create_job(2, list_layers(1)), stop_step=None)
-        context = mock.Mock(model=SplitModel(options.job))
-        fakes = {"StragglerPolicy": mock.DEFAULT, "is_balanced": mock.DEFAULT}
-        with mock.patch.multiple("duotrain.coordinator.orchestrator", **fakes):
+        options = create_options(tmp_path, "orchestrator")
+        context = mock.MagicMock(model=SplitModel(options.job))
+        with mock.patch("duotrain.coordinator.orchestrator.StragglerPolicy"):
             orchestrator = Orchestrator(context, asyncio.Queue(), options, mock.Mock())
         attempts = [OpenAttempt(kind, ChainHead()) for kind in (first_kind, "step")]
         for attempt in attempts:
