@@ -49,6 +49,19 @@ def test_each_worker_dies_while_it_holds_a_shard(tmp_path, policy):
     assert len(run.read_events("orchestrator", "abort")) >= 4
 
 
+@each_policy
+def test_workers_on_separate_hosts_die_while_shards_move(tmp_path, policy):
+    """Separate hosts also enable direct reveals."""
+    options = {"has_separate_hosts": True, "planted_bug": "rotate_worker_weights"}
+    with start_run(create_divided_workspace(tmp_path, policy), worker_count=3, **options) as run:
+        for step, name in (4, "orchestrator/worker-0"), (9, "helper/worker-1"):
+            run.advance_to(step)
+            run.signal_node(name, signal.SIGKILL)
+        run.finish_and_verify()
+    workers_by_silo = {(e["silo_index"], e["node"]) for e in run.control.find_events(event="rows")}
+    assert len(workers_by_silo) > 2 * len(ROW_COUNTS)
+
+
 @pytest.mark.parametrize("server_name", SERVER_NAMES)
 def test_lost_link_between_sibling_workers(tmp_path, server_name):
     with start_run(create_divided_workspace(tmp_path), worker_count=2, has_proxy=True) as run:

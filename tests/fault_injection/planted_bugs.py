@@ -1,6 +1,7 @@
 """Deliberate bugs, applied in every node process, which the history checks must detect."""
 
 import asyncio
+import itertools
 import os
 from types import SimpleNamespace
 
@@ -9,6 +10,7 @@ from duotrain.commit.machine import CommitMachine
 from duotrain.commit.messages import ChainAcknowledgement
 from duotrain.coordinator.attempt import CoordinatorAttempt
 from duotrain.coordinator.helper import Helper
+from duotrain.coordinator.load_balancer import WorkerBalancer
 from duotrain.coordinator.orchestrator import Orchestrator
 from duotrain.coordinator.planner import StragglerPolicy
 from duotrain.coordinator.release_gate import ReleaseGate
@@ -17,6 +19,7 @@ from duotrain.protocol.attempts import AttemptRules
 from duotrain.protocol.data_messages import ReleaseSeed
 from duotrain.silo.attempt import SiloAttempt
 from duotrain.training.silo_state import SiloState
+from duotrain.training.topology import MAX_WORKER_WEIGHT
 from duotrain.worker.sums import Sums
 from fault_injection.hooks import wrap_function
 
@@ -91,6 +94,17 @@ def release_seeds_under_defer() -> None:
             work.links.send_to_silos(ReleaseSeed(work.attempt.id, work.attempt.step, seed))
 
 
+def rotate_worker_weights() -> None:
+    """Not a bug: another worker is the slowest in each plan, so shards and routes keep moving."""
+    call_counts = itertools.count()
+
+    @wrap_function(WorkerBalancer, "get_weights")
+    def get_weights(original, balancer):
+        weights = [MAX_WORKER_WEIGHT] * len(original(balancer))
+        weights[next(call_counts) % len(weights)] = 0
+        return weights
+
+
 def double_step() -> None:
     @wrap_function(SiloState, "apply_step")
     def apply_step(original, state, released, step):
@@ -140,6 +154,7 @@ PLANTED_BUGS = {
         omit_payload_fsync,
         skip_silo,
         double_step,
+        rotate_worker_weights,
         release_seeds_under_defer,
         upload_wrong_checkpoint,
         ignore_consent_at_orchestrator,

@@ -305,11 +305,17 @@ class FaultRun:
 
 @contextlib.contextmanager
 def create_run(
-    workspace: Workspace, worker_count: int = 1, has_proxy: bool = False, planted_bug: str = ""
+    workspace: Workspace,
+    worker_count: int = 1,
+    has_proxy: bool = False,
+    planted_bug: str = "",
+    has_separate_hosts: bool = False,
 ) -> Iterator[FaultRun]:
     """Yield a run with no node started and a step limit of 0. No node outlives the context."""
     with contextlib.ExitStack() as cleanup:
         addresses = cleanup.enter_context(reserve_addresses(2 + 2 * worker_count))
+        if has_separate_hosts:  # Each server process gets its own loopback address.
+            addresses = [Address(f"127.0.0.{2 + i}", port) for i, (_, port) in enumerate(addresses)]
         proxy = cleanup.enter_context(contextlib.closing(Proxy())) if has_proxy else None
         run = FaultRun(workspace, addresses, proxy, planted_bug)
         cleanup.callback(lambda: run.stop_nodes(*run.nodes))

@@ -190,6 +190,13 @@ def _zero_masks(recorder: Recorder, server_index: int) -> None:
             stream._encryptor = _IdentityCipher()
 
 
+def _reveal_directly(recorder: Recorder) -> None:
+    """Both servers send their shares to the silos, as they do from separate hosts."""
+    from duotrain.coordinator import orchestrator
+
+    orchestrator.is_remote = lambda consortium: True
+
+
 def _omit_attempt_ids(recorder: Recorder) -> None:
     """A planted bug: the storage masks are the same in every attempt."""
 
@@ -255,6 +262,7 @@ def _raise_exceptions(recorder: Recorder) -> None:
 MODIFICATIONS = {
     "zero_orchestrator_masks": lambda recorder: _zero_masks(recorder, 0),
     "zero_helper_masks": lambda recorder: _zero_masks(recorder, 1),
+    "reveal_directly": _reveal_directly,
     "omit_attempt_ids": _omit_attempt_ids,
     "ignore_start_indexes": _ignore_start_indexes,
     "repeat_root_seed": _repeat_root_seed,

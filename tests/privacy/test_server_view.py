@@ -61,6 +61,17 @@ def test_servers_see_only_uniform_words(tmp_path, job_name):
         assert any(event.is_child for event in capture.find_events("stream"))
 
 
+@pytest.mark.parametrize("job_name", ["one_hidden_layer", "two_hidden_layers_adam"])
+def test_direct_reveals_show_the_servers_only_uniform_words(tmp_path, job_name):
+    capture, plaintext = run_captured(create_job_workspace(tmp_path, job_name), "reveal_directly")
+    for server_name in SERVER_NAMES:
+        assert run_checks(capture, server_name, plaintext) == NO_FINDINGS
+    headers = (value for message in capture.messages["helper"] for value in message.header_values)
+    assert any(isinstance(header, dict) and header.get("direct_silos") for header in headers)
+    assert checks.find_key_reuse(capture) == []
+    assert checks.find_misrouted_messages(capture) == []
+
+
 @pytest.mark.parametrize("server_name", SERVER_NAMES)
 @pytest.mark.parametrize("job_name", JOBS)
 def test_server_learns_nothing_by_removing_its_own_masks(tmp_path, job_name, server_name):
