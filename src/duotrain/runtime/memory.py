@@ -19,7 +19,7 @@ def estimate_process_bytes(model: SplitModel, role: str) -> int:
     record_words = (slot_count + 1) * parameter_count  # One step's state and gradient.
     silo_words = (model.silo_optimizer.slot_count + 1) * model.silo.layout.size
     if role == "worker":  # Row tasks need the whole weights, and only a shard's owner its state.
-        word_count = 7 * parameter_count + (2 * record_words + silo_words) // model.owner_count
+        word_count = 6 * parameter_count + (2 * record_words + silo_words) // model.owner_count
     elif role == "silo":
         word_count = 9 * parameter_count + 3 * silo_words
     else:
