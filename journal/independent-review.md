@@ -306,6 +306,7 @@ then ran the reported faults and the upgrade as a user. It found no wrong digest
 | The same hang, if 8 older sums from a slow connection evicted the current one at the silo | Simulation, with the limit lowered to 1 | Sums of open attempts are never evicted |
 | After a rewind past a release, a bank without `--allow-gradient-sharing` trained on to the end, while the others held the released model | Real processes | The silo takes the released step from its result file |
 | With `model.silo = []` and `max_grad_norm`, banks got each step's clip factor, and so the gradient's norm. They need no consent there and have no use for it. The previous release did so too | The stored `released` payloads | It is released only with silo weights |
+| A model whose `torch` layer has a scalar parameter was written with shape `(1,)` and then refused by `predict` and by a warm start | The reference, then `predict` | Readers expect that shape. Writing `()` would have changed the digest |
 | A spare replica needed an operator after the orchestrator lost its disk | 9 of 1,200 schedules | [Both servers remember it](run-end.md#remembering-a-spare-across-the-loss-of-the-orchestrators-disk). 4 remain |
 
 Both hangs have one cause. The sum that workers push was designed as a cache, with the log as its

@@ -36,7 +36,7 @@ class FloatRun(CentralRun):
         super().__init__(job, silos, executor)
         self._job, self._float_model = job, FloatModel(job)
         layout = self._float_model.layout
-        tensors = read_warm_start(job, {item.name: item.shape for item in layout.parameters})
+        tensors = read_warm_start(job, {item.name: item.stored_shape for item in layout.parameters})
         weights = (
             layout.from_tensors(tensors) if tensors else layout.create_initial_weights(job.seed)
         )

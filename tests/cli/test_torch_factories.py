@@ -2,6 +2,7 @@
 
 import os
 import sys
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -111,3 +112,15 @@ def test_modules_use_one_thread_and_the_api_restores_the_count(invoke, install_f
     assert (counts, torch.get_num_threads()) == ({1}, 3)
     create_silo_model(parse_job(JOB))
     assert torch.get_num_threads() == 1
+
+
+def test_model_with_a_scalar_parameter_predicts_exports_and_warm_starts(invoke, install_factory):
+    factory, job_path = "torch_modules:ResidualBlock", Path("job.toml")
+    job_path.write_text(job := JOB.replace(FACTORY, factory))
+    digest = api.train_reference(job_path, "data", "out")["model_digest"]
+    assert api.predict_file("out", "data/beta.csv", "s.csv", factories=[factory]) == 400
+    api.export_model("out", "m.onnx", factories=[factory])
+    job_path.write_text(f'model.warm_start = "out/model.safetensors"\n{job}')
+    warm_result = api.train_reference(job_path, "data", "float", steps=0, arithmetic="float64")
+    assert warm_result["model_digest"] == digest
+    assert api.train_reference(job_path, "data", "fixed", steps=1)["steps"] == 1

@@ -153,7 +153,8 @@ def _add_torch_module(
     import torch
 
     for parameter_name, parameter in module.named_parameters():
-        parameter.data = torch.tensor(builder.model.tensors[f"{name}.{parameter_name}"])
+        tensor = builder.model.tensors[f"{name}.{parameter_name}"]
+        parameter.data = torch.tensor(tensor).reshape(parameter.shape)
     buffer: Any = io.BytesIO()
     try:
         with warnings.catch_warnings(action="ignore", category=DeprecationWarning):

@@ -23,6 +23,11 @@ class Parameter(NamedTuple):
     initializer: Initializer
     is_transposed: bool
 
+    @property
+    def stored_shape(self) -> tuple[int, ...]:
+        """The shape in a model file, which its digest covers. A scalar has one axis there."""
+        return self.shape or (1,)
+
 
 def create_uniform_initializer(bound: float) -> Initializer:
     return lambda key, count: (2 * draw_row_uniforms(key, np.arange(count), 1)[:, 0] - 1) * bound
@@ -57,7 +62,7 @@ class ParameterLayout:
         return {
             parameter.name: np.ascontiguousarray(
                 weights[parameter.indexes].reshape(
-                    parameter.shape, order="F" if parameter.is_transposed else "C"
+                    parameter.stored_shape, order="F" if parameter.is_transposed else "C"
                 )
             )
             for parameter in self.parameters
@@ -67,9 +72,10 @@ class ParameterLayout:
         weights = np.empty(self.size)
         for parameter in self.parameters:
             tensor = tensors.get(parameter.name)
-            if tensor is None or tensor.shape != parameter.shape:
+            if tensor is None or tensor.shape != parameter.stored_shape:
                 raise ConfigError(
-                    f"the model file has no tensor {parameter.name} of shape {parameter.shape}; "
+                    f"the model file has no tensor {parameter.name} of shape "
+                    f"{parameter.stored_shape}; "
                     "use a model that was trained with the same [data] and [model] tables"
                 )
             weights[parameter.indexes] = tensor.ravel("F" if parameter.is_transposed else "C")

@@ -26,7 +26,7 @@ class SiloState:
     def __init__(self, model: SplitModel) -> None:
         self._model = model
         job, layouts = model.job, (model.silo.layout, model.server.layout)
-        shapes = {item.name: item.shape for layout in layouts for item in layout.parameters}
+        shapes = {item.name: item.stored_shape for layout in layouts for item in layout.parameters}
         tensors = read_warm_start(job, shapes)
         self.warm_start_digest = compute_model_digest(tensors).encode()
         self._warm_statistics: Statistics | None = None
