@@ -207,7 +207,7 @@ def read_warm_start(job: Job, shapes: Mapping[str, tuple[int, ...]]) -> dict[str
         )
     for name, shape in shapes.items():
         found = model.tensors[name].shape if name in model.tensors else "no such tensor"
-        if found != shape:
+        if (found or (1,)) != shape:  # A scalar has either shape.
             raise ConfigError(
                 f"model.warm_start: the job needs {name} with shape {shape}, but {path} has "
                 f"{found}; declare the same layers"

@@ -42,7 +42,8 @@ def compute_module_fingerprint(job: Job, tensors: Mapping[str, Floats] | None = 
             module = TorchModule(name, spec, width, job.seed, layout)
             shapes = {parameter.name: parameter.shape for parameter in layout.parameters}
             has_tensors = tensors is not None and all(
-                item.name in tensors and tensors[item.name].shape == item.stored_shape
+                item.name in tensors
+                and np.atleast_1d(tensors[item.name]).shape == item.stored_shape
                 for item in layout.parameters
             )
             weights = (

@@ -25,7 +25,7 @@ class Parameter(NamedTuple):
 
     @property
     def stored_shape(self) -> tuple[int, ...]:
-        """The shape in a model file, which its digest covers. A scalar has one axis there."""
+        """The shape in a model file, which its digest covers. Readers also accept () for (1,)."""
         return self.shape or (1,)
 
 
@@ -72,7 +72,7 @@ class ParameterLayout:
         weights = np.empty(self.size)
         for parameter in self.parameters:
             tensor = tensors.get(parameter.name)
-            if tensor is None or tensor.shape != parameter.stored_shape:
+            if tensor is None or np.atleast_1d(tensor).shape != parameter.stored_shape:
                 raise ConfigError(
                     f"the model file has no tensor {parameter.name} of shape "
                     f"{parameter.stored_shape}; "
