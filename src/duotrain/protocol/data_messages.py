@@ -124,6 +124,13 @@ class TaskBatch(BaseMessage, frozen=True):
     word_counts: list[int]
 
 
+class Receipt(BaseMessage, frozen=True):
+    """Silo to the primary worker behind a task's first inputs, and back once they have arrived."""
+
+    attempt_id: bytes
+    task: TaskId
+
+
 class TermSeed(BaseMessage, frozen=True):
     """Silo to each collector: its share of each part for which its server is not the primary."""
 
@@ -166,7 +173,7 @@ class ReleaseSeed(BaseMessage, frozen=True):
 
 DataMessage = (
     Assignment | StoredShare | ResultShare | PartialSum | Weights | ClipFactor
-    | TaskSeed | Material | TaskWords | TaskBatch | TermSeed | Contribution
+    | TaskSeed | Material | TaskWords | TaskBatch | Receipt | TermSeed | Contribution
     | MaskedShare | ReleasedPart | ReleaseSeed
 )  # fmt: skip
 Message = ControlMessage | DataMessage

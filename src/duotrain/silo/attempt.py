@@ -25,7 +25,7 @@ from duotrain.ring.types import Words
 from duotrain.runtime.mailbox import Mailbox
 from duotrain.runtime.options import NodeOptions
 from duotrain.silo.executor.group import ExecutorGroup
-from duotrain.silo.executor.messages import Prepare, Start, TaskInput
+from duotrain.silo.executor.messages import Prepare, TaskInput
 from duotrain.silo.follower import SiloFollower
 from duotrain.silo.released_sums import ReleasedSums
 from duotrain.silo.term_sharing import TermSharing
@@ -66,7 +66,7 @@ class SiloAttempt:
     ) -> None:
         self.attempt = attempt
         self.executor_events = Mailbox()
-        self.has_started = self.has_sent_terms = False
+        self.has_uploaded = self.has_sent_terms = False
         self._context = context
         self._earlier = [other for other in earlier if other.attempt.kind != "checkpoint"]
         self._sum_sizes = context.model.get_sum_sizes(attempt.kind)
@@ -74,13 +74,13 @@ class SiloAttempt:
         self._clip_executor: int | None = None
 
     def close(self) -> None:
-        self.has_started = self.has_sent_terms = True
+        self.has_uploaded = self.has_sent_terms = True
         self._earlier = []
 
     async def run(self, orchestrator: Connection) -> None:
         context, attempt = self._context, self.attempt
-        # Material follows the parent's activations, while the servers work on those.
-        await context.changes.wait_until(lambda: all(other.has_started for other in self._earlier))
+        # Material follows the parent's activations, so that it uses the uplink while that is idle.
+        await context.changes.wait_until(lambda: all(other.has_uploaded for other in self._earlier))
         indexes = self._select_rows()
         if not admit_attempt(context.plans, context.layout, attempt, context.follower.record):
             orchestrator.send(messages.Failure(attempt.id, PLAN_REFUSAL))
@@ -95,7 +95,9 @@ class SiloAttempt:
         sharing = TermSharing(context.model, attempt, root_seed, collectors)
         sharing.send_seeds()
         await self._start_rows()
-        self.has_started = True
+        for _ in self._row_executors if context.executors.shares_uplink else ():
+            await self.executor_events.get("upload")
+        self.has_uploaded = True
         context.changes.notify()
         state_digest = b""
         for name in SILO_TERM_SUMS:
@@ -132,7 +134,7 @@ class SiloAttempt:
             context.executors.memory.weights[:] = follower.state.encode_weights()
         else:
             follower.prepare_step(parent_id, masked, context.executors.memory.weights)
-        context.executors.broadcast(Start(attempt.id))
+        context.executors.start_rows(attempt.id)
         if attempt.kind == "step":
             context.sums.newest_step = attempt.step
 
@@ -184,6 +186,8 @@ class SiloAttempt:
     def _prepare_executors(self, indexes: Words, topology: Topology) -> None:
         context, attempt, executors = self._context, self.attempt, self._context.executors
         seeds = [derive_weight_seed(key, attempt.id).key for key in context.silo_keys]
+        is_ahead = not all(other.has_sent_terms for other in self._earlier)
+        spread_seconds = executors.get_spread_seconds() if is_ahead else 0.0
         commands = [
             Prepare(
                 attempt.id,
@@ -194,6 +198,8 @@ class SiloAttempt:
                 topology.routes[context.silo_index],
                 {},
                 context.silo_index in attempt.direct_silos,
+                spread_seconds,
+                executors.shares_uplink,
             )
             for _ in executors.executors
         ]

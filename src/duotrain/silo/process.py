@@ -42,6 +42,7 @@ from duotrain.silo.executor.messages import (
     ExecutorSettings,
     OpenTables,
     SumReady,
+    UploadReceived,
 )
 from duotrain.silo.follower import SiloFollower
 from duotrain.silo.profile_log import ProfileLog
@@ -360,6 +361,9 @@ class Silo:
             if isinstance(event, SumReady):
                 if event.attempt_id == attempt_id:
                     attempt.executor_events.put(event.name, None)
+            elif isinstance(event, UploadReceived):
+                if event.attempt_id == attempt_id:
+                    attempt.executor_events.put("upload", None)
             elif event.attempt_id in (attempt_id, b""):
                 self._connections[0].send(
                     messages.Failure(attempt_id, event.reason, event.is_final)

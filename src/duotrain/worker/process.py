@@ -205,6 +205,8 @@ class Worker:
                 case data_messages.TermSeed(attempt_id, seed):
                     silo.attempt_ids.append(attempt_id)
                     put(attempt_id, "term seed", (silo_index, seed))
+                case data_messages.Receipt():
+                    connection.send(message)
                 case messages.Ping():
                     connection.send(messages.Pong())
                 case _:

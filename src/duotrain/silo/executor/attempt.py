@@ -17,7 +17,7 @@ from duotrain.mpc.dealer import DealerEngine
 from duotrain.mpc.engine import Owner
 from duotrain.mpc.plain import run_immediately
 from duotrain.net.connection import Connection
-from duotrain.protocol.data_messages import Material, TaskId, TaskSeed
+from duotrain.protocol.data_messages import Material, Receipt, TaskId, TaskSeed
 from duotrain.protocol.sharing import (
     draw_weight_mask,
     draw_weight_mask_difference,
@@ -27,12 +27,14 @@ from duotrain.ring.prg import Seed, Stream
 from duotrain.ring.types import Words
 from duotrain.ring.wire import FULL_RING, Ring
 from duotrain.runtime.mailbox import Mailbox
+from duotrain.silo.executor.material_queue import MaterialQueue
 from duotrain.silo.executor.messages import (
     Event,
     ExecutorMemory,
     ExecutorSettings,
     Prepare,
     SumReady,
+    UploadReceived,
 )
 from duotrain.training.dealer_ports import DealerParameterPort, DealerRowPort, create_row_masks
 from duotrain.training.model import SILO_TERM_SUMS, SplitModel, Sum
@@ -46,7 +48,7 @@ from duotrain.training.programs import (
 from duotrain.training.silo_data import SiloData
 from duotrain.training.topology import CHUNK_WINDOW, Pair, split_chunks
 
-MATERIAL_MESSAGE_BYTES = 2**19
+MATERIAL_MESSAGE_BYTES = 2**18
 """A task starts with its first message, so its rounds overlap with the upload of the others."""
 
 
@@ -65,6 +67,7 @@ class ExecutorAttempt:
     def __init__(self, context: ExecutorContext, command: Prepare) -> None:
         self.id = command.attempt_id
         self.mailbox = Mailbox()
+        self.material = MaterialQueue(command.spread_seconds)
         self._context = context
         self._command = command
         self._is_plaintext = context.model.job.mode == "plaintext"
@@ -87,11 +90,18 @@ class ExecutorAttempt:
         }
         chunk_count = sum(len(split_chunks(len(rows))) for rows in self._row_indexes.values())
         self._missing_chunk_counts = dict.fromkeys(Sum, chunk_count)
+        self._missing_receipt_count = chunk_count
 
     def start(self) -> None:
         for term in self._terms.values():
             term.fill(0)
+        self.material.flush()
         self._has_started.set()
+
+    def count_receipt(self) -> None:
+        self._missing_receipt_count -= 1
+        if not self._missing_receipt_count:
+            self._context.send_event(UploadReceived(self.id))
 
     async def run(self) -> None:
         routes, tasks = self._row_indexes, self._command.task_pairs
@@ -182,6 +192,10 @@ class ExecutorAttempt:
         inputs = next(owner)
         for phase in range(1, row_pass.input_count + 1):
             self._send_inputs(task, connections, dealer, phase, inputs)
+            if phase == 1 and self._command.needs_receipts:
+                connections[0 if dealer is None else task.primary_index].send(
+                    Receipt(self.id, task)
+                )
             await asyncio.sleep(0)  # The other chunks' uploads come before the work below.
             if phase == row_pass.input_count:
                 port.add_offsets(self._terms)
@@ -222,9 +236,9 @@ class ExecutorAttempt:
         first_group, *groups = _group_material(dealer.take_independent_material())
         for index, (seed, connection) in enumerate(zip(seeds, connections, strict=True)):
             material = first_group if index == task.primary_index else []
-            connection.send(TaskSeed(self.id, task, seed.key), *material)
+            self.material.send(connection, TaskSeed(self.id, task, seed.key), material)
         for group in groups:
-            connections[task.primary_index].send(Material(self.id, task, 0), *group)
+            self.material.send(connections[task.primary_index], Material(self.id, task, 0), group)
         return dealer
 
     def _derive_seeds(self, task: TaskId) -> list[Seed]:

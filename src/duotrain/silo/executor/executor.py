@@ -16,7 +16,7 @@ from duotrain.net.connection import Connection
 from duotrain.net.endpoint import Endpoint
 from duotrain.net.liveness import SILO_PING_LIMITS
 from duotrain.protocol import messages
-from duotrain.protocol.data_messages import ReleasedPart, ReleaseSeed, TaskWords
+from duotrain.protocol.data_messages import Receipt, ReleasedPart, ReleaseSeed, TaskWords
 from duotrain.protocol.failures import describe_failure
 from duotrain.protocol.sharing import get_computing_servers
 from duotrain.ring.types import Words
@@ -150,7 +150,9 @@ class Executor:
 
     def _close_attempt(self, attempt_id: bytes) -> None:
         if attempt_id in self._attempts:
-            self._attempts.pop(attempt_id)[1].cancel()
+            attempt, task = self._attempts.pop(attempt_id)
+            task.cancel()
+            attempt.material.close()
 
     async def _connect(self, server_index: int, worker_index: int) -> None:
         server = self._settings.consortium.servers[server_index]
@@ -162,6 +164,9 @@ class Executor:
                     self._attempts[message.attempt_id][0].mailbox.put(
                         (message.task, server_index), payload
                     )
+            elif type(message) is Receipt:
+                if message.attempt_id in self._attempts:
+                    self._attempts[message.attempt_id][0].count_receipt()
             elif isinstance(message, ReleasedPart | ReleaseSeed) and self._handle_sum is not None:
                 self._handle_sum(server_index, message, payload)
             else:

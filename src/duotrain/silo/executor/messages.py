@@ -43,7 +43,10 @@ class OpenTables(msgspec.Struct, frozen=True, tag=True):
 
 
 class Prepare(msgspec.Struct, frozen=True, tag=True):
-    """Send the input-independent material. row_indexes maps a route to its local rows."""
+    """Send the input-independent material. row_indexes maps a route to its local rows.
+
+    The material is spread over spread_seconds. With needs_receipts, UploadReceived follows.
+    """
 
     attempt_id: bytes
     kind: Kind
@@ -53,6 +56,8 @@ class Prepare(msgspec.Struct, frozen=True, tag=True):
     route_pairs: list[Pair]
     task_pairs: dict[int, Pair]
     is_direct: bool
+    spread_seconds: float
+    needs_receipts: bool
 
 
 class Start(msgspec.Struct, frozen=True, tag=True):
@@ -75,6 +80,12 @@ class SumReady(msgspec.Struct, frozen=True, tag=True):
     name: Sum
 
 
+class UploadReceived(msgspec.Struct, frozen=True, tag=True):
+    """The workers have the first inputs of all the executor's chunks."""
+
+    attempt_id: bytes
+
+
 class DataUnavailable(msgspec.Struct, frozen=True, tag=True):
     """The executor cannot read the silo's rows. The reason may quote a cell, so it stays here."""
 
@@ -83,7 +94,7 @@ class DataUnavailable(msgspec.Struct, frozen=True, tag=True):
 
 
 Command = OpenTables | Prepare | Start | TaskInput | Close
-Event = SumReady | DataUnavailable | Failure
+Event = SumReady | UploadReceived | DataUnavailable | Failure
 ChildCommand = Command | Ping
 ChildEvent = Event | Pong
 
