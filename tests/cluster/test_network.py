@@ -123,7 +123,8 @@ def test_paused_node_resumes_after_its_peers_dropped_it(workspace, name):
         run.signal_node(name, signal.SIGSTOP)
         run.control.set_step_limit(None)
         run.wait_until(lambda: run.control.find_events(event="timeout"), "heartbeat timeout")
-        assert not run.control.find_events(event="report", step=7)
+        # Step 7 may have run ahead of the held step 6, and so be complete before the pause.
+        assert not run.control.find_events(event="report", step=8)
         run.signal_node(name, signal.SIGCONT)
         run.finish_and_verify()
 
