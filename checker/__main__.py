@@ -14,6 +14,7 @@ from checker.deployment import Deployment, Options, prepare_deployment
 from checker.faults import ACTIONS, inject_fault
 from checker.history import History
 from checker.loopback import draw_faults, run_loopback
+from checker.misconfigurations import MISCONFIGURATIONS
 from checker.recorder import record_host
 from checker.records import CheckerError, RecordWriter, read_entries
 
@@ -54,7 +55,9 @@ def run_fault(arguments):
         raise CheckerError(f"node {arguments.node!r} is not one of this host's {list(nodes)}")
     writer = RecordWriter(arguments.record_dir, arguments.host)
     node = nodes[arguments.node]
-    if not inject_fault(node, arguments.action, arguments.seconds, arguments.state_dir, writer):
+    if not inject_fault(
+        deployment, node, arguments.action, arguments.seconds, arguments.state_dir, writer
+    ):
         raise CheckerError(f"node {node.name} is not running")
 
 
@@ -123,7 +126,7 @@ def create_parser():
     add_command("run", run_host, is_per_host=True)("--timeout", type=float, default=3600)
     add_command("collect", run_collect, is_per_host=True)
     add_argument = add_command("fault", run_fault, is_per_host=True)
-    add_argument("action", choices=ACTIONS)
+    add_argument("action", choices=ACTIONS + MISCONFIGURATIONS)
     add_argument("node")
     add_argument("--seconds", type=float, default=0)
     add_argument = add_command("note", run_note)

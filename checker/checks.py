@@ -9,9 +9,11 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from checker import consent_checks, product
 from checker.deployment import SERVERS
 
 SERVER_LIMIT_BYTES = 2 * 10**9
+TRANSIENT_ERROR_STATUS = 75
 UNHEALTHY_SECONDS = 60
 HEARTBEAT_TIMEOUT_SECONDS = 6
 # slow-banks.md gives gaps of up to 3.8 step times, and a checkpoint can add one.
@@ -26,6 +28,7 @@ EVENT_FIELDS = {
     "waiting": {"parties", "party_count", "seconds"},
     "stall": {"party", "seconds"},
     "refusal": {"reason"},
+    "warning": {"reason"},
     "recovery": {"action", "detail"},
 }
 
@@ -42,8 +45,8 @@ def check_completeness(history, limits):
     if len(history.log) != history.training["steps"]:
         yield f"the log has {len(history.log)} of {history.training['steps']} steps"
     for name, node in history.deployment.nodes.items():
-        kinds = {"silo": ["result", "fingerprints"], "worker": ["scan"]}.get(
-            node.role, ["final_log", "replay", "scan", "fingerprints"]
+        kinds = {"silo": ["result", "model", "evidence", "fingerprints"], "worker": ["scan"]}.get(
+            node.role, ["final_log", "replay", "scan", "evidence", "fingerprints"]
         )
         for kind in ["events", "files", *kinds]:
             if not history.get_node_entries(kind, name):
@@ -57,6 +60,13 @@ def check_exit_statuses(history, limits):
     for entry in history.entries["exit"]:
         if entry["exit_status"] not in (0, -9, -15):
             yield f"{entry['node']} exited with status {entry['exit_status']}: {entry['message']}"
+    for entry in consent_checks.find_misconfigurations(history, "busy_port"):
+        if entry["exit_status"] != TRANSIENT_ERROR_STATUS or not entry["message"].startswith(
+            "error:"
+        ):
+            yield f"busy port: {entry['node']} gave {entry['exit_status']}: {entry['message']}"
+    for entry in history.entries["files"]:
+        yield from (f"{entry['node']} printed: {line}" for line in entry["internal_errors"])
 
 
 def check_reported_steps(history, limits):
@@ -142,12 +152,16 @@ def check_files(history, limits):
     for node, entry in history.get_latest_entries("files").items():
         if entry["run_end"] != expected_end:
             yield f"finished.v1 of {node} holds {entry['run_end']}; expected {expected_end}"
-        if modes := set(entry["snapshot_modes"]) - {0o600}:
-            yield f"{node} has a snapshot with mode {min(modes):o}; expected 600"
+        if modes := set(entry["private_modes"]) - {0o600}:
+            yield f"{node} has a snapshot or profile with mode {min(modes):o}; expected 600"
+        if names := entry["undocumented_names"]:
+            yield f"{node} has the undocumented files {names}"
     for event in history.events:
         documented = EVENT_FIELDS.get(event["event"], set())
         if not documented or set(event) - documented - {"time", "event", "node"}:
             yield f"{event['node']} logged an undocumented `{event['event']}` with {sorted(event)}"
+        if event["event"] == "warning":
+            yield f"{event['node']} released an incomplete result: {event['reason']}"
 
 
 def check_agreement(history, limits):
@@ -239,6 +253,9 @@ def check_audits(history, limits):
     for host, entry in history.get_latest_entries("audit").items():
         if entry["exit_status"]:
             yield f"`audit` on {host} failed: {entry['output'].strip()}"
+    texts = [entry["text"] for entry in history.get_latest_entries("evidence").values()]
+    if (result := product.audit_evidence(texts)).returncode:
+        yield f"`audit` of all evidence files failed: {(result.stderr + result.stdout)[:600]}"
 
 
 def check_plaintext(history, limits):
@@ -332,7 +349,7 @@ def check_healthy_deferrals(history, limits):
 
 
 def is_deferral_certain(history, step, debts, absent_silos):
-    """Returns whether the step after `step` is far from every bound of job-file.md."""
+    """Returns whether the step after `step` is far from every documented bound of deferral."""
     averages = np.mean(history.deployment.schedule["row_counts"], axis=0)
     is_absent = np.isin(history.silos, absent_silos)
     debt_steps = (np.abs(debts) / averages).max() + 1
@@ -344,6 +361,7 @@ def is_deferral_certain(history, step, debts, absent_silos):
         and 2 * debt_steps < history.training.get("max_deferred_steps", 200)
         and 4 * debt_steps < history.training["steps"] - step
         and not (validation_interval and step % validation_interval == 0)
+        and consent_checks.is_within_privacy_bounds(history, step + 1, debts, averages, is_absent)
     )
 
 
@@ -405,6 +423,7 @@ def measure_history(history, limits):
     return {
         "committed_steps": len(history.log),
         "steps_off_schedule": sum(a[3] != b for a, b in zip(history.log, schedule, strict=False)),
+        "deferred_plans": sum(map(len, consent_checks.collect_deferred_plans(history).values())),
         "healthy_deferrals": len(list(find_healthy_deferrals(history, limits))),
         "faults": dict(Counter(entry["action"] for entry in history.entries["fault"])),
         "restarts": len(history.entries["start"]) - len(history.deployment.nodes),
@@ -439,6 +458,9 @@ CHECKS = (
     check_randomness,
     check_audits,
     check_plaintext,
+    consent_checks.check_consent,
+    consent_checks.check_attempts,
+    consent_checks.check_privacy_bounds,
     check_resources,
     check_states,
     *TIMING_CHECKS,

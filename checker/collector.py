@@ -1,5 +1,6 @@
 """Appends the final evidence of one host's stopped nodes to its record."""
 
+import re
 import tempfile
 from pathlib import Path
 
@@ -7,6 +8,8 @@ from checker import formats, leaks, product
 from checker.deployment import SERVERS, summarize_batches
 from checker.processes import NodeFiles
 from checker.records import CheckerError, RecordWriter
+
+INTERNAL_ERROR_LINE = re.compile(r"(?m)^(?:Traceback|.*\binternal \w+ at ).*")
 
 
 def collect_host(deployment, host, state_root, record_directory):
@@ -22,13 +25,9 @@ def collect_host(deployment, host, state_root, record_directory):
     secret_arrays = []
     for node in nodes:
         state_directory = files[node.name].state_directory
-        snapshots = state_directory.glob("snapshot-*")
-        writer.append_entry(
-            "files",
-            node=node.name,
-            run_end=product.read_run_end(state_directory),
-            snapshot_modes=[path.stat().st_mode & 0o777 for path in snapshots],
-        )
+        collect_files(node, files[node.name], writer)
+        if node.role != "worker" and (text := product.create_evidence(state_directory)):
+            writer.append_entry("evidence", node=node.name, text=text)
         if node.role in SERVERS:
             secret_arrays = collect_server(deployment, node, state_directory, writer)
         elif node.role == "silo" and (state_directory / "result.json").exists():
@@ -50,6 +49,20 @@ def collect_host(deployment, host, state_root, record_directory):
             )
 
 
+def collect_files(node, files, writer):
+    directory, is_silo = files.state_directory, node.role == "silo"
+    private_paths = [*directory.glob("snapshot-*"), *directory.glob("profile.json")]
+    output = files.output_path.read_text(errors="replace") if files.output_path.exists() else ""
+    writer.append_entry(
+        "files",
+        node=node.name,
+        run_end=product.read_run_end(directory),
+        private_modes=[path.stat().st_mode & 0o777 for path in private_paths],
+        undocumented_names=leaks.find_undocumented_silo_files(directory) if is_silo else [],
+        internal_errors=INTERNAL_ERROR_LINE.findall(output)[:20],
+    )
+
+
 def collect_server(deployment, node, state_directory, writer):
     """Records the log and its central replay, and returns the replay's secret values."""
     log, chain = product.read_log(state_directory), product.read_chain(state_directory)
@@ -60,6 +73,7 @@ def collect_server(deployment, node, state_directory, writer):
         chain=chain,
         contents=product.read_record_contents(state_directory),
         missing_payloads=formats.find_missing_payloads(state_directory),
+        **formats.summarize_records(state_directory),
     )
     if not log:
         return []

@@ -2,6 +2,7 @@
 
 import hashlib
 import json
+import re
 import tomllib
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import asdict, dataclass, field
@@ -51,22 +52,17 @@ class Deployment:
         self.nodes = {node["name"]: Node(**node) for node in content["nodes"]}
         self.table_sizes = content["table_sizes"]
         self.schedule = content["schedule"]
+        self.job_hash = content["job_hash"]
+
+    def count_silo_parameters(self):
+        return count_silo_parameters(self.job)
+
+    def needs_consent(self):
+        return needs_consent(self.job)
 
     def get_checkpoint_interval(self):
         """The job's value, or the default of job-file.md."""
-        data, parameter_count = self.job["data"], 0
-        width = len(data.get("numeric", []))
-        for column in data.get("categorical", {}).values():
-            category_count = column.get("buckets") or len(column["values"]) + 1
-            parameter_count += category_count * column.get("embedding_dim", 0)
-            width += column.get("embedding_dim", category_count)
-        for layer in self.job["model"].get("silo", []):
-            if layer["type"] == "linear":
-                parameter_count += (width + layer.get("bias", True)) * layer["out_features"]
-            elif layer["type"] == "layer_norm":
-                parameter_count += 2 * width
-            width = layer.get("out_features", width)
-        default = min(max(2**21 // max(parameter_count, 1), 8), 50)
+        default = min(max(2**21 // max(self.count_silo_parameters(), 1), 8), 50)
         return self.job["training"].get("checkpoint_interval", default)
 
     def get_host_nodes(self, host):
@@ -75,6 +71,26 @@ class Deployment:
             hosts = sorted({node.host for node in self.nodes.values()})
             raise CheckerError(f"host {host!r} has no node; the hosts are {hosts}")
         return nodes
+
+
+def count_silo_parameters(job):
+    data, parameter_count = job["data"], 0
+    width = len(data.get("numeric", []))
+    for column in data.get("categorical", {}).values():
+        category_count = column.get("buckets") or len(column["values"]) + 1
+        parameter_count += category_count * column.get("embedding_dim", 0)
+        width += column.get("embedding_dim", category_count)
+    for layer in job["model"].get("silo", []):
+        if layer["type"] == "linear":
+            parameter_count += (width + layer.get("bias", True)) * layer["out_features"]
+        elif layer["type"] == "layer_norm":
+            parameter_count += 2 * width
+        width = layer.get("out_features", width)
+    return parameter_count
+
+
+def needs_consent(job):
+    return count_silo_parameters(job) > 0 or "export_interval" in job["training"]
 
 
 def summarize_batches(batches, table_sizes):
@@ -107,7 +123,7 @@ def apply_settings(job_path, settings):
     job_path.write_text(tomli_w.dumps(job))
 
 
-def assign_nodes(options, silo_names):
+def assign_nodes(options, silo_names, has_consent):
     """Returns the nodes and each server's addresses. Node i uses ports base + 2i and the next."""
     nodes, addresses = [], {server: [] for server in SERVERS}
 
@@ -129,7 +145,7 @@ def assign_nodes(options, silo_names):
         for replica in range(options.replicas):
             host = options.silo_hosts[(index + replica) % len(options.silo_hosts)]
             arguments = ["--data", f"data/{silo}.parquet", "--replica", str(replica)]
-            arguments.append("--allow-gradient-sharing")
+            arguments += [product.CONSENT_OPTION] if has_consent else []
             add_node(f"{silo}.{replica}" if replica else silo, silo, "silo", host, arguments)
     return nodes, addresses
 
@@ -147,7 +163,8 @@ def prepare_deployment(directory, options):
     sizes = ["--silos", options.silos, "--rows", options.rows, "--steps", options.steps]
     run_step("synth", ".", "--profile", options.profile, *sizes)
     apply_settings(directory / "job.toml", options.settings)
-    run_step("hash", "job.toml")
+    job_hash = re.search("[0-9a-f]{64}", run_step("hash", "job.toml"))[0]
+    job = tomllib.loads((directory / "job.toml").read_text())
     table_sizes = {
         path.stem: pyarrow.parquet.read_metadata(path).num_rows
         for path in sorted((directory / "data").glob("*.parquet"))
@@ -156,7 +173,7 @@ def prepare_deployment(directory, options):
     (directory / "identities").mkdir()
     with ThreadPoolExecutor(4) as pool:
         list(pool.map(lambda p: run_step("keygen", p, "--identity", f"identities/{p}"), parties))
-    nodes, addresses = assign_nodes(options, list(table_sizes))
+    nodes, addresses = assign_nodes(options, list(table_sizes), needs_consent(job))
     run_step(
         "consortium",
         *(f"identities/{party}/certificate.pem" for party in parties),
@@ -165,6 +182,7 @@ def prepare_deployment(directory, options):
     batches = product.iterate_batches(directory / "job.toml", "--data-dir", directory / "data")
     content = {
         "nodes": [asdict(node) for node in nodes],
+        "job_hash": job_hash,
         "table_sizes": table_sizes,
         "schedule": summarize_batches(batches, table_sizes),
     }

@@ -7,6 +7,11 @@ import time
 from contextlib import suppress
 
 from checker import product
+from checker.misconfigurations import (
+    MISCONFIGURATIONS,
+    run_misconfigured_node,
+    validate_misconfiguration,
+)
 from checker.processes import NodeFiles
 from checker.records import CheckerError
 
@@ -14,11 +19,12 @@ ACTIONS = ("kill", "terminate", "pause", "empty", "backup", "restore")
 STATUS_QUERY_SECONDS = 3
 
 
-def inject_fault(node, action, seconds, state_root, writer):
+def inject_fault(deployment, node, action, seconds, state_root, writer):
     """Applies `action` and keeps the node paused or down for `seconds`. False if it is not up."""
     files = NodeFiles(node, state_root, writer.directory)
     if action == "restore" and not files.backup_directory.exists():
         raise CheckerError(f"node {node.name} has no backup; inject `backup` first")
+    validate_misconfiguration(deployment, node, action)
     with files.hold_lock("restart"):
         process = files.find_process()
         if process is None:
@@ -43,6 +49,9 @@ def inject_fault(node, action, seconds, state_root, writer):
                 shutil.copytree(files.backup_directory, copy_directory)
                 shutil.rmtree(files.state_directory, ignore_errors=True)
                 copy_directory.rename(files.state_directory)
+            if action in MISCONFIGURATIONS:
+                outcome = run_misconfigured_node(deployment, node, action, files.state_directory)
+                writer.append_entry("misconfiguration", node=node.name, action=action, **outcome)
             wait_and_record_status(node, files, seconds, "stopped", writer)
     return True
 

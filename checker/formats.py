@@ -128,6 +128,30 @@ def find_format_errors(path, content):
             yield "has a line that is not a fingerprint"
 
 
+def summarize_records(state_directory):
+    """Returns what a stopped server's records show about P6 and P7."""
+    try:
+        with open_database_copy(state_directory) as database:
+            records = decode_records(database)
+    except (msgspec.DecodeError, sqlite3.DatabaseError):
+        records = []  # `attempts` then reports that the job's hash is missing.
+    released_paths = [
+        state_directory / "payloads" / record.payload_digests["released"].hex()
+        for record in records
+        if record.kind == "step"
+    ]
+    sizes = [path.stat().st_size for path in released_paths if path.exists()]
+    return {
+        "job_hashes": sorted({record.job_hash.hex() for record in records}),
+        "misplaced_attempts": [r.index for r in records if r.attempt[32:] != hash_position(r)],
+        "max_released_step_bytes": max(sizes, default=0),
+    }
+
+
+def hash_position(record):
+    return blake3.blake3(msgspec.msgpack.encode([record.index, record.kind, record.step])).digest(8)
+
+
 def iterate_retained_payloads(records, prune_index):
     """Yields (record, payload name) for each payload that storage.md says is kept."""
     updates = [record for record in records if record.kind in ("setup", "step")]

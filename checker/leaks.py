@@ -31,6 +31,17 @@ BINARY_FILE = re.compile(
     r"chain\.sqlite(-wal|-shm)?|(rewind|finished|deferred-plans|pending-nodes)\.v1|state\.lock"
     r"|module-fingerprint"
 )
+SILO_FILE = re.compile(
+    r"(head|snapshot-[01]|table-digest|rewind|finished|deferred-plans)\.v1|state\.lock|cache"
+    r"|(profile|result)\.json|model\.safetensors|validation\.jsonl"
+)
+
+
+def find_undocumented_silo_files(state_directory):
+    names = [path.name for path in state_directory.glob("*")]
+    return [
+        name for name in names if not SILO_FILE.fullmatch(name) and not TEXT_FILE.fullmatch(name)
+    ]
 
 
 def read_secret_arrays(model_path, has_trained_weights):

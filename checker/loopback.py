@@ -64,7 +64,7 @@ def run_loopback(deployment, directory, faults, timeout_seconds):
                 wait_until(NodeFiles(node, state_root, record_directory).find_process)
                 step = get_committed_step(deployment)
                 writer = RecordWriter(record_directory, node.host)
-                inject_fault(node, action, seconds, state_root, writer)
+                inject_fault(deployment, node, action, seconds, state_root, writer)
                 step = max(step, get_committed_step(deployment)) + 1
             for future in as_completed(futures):
                 future.result()

@@ -7,16 +7,19 @@ import json
 import sqlite3
 import subprocess
 import sys
+import tempfile
 from contextlib import closing
+from pathlib import Path
 
 import blake3
 import msgspec
-from safetensors import safe_open
+from safetensors import SafetensorError, safe_open
 
 from checker import formats
 from checker.records import CheckerError, parse_json_lines
 
 COMMAND_PREFIX = [sys.executable, "-m", "duotrain"]
+CONSENT_OPTION = "--allow-gradient-sharing"
 HASH_DIGIT_COUNT = 16
 HEAD_SLOT_OFFSETS = (0, 4096)
 
@@ -62,6 +65,22 @@ def read_log(state_directory):
 def read_status(state_directory):
     result = run_command("status", "--state-dir", state_directory, "--json")
     return None if result.returncode else json.loads(result.stdout)
+
+
+def create_evidence(state_directory):
+    """Returns the text of the node's evidence file, or None if `duotrain evidence` writes none."""
+    with tempfile.TemporaryDirectory() as directory:
+        path = Path(directory) / "evidence.json"
+        run_command("evidence", state_directory, "--output", path)
+        return path.read_text() if path.exists() else None
+
+
+def audit_evidence(texts):
+    with tempfile.TemporaryDirectory() as directory:
+        paths = [Path(directory) / f"{index}.json" for index in range(len(texts))]
+        for path, text in zip(paths, texts, strict=True):
+            path.write_text(text)
+        return run_command("audit", *paths, "--json")
 
 
 def fetch_endpoint(port, path):
@@ -127,6 +146,25 @@ def read_result(directory):
             tensor = model.get_tensor(name)
             hasher.update(f"{name}{tensor.shape}".encode() + tensor.tobytes())
     return json.loads((directory / "result.json").read_text()) | {"file_digest": hasher.hexdigest()}
+
+
+def read_model_step(state_directory):
+    """Returns the step of a silo's model file, or None if it has none."""
+    try:
+        with safe_open(state_directory / "model.safetensors", "numpy") as model:
+            return json.loads(model.metadata()["duotrain"])["step"]
+    except (OSError, SafetensorError):
+        return None
+
+
+def read_deferred_plans(state_directory):
+    """Returns the [step, debts, row counts] of `deferred-plans.v1`, or None if it is invalid."""
+    name = "deferred-plans.v1"
+    try:
+        content = (state_directory / name).read_bytes()
+        return formats.decode_checked(content, formats.CHECKED_FILE_TYPES[name])
+    except (OSError, msgspec.DecodeError):
+        return None
 
 
 def read_storage_key(identity_directory):

@@ -37,7 +37,7 @@ class NodeRecorder:
         self.is_coordinator = node.role in SERVERS
         self.is_done = False
         self.offsets = {}
-        self.health = self.recorded_health = None
+        self.health = self.recorded_health = self.model_step = self.deferred_plans = None
         for entry in earlier_entries:
             if entry.get("node") != node.name:
                 continue
@@ -102,6 +102,7 @@ class NodeRecorder:
             while process.poll() is None and not self.stop_event.is_set():
                 is_sample_due = time.monotonic() >= next_sample_time
                 self.poll_health(is_sample_due)
+                self.poll_files()
                 if is_sample_due:
                     self.record_new_lines()
                     next_sample_time = time.monotonic() + SAMPLE_SECONDS
@@ -115,6 +116,7 @@ class NodeRecorder:
             process.kill()
         exit_status, exit_time = process.wait(), round(time.time(), 3)
         self.record_health()
+        self.poll_files()
         self.record_new_lines()
         status = product.read_status(self.files.state_directory) if exit_status >= 0 else None
         is_finished = exit_status == 0 and bool(status) and status["state"] == "finished"
@@ -136,6 +138,19 @@ class NodeRecorder:
             self.health = (round(time.time(), 3), health)
         if self.is_coordinator or is_sample_due:
             self.record_health()
+
+    def poll_files(self):
+        """Records each new model file of a silo, and each new deferred plan of the helper."""
+        directory = self.files.state_directory
+        if self.node.role == "silo":
+            if (step := product.read_model_step(directory)) not in (None, self.model_step):
+                self.model_step = step
+                self.append_entry("model", step=step)
+        elif self.node.role == "helper":
+            plans = product.read_deferred_plans(directory)
+            if plans not in (None, self.deferred_plans):
+                self.deferred_plans = plans
+                self.append_entry("deferred_plans", items=plans)
 
     def record_health(self):
         if self.health and self.health[1] != self.recorded_health:

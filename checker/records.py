@@ -4,7 +4,7 @@ import json
 import time
 from pathlib import Path
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
 RECORD_FILE_NAME = "record.jsonl"
 
 

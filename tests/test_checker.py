@@ -15,7 +15,7 @@ import pytest
 from safetensors import safe_open
 from safetensors.numpy import load_file, save_file
 
-from checker import checks, formats, leaks, product
+from checker import checks, consent_checks, formats, leaks, product
 from checker.deployment import Options, prepare_deployment
 from checker.history import History
 from checker.loopback import run_loopback
@@ -27,6 +27,9 @@ FAULTS = [
     ("orchestrator", "kill", 0),
     ("helper", "restore", 0),
     ("bank-00", "empty", 0),
+    ("bank-01", "no_consent", 0),
+    ("helper", "busy_port", 0),
+    ("orchestrator", "other_job", 0),
 ]
 PORT_COUNT = 20
 LIMITS = checks.Limits()
@@ -222,7 +225,61 @@ def recover_slowly(entries, log):
     add_restart(entries, "bank-01", delay_last_commit(entries, log))
 
 
+def update_misconfiguration(action, /, **fields):
+    def corrupt_entries(entries, log):
+        for entry in find_entries(entries, "misconfiguration"):
+            if entry["action"] == action:
+                entry.update(fields)
+
+    return corrupt_entries
+
+
+def copy_silo_evidence(entries, log):
+    entries.append(find_entries(entries, "evidence", "bank-01")[0] | {"node": "bank-02"})
+
+
+def log_warning(entries, log):
+    event = {"event": "warning", "time": 0, "reason": "bank-01 is absent"}
+    entries.append(create_entry("events", 0, node="orchestrator", items=[event]))
+
+
+def add_deferred_plans(*plans):
+    items = [[1, [], counts] for counts in plans]
+    return lambda entries, log: entries.append(create_entry("deferred_plans", 0, items=items))
+
+
 CORRUPTIONS = [
+    (consent_checks.check_consent, update_last("model", None, step=7), "model of step 7"),
+    (consent_checks.check_consent, update_last("model", None, time=0), "before step 200"),
+    (
+        consent_checks.check_consent,
+        update_misconfiguration("no_consent", exit_status=None),
+        "did not refuse",
+    ),
+    (
+        consent_checks.check_consent,
+        update_misconfiguration("other_job", action="early_end", events=[]),
+        "--steps",
+    ),
+    (consent_checks.check_attempts, update_misconfiguration("other_job", events=[]), "another job"),
+    (consent_checks.check_attempts, update_last("final_log", None, job_hashes=["0"]), "jobs ['0']"),
+    (consent_checks.check_attempts, update_last("final_log", None, misplaced_attempts=[3]), "[3]"),
+    (consent_checks.check_privacy_bounds, add_deferred_plans([1000, 12, 12, 0]), "dominates"),
+    (
+        consent_checks.check_privacy_bounds,
+        add_deferred_plans([560, 280, 184, 0], [570, 270, 184, 0]),
+        "mostly in two",
+    ),
+    (
+        consent_checks.check_privacy_bounds,
+        add_deferred_plans([0, 1, 1, 1], [1, 0, 1, 1], [1, 1, 0, 1]),
+        "deferred plans",
+    ),
+    (checks.check_exit_statuses, update_misconfiguration("busy_port", exit_status=2), "busy port"),
+    (checks.check_exit_statuses, update_last("files", None, internal_errors=["a"]), "printed: a"),
+    (checks.check_files, update_last("files", None, undocumented_names=["a"]), "files ['a']"),
+    (checks.check_files, log_warning, "incomplete result"),
+    (checks.check_audits, copy_silo_evidence, "all evidence files"),
     (checks.check_completeness, drop_result, "no `result`"),
     (checks.check_completeness, drop_last_step, "199 of 200"),
     (checks.check_completeness, update_last("exit", "helper", is_finished=False), "by itself"),
@@ -241,7 +298,7 @@ CORRUPTIONS = [
     (checks.check_records, set_record_field(51, 0, "validation"), "`checkpoint` records"),
     (checks.check_records, set_record_field(-1, 1, 199), "not the export"),
     (checks.check_files, update_last("files", "bank-01", run_end=None), "finished.v1 of bank-01"),
-    (checks.check_files, update_last("files", "bank-01", snapshot_modes=[0o644]), "mode 644"),
+    (checks.check_files, update_last("files", "bank-01", private_modes=[0o644]), "mode 644"),
     (checks.check_files, log_undocumented_field, "'loss'"),
     (checks.check_agreement, change_helper_log, "differ"),
     (checks.check_batches, drop_row, "has 1023 rows"),
