@@ -29,7 +29,13 @@ def test_sign_at_every_width(bit_count, stream_type):
     random_values = generator.integers(-limit, limit, 500) >> generator.integers(0, bit_count, 500)
     values = np.concatenate([random_values, np.repeat([0, 1, -1, limit, -limit], 60)])
     sharing = {"stream_type": stream_type, "primary_index": bit_count % 2}
-    check_program(lambda engine, x: engine.is_positive(x, bit_count), [values], sharing)
+
+    async def program(engine, value, one):
+        product = engine.multiply(await engine.mask(value), await engine.mask(one))
+        branches = (engine.is_positive(operand, bit_count) for operand in (product, value))
+        return engine.concatenate(await engine.gather(*branches))
+
+    check_program(program, [values, np.ones(1, np.int64)], sharing)
 
 
 @given(st.data(), sizes, sizes, sharings)

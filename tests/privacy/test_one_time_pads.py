@@ -230,7 +230,13 @@ async def truncate_selection(engine, value):
     return [await engine.truncate_selected(await engine.is_positive(value, 1), value, 16)]
 
 
+async def compare_product(engine, value):
+    masked = await engine.mask(value)
+    return [await engine.is_positive(engine.multiply(masked, masked), 36)]
+
+
 OPERATIONS = {
+    "sign of a product": compare_product,
     "with sign": lambda engine, x: engine.truncate_with_sign(x, 16, 19),
     "selected": truncate_selection,
     "one tree": lambda engine, x: engine.truncate_each(x, [Rounding(12, 0), Rounding(32, 2**31)]),

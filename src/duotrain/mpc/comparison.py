@@ -14,7 +14,7 @@ from typing import Any, Protocol
 
 import numpy as np
 
-from duotrain.mpc.comparison_tree import Level, Tree, plan_tree
+from duotrain.mpc.comparison_tree import Level, Tree, plan_tree, split_leaf_rows
 from duotrain.mpc.engine import Shape
 from duotrain.ring import kernels
 from duotrain.ring.types import Words
@@ -46,6 +46,26 @@ async def deal_bit(dealer: BitDealer, mask: Words, bit_index: int, public_count:
 async def extract_bit(server: BitServer, public: Words, bit_index: int) -> Words:
     tree = plan_tree(bit_index)
     planes, nodes = await _evaluate_leaves(server, public, bit_index, tree)
+    return _add_public(server, await _merge_levels(server, tree.levels, nodes), planes[-1])
+
+
+async def deal_shared_mask_bit(dealer: BitDealer, mask: Words, bit_index: int) -> Words:
+    """Like `deal_bit` for a mask of which the servers hold XOR shares, so only its products."""
+    tree, planes = plan_tree(bit_index), kernels.to_bit_planes(mask, bit_index + 1)
+    tables = kernels.compute_leaf_tables(tree.leaf_sizes, planes[:-1])
+    dealer.deal_bits(tables[split_leaf_rows(tree.leaf_sizes)[1]])
+    return await _deal_levels(dealer, tree.levels, planes[-1])
+
+
+async def extract_shared_mask_bit(
+    server: BitServer, public: Words, mask_share: Words, bit_index: int
+) -> Words:
+    tree, planes = plan_tree(bit_index), kernels.to_bit_planes(public, bit_index + 1)
+    single_rows, product_rows = split_leaf_rows(tree.leaf_sizes)
+    tables = np.empty((tree.leaf_dealt_count, planes.shape[1]), np.int64)
+    tables[single_rows] = kernels.to_bit_planes(mask_share, bit_index + 1)[:-1]
+    tables[product_rows] = await server.take_bits((len(product_rows), planes.shape[1]))
+    nodes = kernels.evaluate_leaves(tree.leaf_sizes, planes[:-1], tables, server.server_index)
     return _add_public(server, await _merge_levels(server, tree.levels, nodes), planes[-1])
 
 

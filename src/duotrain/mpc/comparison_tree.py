@@ -61,6 +61,13 @@ def plan_tree(bit_count: int, low_bit_count: int = 0, has_gate: bool = False) ->
 
 
 @functools.cache
+def split_leaf_rows(leaf_sizes: bytes) -> tuple[NDArray[np.intp], NDArray[np.intp]]:
+    """Return the rows of the leaves' tables that hold one bit of the mask, and the other rows."""
+    is_single = np.array([n.bit_count() == 1 for size in leaf_sizes for n in range(1, 2**size)])
+    return np.flatnonzero(is_single), np.flatnonzero(~is_single)
+
+
+@functools.cache
 def _choose_subtree(bit_count: int, depth: int, has_equal: bool) -> _Candidate | None:
     candidates = _list_subtrees(bit_count, depth, has_equal)
     return min(candidates, key=lambda candidate: candidate[0], default=None)

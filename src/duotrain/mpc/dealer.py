@@ -15,7 +15,13 @@ from typing import Any
 
 import numpy as np
 
-from duotrain.mpc.comparison import PendingPlane, deal_bit, deal_gated_bit, deal_two_bits
+from duotrain.mpc.comparison import (
+    PendingPlane,
+    deal_bit,
+    deal_gated_bit,
+    deal_shared_mask_bit,
+    deal_two_bits,
+)
 from duotrain.mpc.compound import CompoundOperations
 from duotrain.mpc.engine import Branch, MantissaTable, Shape
 from duotrain.mpc.gates import DealerGates
@@ -157,8 +163,15 @@ class DealerEngine(CompoundOperations):
         return await self._deal_rounding(value.shape, shift, await deal_bit(self, mask, shift))
 
     async def is_positive(self, value: Secret, bit_count: int) -> Secret:
-        mask = await self.open_low_bits(value, bit_count + 1)
-        return await self.convert_plane(await deal_bit(self, mask, bit_count), value.shape)
+        if isinstance(value, Shared) and value.has_offset:
+            mask, second = (stream.draw_words(value.shape) for stream in self._streams)
+            mask ^= second
+            self._deal_offset(value + Shared(LazyArray.from_words(mask)), Ring(bit_count + 1))
+            await self._lockstep.skip_exchange()
+            plane = await deal_shared_mask_bit(self, mask, bit_count)
+        else:
+            plane = await deal_bit(self, await self.open_low_bits(value, bit_count + 1), bit_count)
+        return await self.convert_plane(plane, value.shape)
 
     async def select(self, bits: Secret, value: Secret) -> Secret:
         bit_mask = require_bits(bits).xor_term

@@ -17,6 +17,7 @@ from duotrain.mpc.comparison import (
     extract_bit,
     extract_bits,
     extract_gated_bit,
+    extract_shared_mask_bit,
     extract_two_bits,
 )
 from duotrain.mpc.compound import CompoundOperations
@@ -166,8 +167,18 @@ class ServerEngine(CompoundOperations):
 
     async def is_positive(self, value: Secret, bit_count: int) -> Secret:
         # value > 0 exactly if bit `bit_count` of value + 2**bit_count - 1 is set.
-        public = await self.open_low_bits(value, bit_count + 1) + (2**bit_count - 1)
-        return await self.convert_plane(await extract_bit(self, public, bit_count), value.shape)
+        ring, constant = Ring(bit_count + 1), 2**bit_count - 1
+        if isinstance(value, Shared) and value.has_offset:
+            # The dealer adds the mask to the offset. It is the XOR of one fresh draw per server,
+            # so its bits need no dealing. The secondary's message contains the offset's pad too.
+            mask_share = self._stream.draw_words(value.shape)
+            share = evaluate_part((await self._absorb_offset(value, ring)).part)
+            public = await self._add_peer_share(share, ring) + constant
+            plane = await extract_shared_mask_bit(self, public, mask_share, bit_count)
+        else:
+            public = await self.open_low_bits(value, ring.bit_count) + constant
+            plane = await extract_bit(self, public, bit_count)
+        return await self.convert_plane(plane, value.shape)
 
     async def select(self, bits: Secret, value: Secret) -> Secret:
         opened = require_bits(bits).xor_term
@@ -289,9 +300,10 @@ class ServerEngine(CompoundOperations):
     async def _open_words(self, share: Words, ring: Ring | None = None) -> tuple[Words, Words]:
         """Return the sum of both shares and both servers' fresh masks, and this server's mask."""
         mask = self._stream.draw_words(share.shape)
-        public = np.add(share, mask, order="C")
-        ring = ring or self._ring
-        return ring.unpack_sum(await self._lockstep.exchange(ring.pack(public)), public), mask
+        return await self._add_peer_share(np.add(share, mask, order="C"), ring or self._ring), mask
+
+    async def _add_peer_share(self, masked_share: Words, ring: Ring) -> Words:
+        return ring.unpack_sum(await self._lockstep.exchange(ring.pack(masked_share)), masked_share)
 
     async def _exchange(self, words: Words) -> Words:
         self.round_count += 1
