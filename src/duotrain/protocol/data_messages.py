@@ -155,11 +155,16 @@ class MaskedShare(BaseMessage, frozen=True):
 
 class ReleasedPart(BaseMessage, frozen=True):
     """From a part's owner at the primary server, through its coordinator to the other, and in a
-    step through the collectors to the silos. Payload: the masked part of the payload "released"."""
+    step through the collectors to the silos. Payload: the masked part of the payload "released".
+
+    With lacks_own_term, it goes to the last silo whose Contribution is missing. That silo adds
+    those words itself, and so does not wait for a round trip.
+    """
 
     attempt_id: bytes
     step: int
     part_index: int
+    lacks_own_term: bool = False
 
 
 class ReleaseSeed(BaseMessage, frozen=True):

@@ -105,7 +105,9 @@ class SiloAttempt:
                 await self.executor_events.get(name)
             contributors = list_contributors(context.model.job, attempt, name)
             if name in self._sum_sizes and context.silo_index in contributors:
-                sharing.send_words(name, self._get_term(name))
+                payloads = sharing.send_words(name, self._get_term(name))
+                if name is Sum.SILO and attempt.kind == "step":
+                    context.sums.add_own_term(attempt.id, attempt.step, payloads)
             if name is Sum.ROW_CHECKS:
                 state_digest = self._compute_state_digest()  # While the servers backpropagate.
         self.has_sent_terms = True

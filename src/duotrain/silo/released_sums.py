@@ -1,12 +1,12 @@
 """The masked sums that a silo gets from the workers, usually before their steps commit."""
 
-from collections.abc import Container
+from collections.abc import Container, Sequence
 from typing import Any
 
 import numpy as np
 
 from duotrain.concurrency import Notifier
-from duotrain.protocol.data_messages import ReleaseSeed
+from duotrain.protocol.data_messages import ReleasedPart, ReleaseSeed
 from duotrain.protocol.sharing import get_computing_servers
 from duotrain.ring.prg import Seed
 from duotrain.ring.types import Words
@@ -24,6 +24,27 @@ class MaskedSum:
         self.words = np.empty(sum(part.size for part in self.missing_parts.values()), np.int64)
         self._model = model
         self._seeds: dict[int, Seed] = {}
+        self._own_words: dict[int, Words] = {}
+        self._incomplete_parts: dict[int, Words] = {}
+
+    def add_part(self, message: ReleasedPart, words: Words) -> None:
+        if message.lacks_own_term:
+            self._incomplete_parts[message.part_index] = words
+            self._complete_parts()
+        elif part := self.missing_parts.pop(message.part_index, None):
+            self.words[part.span] = words
+            self._own_words.pop(message.part_index, None)
+
+    def add_own_term(self, payloads: Sequence[Words]) -> None:
+        """payloads holds this silo's Contribution to each part."""
+        self._own_words = dict(enumerate(payloads))
+        self._complete_parts()
+
+    def _complete_parts(self) -> None:
+        for index in self._incomplete_parts.keys() & self._own_words.keys():
+            terms = self._incomplete_parts.pop(index), self._own_words.pop(index)
+            if part := self.missing_parts.pop(index, None):
+                np.add(*terms, out=self.words[part.span])
 
     def add_seed(self, server_index: int, key: bytes) -> None:
         self._seeds.setdefault(server_index, Seed(key))
@@ -59,17 +80,24 @@ class ReleasedSums:
     def handle_message(self, server_index: int, message: Any, payload: Words) -> None:
         """Accept a ReleasedPart or a ReleaseSeed."""
         self.newest_step = message.step
-        if (item := self._sums.get(message.attempt_id)) is None:
-            item = self._sums[message.attempt_id] = MaskedSum(self._model, message.step)
-            other_ids = [key for key in self._sums if key not in self._open_attempt_ids]
-            for attempt_id in other_ids[:-MAX_SUM_COUNT]:
-                del self._sums[attempt_id]
+        item = self._open_sum(message.attempt_id, message.step)
         if isinstance(message, ReleaseSeed):
             item.add_seed(server_index, message.seed)
-        elif part := item.missing_parts.pop(message.part_index, None):
-            item.words[part.span] = payload
+        else:
+            item.add_part(message, payload)
         if len(item.missing_parts) <= (self._model.clipper is not None):
             self._changes.notify()
+
+    def add_own_term(self, attempt_id: bytes, step: int, payloads: Sequence[Words]) -> None:
+        self._open_sum(attempt_id, step).add_own_term(payloads)
+        self._changes.notify()
+
+    def _open_sum(self, attempt_id: bytes, step: int) -> MaskedSum:
+        if attempt_id not in self._sums:
+            if len(self._sums) >= MAX_SUM_COUNT:
+                del self._sums[next(iter(self._sums))]
+            self._sums[attempt_id] = MaskedSum(self._model, step)
+        return self._sums[attempt_id]
 
     def find_sum(self, attempt_id: bytes) -> MaskedSum | None:
         return self._sums.get(attempt_id)

@@ -38,8 +38,9 @@ class TermSharing:
             for connection in dict.fromkeys(connections):
                 connection.send(TermSeed(self._attempt.id, self._seeds[server_index].key))
 
-    def send_words(self, name: Sum, term: Words) -> None:
-        model, attempt = self._model, self._attempt
+    def send_words(self, name: Sum, term: Words) -> list[Words]:
+        """Return the payload of each part's message."""
+        model, attempt, payloads = self._model, self._attempt, []
         ring = model.get_ring(attempt.kind, name)
         for part in model.list_parts(attempt.kind, name):
             words = model.take_part(part, term)
@@ -48,3 +49,5 @@ class TermSharing:
                 words = ring.pack(np.subtract(words, pad, out=pad))
             connection = self._collectors[part.owner_index][part.primary_index]
             connection.send(Contribution(attempt.id, name, part.part_index), words)
+            payloads.append(words)
+        return payloads

@@ -50,9 +50,22 @@ class WorkerLinks:
             if index in self.siblings:
                 self.siblings[index].send(message, *arrays)
 
-    def send_to_silos(self, message: ReleasedPart | ReleaseSeed, *arrays: Words) -> None:
+    def find_participant(self, silo_index: int, attempt_id: bytes) -> Connection | None:
+        """Return the connection of the silo's replica that takes part in an attempt."""
+        for connection, silo in self.silos.items():
+            if silo.silo_index == silo_index and attempt_id in silo.attempt_ids:
+                return connection
+        return None
+
+    def send_to_silos(
+        self, message: ReleasedPart | ReleaseSeed, *arrays: Words, skipped: Connection | None = None
+    ) -> None:
         """Send to the silos for which this worker collects. The largest go first."""
-        items = [item for item in self.silos.items() if item[0].hello.receives_sums]
+        items = [
+            item
+            for item in self.silos.items()
+            if item[0].hello.receives_sums and item[0] is not skipped
+        ]
         if self.table_sizes:
             items.sort(key=lambda item: -self.table_sizes[item[1].silo_index])
         limit_bytes = max(MAX_SUM_BACKLOG_BYTES, 4 * sum(array.nbytes for array in arrays))

@@ -7,6 +7,7 @@ from collections.abc import Iterable
 import numpy as np
 
 from duotrain.concurrency import run_all
+from duotrain.net.connection import Connection
 from duotrain.protocol import data_messages
 from duotrain.protocol.sharing import derive_payload_seed, draw_term_pad
 from duotrain.ring.prg import Seed, Stream
@@ -28,6 +29,14 @@ class Sums:
         self._has_task_terms: dict[Sum, asyncio.Event] = defaultdict(asyncio.Event)
         self._seeds: dict[int, Seed] = {}
         self._has_seeds = asyncio.Event()
+        self._masks: dict[int, Words] = {}
+        self._last_silos: dict[int, Connection] = {}
+        self._serves_last_silo = (
+            work.attempt.kind == "step"
+            and work.model.has_final_plans
+            and not work.is_plaintext
+            and len(work.topology.groups) == 1
+        )
         create_future = asyncio.get_running_loop().create_future
         self._totals: dict[tuple[Sum, int], asyncio.Future[Words]] = defaultdict(create_future)
 
@@ -63,22 +72,44 @@ class Sums:
     async def release_part(self, part: SumPart, share: Words) -> None:
         """Mask a part of the payload "released". The secondary's share is often ready early."""
         work, attempt = self._work, self._work.attempt
-        seed = derive_payload_seed(Seed(work.assignment.release_seed), "released")
-        masked = Stream(seed, part.span.start).draw_words(part.size)
+        masked = await self._get_mask(part)
+        del self._masks[part.part_index]
         masked += share
         if work.server_index != part.primary_index:
-            work.get_peer(work.topology.owners[part.owner_index]).send(
-                data_messages.MaskedShare(attempt.id, part.part_index), masked
-            )
+            peer = work.get_peer(work.topology.owners[part.owner_index])
+            peer.send(data_messages.MaskedShare(attempt.id, part.part_index), masked)
             return
-        if not work.is_plaintext:
-            masked += await work.mailbox.get(("masked share", part.part_index))
         header = data_messages.ReleasedPart(attempt.id, attempt.step, part.part_index)
         if attempt.kind == "step" and Sum.SILO in self._sizes:
             collectors = work.list_collectors(part.owner_index)
             work.links.send_to_siblings(collectors, header, masked)
-            work.links.send_to_silos(header, masked)
+            work.links.send_to_silos(header, masked, skipped=self._last_silos.get(part.part_index))
         work.links.coordinator.send(header, masked)
+
+    async def _get_mask(self, part: SumPart) -> Words:
+        """Return this server's mask on a part. The primary adds the secondary's masked share."""
+        work = self._work
+        if part.part_index not in self._masks:
+            seed = derive_payload_seed(Seed(work.assignment.release_seed), "released")
+            mask = Stream(seed, part.span.start).draw_words(part.size)
+            if work.server_index == part.primary_index and not work.is_plaintext:
+                mask += await work.mailbox.get(("masked share", part.part_index))
+            self._masks[part.part_index] = mask
+        return self._masks[part.part_index]
+
+    async def _serve_last_silo(self, part: SumPart, silo_indexes: set[int], total: Words) -> None:
+        """Add all terms but one, and send that sum to the silo whose term is missing.
+
+        The silo could subtract its own term from the whole sum, so it learns nothing more.
+        """
+        work, attempt = self._work, self._work.attempt
+        await self._add_messages("term", part, silo_indexes, total, remaining_count=1)
+        if silo_indexes:
+            masked = total + await self._get_mask(part)
+            if connection := work.links.find_participant(min(silo_indexes), attempt.id):
+                self._last_silos[part.part_index] = connection
+                header = data_messages.ReleasedPart(attempt.id, attempt.step, part.part_index, True)
+                connection.send(header, masked)
 
     async def _receive_seeds(self) -> None:
         """A silo sends its seed once it is connected, so it then gets all that is sent to it."""
@@ -106,6 +137,8 @@ class Sums:
             await self._has_task_terms[part.name].wait()
         total = np.zeros(part.size, np.int64)
         if work.server_index == part.primary_index:
+            if part.name is Sum.SILO and self._serves_last_silo and len(silo_indexes) > 1:
+                await self._serve_last_silo(part, silo_indexes, total)
             await self._add_messages("term", part, silo_indexes, total)
         elif silo_indexes:
             await self._has_seeds.wait()
@@ -123,9 +156,12 @@ class Sums:
         # Carries above the ring would depend on the workers' subtotals.
         await self._finish_part(part, ring.extend_sign(total))
 
-    async def _add_messages(self, key: str, part: SumPart, senders: set[int], total: Words) -> None:
+    async def _add_messages(
+        self, key: str, part: SumPart, senders: set[int], total: Words, remaining_count: int = 0
+    ) -> None:
+        """Remove each sender from senders, until at most remaining_count are left."""
         ring = self._work.model.get_ring(self._work.attempt.kind, part.name)
-        while senders:
+        while len(senders) > remaining_count:
             for sender, words in await self._work.mailbox.get_all(
                 (key, part.name, part.part_index)
             ):
