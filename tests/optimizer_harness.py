@@ -33,12 +33,14 @@ def create_server_optimizer(job, sum_bound=SUM_BOUND):
 class CheckedEngine(PlainEngine):
     """Fails on operands for which the engines on shares promise nothing."""
 
-    async def truncate(self, value, shift):
+    async def truncate(self, value, shift, has_slack=False):
         limit = 2**62 - 2**shift
         assert -limit <= value.min() <= value.max() <= limit
         return await super().truncate(value, shift)
 
-    async def truncate_each(self, value, roundings):
+    async def truncate_each(self, value, roundings, parities=()):
+        for (shift, offset), parity in zip(roundings, parities, strict=False):
+            assert not ((((value + offset) >> shift) - parity) & 1).any()
         assert -(2**62) < value.min() <= value.max() < 2**62
         assert all(0 <= offset < 2**shift for shift, offset in roundings)
         return await super().truncate_each(value, roundings)

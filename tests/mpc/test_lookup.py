@@ -5,7 +5,7 @@ import asyncio
 import numpy as np
 import pytest
 
-from duotrain.mpc.engine import MANTISSA_BITS, VIEW_SHIFT, MantissaTable
+from duotrain.mpc.engine import MANTISSA_BITS, VIEW_SHIFT, MantissaTable, Rounding, round_to_nearest
 from duotrain.mpc.lockstep import Lockstep
 from duotrain.mpc.plain import PlainEngine, run_immediately
 from duotrain.ring.prg import Seed, Stream
@@ -41,7 +41,8 @@ def create_views(integers, view_count):
 
 @sharings
 @pytest.mark.parametrize("view_count", [2, 3, 5])
-def test_lookup_selects_by_exponent_and_mantissa(view_count, sharing):
+@pytest.mark.parametrize("is_signed", [False, True])
+def test_lookup_selects_by_exponent_and_mantissa(is_signed, view_count, sharing):
     exponent_count = VIEW_SHIFT * (view_count + 1)
     integers = list_integers(exponent_count)
     generator = np.random.default_rng(0)
@@ -52,7 +53,10 @@ def test_lookup_selects_by_exponent_and_mantissa(view_count, sharing):
     mantissa_tables = list(map(MantissaTable, bit_indexes, tables[1:]))
 
     async def program(engine, views):
-        return engine.concatenate(await engine.look_up(views, tables[0], mantissa_tables))
+        if not is_signed:
+            return engine.concatenate(await engine.look_up(views, tables[0], mantissa_tables))
+        factor, flags = await engine.look_up(views, tables[0], mantissa_tables, is_signed=True)
+        return engine.concatenate([await engine.multiply_signed(views[0], factor), flags])
 
     exponents = [x.bit_length() - 1 for x in integers]
     mantissas = [x << MANTISSA_BITS >> e for x, e in zip(integers, exponents, strict=True)]
@@ -62,8 +66,8 @@ def test_lookup_selects_by_exponent_and_mantissa(view_count, sharing):
     ]
     row, first, second = (table[rows].T for table, rows in zip(tables, indexes, strict=True))
     function = row[0] + (first[0] + second[0]) * row[1] + first[1] * row[2]
-    expected = np.concatenate([function, row[3]])
     views = create_views(integers, view_count)
+    expected = np.concatenate([function * views[0] if is_signed else function, row[3]])
     np.testing.assert_array_equal(run_immediately(program(PlainEngine(), views)), expected)
     np.testing.assert_array_equal(run_on_shares(program, views, **sharing), expected)
 
@@ -95,6 +99,37 @@ def test_lookup_is_exact_for_long_borrow_chains(view_count):
     check_program(program, [views], {"stream_type": RunStream})
 
 
+@pytest.mark.parametrize("stream_type", [Stream, ExtremeStream, RunStream])
+@pytest.mark.parametrize("shifts", [[4], [8, 12], [12, 32, 44], [20, 60]])
+def test_truncation_with_parities_of_a_decomposed_value(shifts, stream_type):
+    views = RunStream(Seed(bytes(32))).draw_words((2, 5_000)) >> 2
+    constant = 0x0AAA_AAAA_AAAA_AAAB % 2 ** shifts[-1]
+
+    async def program(engine, views):
+        parities = await engine.get_parities(await engine.decompose(views), constant, shifts)
+        roundings = [Rounding(shift, constant % 2**shift) for shift in shifts]
+        parities = [
+            engine.add_constant(parity, constant >> shift)
+            for parity, shift in zip(parities, shifts, strict=True)
+        ]
+        return engine.concatenate(await engine.truncate_each(views[0], roundings, parities))
+
+    views[0] = views[0].clip(1 - 2**62)
+    check_program(program, [views], {"stream_type": stream_type, "primary_index": len(shifts) % 2})
+
+
+@pytest.mark.parametrize("stream_type", [Stream, ExtremeStream, RunStream])
+@pytest.mark.parametrize("shifts", [(1, 9), (2, 3), (5, 9), (19, 35), (18, 34), (30, 46), (35, 19)])
+def test_two_roundings_to_nearest_are_exact_for_long_borrow_chains(shifts, stream_type):
+    values = (RunStream(Seed(bytes(32))).draw_words(5_000) >> 2).clip(1 - 2**62)
+
+    async def program(engine, value):
+        roundings = list(map(round_to_nearest, shifts))
+        return engine.concatenate(await engine.truncate_each(value, roundings))
+
+    check_program(program, [values], {"stream_type": stream_type, "primary_index": shifts[0] % 2})
+
+
 @sharings
 @pytest.mark.parametrize("shift", [1, 14, 15, 16, 30, 31, 32, 48, 61])
 def test_truncation_of_shared_masked_and_product_values(shift, sharing):
@@ -108,10 +143,11 @@ def test_truncation_of_shared_masked_and_product_values(shift, sharing):
     async def program(engine, value, one):
         masked = await engine.mask(value)
         operands = value, masked, engine.multiply(masked, await engine.mask(one))
-        return engine.concatenate([await engine.truncate(x, shift) for x in operands])
+        results = [await engine.truncate(x, shift) for x in operands]
+        return engine.concatenate([*results, await engine.truncate(value, shift, has_slack=True)])
 
     actual = run_on_shares(program, values, np.ones(1, np.int64), **sharing)
-    assert actual.tolist() == [(x + half) >> shift for x in values.tolist()] * 3
+    assert actual.tolist() == [(x + half) >> shift for x in values.tolist()] * 4
 
 
 @sharings

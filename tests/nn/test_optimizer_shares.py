@@ -67,7 +67,7 @@ def test_update_of_a_slice_equals_the_slice_of_the_update(options):
 
 
 @pytest.mark.parametrize(
-    ("options", "round_count", "dealt_words", "peer_words"), [(SGD, 4, 10, 5), (ADAM, 17, 64, 53)]
+    ("options", "round_count", "dealt_words", "peer_words"), [(SGD, 4, 10, 5), (ADAM, 17, 57, 47)]
 )
 def test_cost_per_parameter(options, round_count, dealt_words, peer_words):
     optimizer, run_step = create_step_program(create_job(options), 0)

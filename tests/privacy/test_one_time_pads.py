@@ -226,6 +226,15 @@ async def look_up_inverse_root(engine, value):
     return await evaluate_inverse_root(engine, value, table, exponents > 40)
 
 
+async def multiply_by_inverse_root(engine, value):
+    exponents, views = list_exponents(2), await engine.decompose(value)
+    table = fit_coefficients(exponents, 2.0**50, 1.0)
+    factor, _ = await evaluate_inverse_root(engine, views, table, is_signed=True)
+    parities = await engine.get_parities(views, 0, [32])
+    operands = await engine.truncate_each(value[0], [Rounding(32, 0)], parities)
+    return [await engine.multiply_signed(*operands, factor)]
+
+
 async def truncate_selection(engine, value):
     return [await engine.truncate_selected(await engine.is_positive(value, 1), value, 16)]
 
@@ -246,6 +255,7 @@ OPERATIONS = {
     "twice, opened in turn": lambda engine, x: engine.truncate_twice(x, 22, x * 3, -1001, 48),
     "extension": multiply_by_extension,
     "lookup": look_up_inverse_root,
+    "signed lookup and parities": multiply_by_inverse_root,
 }
 
 

@@ -36,15 +36,19 @@ class BitServer(Protocol):
     async def open_bits(self, shares: Words) -> tuple[Words, Words]: ...
 
 
-async def deal_bit(dealer: BitDealer, mask: Words, bit_index: int, public_count: int = 1) -> Words:
+async def deal_bit(
+    dealer: BitDealer, mask: Words, bit_index: int, public_count: int = 1, has_slack: bool = False
+) -> Words:
     """Return the plane that the shares of `extract_bit` lack, once for each public operand."""
-    tree = plan_tree(bit_index)
+    tree = plan_tree(bit_index, has_slack=has_slack)
     planes = _deal_leaves(dealer, mask, bit_index, tree)
     return await _deal_levels(dealer, tree.levels, np.concatenate([planes[-1]] * public_count))
 
 
-async def extract_bit(server: BitServer, public: Words, bit_index: int) -> Words:
-    tree = plan_tree(bit_index)
+async def extract_bit(
+    server: BitServer, public: Words, bit_index: int, has_slack: bool = False
+) -> Words:
+    tree = plan_tree(bit_index, has_slack=has_slack)
     planes, nodes = await _evaluate_leaves(server, public, bit_index, tree)
     return _add_public(server, await _merge_levels(server, tree.levels, nodes), planes[-1])
 

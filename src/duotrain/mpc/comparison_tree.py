@@ -39,14 +39,17 @@ class Tree(NamedTuple):
 
 
 @functools.cache
-def plan_tree(bit_count: int, low_bit_count: int = 0, has_gate: bool = False) -> Tree:
+def plan_tree(
+    bit_count: int, low_bit_count: int = 0, has_gate: bool = False, has_slack: bool = False
+) -> Tree:
     """Return the cheapest tree whose groups divide their bits evenly.
 
     If low_bit_count is set, the root's lowest node covers exactly that many bits. If has_gate is
-    true, the root has one more node above all bits, which the caller supplies.
+    true, the root has one more node above all bits, which the caller supplies. If has_slack is
+    true, rounds cost nothing.
     """
     candidates = [
-        (cost + ROUND_COST * depth, depth, root)
+        (cost + (0 if has_slack else ROUND_COST * depth), depth, root)
         for depth in range(1 if low_bit_count or has_gate else 0, MAX_DEPTH + 1)
         for cost, root in _list_subtrees(bit_count, depth, False, low_bit_count, has_gate)
     ]

@@ -1,11 +1,15 @@
 """The operations that the dealer and the servers run with the same code. See `Engine`."""
 
-from duotrain.mpc import extension, rounding
+from duotrain.mpc import decomposition, extension, lookup, rounding
 
 
 class CompoundOperations:
     """The base of an engine that is a `Party`. Each function takes that party first."""
 
+    decompose = decomposition.decompose
+    get_parities = decomposition.get_parities
+    look_up = lookup.look_up
+    multiply_signed = lookup.multiply_signed
     multiply_extended = extension.multiply_extended
     truncate_each = rounding.truncate_each
     square_truncations = rounding.square_truncations

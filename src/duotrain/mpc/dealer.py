@@ -23,11 +23,10 @@ from duotrain.mpc.comparison import (
     deal_two_bits,
 )
 from duotrain.mpc.compound import CompoundOperations
-from duotrain.mpc.engine import Branch, MantissaTable, Shape
-from duotrain.mpc.gates import DealerGates
+from duotrain.mpc.engine import Branch, Shape
+from duotrain.mpc.gates import DealerGates, Gates
 from duotrain.mpc.lazy_array import LazyArray, Part, broadcast_shapes, evaluate_part, remove_axis
 from duotrain.mpc.lockstep import Lockstep
-from duotrain.mpc.lookup import look_up_on_shares
 from duotrain.mpc.plain import sum_products
 from duotrain.mpc.tensors import (
     Bits,
@@ -48,6 +47,7 @@ class DealerEngine(CompoundOperations):
     """Runs a program without suspending, then hands out its material phase by phase."""
 
     is_dealer = True
+    is_primary = False
 
     def __init__(
         self, streams: Sequence[Stream], primary_index: int, ring: Ring = FULL_RING
@@ -157,10 +157,11 @@ class DealerEngine(CompoundOperations):
         shape = remove_axis(value.shape, axis)
         return _compute_offset(lambda a, b: sum_products(a, b, axis), shape, value, value)
 
-    async def truncate(self, value: Secret, shift: int) -> Secret:
+    async def truncate(self, value: Secret, shift: int, has_slack: bool = False) -> Secret:
         self._require_full_ring()
         mask = evaluate_part((await self._mask(value)).part)
-        return await self._deal_rounding(value.shape, shift, await deal_bit(self, mask, shift))
+        plane = await deal_bit(self, mask, shift, has_slack=has_slack)
+        return await self._deal_rounding(value.shape, shift, plane)
 
     async def is_positive(self, value: Secret, bit_count: int) -> Secret:
         if isinstance(value, Shared) and value.has_offset:
@@ -201,15 +202,9 @@ class DealerEngine(CompoundOperations):
         plane = await deal_gated_bit(self, evaluate_part(masked.part), shift)
         return await self._deal_rounding(value.shape, shift, plane)
 
-    async def look_up(
-        self, views: Secret, exponent_table: Words, mantissa_tables: Sequence[MantissaTable]
-    ) -> tuple[Secret, Secret]:
+    def create_gates(self, element_count: int) -> Gates:
         self._require_full_ring()
-        gates, tables = (
-            DealerGates(self, -(-views.shape[1] // 64)),
-            (exponent_table, mantissa_tables),
-        )
-        return await look_up_on_shares(self, gates, self._lockstep, views, *tables)
+        return DealerGates(self, -(-element_count // 64))
 
     async def gather(self, *branches: Branch) -> list[Any]:
         return await self._lockstep.gather(branches)

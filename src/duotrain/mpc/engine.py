@@ -95,8 +95,11 @@ class Engine(Protocol[T]):
     def sum_squares(self, value: T, axis: int) -> T:
         """Sum the squares of a masked tensor along axis. Only the sums are dealt."""
 
-    async def truncate(self, value: T, shift: int) -> T:
-        """Return (value + 2**(shift - 1)) >> shift, for abs(value) <= 2**62 - 2**shift."""
+    async def truncate(self, value: T, shift: int, has_slack: bool = False) -> T:
+        """Return (value + 2**(shift - 1)) >> shift, for abs(value) <= 2**62 - 2**shift.
+
+        With has_slack it takes up to five rounds and fewer bytes, for use beside a longer branch.
+        """
 
     async def is_positive(self, value: T, bit_count: int) -> T:
         """Return 1 where value > 0 and 0 elsewhere, for abs(value) < 2**bit_count <= 2**63."""
@@ -113,8 +116,13 @@ class Engine(Protocol[T]):
     async def truncate_selected(self, bits: T, value: T, shift: int) -> T:
         """Return `truncate` of the result of `select`, in the rounds of the first."""
 
-    async def truncate_each(self, value: T, roundings: Sequence[Rounding]) -> list[T]:
-        """Apply each of roundings in the rounds of one `truncate`, for abs(value) < 2**62."""
+    async def truncate_each(
+        self, value: T, roundings: Sequence[Rounding], parities: Sequence[T] = ()
+    ) -> list[T]:
+        """Apply each of roundings in the rounds of one `truncate`, for abs(value) < 2**62.
+
+        If parities holds each result modulo 2, this takes one round and no comparison.
+        """
 
     async def square_truncations(self, value: T, shifts: Sequence[int]) -> list[T]:
         """Return the square of `truncate`'s result for each shift, in the rounds of the largest."""
@@ -128,15 +136,32 @@ class Engine(Protocol[T]):
         2**62.
         """
 
+    async def decompose(self, views: T) -> T:
+        """Run the first round of `look_up` and of `get_parities`, once for both."""
+
+    async def get_parities(self, views: T, constant: int, shifts: Sequence[int]) -> list[T]:
+        """Return (views[0] + constant) >> shift for each shift, valid only modulo 2.
+
+        shifts are ascending multiples of 4. It takes about a round per 8 bits.
+        """
+
+    async def multiply_signed(self, value: T, factor: T) -> T:
+        """Multiply a shared tensor by a signed function from `look_up`, in one round."""
+
     async def look_up(
-        self, views: T, exponent_table: Words, mantissa_tables: Sequence[MantissaTable]
+        self,
+        views: T,
+        exponent_table: Words,
+        mantissa_tables: Sequence[MantissaTable],
+        is_signed: bool = False,
     ) -> tuple[T, T]:
         """Return a function of each positive integer, and a flag as from `is_positive`.
 
         The integer's exponent selects a row of exponent_table, which holds a constant, coefficients
         and the flag. Its mantissa selects a row of each mantissa table. The function is the
         constant plus the dot products of those rows with the leading coefficients.
-        exponent_table has at most four columns.
+        exponent_table has at most four columns. If is_signed, the function takes fewer bytes, but
+        only `multiply_signed` accepts it.
 
         views[i] approximates the integer / 2**(VIEW_SHIFT * i) modulo 2**64. The last view of at
         least 2**VIEW_SHIFT is read, or else view 0, so a view below that must be an upper bound.

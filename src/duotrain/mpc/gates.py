@@ -4,23 +4,21 @@ The last axis of every array counts words of 64 elements. The dealer holds no sh
 is empty in its arrays and the circuit's XOR gates cost it nothing.
 """
 
-import functools
-import itertools
 import math
-from collections.abc import Iterable
 from dataclasses import dataclass
 from typing import Any, NamedTuple, Protocol
 
 import numpy as np
 
 from duotrain.mpc.comparison import BitDealer, BitServer
+from duotrain.mpc.polynomials import (
+    GateProgram,
+    Polynomials,
+    compile_for_dealer,
+    compile_for_server,
+)
 from duotrain.ring import kernels
 from duotrain.ring.types import Words
-
-Monomial = tuple[int, ...]
-"""The AND of the wires with these indexes."""
-Polynomials = tuple[tuple[Monomial, ...], ...]
-"""For each output, the monomials whose XOR it is."""
 
 
 @dataclass(frozen=True, repr=False)
@@ -32,6 +30,17 @@ class Wires:
 
     def __getitem__(self, index: Any) -> "Wires":
         return Wires(self.public[index], self.mask[index])
+
+    def __xor__(self, other: "Wires") -> "Wires":
+        return Wires(self.public ^ other.public, self.mask ^ other.mask)
+
+    def __invert__(self) -> "Wires":
+        return Wires(~self.public, self.mask)
+
+
+def concatenate_wires(*parts: Wires) -> Wires:
+    publics, masks = [part.public for part in parts], [part.mask for part in parts]
+    return Wires(np.concatenate(publics), np.concatenate(masks))
 
 
 class OneHot(NamedTuple):
@@ -48,8 +57,8 @@ class Gates(Protocol):
     one: int
     """This party's share of the constant 1, in all 64 elements."""
 
-    async def share_leaves(self, bits: Words) -> tuple[Words, Words]:
-        """Return shares of the products of all subsets of a mask's bits, and the public bits.
+    async def share_leaves(self, bits: Words) -> tuple[Words, Wires]:
+        """Return shares of the products of all subsets of a mask's bits, and public XOR mask.
 
         The first axis of `bits` runs over the subsets' members. The dealer passes the mask's bits,
         and a server the public word's. The subsets are in binary order, without the empty one.
@@ -74,58 +83,6 @@ class Gates(Protocol):
         """Return the row whose index is in bits, and the rows of `decode_index`."""
 
 
-class _Program(NamedTuple):
-    """The arguments of `kernels.run_gates`."""
-
-    gates: Words
-    result_count: int
-    scratch_count: int
-
-    def run(self, *operands: Words) -> Words:
-        result = kernels.run_gates(*self, *map(flatten_rows, operands))
-        return result.reshape(self.result_count, *operands[0].shape[1:])
-
-
-@functools.cache
-def _list_products(polynomials: Polynomials) -> list[Monomial]:
-    """Return every subset of a monomial that has several wires, after its own subsets."""
-    subsets = itertools.chain(*map(_list_subsets, itertools.chain(*polynomials)))
-    return sorted({subset for subset in subsets if len(subset) > 1}, key=lambda s: (len(s), s))
-
-
-def _number_rows(monomials: Iterable[Monomial], start: int) -> dict[Monomial, int]:
-    return {monomial: row for row, monomial in enumerate(monomials, start)}
-
-
-def _list_product_gates(rows: dict[Monomial, int]) -> list[tuple[int, int, int, int]]:
-    return [(row, 0, rows[s[:-1]], rows[s[-1:]]) for s, row in rows.items() if len(s) > 1]
-
-
-@functools.cache
-def _compile_for_dealer(wire_count: int, polynomials: Polynomials) -> _Program:
-    """Compute the products of the masks."""
-    products = _list_products(polynomials)
-    rows = _number_rows([*((wire,) for wire in range(wire_count)), *products], 2)
-    return _Program(np.array(_list_product_gates(rows), np.int64).reshape(-1, 4), len(products), 0)
-
-
-@functools.cache
-def _compile_for_server(wire_count: int, polynomials: Polynomials, has_one: bool) -> _Program:
-    """Expand each monomial in public XOR mask. The operands are publics, masks and dealt rows."""
-    wires, products = [(wire,) for wire in range(wire_count)], _list_products(polynomials)
-    masks = {(): int(has_one)} | _number_rows([*wires, *products], 2 + wire_count)
-    first_result = 2 + 2 * wire_count + len(products)
-    publics = {(): 1} | _number_rows(wires, 2)
-    publics |= _number_rows(products, first_result + len(polynomials))
-    terms = [
-        (row, row, publics[subset], masks[tuple(sorted(set(monomial) - set(subset)))])
-        for row, monomials in enumerate(polynomials, first_result)
-        for monomial in monomials
-        for subset in _list_subsets(monomial)
-    ]
-    return _Program(np.array(_list_product_gates(publics) + terms), len(polynomials), len(products))
-
-
 def flatten_rows(planes: Words, split_axis: int = 1) -> Words:
     """Return a matrix whose columns run over the axes from split_axis on, which may be empty."""
     return planes.reshape(
@@ -133,9 +90,9 @@ def flatten_rows(planes: Words, split_axis: int = 1) -> Words:
     )
 
 
-def _list_subsets(monomial: Monomial) -> Iterable[Monomial]:
-    sizes = range(len(monomial) + 1)
-    return itertools.chain(*(itertools.combinations(sorted(monomial), size) for size in sizes))
+def _run_program(program: GateProgram, *operands: Words) -> Words:
+    result = kernels.run_gates(*program, *map(flatten_rows, operands))
+    return result.reshape(program.result_count, *operands[0].shape[1:])
 
 
 def _sum_rows(products: Words, sums_rows: bool = True) -> Words:
@@ -163,9 +120,10 @@ class DealerGates:
         self._dealer = dealer
         self._word_count = word_count
 
-    async def share_leaves(self, bits: Words) -> tuple[Words, Words]:
+    async def share_leaves(self, bits: Words) -> tuple[Words, Wires]:
         leaves = kernels.compute_leaf_tables(bytes([len(bits)]), flatten_rows(bits))
-        return self._deal(leaves.reshape(len(leaves), *bits.shape[1:])), _create_empty_shares(bits)
+        shares = self._deal(leaves.reshape(len(leaves), *bits.shape[1:]))
+        return shares, Wires(_create_empty_shares(bits), bits)
 
     def compare_leaves(self, leaves: Words, public: Words) -> Words:
         return leaves[:2]
@@ -178,7 +136,8 @@ class DealerGates:
         return self._deal(_sum_rows(left.mask & right.mask, sums_rows))
 
     async def evaluate(self, wires: Wires, polynomials: Polynomials) -> Words:
-        self._dealer.deal_bits(_compile_for_dealer(len(wires.mask), polynomials).run(wires.mask))
+        program = compile_for_dealer(len(wires.mask), polynomials)
+        self._dealer.deal_bits(_run_program(program, wires.mask))
         return np.empty((len(polynomials), *wires.public.shape[1:]), np.int64)
 
     async def decode_index(self, bits: Wires) -> OneHot:
@@ -200,8 +159,9 @@ class ServerGates:
         self._server = server
         self.one = -1 if server.server_index == 0 else 0
 
-    async def share_leaves(self, bits: Words) -> tuple[Words, Words]:
-        return await self._server.take_bits((2 ** len(bits) - 1, *bits.shape[1:])), bits
+    async def share_leaves(self, bits: Words) -> tuple[Words, Wires]:
+        leaves = await self._server.take_bits((2 ** len(bits) - 1, *bits.shape[1:]))
+        return leaves, Wires(bits, leaves[2 ** np.arange(len(bits)) - 1])
 
     def compare_leaves(self, leaves: Words, public: Words) -> Words:
         operands = flatten_rows(public), flatten_rows(leaves[: 2 ** len(public) - 1])
@@ -219,9 +179,10 @@ class ServerGates:
         return products
 
     async def evaluate(self, wires: Wires, polynomials: Polynomials) -> Words:
-        shape = (len(_list_products(polynomials)), *wires.mask.shape[1:])
-        program = _compile_for_server(len(wires.mask), polynomials, self.one != 0)
-        return program.run(wires.public, wires.mask, await self._server.take_bits(shape))
+        dealt_count = compile_for_dealer(len(wires.mask), polynomials).result_count
+        dealt = await self._server.take_bits((dealt_count, *wires.mask.shape[1:]))
+        program = compile_for_server(len(wires.mask), polynomials, self.one != 0)
+        return _run_program(program, wires.public, wires.mask, dealt)
 
     async def decode_index(self, bits: Wires) -> OneHot:
         # The dealt rows select the mask, so the public bits move them to the index.

@@ -9,12 +9,14 @@ Arrays have the axes [bit, block, group, view, word], or the last few of those.
 
 import functools
 import itertools
+from typing import Any
 
 import numpy as np
 
 from duotrain.mpc.engine import MANTISSA_BITS, VIEW_SHIFT
-from duotrain.mpc.gates import Gates, Monomial, Polynomials, flatten_rows
-from duotrain.mpc.lockstep import Lockstep
+from duotrain.mpc.gates import Gates, Wires, concatenate_wires, flatten_rows
+from duotrain.mpc.party import Party
+from duotrain.mpc.polynomials import Monomial, Polynomials
 from duotrain.ring.types import Words
 
 BLOCK_BITS = BLOCK_COUNT = GROUP_COUNT = 4
@@ -52,15 +54,18 @@ _UPPER_PRODUCTS = (((0, 1, 2, 3),), ((4, 5, 6),), ((7, 8),))
 """The AND of a wire for each block from block 0, from block 1 and from block 2 upward."""
 
 
-async def find_leading_bits(gates: Gates, lockstep: Lockstep, planes: Words) -> tuple[Words, Words]:
-    """Return shares of the exponent's and the mantissa's bits. planes is [bit, view, word]."""
-    blocks = planes.reshape(GROUP_COUNT, BLOCK_COUNT, BLOCK_BITS, *planes.shape[1:])
-    circuit = _Circuit(gates, lockstep, *await gates.share_leaves(blocks.swapaxes(0, 2).copy()))
-    bits, is_leading = await circuit.find_leading_block()
+async def find_leading_bits(
+    party: Party, gates: Gates, leaves: Words, unborrowed: Wires
+) -> tuple[Words, Words]:
+    """Return shares of the exponent's and the mantissa's bits, from those of `share_leaves`."""
+    circuit = _Circuit(party, gates, leaves, unborrowed)
+    upper_bits, lowest_bits, is_leading = await circuit.find_leading_block()
     del circuit
-    used_rows, indexes = _index_windows(planes.shape[1])
-    wires = await gates.open_wires(np.concatenate([bits[used_rows], is_leading]))
-    window = await gates.multiply(wires[len(used_rows) :, None], wires[indexes], sums_rows=True)
+    wires = await gates.open_wires(np.concatenate([is_leading, upper_bits]))
+    bits = concatenate_wires(lowest_bits, wires[len(is_leading) :])
+    windows = bits[_index_windows(leaves.shape[3])[1]]
+    window = await gates.multiply(wires[: len(is_leading), None], windows, sums_rows=True)
+    del bits, windows
     wires = await gates.open_wires(window)
     shifts = np.array([upper_bits.bit_length() for upper_bits in range(2 ** (BLOCK_BITS - 1))])
     mantissas = wires[np.add.outer(shifts, np.arange(MANTISSA_BITS))]
@@ -88,14 +93,24 @@ def _list_candidates(view_count: int) -> Words:
 
 
 @functools.cache
+def _number_blocks(view_count: int) -> Words:
+    """Return each block's index among those that a window overlaps, or -1."""
+    is_used = np.zeros((BLOCK_COUNT, GROUP_COUNT, view_count), bool)
+    is_used[:, UPPER_GROUP:] = is_used[:, :, 0] = True
+    is_used[-MANTISSA_BITS // BLOCK_BITS :, UPPER_GROUP - 1] = True
+    return np.where(is_used, is_used.cumsum().reshape(is_used.shape) - 1, -1)
+
+
+@functools.cache
 def _index_windows(view_count: int) -> tuple[Words, Words]:
-    """Return which rows of [bit, view] the candidates need, where row -1 is a bit below 0, and the
-    indexes among those of each block's MANTISSA_BITS lower bits and own bits."""
+    """Return the blocks of `_number_blocks` as an index, and the rows of each candidate block's
+    MANTISSA_BITS lower bits and own bits in [bit, used block]. Row -1 is a bit below 0."""
+    numbers = _number_blocks(view_count)
     groups, views = _list_candidates(view_count).repeat(BLOCK_COUNT, axis=1)[:, :, None]
     starts = GROUP_BITS * groups + BLOCK_BITS * (np.arange(len(groups))[:, None] % BLOCK_COUNT)
-    rows = (starts + np.arange(-MANTISSA_BITS, BLOCK_BITS)) * view_count + views
-    used_rows, indexes = np.unique(np.maximum(rows, -1), return_inverse=True)
-    return used_rows, indexes.reshape(rows.shape)
+    blocks, bits = np.divmod(starts + np.arange(-MANTISSA_BITS, BLOCK_BITS), BLOCK_BITS)
+    rows = bits * (numbers.max() + 1) + numbers[blocks % BLOCK_COUNT, blocks // BLOCK_COUNT, views]
+    return np.argwhere(numbers >= 0).T, np.where(blocks < 0, -1, rows)
 
 
 @functools.cache
@@ -123,13 +138,14 @@ def _list_zero_tests(view_count: int) -> Polynomials:
 class _Circuit:
     """A candidate is a group that may have the leading 1, and a boundary is its lowest bit."""
 
-    def __init__(self, gates: Gates, lockstep: Lockstep, leaves: Words, public: Words) -> None:
-        self._gates, self._gather = gates, lockstep.gather
+    def __init__(self, party: Party, gates: Gates, leaves: Words, unborrowed: Wires) -> None:
+        self._gates, self._gather, public = gates, party.gather, unborrowed.public
         self._view_count = public.shape[3]
         self._groups, self._views = _list_candidates(self._view_count)
         prefixes = [gates.compare_leaves(leaves, public[:n]) for n in range(1, BLOCK_BITS + 1)]
         self._less, self._equal = np.stack(prefixes, axis=1)
-        self._unborrowed = leaves[2 ** np.arange(BLOCK_BITS) - 1] ^ (public & gates.one)
+        self._lowest_unborrowed = unborrowed[0]
+        self._upper_unborrowed = leaves[2 ** np.arange(1, BLOCK_BITS) - 1] ^ public[1:] & gates.one
         # Subtracting 1 from the public bits of a block inverts them up to the lowest 1.
         is_zero, lowered = np.full_like(public[0], -1), np.empty_like(public)
         for bit, plane in enumerate(public):
@@ -139,30 +155,29 @@ class _Circuit:
         """Whether a block of public - mask is 1 without its borrow."""
         self._is_public_zero = is_zero
 
-    async def find_leading_block(self) -> tuple[Words, Words]:
-        """Return the rows of `_index_windows`, and whether each block has the leading 1."""
+    async def find_leading_block(self) -> tuple[Words, Wires, Words]:
+        """Return the results of `_apply_borrows`, and whether each block has the leading 1."""
         (less, equal, upper_equal), is_one = await self._gather(
-            [self._merge_blocks(), self._test_for_one()]
+            self._merge_blocks(), self._test_for_one()
         )
         (borrows, total), lowered = await self._gather(
-            [
-                self._compute_borrows(less, equal),
-                self._compare_lowered(less[-1], equal[-1], is_one[0]),
-            ]
+            self._compute_borrows(less, equal),
+            self._compare_lowered(less[-1], equal[-1], is_one[0]),
         )
         # Bits are 0 if they are `equal` and get no borrow, or 1 and get one. `near` is either.
-        fields = np.array([borrows[1:], upper_equal, upper_equal ^ is_one[1:]])
+        fields = np.array([upper_equal, upper_equal ^ is_one[1:]])
         shares = flatten_rows(fields[:, :, self._groups, self._views], -1)
         shares = np.concatenate([shares, lowered ^ total[self._views[1:]]])
-        bits, is_zero = await self._gather(
-            [
-                self._apply_borrows(borrows),
-                self._evaluate(shares, _list_zero_tests(self._view_count)),
-            ]
+        blocks = tuple(_index_windows(self._view_count)[0])
+        borrow_wires, equal_wires, test_wires = await self._gather(
+            *map(self._gates.open_wires, [borrows[blocks], self._equal[1:-1, *blocks], shares])
         )
+        upper_blocks = _number_blocks(self._view_count)[1:, self._groups, self._views].ravel()
+        test_wires = concatenate_wires(borrow_wires[upper_blocks], test_wires)
+        is_zero = await self._gates.evaluate(test_wires, _list_zero_tests(self._view_count))
         is_leading = np.concatenate([is_zero, np.full_like(is_zero[:1], self._gates.one)])
         is_leading[1:] ^= is_zero
-        return bits, is_leading
+        return *await self._apply_borrows(blocks, borrow_wires, equal_wires), is_leading
 
     async def _evaluate(self, shares: Words, polynomials: Polynomials) -> Words:
         return await self._gates.evaluate(await self._gates.open_wires(shares), polynomials)
@@ -222,14 +237,12 @@ class _Circuit:
         result: Words = product ^ less[-1] ^ (borrow & self._gates.one)
         return result
 
-    async def _apply_borrows(self, borrows: Words) -> Words:
-        """Return the bits as rows of [bit, view], and then a row of zeros."""
-        is_used = np.zeros(borrows.shape[:-1], bool)
-        is_used[:, UPPER_GROUP:] = is_used[:, :, 0] = True
-        is_used[-MANTISSA_BITS // BLOCK_BITS :, UPPER_GROUP - 1] = True
-        factors = np.concatenate([borrows[None], self._equal[:-1]])
-        wires = await self._gates.open_wires(factors[:, is_used])
-        factors[1:, is_used] = await self._gates.multiply(wires[:1], wires[1:])
-        factors[1:] ^= self._less[:-1]
-        bits = flatten_rows((self._unborrowed ^ factors).swapaxes(0, 2), -1)
-        return np.concatenate([bits, np.zeros_like(bits[:1])])
+    async def _apply_borrows(
+        self, blocks: tuple[Any, ...], borrows: Wires, equal: Wires
+    ) -> tuple[Words, Wires]:
+        """Return the blocks' upper bits as rows of [bit, block] before a row of zeros, and their
+        lowest bits. Those and their `equal` are linear in wires, so they need no opening."""
+        lowest = self._lowest_unborrowed[blocks]
+        bits = await self._gates.multiply(borrows[None], concatenate_wires(~lowest[None], equal))
+        bits ^= self._less[:-1, *blocks] ^ self._upper_unborrowed[:, *blocks]
+        return np.concatenate([*bits, np.zeros_like(bits[0, :1])]), lowest ^ borrows

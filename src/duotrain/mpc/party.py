@@ -8,6 +8,7 @@ from typing import Protocol
 
 from duotrain.mpc.comparison import PendingPlane
 from duotrain.mpc.engine import Engine, Shape
+from duotrain.mpc.gates import Gates
 from duotrain.mpc.tensors import Bits, DealerMasked, Masked, Secret
 from duotrain.ring.types import Words
 from duotrain.ring.wire import Ring
@@ -16,6 +17,11 @@ from duotrain.ring.wire import Ring
 class Party(Engine[Secret], Protocol):
     @property
     def is_dealer(self) -> bool: ...
+
+    @property
+    def is_primary(self) -> bool: ...
+
+    def create_gates(self, element_count: int) -> Gates: ...
 
     async def mask_low_bits(self, value: Secret, bit_count: int) -> Masked | DealerMasked:
         """Like `mask`, but the public part is valid only modulo 2**bit_count."""

@@ -68,7 +68,7 @@ class PlainEngine:
     def sum_squares(self, value: Words, axis: int) -> Words:
         return sum_products(value, value, axis)
 
-    async def truncate(self, value: Words, shift: int) -> Words:
+    async def truncate(self, value: Words, shift: int, has_slack: bool = False) -> Words:
         return kernels.round_shift(value, shift)
 
     async def is_positive(self, value: Words, bit_count: int) -> Words:
@@ -86,7 +86,9 @@ class PlainEngine:
     async def truncate_selected(self, bits: Words, value: Words, shift: int) -> Words:
         return await self.truncate(await self.select(bits, value), shift)
 
-    async def truncate_each(self, value: Words, roundings: Sequence[Rounding]) -> list[Words]:
+    async def truncate_each(
+        self, value: Words, roundings: Sequence[Rounding], parities: Sequence[Words] = ()
+    ) -> list[Words]:
         return [(value + offset) >> shift for shift, offset in roundings]
 
     async def square_truncations(self, value: Words, shifts: Sequence[int]) -> list[Words]:
@@ -98,8 +100,22 @@ class PlainEngine:
         first = await self.truncate(value, shift)
         return first, await self.truncate(base + first * factor, second_shift)
 
+    async def decompose(self, views: Words) -> Words:
+        return views
+
+    async def get_parities(self, views: Words, constant: int, shifts: Sequence[int]) -> list[Words]:
+        operand = views[0] + constant
+        return [operand >> shift for shift in shifts]
+
+    async def multiply_signed(self, value: Words, factor: Words) -> Words:
+        return self.multiply(value, factor)
+
     async def look_up(
-        self, views: Words, exponent_table: Words, mantissa_tables: Sequence[MantissaTable]
+        self,
+        views: Words,
+        exponent_table: Words,
+        mantissa_tables: Sequence[MantissaTable],
+        is_signed: bool = False,
     ) -> tuple[Words, Words]:
         exponent, mantissa = _split_float(views)
         result, *coefficients, flags = exponent_table.T.take(exponent, axis=1)

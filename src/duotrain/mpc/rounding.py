@@ -18,10 +18,16 @@ from duotrain.ring.kernels import get_bit_plane
 from duotrain.ring.types import Words
 
 
-async def truncate_each(party: Party, value: Secret, roundings: Sequence[Rounding]) -> list[Secret]:
+async def truncate_each(
+    party: Party, value: Secret, roundings: Sequence[Rounding], parities: Sequence[Secret] = ()
+) -> list[Secret]:
     value = await party.absorb_offset(value)
+    planes = [get_bit_plane(evaluate_part(parity.to_shared().part), 0) for parity in parities]
     estimates, carries = await party.gather(
-        _estimate_results(party, value, roundings), _compute_carries(party, value, roundings)
+        _estimate_results(party, value, roundings),
+        _convert_carries(party, value, roundings, planes)
+        if planes
+        else _compute_carries(party, value, roundings),
     )
     return [estimate + carry for estimate, carry in zip(estimates, carries, strict=True)]
 
@@ -113,35 +119,63 @@ def _get_share_bits(party: Party, value: Secret, rounding: Rounding) -> Words | 
     return get_bit_plane(share, rounding.shift)
 
 
+async def _convert_carries(
+    party: Party, value: Secret, roundings: Sequence[Rounding], planes: Sequence[Words]
+) -> list[Bits]:
+    """A carry is the XOR of the lowest bits of the result (planes) and of the estimate's shares."""
+    return await party.gather(
+        *(
+            party.convert_plane(plane ^ _get_share_bits(party, value, rounding), value.shape)
+            for rounding, plane in zip(roundings, planes, strict=True)
+        )
+    )
+
+
 async def _compute_carries(
     party: Party, value: Secret, roundings: Sequence[Rounding]
 ) -> list[Bits]:
-    """A carry is the XOR of the lowest bits of the result and of the estimate's shares."""
     opened = await party.open_low_bits(value, max(rounding.shift for rounding in roundings) + 1)
 
-    async def convert(plane: Words, rounding: Rounding) -> Bits:
-        share_bits = _get_share_bits(party, value, rounding)
-        return await party.convert_plane(plane ^ share_bits, value.shape)
-
     async def compute_carry(rounding: Rounding) -> Bits:
-        (plane,) = await party.extract_bits(opened, [rounding.offset], rounding.shift)
-        return await convert(plane, rounding)
+        planes = await party.extract_bits(opened, [rounding.offset], rounding.shift)
+        return (await _convert_carries(party, value, [rounding], list(planes)))[0]
 
-    if len(roundings) != 2 or not _can_share_tree(*roundings):
+    if len(roundings) != 2 or not (low_index := _find_shared_index(*roundings)):
         return await party.gather(*map(compute_carry, roundings))
     low, high = roundings
-    low_plane, pending = await party.extract_two_bits(opened, high.offset, low.shift, high.shift)
-    high_plane = await pending
-    return await party.gather(convert(low_plane, low), convert(high_plane, high))
+    plane, pending = await party.extract_two_bits(opened, high.offset, low_index, high.shift)
+    if low_index == low.shift:
+        planes = [plane, await pending]
+    else:
+        planes = await party.gather(_add_next_bit(party, opened, low_index, plane), pending)
+    return await _convert_carries(party, value, roundings, planes)
 
 
-def _can_share_tree(low: Rounding, high: Rounding) -> bool:
-    """Return whether both are bits of one sum, and one tree for both takes no further round."""
-    return (
-        low.shift < high.shift
-        and low.offset == high.offset % 2 ** (low.shift + 1)
-        and len(plan_tree(high.shift, low.shift).levels) <= len(plan_tree(high.shift).levels)
-    )
+def _find_shared_index(low: Rounding, high: Rounding) -> int:
+    """Return the bit of the high rounding's sum from which the low result's lowest bit follows.
+
+    Return 0 if there is none, or if one tree for both would take a further round.
+    """
+    high_offset = high.offset % 2 ** (low.shift + 1)
+    is_half_below = low == round_to_nearest(low.shift) and high_offset == 0
+    index = low.shift if low.offset == high_offset else is_half_below * (low.shift - 1)
+    if not index or low.shift >= high.shift:
+        return 0
+    return index * (len(plan_tree(high.shift, index).levels) <= len(plan_tree(high.shift).levels))
+
+
+async def _add_next_bit(party: Party, opened: Words, bit_index: int, plane: Words) -> Words:
+    """Return plane, which is a bit of the opened value, XOR the next bit, in one round.
+
+    With p and m the public and the mask's bit, that bit XOR its outgoing borrow is
+    (m AND NOT p) XOR (plane AND (p XOR m)).
+    """
+    lower, upper = (get_bit_plane(opened, bit_index + step) for step in (0, 1))
+    gates = party.create_gates(opened.size)
+    mask_share, difference = await gates.share_leaves(lower[None])
+    wire = await gates.open_wires(mask_share if party.is_dealer else mask_share ^ plane)
+    product = await gates.multiply(wire, difference)
+    return upper if party.is_dealer else product[0] ^ mask_share[0] & ~lower ^ upper & gates.one
 
 
 async def _multiply_bits(party: Party, left: Bits, right: Bits) -> Secret:

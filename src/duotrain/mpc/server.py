@@ -21,11 +21,10 @@ from duotrain.mpc.comparison import (
     extract_two_bits,
 )
 from duotrain.mpc.compound import CompoundOperations
-from duotrain.mpc.engine import Branch, MantissaTable, Shape
-from duotrain.mpc.gates import ServerGates
+from duotrain.mpc.engine import Branch, Shape
+from duotrain.mpc.gates import Gates, ServerGates
 from duotrain.mpc.lazy_array import broadcast_shapes, evaluate_part, remove_axis
 from duotrain.mpc.lockstep import Lockstep
-from duotrain.mpc.lookup import look_up_on_shares
 from duotrain.mpc.plain import sum_products
 from duotrain.mpc.tensors import (
     Bits,
@@ -74,7 +73,7 @@ class ServerEngine(CompoundOperations):
         self._ring = ring
         self.server_index = server_index
         self.round_count = 0
-        self._is_primary = server_index == primary_index
+        self.is_primary = server_index == primary_index
         self._stream = stream
         self._link = link
         self._lockstep = Lockstep(self._exchange)
@@ -159,10 +158,10 @@ class ServerEngine(CompoundOperations):
         shape = remove_axis(value.shape, axis)
         return _compute_product(lambda a, b: sum_products(a, b, axis), shape, value, value)
 
-    async def truncate(self, value: Secret, shift: int) -> Secret:
+    async def truncate(self, value: Secret, shift: int, has_slack: bool = False) -> Secret:
         shared = await self.absorb_offset(value)
         public = await self.open_low_bits(value if isinstance(value, Masked) else shared, shift + 1)
-        plane = await extract_bit(self, public + 2 ** (shift - 1), shift)
+        plane = await extract_bit(self, public + 2 ** (shift - 1), shift, has_slack)
         return await self._round_share(shared, shift, plane)
 
     async def is_positive(self, value: Secret, bit_count: int) -> Secret:
@@ -214,13 +213,8 @@ class ServerEngine(CompoundOperations):
         plane = await extract_gated_bit(self, masked.public + 2 ** (shift - 1), shift, gate)
         return await self._round_share(selected, shift, plane)
 
-    async def look_up(
-        self, views: Secret, exponent_table: Words, mantissa_tables: Sequence[MantissaTable]
-    ) -> tuple[Secret, Secret]:
-        gates, tables = ServerGates(self), (exponent_table, mantissa_tables)
-        return await look_up_on_shares(
-            self, gates, self._lockstep, views, *tables, self._is_primary
-        )
+    def create_gates(self, element_count: int) -> Gates:
+        return ServerGates(self)
 
     async def gather(self, *branches: Branch) -> list[Any]:
         return await self._lockstep.gather(branches)
@@ -241,7 +235,7 @@ class ServerEngine(CompoundOperations):
             self._reveal_directly(share, self._reveal_pads.draw_words(value.shape))
             return
         self.round_count += 1
-        if self._is_primary:
+        if self.is_primary:
             padded = self._ring.unpack_sum(await self._link.receive_from_peer(), share)
             self._link.send_to_owner(self._ring.pack_exactly(padded))
         else:
@@ -250,7 +244,7 @@ class ServerEngine(CompoundOperations):
 
     def _reveal_directly(self, share: Words, pad: Words) -> None:
         """The pads cancel, so the owner learns only the sum of the two messages."""
-        if self._is_primary:
+        if self.is_primary:
             pad += share
         else:
             pad += self._stream.draw_words(share.shape)
@@ -292,7 +286,7 @@ class ServerEngine(CompoundOperations):
 
     async def _take_words(self, shape: Shape, phase: int, ring: Ring | None = None) -> Words:
         """Return this server's share of dealt ring elements."""
-        if not self._is_primary:
+        if not self.is_primary:
             return self._stream.draw_words(shape)
         ring = ring or self._ring
         return ring.unpack(await self._take_dealt((ring.count_packed_words(shape),), phase), shape)
@@ -311,7 +305,7 @@ class ServerEngine(CompoundOperations):
         return await self._link.receive_from_peer()
 
     async def _take_dealt(self, shape: Shape, phase: int) -> Words:
-        if not self._is_primary:
+        if not self.is_primary:
             return self._stream.draw_words(shape)
         count, material = math.prod(shape), self._material.get(phase, _NO_WORDS)
         while len(material) < count:

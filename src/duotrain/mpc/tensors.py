@@ -17,6 +17,7 @@ from duotrain.mpc.lazy_array import (
     apply_function,
     apply_view,
     broadcast_shapes,
+    evaluate_part,
     remove_axis,
 )
 from duotrain.ring.types import Words
@@ -197,6 +198,22 @@ class Bits(Shared):
 
     def apply_view(self, view: View) -> "Bits":
         return Bits(apply_view(view, self.part), view(self.xor_term))
+
+
+class Signed(Secret):
+    """value = sign * (share 0 + share 1 + offset). A server's `sign` is its share of 1 or -1."""
+
+    __slots__ = ("sign",)
+
+    def __init__(self, part: Words, sign: Words) -> None:
+        self.part = part
+        self.sign = sign
+
+    def to_shared(self) -> Shared:
+        raise TypeError(f"{self!r} can only be the factor of multiply_signed")
+
+    def apply_view(self, view: View) -> "Signed":
+        return Signed(view(evaluate_part(self.part)), view(self.sign))
 
 
 def require_bits(value: Secret) -> Bits:

@@ -38,6 +38,8 @@ MARGIN = 1.01  # Covers the rounding of the decay rates, and the inverse root's 
 
 HIGH_VIEW_OFFSET = 2**17
 """More than `low` adds to the high view, while that is below 2**VIEW_SHIFT."""
+LOW_VIEW_OFFSET = 1
+_VIEW_OFFSETS = np.array([[LOW_VIEW_OFFSET], [HIGH_VIEW_OFFSET]])
 
 COARSE_SHIFT = 15
 COARSE_BITS = 13
@@ -99,7 +101,7 @@ class FixedAdam:
             self._update_squares(engine, slots[1:], gradient, step, residual.fraction_bits),
         )
         operand = velocity + await engine.select(is_coarse, coarse_difference)
-        change = engine.multiply(*await engine.gather(engine.mask(operand), engine.mask(factor)))
+        change = await engine.multiply_signed(operand, factor)
         updated = await engine.absorb_offset(residual.value - change)  # Once, for both of its uses.
         return updated, await engine.truncate(updated, residual.carry_shift), [velocity, *squares]
 
@@ -108,8 +110,9 @@ class FixedAdam:
     ) -> tuple[T, T]:
         """Return the new velocity, and its coarse copy minus it, masked."""
         excess = self._velocity.compute_excess(engine, velocity, gradient, step)
-        velocity = velocity + await engine.truncate(excess, self._shift)
-        return velocity, await engine.mask(await engine.truncate(velocity, COARSE_SHIFT) - velocity)
+        velocity = velocity + await engine.truncate(excess, self._shift, has_slack=True)
+        coarse = await engine.truncate(velocity, COARSE_SHIFT, has_slack=True)
+        return velocity, await engine.mask(coarse - velocity)
 
     async def _update_squares(
         self, engine: Engine[T], squares: T, gradient: T, step: int, fraction_bits: int
@@ -118,24 +121,26 @@ class FixedAdam:
         terms = await engine.square_truncations(gradient, [self._shift, self._shift + LIMB_BITS])
         high = await engine.absorb_offset(squares[0] + terms[1])
         low = await engine.absorb_offset(squares[1] + terms[0] - terms[1] * 2**VIEW_SHIFT)
+        views = engine.concatenate([high * 2**VIEW_SHIFT + low, high]).reshape((2, -1))
+        views = await engine.decompose(engine.add_constant(views, _VIEW_OFFSETS))
         (factor, is_coarse), decayed = await engine.gather(
-            self._compute_factor(engine, high, low, step, fraction_bits),
-            self._decay_squares(engine, high, low, step),
+            self._compute_factor(engine, views, step, fraction_bits),
+            self._decay_squares(engine, high, low, views, step),
         )
         return factor, is_coarse, decayed
 
     async def _compute_factor(
-        self, engine: Engine[T], high: T, low: T, step: int, fraction_bits: int
+        self, engine: Engine[T], views: T, step: int, fraction_bits: int
     ) -> tuple[T, T]:
         """Return rate / (sqrt(squares) + epsilon), and whether it is for the coarse velocity."""
         rates = self._rule.compute_rates(step)
         numerators = np.ldexp(rates.velocity_rate, fraction_bits + COARSE_SHIFT * self._is_coarse)
         table = fit_coefficients(list_exponents(2), numerators, rates.epsilon * self._epsilon_scale)
-        views = engine.concatenate([high * 2**VIEW_SHIFT + low, high]).reshape((2, -1))
-        views = engine.add_constant(views, np.array([[1], [HIGH_VIEW_OFFSET]]))
-        return await evaluate_inverse_root(engine, views, table, self._is_coarse)
+        return await evaluate_inverse_root(engine, views, table, self._is_coarse, is_signed=True)
 
-    async def _decay_squares(self, engine: Engine[T], high: T, low: T, step: int) -> list[T]:
+    async def _decay_squares(
+        self, engine: Engine[T], high: T, low: T, views: T, step: int
+    ) -> list[T]:
         """Subtract count * floor(squares / 2**DECAY_BITS), and carry from `low` to `high`.
 
         `count` alternates between two integers so that its running sum follows the exact rate. So
@@ -143,11 +148,17 @@ class FixedAdam:
         """
         count = math.floor(step * self._decay_rate) - math.floor((step - 1) * self._decay_rate)
         carry_shift = VIEW_SHIFT - DECAY_BITS
+        # With both roundings' offsets, the low view has the lowest bit of all three truncations.
+        carry_rounding, high_rounding = round_to_nearest(VIEW_SHIFT), round_to_nearest(DECAY_BITS)
+        constant = carry_rounding.offset + (high_rounding.offset << VIEW_SHIFT) - LOW_VIEW_OFFSET
+        low_parity, sum_parity, high_parity = await engine.get_parities(
+            views, constant, [DECAY_BITS, VIEW_SHIFT, VIEW_SHIFT + DECAY_BITS]
+        )
         low_part, carry = await engine.truncate_each(
-            low, [Rounding(DECAY_BITS, 0), round_to_nearest(VIEW_SHIFT)]
+            low, [Rounding(DECAY_BITS, 0), carry_rounding], [low_parity, sum_parity - high]
         )
         high, low = high + carry, low - carry * 2**VIEW_SHIFT
-        high_part = await engine.truncate(high, DECAY_BITS)
+        (high_part,) = await engine.truncate_each(high, [high_rounding], [high_parity])
         low_part = low_part + (high - high_part * 2**DECAY_BITS - carry) * 2**carry_shift
         return [high - high_part * count, low - low_part * count]
 

@@ -73,8 +73,12 @@ def fit_coefficients(exponents: Words, numerator: float | Floats, epsilon: float
 
 
 async def evaluate_inverse_root(
-    engine: Engine[T], views: T, table: Words, flags: NDArray[np.bool_] | bool = False
+    engine: Engine[T],
+    views: T,
+    table: Words,
+    flags: NDArray[np.bool_] | bool = False,
+    is_signed: bool = False,
 ) -> tuple[T, T]:
-    """Return the function's value, and the exponent's flag. views is as for `Engine.look_up`."""
+    """Return the function's value, and the exponent's flag. See `Engine.look_up`."""
     table = np.column_stack([table, np.broadcast_to(flags, len(table))])
-    return await engine.look_up(views, table, _MANTISSA_TABLES)
+    return await engine.look_up(views, table, _MANTISSA_TABLES, is_signed)
