@@ -4,7 +4,7 @@
 
 Commit 4b64f27 is 0.93 to 0.97 times as fast as `baseline` on one machine, in alternating runs. The
 expectation was that a third fewer bytes would also be a third less time. Packing, twice as many
-chunks and more small messages cost what the bytes save. An earlier round, with another job running
+chunks and more small messages cost what the bytes save. An earlier series, with another job running
 beside it, gave 628, 780 and 819 against 823, 827 and 852, and SPU 67, 63 and 66.
 
 ## Profile

@@ -78,7 +78,7 @@ switched to `distant` before it had ended.
 
 On `distant`, a bank's prefetch shares its uplink with its activations. Holding it back until the
 kernel's send queue is acknowledged gave 48.2 in one run, against 43.7 to 46.8. The estimate was 58, and
-the difference was not traced. It is kept as `experiments/prefetch-after-acknowledgement.patch`.
+the difference was not traced. It is kept as `experiments/prefetch-after-acknowledgement.patch`, which applies to db19b56.
 
 ## Next steps
 
