@@ -157,7 +157,7 @@ class World:
         silos = SimpleNamespace(names=NAMES, links=self._links, layout=self._layout)
         silos.validation_counts = [VALIDATION_BATCH_COUNT * BATCH_SIZE // len(NAMES)] * len(NAMES)
         monitor = SimpleNamespace(record_event=lambda event, **fields: None)
-        model = SimpleNamespace(has_final_plans=remedy != "defer")
+        model = SimpleNamespace(job=job, has_final_plans=remedy != "defer")
         context = SimpleNamespace(model=model, silos=silos, ledger=self._ledger, monitor=monitor)
         self.policy = StragglerPolicy(context, self.is_server_down)
 
