@@ -1,6 +1,7 @@
 """A silo pairs each release with the sum of the same attempt, from the workers or the log."""
 
 import asyncio
+from itertools import permutations
 from types import SimpleNamespace
 
 import msgspec
@@ -111,6 +112,36 @@ def test_sum_can_be_unmasked_only_with_every_part_and_both_seeds():
     assert not masked.can_unmask()
     send_parts(sums, COMMITTED_ID, [2])
     assert masked.can_unmask()
+
+
+def test_sum_of_an_open_attempt_is_never_evicted():
+    sums = ReleasedSums(MODEL, Notifier(), {COMMITTED_ID})
+    attempt_ids = [COMMITTED_ID, *(bytes([i]) for i in range(50))]
+    for attempt_id in attempt_ids:
+        send_parts(sums, attempt_id, [0])
+    assert list(filter(sums.find_sum, attempt_ids)) == [COMMITTED_ID, *attempt_ids[-MAX_SUM_COUNT:]]
+
+
+@pytest.mark.parametrize("order", list(permutations(["own term", "other terms", "whole sum"])))
+def test_last_silo_adds_its_own_term_exactly_once(order):
+    """Only part 0 lacks the silo's term, and its addition wraps modulo 2**64."""
+    sums, span = ReleasedSums(MODEL, Notifier(), ()), PARTS[0].span
+    own_term = [np.full(part.size, -(2**63)) for part in PARTS[:2]]
+    send_parts(sums, COMMITTED_ID, [1, 2])
+    masked = sums.find_sum(COMMITTED_ID)
+    sums.add_own_term(ABORTED_ID, RECORD.step, [np.ones_like(words) for words in own_term])
+    for count, name in enumerate(order, 1):
+        if name == "own term":
+            sums.add_own_term(COMMITTED_ID, RECORD.step, own_term)
+        elif name == "other terms":
+            message = ReleasedPart(COMMITTED_ID, RECORD.step, 0, lacks_own_term=True)
+            sums.handle_message(PARTS[0].primary_index, message, PAYLOAD[span] - own_term[0])
+        else:
+            send_parts(sums, COMMITTED_ID, [0])
+        is_complete = count > 1 or name == "whole sum"
+        assert list(masked.missing_parts) == ([] if is_complete else [0])
+        if is_complete:
+            np.testing.assert_array_equal(masked.words, PAYLOAD)
 
 
 def test_sums_of_aborted_attempts_take_bounded_memory():

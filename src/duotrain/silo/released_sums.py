@@ -94,9 +94,10 @@ class ReleasedSums:
 
     def _open_sum(self, attempt_id: bytes, step: int) -> MaskedSum:
         if attempt_id not in self._sums:
-            if len(self._sums) >= MAX_SUM_COUNT:
-                del self._sums[next(iter(self._sums))]
             self._sums[attempt_id] = MaskedSum(self._model, step)
+            other_ids = [key for key in self._sums if key not in self._open_attempt_ids]
+            for key in other_ids[:-MAX_SUM_COUNT]:
+                del self._sums[key]
         return self._sums[attempt_id]
 
     def find_sum(self, attempt_id: bytes) -> MaskedSum | None:
