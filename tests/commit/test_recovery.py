@@ -296,3 +296,16 @@ async def test_a_copy_requests_the_checkpoint_first(pair):
     await pair.restart()
     request = next(message for message in sent if isinstance(message, ChainPayloadRequest))
     assert request.digest == checkpoint.payload_digests["released"]
+
+
+@run_with_pair
+async def test_close_removes_unreferenced_payloads_after_an_interrupted_synchronization(pair):
+    await pair.commit_kinds("step", "step")
+    await pair.stage_record("step")
+    pair.should_drop = lambda message: True
+    with pytest.raises(TimeoutError):
+        await asyncio.wait_for(pair.connect(), 0.2)
+    pair.close()
+    for directory in pair.directories:
+        # The released payloads of the three records, and the newest state.
+        assert len(list((directory / "payloads").iterdir())) == 4

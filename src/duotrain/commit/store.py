@@ -54,7 +54,7 @@ class Store:
         self.damage: str | None = None
         self._next_check_index = 0
         # Until the chains are equal, an unreferenced file may belong to a record of the peer.
-        self._is_synchronized = False
+        self._is_synchronized = self._has_synchronized = False
 
     @property
     def confirmed_count(self) -> int:
@@ -199,11 +199,14 @@ class Store:
     def finish_synchronization(self) -> None:
         """Note that the peer holds every record of this store."""
         self.confirm_pending()
-        self._is_synchronized = True
+        self._is_synchronized = self._has_synchronized = True
         self._update_retention()
         self.payloads.remove_unreferenced_payloads()
 
     def close(self) -> None:
+        # After one synchronization, an unreferenced file is pruned, uncommitted or the peer's copy.
+        self._is_synchronized = self._has_synchronized
+        self._update_retention()
         with self._cleanup, suppress(StorageError):
             self.payloads.discard_staged_payloads()
             self.payloads.remove_unreferenced_payloads()
