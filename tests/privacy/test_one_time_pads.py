@@ -133,6 +133,9 @@ class OperandPort:
     def store(self, name, value) -> None:
         """Results go to the same server's coordinator."""
 
+    def cache(self, name, value) -> None:
+        """Cached values stay inside their server."""
+
     async def publish_weights(self, row_index, weights):
         return await self._engine.mask(weights)
 

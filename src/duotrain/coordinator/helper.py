@@ -69,6 +69,7 @@ class Helper:
         self._has_stopped_early = False
         self._requested_weights = [MAX_WORKER_WEIGHT] * context.model.worker_count
         self._cache_id = b""
+        self._newest_step_id: bytes | None = None
         self._awaited_by_orchestrator: list[str] = []
         context.workers.on_failure = context.peer.send
         context.silos.on_message = self._handle_silo_message
@@ -179,6 +180,8 @@ class Helper:
         valid_ids = [self._cache_id] * bool(self._cache_id) + [b""] * is_log_current
         if attempt.cache_id not in (valid_ids if attempt.kind in UPDATE_KINDS else [b""]):
             refuse_attempt(attempt, "its cache_id does not name the newest server state")
+        if attempt.is_step_cached and attempt.cache_id != self._newest_step_id:
+            refuse_attempt(attempt, "it has is_step_cached, but its cache_id does not name a step")
 
     def _begin_attempt(self, begin: messages.Begin) -> None:
         attempt_id = begin.attempt_id
@@ -225,6 +228,8 @@ class Helper:
         proposal.execution = execution = CoordinatorAttempt(context, accepted)
         if attempt.kind in UPDATE_KINDS:
             self._cache_id = accepted.id
+        if attempt.kind == "step":
+            self._newest_step_id = accepted.id
         reveal_seed = Seed(context.storage_key).derive("reveal pads", accepted.id).key
         execution.start(reveal_seed)
         try:

@@ -87,6 +87,7 @@ class Orchestrator:
         self._may_reveal_directly = options.job.mode == "secure" and is_remote(options.consortium)
         self._helper_weights = [MAX_WORKER_WEIGHT] * context.model.worker_count
         self._cache_id = b""
+        self._newest_step_id: bytes | None = None
         self._timing = StepTimingLog(context.monitor, context.model.worker_count)
         context.peer.on_transfer = self._timing.meter.count_peer
         context.workers.on_traffic = self._timing.add_report
@@ -251,6 +252,7 @@ class Orchestrator:
             self._stragglers.silo_loads.list_idle_silos(row_counts)
             if self._may_reveal_directly
             else [],
+            kind in UPDATE_KINDS and self._cache_id == self._newest_step_id,
         )
         context.peer.send(messages.Propose(proposal))
         acceptance = await attempt.acceptance
@@ -260,6 +262,8 @@ class Orchestrator:
         attempt.execution.start(acceptance.reveal_seed)
         if kind in UPDATE_KINDS:
             self._cache_id = accepted.id
+        if kind == "step":
+            self._newest_step_id = accepted.id
         for link in context.silos.iterate_links():
             link.connection.on_transfer = self._timing.meter.count_silo
         for link in plan.links:

@@ -209,8 +209,8 @@ class DealerEngine(CompoundOperations):
     async def gather(self, *branches: Branch) -> list[Any]:
         return await self._lockstep.gather(branches)
 
-    async def absorb_offset(self, value: Secret) -> Secret:
-        self._deal_offset(value, self._ring)
+    async def absorb_offset(self, value: Secret, bit_count: int | None = None) -> Secret:
+        self._deal_offset(value, Ring(bit_count or self._ring.bit_count))
         return Shared(LazyArray.from_zeros(value.shape))
 
     async def receive_inputs(self, *shapes: Shape) -> list[Secret]:

@@ -172,8 +172,11 @@ class Engine(Protocol[T]):
     async def gather(self, *branches: Branch) -> list[Any]:
         """Run independent branches in the same rounds. They must not communicate with the owner."""
 
-    async def absorb_offset(self, value: T) -> T:
-        """Return value in a form whose two server shares add up to it without the dealer."""
+    async def absorb_offset(self, value: T, bit_count: int | None = None) -> T:
+        """Return value in a form whose two server shares add up to it without the dealer.
+
+        With bit_count, the result is valid only modulo 2**bit_count.
+        """
 
     async def receive_inputs(self, *shapes: Shape) -> list[T]:
         """Return the owner's next inputs as owned tensors."""

@@ -128,7 +128,7 @@ class PlainEngine:
     async def gather(self, *branches: Branch) -> list[Any]:
         return [await branch for branch in branches]
 
-    async def absorb_offset(self, value: Words) -> Words:
+    async def absorb_offset(self, value: Words, bit_count: int | None = None) -> Words:
         return value
 
     async def receive_inputs(self, *shapes: Shape) -> list[Words]:

@@ -219,8 +219,8 @@ class ServerEngine(CompoundOperations):
     async def gather(self, *branches: Branch) -> list[Any]:
         return await self._lockstep.gather(branches)
 
-    async def absorb_offset(self, value: Secret) -> Secret:
-        return await self._absorb_offset(value, self._ring)
+    async def absorb_offset(self, value: Secret, bit_count: int | None = None) -> Secret:
+        return await self._absorb_offset(value, Ring(bit_count or self._ring.bit_count))
 
     async def receive_inputs(self, *shapes: Shape) -> list[Secret]:
         self._phase += 1

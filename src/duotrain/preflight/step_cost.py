@@ -77,7 +77,9 @@ class _ZeroPort:
         self._gradient_round = 0
 
     async def load(self, name: str, shape: Shape) -> Secret:
-        if name == "gradient":
+        if name == "masked_weights":
+            return Masked(np.zeros(shape, np.int64), np.zeros(shape, np.int64), 1)
+        if name in ("gradient", "expanded_gradient"):
             self._gradient_round = self._engine.round_count
         return Shared(np.zeros(shape, np.int64))
 
@@ -88,6 +90,9 @@ class _ZeroPort:
         pass
 
     def store(self, name: str, value: Secret) -> None:
+        pass
+
+    def cache(self, name: str, value: Secret) -> None:
         pass
 
     async def publish_weights(self, row_index: int, weights: Secret) -> Secret:
@@ -114,5 +119,7 @@ def measure_parameter_cost(model: SplitModel) -> Cost:
     if not model.shards:
         return Cost()
     engine = _CountingEngine(FULL_RING, model.shards[0].size)
-    run_immediately(run_shard(TaskContext(model, "step", 2, 0), engine, _ZeroPort(engine)))
+    run_immediately(
+        run_shard(TaskContext(model, "step", 2, 0, is_step_cached=True), engine, _ZeroPort(engine))
+    )
     return engine.cost

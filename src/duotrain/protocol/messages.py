@@ -40,6 +40,7 @@ class Attempt(msgspec.Struct, frozen=True):
     workers start from. If it is empty, they load the newest step from the log. worker_weights is
     empty, or each server's share of the work for each of its workers. direct_silos get each
     revealed tensor as two shares, which saves the servers a round and doubles the download.
+    is_step_cached is whether cache_id names a step, whose intermediate values the update reuses.
     """
 
     id: bytes
@@ -54,6 +55,7 @@ class Attempt(msgspec.Struct, frozen=True):
     cache_id: bytes = b""
     worker_weights: list[list[int]] = []
     direct_silos: list[int] = []
+    is_step_cached: bool = False
 
 
 # The first message of each connection

@@ -187,7 +187,10 @@ class SiloAttempt:
 
     def _prepare_executors(self, indexes: Words, topology: Topology) -> None:
         context, attempt, executors = self._context, self.attempt, self._context.executors
-        seeds = [derive_weight_seed(key, attempt.id).key for key in context.silo_keys]
+        seeds, cached_seeds = (
+            [derive_weight_seed(key, attempt_id).key for key in context.silo_keys]
+            for attempt_id in (attempt.id, attempt.cache_id)
+        )
         is_ahead = not all(other.has_sent_terms for other in self._earlier)
         spread_seconds = executors.get_spread_seconds() if is_ahead else 0.0
         commands = [
@@ -200,6 +203,7 @@ class SiloAttempt:
                 topology.routes[context.silo_index],
                 {},
                 context.silo_index in attempt.direct_silos,
+                cached_seeds if attempt.is_step_cached else [],
                 spread_seconds,
                 executors.shares_uplink,
             )

@@ -8,7 +8,7 @@ from duotrain.mpc.lazy_array import LazyArray, evaluate_part
 from duotrain.mpc.tensors import DealerMasked, Secret, Shared
 from duotrain.ring.types import Words
 from duotrain.training.model import SplitModel, Sum
-from duotrain.training.programs import Input, Output
+from duotrain.training.programs import Input, Intermediate, Output
 from duotrain.training.shards import Shard
 
 DrawMask = Callable[[int, Shard | None], Words]
@@ -55,12 +55,17 @@ class DealerRowPort:
 class DealerParameterPort:
     """The `ParameterPort` of one task."""
 
-    def __init__(self, model: SplitModel, part_index: int, draw_mask: DrawMask) -> None:
+    def __init__(
+        self, model: SplitModel, part_index: int, draw_mask: DrawMask, draw_cached_mask: DrawMask
+    ) -> None:
         self._model = model
         self._part_index = part_index
         self._draw_mask = draw_mask
+        self._draw_cached_mask = draw_cached_mask
 
     async def load(self, name: Input, shape: Shape) -> Secret:
+        if name == "masked_weights":
+            return self._create_mask(self._draw_cached_mask, 0)
         return Shared(LazyArray.from_zeros(shape))
 
     async def get_sum(self, name: Sum, size: int) -> Secret:
@@ -72,10 +77,16 @@ class DealerParameterPort:
     def store(self, name: Output, value: Secret) -> None:
         _require_no_offset(value)
 
+    def cache(self, name: Intermediate, value: Secret) -> None:
+        _require_no_offset(value)
+
     async def publish_weights(self, row_index: int, weights: Secret) -> Secret:
         _require_no_offset(weights)
+        return self._create_mask(self._draw_mask, row_index)
+
+    def _create_mask(self, draw_mask: DrawMask, row_index: int) -> Secret:
         shard = self._model.shards[self._part_index]
-        return DealerMasked(LazyArray((shard.size,), lambda: self._draw_mask(row_index, shard)))
+        return DealerMasked(LazyArray((shard.size,), lambda: draw_mask(row_index, shard)))
 
 
 def _require_no_offset(value: Secret) -> None:

@@ -10,6 +10,7 @@ from duotrain.ring.types import Words
 from duotrain.training.model import SILO_TERM_SUMS, SplitModel, Sum
 from duotrain.training.programs import (
     Input,
+    Intermediate,
     Output,
     TaskContext,
     check_verdict,
@@ -72,6 +73,9 @@ class PlainPort:
         if name == "verdict":
             check_verdict(self._model, self._kind, value)
         self._outputs[name] = value
+
+    def cache(self, name: Intermediate, value: Words) -> None:
+        """Each pass starts from the stored values alone."""
 
     async def publish_weights(self, row_index: int, weights: Words) -> Words:
         self._weights.append(weights)

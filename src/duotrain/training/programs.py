@@ -18,15 +18,17 @@ from duotrain.ring.types import Words
 from duotrain.training.model import SplitModel, Sum
 from duotrain.training.setup_sums import normalize_moments
 
-Input = Literal["state", "gradient", "clip_factor"]
+Intermediate = Literal["masked_weights", "expanded_gradient"]
+"""A value of a step's task that the next update reuses. Only the workers' cache holds it."""
+Input = Literal["state", "gradient", "clip_factor", Intermediate]
 Output = Literal["state", "export", "verdict", "clip_factor", "moments"]
 
 UPDATE_KINDS = ("step", "validation", "export")
 """The attempts that need the server weights, and so apply the newest step's gradient."""
 
-# The cost of dealing for one parameter, in rows of a batch.
-SGD_ROW_COST = 0.01
-ADAM_ROW_COST = 0.05
+# The upload for one parameter (93 and 473 bytes), in rows of the main job's batch (5,392 bytes).
+SGD_ROW_COST = 0.017
+ADAM_ROW_COST = 0.088
 
 
 class ParameterPort(Protocol[T]):
@@ -44,6 +46,9 @@ class ParameterPort(Protocol[T]):
     def store(self, name: Output, value: T) -> None:
         """Pass on a result."""
 
+    def cache(self, name: Intermediate, value: T) -> None:
+        """Keep a value for `load` in the next attempt."""
+
     async def publish_weights(self, row_index: int, weights: T) -> T:
         """Send weights to the row tasks, under a mask that every silo knows. Return them masked."""
 
@@ -58,12 +63,20 @@ class ParameterTask(NamedTuple):
 
 
 class TaskContext(NamedTuple):
-    """step is that of the attempt's record."""
+    """step is that of the attempt's record. See `messages.Attempt` for is_step_cached."""
 
     model: SplitModel
     kind: str
     step: int
     part_index: int
+    is_step_cached: bool = False
+
+
+def get_cached_name(model: SplitModel) -> Intermediate | None:
+    """Return what a step's task on a shard caches."""
+    if model.fused is None:
+        return None
+    return "masked_weights" if model.clipper is None else "expanded_gradient"
 
 
 async def run_shard(context: TaskContext, engine: Engine[T], port: ParameterPort[T]) -> None:
@@ -82,7 +95,11 @@ async def run_shard(context: TaskContext, engine: Engine[T], port: ParameterPort
     if kind == "step":
         if fused is not None:
             folded_weights = await fused.fold_weights(engine, weights)
-            await port.publish_weights(1, await engine.absorb_offset(folded_weights))
+            await port.publish_weights(
+                1, await engine.absorb_offset(folded_weights, fused.ring_bits)
+            )
+        if get_cached_name(model) == "masked_weights":
+            port.cache("masked_weights", weights)
         port.store("state", state)
     squares, indexes = await server.weight_checks.sum_squares(engine, shard.blocks, weights)
     port.add_term(Sum.WEIGHT_SQUARES, await engine.absorb_offset(squares), indexes)
@@ -90,10 +107,12 @@ async def run_shard(context: TaskContext, engine: Engine[T], port: ParameterPort
         return
     gradient = await port.get_sum(Sum.SERVER, shard.size)
     if model.clipper is not None:
-        expanded = (
-            gradient if fused is None else await fused.expand_terms(engine, weights, gradient)
-        )
-        expanded = await engine.absorb_offset(expanded)
+        expanded = gradient
+        if fused is not None:
+            expanded = await engine.absorb_offset(
+                await fused.expand_terms(engine, weights, gradient)
+            )
+            port.cache("expanded_gradient", expanded)
         term = await model.clipper.sum_squares(engine, expanded, server.plan.gradient_fraction_bits)
         port.add_term(Sum.CLIP_SQUARES, await engine.absorb_offset(term))
     if server.sum_guards:
@@ -108,10 +127,11 @@ async def update_state(context: TaskContext, engine: Engine[T], port: ParameterP
     state = await port.load("state", (optimizer.slot_count, size))
     if not step:
         return state
-    if model.fused is None:
-        gradient = await port.load("gradient", (size,))
+    cached_name = get_cached_name(model) if context.is_step_cached else None
+    if model.fused is None or cached_name == "expanded_gradient":
+        gradient = await port.load(cached_name or "gradient", (size,))
     else:
-        weights = await engine.mask(state[0])  # While the gradient is still being summed.
+        weights = await (port.load(cached_name, (size,)) if cached_name else engine.mask(state[0]))
         terms = await port.load("gradient", (size,))
         gradient = await model.fused.expand_terms(engine, weights, terms)
     factor = None if model.clipper is None else functools.partial(port.load, "clip_factor", (1,))

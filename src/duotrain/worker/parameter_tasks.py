@@ -13,7 +13,14 @@ from duotrain.ring.prg import Seed
 from duotrain.ring.types import Words
 from duotrain.ring.wire import FULL_RING
 from duotrain.training.model import Sum
-from duotrain.training.programs import Input, Output, TaskContext, list_parameter_tasks, run_shard
+from duotrain.training.programs import (
+    Input,
+    Intermediate,
+    Output,
+    TaskContext,
+    list_parameter_tasks,
+    run_shard,
+)
 from duotrain.worker.state_cache import ShardValues
 from duotrain.worker.sums import Sums
 from duotrain.worker.task_engine import TaskLink, create_engine
@@ -55,7 +62,9 @@ class ParameterTaskRunner:
         task_id = data_messages.TaskId(attempt.dealers[self._task_index], None, self._task_index)
         pair = work.topology.owners[self._task.owner_index]
         engine, self._link = await create_engine(work, task_id, pair, FULL_RING)
-        context = TaskContext(work.model, attempt.kind, attempt.step, self._task.part_index)
+        context = TaskContext(
+            work.model, attempt.kind, attempt.step, self._task.part_index, attempt.is_step_cached
+        )
         async with self._slot:
             if self._is_windowed:
                 await self._inputs.get("state", self._task.part_index)
@@ -72,6 +81,9 @@ class ParameterTaskRunner:
         share = await self._inputs.get(name, self._task.part_index)
         if self._work.attempt.kind == "step" and name != "clip_factor":
             self._inputs.discard(name, self._task.part_index)  # A retry reloads it from the log.
+        if name == "masked_weights" and not self._work.is_plaintext:
+            public, mask = share.reshape(2, *shape)
+            return Masked(public, mask, self._work.server_index)
         return self._wrap(share.reshape(shape))
 
     async def get_sum(self, name: Sum, size: int) -> Any:
@@ -97,6 +109,11 @@ class ParameterTaskRunner:
         if name != "moments":
             header = data_messages.ResultShare(work.attempt.id, name, part_index)
             work.links.coordinator.send(header, share)
+
+    def cache(self, name: Intermediate, value: Any) -> None:
+        is_masked = isinstance(value, Masked)
+        words = np.concatenate([value.public, value.part]) if is_masked else get_share(value)
+        self._results.put(name, self._task.part_index, words)
 
     async def publish_weights(self, row_index: int, weights: Any) -> Any:
         """The shard's task goes on to multiply row 0, so it opens all bits of that row."""

@@ -2,7 +2,7 @@
 
 from duotrain.concurrency import run_all
 from duotrain.protocol.data_messages import StoredShare
-from duotrain.training.programs import Input
+from duotrain.training.programs import Input, get_cached_name
 from duotrain.worker.state_cache import ShardValues
 from duotrain.worker.work import Work
 
@@ -18,6 +18,8 @@ class ShardMoves:
             self._names += (
                 ["gradient"] if work.model.clipper is None else ["gradient", "clip_factor"]
             )
+        if work.attempt.is_step_cached and (cached_name := get_cached_name(work.model)):
+            self._names.append(cached_name)
         self._targets: dict[int, int] = {}
         self._incoming_count = 0
         is_moving = inputs.owner_workers not in ([], work.owner_workers)

@@ -14,7 +14,7 @@ MAX_ENTRY_COUNT = 16
 
 
 class ShardValues:
-    """The state, gradient and clip factor of one step. Readers must not modify them."""
+    """One step's values of each `Input`. Readers must not modify them."""
 
     def __init__(self) -> None:
         self.owner_workers: list[int] = []

@@ -113,8 +113,10 @@ class ExecutorAttempt:
         definition = list_parameter_tasks(model, kind)[task_index]
 
         def run_program(dealer: DealerEngine) -> None:
-            context = TaskContext(model, kind, step, definition.part_index)
-            port = DealerParameterPort(model, definition.part_index, self._draw_mask)
+            part_index, keys = definition.part_index, self._command.cached_weight_seeds
+            context = TaskContext(model, kind, step, part_index, bool(keys))
+            draw_cached_mask = functools.partial(draw_weight_mask, model, list(map(Seed, keys)))
+            port = DealerParameterPort(model, part_index, self._draw_mask, draw_cached_mask)
             run_immediately(definition.program(context, dealer, port))
 
         task = TaskId(self._context.settings.silo_index, None, task_index)

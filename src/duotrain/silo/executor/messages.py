@@ -56,6 +56,8 @@ class Prepare(msgspec.Struct, frozen=True, tag=True):
     route_pairs: list[Pair]
     task_pairs: dict[int, Pair]
     is_direct: bool
+    cached_weight_seeds: list[bytes]
+    """The weight_seeds of the step that the workers have cached, or empty."""
     spread_seconds: float
     needs_receipts: bool
 
