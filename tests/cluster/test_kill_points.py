@@ -135,6 +135,29 @@ def test_kill_of_a_shards_owner_around_each_sibling_message(
     assert points == {f"{timing} {verb} {name}" for timing in ("before", "after") for name in names}
 
 
+@pytest.mark.parametrize(
+    ("node_name", "message_name"),
+    [
+        ("bank-000", "Receipt"),
+        ("helper/worker-0", "Receipt"),
+        ("helper/worker-0", "TaskBatch"),
+        ("orchestrator/worker-0", "TaskBatch"),
+    ],
+)
+def test_kill_around_receipts_and_task_batches(tmp_path, node_name, message_name):
+    """Receipts need separate hosts, and batches need several small tasks at one worker."""
+    workspace = create_workspace(tmp_path, [100] * 6, {"training": {"steps": 60}})
+    with start_run(workspace, has_separate_hosts=True) as run:
+        run.advance_to(1)
+        run.control.add_kill(node_name, f"* {message_name}")
+        run.finish_and_verify()
+    assert {event["point"] for event in run.control.find_events(event="kill")} == {
+        f"{timing} {verb} {message_name}"
+        for timing in ("before", "after")
+        for verb in ("send", "receive")
+    }
+
+
 def test_kill_between_the_messages_of_one_phase(tmp_path):
     """An update task's material exceeds MATERIAL_MESSAGE_BYTES, which that of JOB does not."""
     layers = [{"type": "linear", "out_features": count} for count in (1024, 1)]

@@ -111,7 +111,7 @@ def test_nothing_commits_and_status_names_the_missing_node(workspace, name):
                 )
                 return status if status["waiting_seconds"].get(name, 0) > 1 else None
 
-            # Step 6 was complete before the node stopped.
+            # Step 6 was complete before the node stopped. The disconnection aborts step 7.
             assert run.wait_until(read_waiting_status, "status")["committed_step"] <= 6
         run.finish_and_verify()
 
@@ -123,8 +123,9 @@ def test_paused_node_resumes_after_its_peers_dropped_it(workspace, name):
         run.signal_node(name, signal.SIGSTOP)
         run.control.set_step_limit(None)
         run.wait_until(lambda: run.control.find_events(event="timeout"), "heartbeat timeout")
-        # Step 7 may have run ahead of the held step 6, and so be complete before the pause.
-        assert not run.control.find_events(event="report", step=8)
+        # Step 7 may have run ahead of the held step 6, but a commit needs both coordinators.
+        blocked_step = 6 if name in ("orchestrator", "helper") else 8
+        assert not run.control.find_events(event="report", step=blocked_step)
         run.signal_node(name, signal.SIGCONT)
         run.finish_and_verify()
 

@@ -31,6 +31,7 @@ _COMMIT_RECORD = "coordinator.attempt:CoordinatorAttempt.commit_record"
 _IS_CONSISTENT = "commit.ledger:Ledger._is_consistent"
 _APPLY_STEP = "self.state.apply_step(released, record.step)"
 _APPLY_PAYLOAD = "silo.follower:SiloFollower._apply_payload"
+_FINAL_PLANS = {"straggler_policy": "wait", "mode": "secure", "has_collector_groups": False}
 _REPLAY_A_STEP = Edit(
     "coordinator.record_stream:SiloLink._send_records",
     "subscription.applied.index + 1",
@@ -152,6 +153,21 @@ MUTANTS = {
                 "silo_index], part) * ((silo_index, attempt.step) != (1, 2))",
             ),
         ],
+    ),
+    "omit_the_last_silos_own_term": Mutant(
+        "P2",
+        [Edit("silo.released_sums:MaskedSum._complete_parts", "*terms", "terms[0], 0")],
+        _FINAL_PLANS,
+    ),
+    "serve_the_last_silo_with_two_terms_missing": Mutant(
+        "P2",
+        [Edit("worker.sums:Sums._serve_last_silo", "remaining_count=1", "remaining_count=2")],
+        _FINAL_PLANS,
+    ),
+    "drop_each_receipt": Mutant(
+        "does not end",
+        [Edit("worker.process:Worker._serve_silo", "connection.send(message)", "pass")],
+        {"model": "linear"},
     ),
     "commit_a_step_twice": Mutant(
         "has step 2, not 3",

@@ -15,6 +15,9 @@ from duotrain.commit.fingerprints import FingerprintLog
 from duotrain.commit.silo_head import SiloHeadStore
 from duotrain.coordinator.load_balancer import WorkerBalancer
 from duotrain.coordinator.record_stream import SiloLink
+from duotrain.silo.executor.attempt import ExecutorAttempt
+from duotrain.silo.executor.material_queue import MaterialQueue
+from duotrain.silo.released_sums import MaskedSum
 from duotrain.training import silo_data
 from duotrain.training.silo_state import SiloState
 from duotrain.worker.shard_moves import ShardMoves
@@ -102,6 +105,10 @@ def install_seams(world):
             world.record_event(EARLY_SUM_EVENT, f"{process.node.name} {step}")
         world.checker.observe_sum(process, released, step)
 
+    def observe_part(process, message, words):
+        if message.lacks_own_term:
+            world.record_event("sum received without the own term", process.node.name)
+
     def draw_weights(process, balancer):
         weights = [process.random.choice([0, 1, 4]) for _ in range(world.scenario.worker_count)]
         weights[process.random.randrange(len(weights))] = 4
@@ -124,6 +131,9 @@ def install_seams(world):
         ),
         _substitute_in_process(WorkerBalancer, "get_weights", draw_weights),
         _observe_method(ShardMoves, "_send_shard", count_event("shard moved")),
+        _observe_method(MaskedSum, "add_part", observe_part),
+        _observe_method(MaterialQueue, "_send_next", count_event("material spread")),
+        _observe_method(ExecutorAttempt, "count_receipt", count_event("upload confirmed")),
         _share_tables("scan_table"),
         _share_tables("open_table"),
         _observe_method(FingerprintLog, "append_seed", world.checker.observe_seed),
