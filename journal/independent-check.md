@@ -342,7 +342,7 @@ The emptied coordinators copied 17 or 18 payloads in the first run and 11 or 12 
 
 During the worst restarts, one bank machine lost 47% in the first run and up to 40% in the second. The servers' machines
 lost less than in the fourth check, whose misses coincided with 16% to 32% there. So this pass does not outdate the
-[misses on loaded machines](recovery-time.md#results-1).
+[misses on loaded machines](recovery-time.md#a-shorter-copy).
 
 20. **The orchestrator printed an internal error once in the second run**, and continued:
     `internal AttemptFailedError at orchestrator.py:258 _compute_record; report this as a bug`. The line has no

@@ -1,4 +1,4 @@
-"""Jobs, gradient sequences and a PyTorch twin for the optimizer tests."""
+"""Jobs, gradient sequences and a PyTorch oracle for the optimizer tests."""
 
 import numpy as np
 import torch

@@ -58,7 +58,7 @@ def test_silo_outlasts_more_half_open_connections_than_the_replica_limit(workspa
 
 
 def test_corrupted_bytes_only_close_a_connection(workspace):
-    """The second silo is absent at first, so the first is hit before it is welcomed."""
+    """The second silo is absent at first, so the first is hit before its SessionConfig."""
     with create_run(workspace, has_proxy=True) as run:
         run.start_nodes(*(name for name in run.nodes if "/" not in name and name != "bank-001"))
         run.wait_until(lambda: run.control.find_events(type="SiloHello")[1:], "both hellos")

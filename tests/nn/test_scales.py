@@ -1,9 +1,9 @@
-"""If every guard passes, no value of the server layers leaves its range.
+"""If every range check passes, no value of the server layers leaves its range.
 
 The step's own programs run on unbounded integers. An element that leaves its range is recorded and
-replaced by 0, which is the result that a wrapped value would need to deceive a later guard. Each
-case searches for the largest weights and loss gradients that the guards accept, and runs at those,
-just above them, and at the largest that can reach the guards at all.
+replaced by 0, which is the result that a wrapped value would need to deceive a later check. Each
+case searches for the largest weights and loss gradients that the checks accept, and runs at those,
+just above them, and at the largest that can reach the checks at all.
 """
 
 import functools
@@ -162,7 +162,7 @@ class Batch(NamedTuple):
     copy_count: int
 
     def run_guards(self, weight_norm, gradient_norm, violations=None):
-        """Return whether all guards pass. Without a list of violations, use 64-bit words."""
+        """Return whether all checks pass. Without a list of violations, use 64-bit words."""
         model, server = self.model, self.model.server
         is_unbounded = violations is not None
         dtype, ring_bits = object if is_unbounded else np.int64, model.get_ring("step").bit_count
@@ -238,7 +238,7 @@ def draw_model(shape, generator):
 
 
 def find_undetected_violations(shape_index, seed, **job_options):
-    """Return the exceeded ranges of runs in which every guard passed. Seed 0 uses job_options."""
+    """Return the exceeded ranges of runs in which every check passed. Seed 0 uses job_options."""
     generator, undetected = np.random.default_rng([shape_index, seed]), set()
     shape = SHAPES[shape_index]
     model = draw_model(shape, generator) if seed else create_model(*shape, **job_options)

@@ -1,4 +1,4 @@
-"""Packing to a narrower ring, against a NumPy twin."""
+"""Packing to a narrower ring, against a NumPy oracle."""
 
 import numpy as np
 import pytest

@@ -1,7 +1,7 @@
 """When several replicas of a silo must replay records, one goes first.
 
 A step needs one replica of each silo, and all replays share the coordinators' bandwidth. A silo
-subscribes at both servers only once both have welcomed it, so the orchestrator sets the order.
+subscribes only once it has both servers' SessionConfig, so the orchestrator sets the order.
 """
 
 import asyncio
@@ -12,13 +12,13 @@ from duotrain.coordinator.failure_detector import MAX_LAG_RECORD_COUNT
 from duotrain.coordinator.record_stream import SiloLink
 
 MAX_DELAY_SECONDS = 1.5
-"""Counted from the other replica's welcome, so one that has failed delays nobody for long."""
+"""Counted from the other replica's SessionConfig, so a failed one delays nobody for long."""
 MAX_LAG_RATIO = 2
 POLL_SECONDS = 0.02
 
 
 async def delay_standby(link: SiloLink, replicas: Sequence[SiloLink], ledger: Ledger) -> None:
-    """Return when link may be welcomed: at the next commit, or once no replica precedes it."""
+    """Wait to send link its SessionConfig until the next commit, or no replica precedes it."""
     loop, record_count = asyncio.get_running_loop(), ledger.record_count
 
     def get_rank(replica: SiloLink) -> tuple[int, int]:

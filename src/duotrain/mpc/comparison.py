@@ -6,7 +6,7 @@ servers' shares lack the mask's bit, which the dealer adds to the mask under whi
 Everything here works on bit planes: one word holds one bit of 64 elements. A product of bits
 `public_i XOR mask_i` is linear in the products of subsets of the `mask_i`, which the dealer shares.
 So a leaf of a few bits compares without communication, and each level of the tree above the leaves
-merges groups of nodes in one round. Each dealer function precedes its twin for the servers.
+merges groups of nodes in one round. Each dealer function precedes the servers' counterpart.
 """
 
 from collections.abc import Coroutine, Sequence

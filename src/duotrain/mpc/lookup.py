@@ -105,7 +105,7 @@ async def _deal_products(
 async def _sum_products(
     party: Party, coefficients: Words, factors: Sequence[Words], signs: Sequence[Words]
 ) -> Words:
-    """The servers' twin of `_deal_products`, on the opened rows and on shares of the signs."""
+    """The servers' side of `_deal_products`, on the opened rows and on shares of the signs."""
     share = np.zeros(coefficients.shape[1], np.int64)
     for factor, sign in zip(factors, signs, strict=True):
         terms = sign * coefficients[: len(factor)]

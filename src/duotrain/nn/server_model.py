@@ -111,7 +111,7 @@ class ServerModel:
         return self.optimizer.create_state(weights)
 
     def check_initial_weights(self, weights: Floats) -> None:
-        """The weight guards are sound only for bounded weights."""
+        """The range checks on weights are sound only for bounded weights."""
         if np.abs(weights).max(initial=0) > self._weight_limit:
             matrices = (
                 weights[layer.indexes].reshape(-1, layer.out_features)
@@ -139,7 +139,7 @@ class ServerModel:
         return None
 
     async def measure_activations(self, tape: Tape[T]) -> list[T]:
-        """Return these rows' terms of the forward guards."""
+        """Return these rows' terms of the forward range checks."""
         checks = self.plan.activation_checks
         excesses = [
             await _compute_excess(tape.engine, inputs, checks[layer])
@@ -152,7 +152,7 @@ class ServerModel:
         return [await count_positive(tape.engine, tape.engine.concatenate(excesses), sizes)]
 
     async def measure_gradients(self, tape: Tape[T]) -> list[T]:
-        """Return these rows' terms of the backward guards, but for the first."""
+        """Return these rows' terms of the backward range checks, but for the first."""
         gradients = {operands.layer: operands.output_gradient for operands in tape.linear_operands}
         branches = [
             sum_row_squares(tape.engine, gradients[layer].reshape((1, -1)), check)
@@ -161,7 +161,7 @@ class ServerModel:
         return await tape.engine.gather(*branches)
 
     async def measure_gradient_sum(self, engine: Engine[T], gradient_sum: T) -> T:
-        """Return the term of the sum guard for a row of elements of the gradient's batch sum."""
+        """Return the range check's term for a row of elements of the gradient's batch sum."""
         if self.plan.sum_check is None:
             raise ValueError("measure_gradient_sum needs a plan with a sum_check")
         return await sum_row_squares(engine, gradient_sum, self.plan.sum_check)
@@ -194,7 +194,7 @@ class ServerModel:
     def encode_loss_gradient(
         self, gradient: Floats, unit: Words, dither: Floats
     ) -> tuple[Words, Words]:
-        """Round without bias, by dither in [0, 1). Also return the first backward guard's term."""
+        """Round without bias, by dither in [0, 1). Also return the first backward check's term."""
         limit = self.plan.row_gradient_limit
         scaled = np.floor(np.ldexp(gradient, self.plan.loss_gradient_bits) / unit + dither)
         words = np.clip(scaled, -2 * limit, 2 * limit).astype(np.int64)

@@ -11,7 +11,7 @@ SHARD_WINDOW_SIZE = 3
 class TaskWindow:
     """Admits the tasks of one attempt in order of ordinal, SHARD_WINDOW_SIZE at a time.
 
-    A task exchanges messages with its twin at the peer. The order is the same at both workers, so
+    A task exchanges messages with the peer's same task. The order is the same at both workers, so
     both have admitted the first task that either has not finished. A task inside the window must
     not wait for a later task of its attempt.
     """
