@@ -109,3 +109,9 @@ def test_clip_factor_dealer_gets_its_sum_beyond_each_queue_limit(monkeypatch, ta
     for seed in range(10):
         outcome = run_schedule(seed, has_clipping=True, straggler_policy="wait", model="linear")
         assert not outcome.violations, seed
+
+
+@pytest.mark.parametrize("has_clipping", [False, True])
+def test_cached_values_of_fused_layers_survive_faults_and_shard_moves(has_clipping):
+    for seed in range(8):
+        assert not run_schedule(seed, has_clipping=has_clipping, model="fused").violations, seed
