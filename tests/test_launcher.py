@@ -40,13 +40,13 @@ def is_running(process):
 @pytest.mark.parametrize(
     ("profile", "silo_count", "core_count", "expected_count"),
     [
-        ("benchmark", 14, 32, 8),
+        ("benchmark", 14, 32, 10),
         ("benchmark", 14, 2, 1),
         ("demo", 14, 32, 1),
         ("many-silos", 10, 32, 2),
         ("many-silos", 100, 32, 8),
         ("many-silos", 100, 8, 2),
-        ("many-silos", 1000, 32, 8),
+        ("many-silos", 1000, 32, 10),
     ],
 )
 def test_default_worker_count(profile, silo_count, core_count, expected_count):

@@ -25,7 +25,13 @@ from duotrain.runtime.links import ExclusiveLink
 from duotrain.runtime.options import NodeOptions
 from duotrain.training.programs import UPDATE_KINDS, list_parameter_tasks
 from duotrain.training.schedule import ChainHead, Kind, get_next_kind, get_stop_step
-from duotrain.training.topology import MAX_WORKER_WEIGHT, choose_dealers, is_balanced, is_remote
+from duotrain.training.topology import (
+    MAX_WORKER_WEIGHT,
+    choose_chunk_row_count,
+    choose_dealers,
+    is_balanced,
+    is_remote,
+)
 
 PIPELINE_DEPTH = 3
 """Open attempts. There is one less if plans can change, because no step then runs ahead."""
@@ -88,6 +94,7 @@ class Orchestrator:
         self._helper_weights = [MAX_WORKER_WEIGHT] * context.model.worker_count
         self._cache_id = b""
         self._newest_step_id: bytes | None = None
+        self._chunk_row_count = choose_chunk_row_count(options.job, options.consortium)
         self._timing = StepTimingLog(context.monitor, context.model.worker_count)
         context.peer.on_transfer = self._timing.meter.count_peer
         context.workers.on_traffic = self._timing.add_report
@@ -253,6 +260,7 @@ class Orchestrator:
             if self._may_reveal_directly
             else [],
             kind in UPDATE_KINDS and self._cache_id == self._newest_step_id,
+            chunk_row_count=self._chunk_row_count,
         )
         context.peer.send(messages.Propose(proposal))
         acceptance = await attempt.acceptance

@@ -45,11 +45,11 @@ from duotrain.training.silo_data import SiloData
 from duotrain.training.topology import CHUNK_ROW_COUNT
 
 POLL_INTERVAL_SECONDS = 0.04
-PRODUCTS_PER_WORKER = 2**25
+PRODUCTS_PER_WORKER = 3 * 2**23
 """Multiplications in the server layers' forward pass of one batch that justify another worker."""
 TASKS_PER_WORKER = 16
 """Row tasks of one batch whose fixed cost justifies another worker (journal/local-launcher.md)."""
-CORES_PER_WORKER_PAIR = 4
+CORES_PER_WORKER_PAIR = 3
 MAX_SMALL_FILE_BYTES = 2**21
 MAX_SCAN_THREAD_COUNT = 4
 

@@ -16,6 +16,7 @@ import msgspec
 from duotrain.errors import DuotrainError
 from duotrain.exit_status import ERROR_PREFIX, EXIT_FINAL_FAILURE, EXIT_TRANSIENT_FAILURE
 from duotrain.monitoring.status_files import MAX_FILE_BYTES, read_node_status, write_atomically
+from duotrain.resources import get_core_count
 
 LOG_FILE = "node.log"
 STOP_TIMEOUT_SECONDS = 5.0
@@ -28,6 +29,8 @@ MAX_CRASHES_WITHOUT_COMMIT = 5
 MAX_KILLS_WITHOUT_COMMIT = 100
 STATUS_READS_PER_POLL = 20
 LOG_TAIL_BYTES = 16384
+MAX_PREEMPTING_NODES_PER_CORE = 8
+"""With more, a woken node would preempt the server that is still sending to the other nodes."""
 
 _WATCHDOG_SCRIPT = "trap '' HUP INT TERM; read -r line; kill -s KILL 0"
 
@@ -64,6 +67,7 @@ class Supervisor:
         self._written_process_ids: dict[str, list[int]] | None = None
         self._status_read_order = itertools.cycle(nodes)
         self._process_group = 0
+        self._is_oversubscribed = len(nodes) > MAX_PREEMPTING_NODES_PER_CORE * get_core_count()
 
     @contextlib.contextmanager
     def manage_processes(self, lock_descriptor: int) -> Iterator[None]:
@@ -134,6 +138,9 @@ class Supervisor:
                 stderr=log_file,
                 process_group=self._process_group,
             )
+        if self._is_oversubscribed:
+            with contextlib.suppress(OSError):
+                os.sched_setscheduler(node.process.pid, os.SCHED_BATCH, os.sched_param(0))
         node.finished_at = None
 
     def _handle_exit(self, node: Node, process: subprocess.Popen[bytes]) -> None:

@@ -23,7 +23,7 @@ from duotrain.training.plan_history import PlanHistory
 from duotrain.training.programs import list_parameter_tasks
 from duotrain.training.run_layout import RunLayout
 from duotrain.training.schedule import ChainHead
-from duotrain.training.topology import MAX_WORKER_WEIGHT
+from duotrain.training.topology import MAX_WORKER_WEIGHT, list_chunk_row_counts
 
 _ID_CONTEXT = "duotrain attempt ID"
 
@@ -35,6 +35,7 @@ class AttemptRules:
         self._is_balanced = is_balanced
         self._model = model
         self._layout = layout
+        self._chunk_row_counts = list_chunk_row_counts(model.job)
         run = PROTOCOL_VERSION, get_job_hash(model.job), layout.table_sizes, model.worker_count
         self._run_digest = blake3(msgspec.msgpack.encode(run)).digest()
 
@@ -74,6 +75,8 @@ class AttemptRules:
         may_be_direct = attempt.participants if self._model.job.mode == "secure" else []
         if attempt.direct_silos != sorted({*attempt.direct_silos}.intersection(may_be_direct)):
             refuse_attempt(attempt, "its direct_silos are not participants in secure mode")
+        if attempt.chunk_row_count not in self._chunk_row_counts:
+            refuse_attempt(attempt, f"its chunk_row_count is not one of {self._chunk_row_counts}")
         weights = attempt.worker_weights
         has_valid_weights = len(weights) == 2 and all(map(self.are_valid_weights, weights))
         if weights and not (self._is_balanced and has_valid_weights):

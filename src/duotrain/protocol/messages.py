@@ -14,6 +14,7 @@ from duotrain.commit.silo_head import SiloHead
 from duotrain.data.validation_split import SplitHistory
 from duotrain.ring.prg import SEED_BYTES
 from duotrain.training.schedule import Kind
+from duotrain.training.topology import CHUNK_ROW_COUNT
 
 NONCE_BYTES = 16
 """An attempt ID starts with the orchestrator's nonce. attempts.py derives the rest."""
@@ -41,6 +42,7 @@ class Attempt(msgspec.Struct, frozen=True):
     empty, or each server's share of the work for each of its workers. direct_silos get each
     revealed tensor as two shares, which saves the servers a round and doubles the download.
     is_step_cached is whether cache_id names a step, whose intermediate values the update reuses.
+    chunk_row_count is the most rows of one row task.
     """
 
     id: bytes
@@ -56,6 +58,7 @@ class Attempt(msgspec.Struct, frozen=True):
     worker_weights: list[list[int]] = []
     direct_silos: list[int] = []
     is_step_cached: bool = False
+    chunk_row_count: int = CHUNK_ROW_COUNT
 
 
 # The first message of each connection

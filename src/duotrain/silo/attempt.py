@@ -206,6 +206,7 @@ class SiloAttempt:
                 cached_seeds if attempt.is_step_cached else [],
                 spread_seconds,
                 executors.shares_uplink,
+                attempt.chunk_row_count,
             )
             for _ in executors.executors
         ]

@@ -10,6 +10,8 @@ import itertools
 from collections.abc import Mapping, Sequence
 
 from duotrain.config.consortium import Consortium
+from duotrain.config.job import Job
+from duotrain.nn.module_fingerprint import list_factories
 
 ROUTE_ROW_COUNT = 256
 MAX_ROUTE_COUNT = 16
@@ -17,6 +19,8 @@ MAX_UNGROUPED_SILO_COUNT = 32
 MAX_WORKER_WEIGHT = 4
 CHUNK_ROW_COUNT = 144
 """Two chunks per route overlap the upload of one with the download of the other."""
+LOCAL_CHUNK_ROW_COUNT = 3 * ROUTE_ROW_COUNT // 2
+"""Without a link to keep busy, one chunk per route saves a task's fixed cost."""
 CHUNK_WINDOW = 8
 """The number of a route's chunks that are in progress at a time, which bounds memory."""
 
@@ -38,6 +42,15 @@ def is_remote(consortium: Consortium) -> bool:
     """Return whether the two servers' workers are on different hosts, so that rounds take time."""
     first, second = ({worker.host for worker in server.workers} for server in consortium.servers)
     return first != second
+
+
+def list_chunk_row_counts(job: Job) -> list[int]:
+    """A `torch` layer rounds its gradient once per chunk, so its job allows only one size."""
+    return [CHUNK_ROW_COUNT] if list_factories(job) else [CHUNK_ROW_COUNT, LOCAL_CHUNK_ROW_COUNT]
+
+
+def choose_chunk_row_count(job: Job, consortium: Consortium) -> int:
+    return CHUNK_ROW_COUNT if is_remote(consortium) else max(list_chunk_row_counts(job))
 
 
 def assign_routes(

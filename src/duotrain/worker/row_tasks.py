@@ -13,7 +13,7 @@ from duotrain.protocol.sharing import draw_weight_mask
 from duotrain.ring.prg import Seed
 from duotrain.training.model import Sum
 from duotrain.training.passes import get_row_pass
-from duotrain.training.topology import CHUNK_WINDOW, split_chunks
+from duotrain.training.topology import CHUNK_WINDOW
 from duotrain.worker.sums import Sums
 from duotrain.worker.task_engine import create_engine
 from duotrain.worker.work import Work, get_share
@@ -58,7 +58,7 @@ class RowTasks:
         self._weights[row_index].set_result(weights.get_share() if work.is_plaintext else weights)
 
     async def _run_route(self, silo_index: int, route_index: int, row_count: int) -> None:
-        work, chunks = self._work, split_chunks(row_count)
+        work, chunks = self._work, self._work.split_route(row_count)
         program = get_row_pass(work.model, work.attempt.kind).run_rows
 
         async def run_chunk(index: int) -> None:

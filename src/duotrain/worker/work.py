@@ -41,7 +41,7 @@ class Work:
         self.row_workers: set[int] = set()
         if attempt.kind in ROW_KINDS and self.model.has_server_layers:
             self._assign_rows()
-        chunk_count = sum(len(split_chunks(row_count)) for *_, row_count in self.routes)
+        chunk_count = sum(len(self.split_route(row_count)) for *_, row_count in self.routes)
         self.term_counts = Counter({Sum.SERVER: chunk_count, Sum.ROW_CHECKS: chunk_count})
         """The number of terms that this worker's tasks add to each sum."""
         self._term_workers: dict[Sum, set[int]] = {name: set() for name in Sum}
@@ -58,6 +58,9 @@ class Work:
                 groups = self.topology.group_indexes
                 self.collected_owners = owners
                 self.collected_silos = {i for i in attempt.participants if groups[i] == group_index}
+
+    def split_route(self, row_count: int) -> list[slice]:
+        return split_chunks(row_count, self.attempt.chunk_row_count)
 
     def is_owner(self, owner_index: int) -> bool:
         return self.owner_workers[owner_index] == self.worker_index

@@ -88,7 +88,11 @@ class ExecutorAttempt:
             route: np.frombuffer(indexes, np.int64)
             for route, indexes in command.row_indexes.items()
         }
-        chunk_count = sum(len(split_chunks(len(rows))) for rows in self._row_indexes.values())
+        self._chunks = {
+            route: split_chunks(len(rows), command.chunk_row_count)
+            for route, rows in self._row_indexes.items()
+        }
+        chunk_count = sum(map(len, self._chunks.values()))
         self._missing_chunk_counts = dict.fromkeys(Sum, chunk_count)
         self._missing_receipt_count = chunk_count
 
@@ -150,7 +154,7 @@ class ExecutorAttempt:
     async def _run_route(self, route_index: int) -> None:
         context, command, model = self._context, self._command, self._context.model
         row_indexes = self._row_indexes[route_index]
-        spans = split_chunks(len(row_indexes))
+        spans = self._chunks[route_index]
         connections = await context.get_connections(command.route_pairs[route_index])
 
         async def run_chunk(index: int) -> None:

@@ -60,6 +60,7 @@ class Prepare(msgspec.Struct, frozen=True, tag=True):
     """The weight_seeds of the step that the workers have cached, or empty."""
     spread_seconds: float
     needs_receipts: bool
+    chunk_row_count: int
 
 
 class Start(msgspec.Struct, frozen=True, tag=True):
