@@ -1,6 +1,7 @@
 """`duotrain local`: results, resumption, restarts and cleanup."""
 
 import json
+import os
 import signal
 import socket
 import subprocess
@@ -21,6 +22,7 @@ from duotrain import api
 from duotrain.config.job_file import parse_job
 from duotrain.data.synthetic_profiles import PROFILES, format_job
 from duotrain.errors import ConfigError, DataError, StorageError
+from duotrain.launcher import supervisor
 from duotrain.launcher.local import choose_worker_count
 from duotrain.launcher.ports import reserve_addresses
 from duotrain.launcher.results import summarize_commit_times
@@ -52,6 +54,18 @@ def is_running(process):
 def test_default_worker_count(profile, silo_count, core_count, expected_count):
     job = parse_job(format_job(profile, PROFILES[profile], 7, 10))
     assert choose_worker_count(job, silo_count, core_count) == expected_count
+
+
+@pytest.mark.parametrize("excess_count", [0, 1])
+def test_only_oversubscribed_nodes_lose_wakeup_preemption(tmp_path, monkeypatch, excess_count):
+    monkeypatch.setattr(supervisor, "get_core_count", lambda: 1)
+    node_count = supervisor.MAX_PREEMPTING_NODES_PER_CORE + excess_count
+    nodes = [supervisor.Node("bank", tmp_path, ["sleep", "60"]) for _ in range(node_count)]
+    owner = supervisor.Supervisor(nodes, tmp_path / "processes.json")
+    with (tmp_path / "lock").open("w") as lock_file, owner.manage_processes(lock_file.fileno()):
+        owner.poll_nodes()
+        policies = {os.sched_getscheduler(node.process.pid) for node in nodes}
+    assert policies == {os.SCHED_BATCH if excess_count else os.sched_getscheduler(0)}
 
 
 def test_commit_time_summary():

@@ -1,16 +1,23 @@
 """The division of rows and parameter tasks among routes and workers."""
 
 from collections import Counter
+from types import SimpleNamespace
 
+import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
+from duotrain.config.consortium import Address
+from duotrain.config.job_file import parse_job
+from duotrain.data.synthetic_profiles import PROFILES, format_job
 from duotrain.training.topology import (
     CHUNK_ROW_COUNT,
+    LOCAL_CHUNK_ROW_COUNT,
     MAX_ROUTE_COUNT,
     MAX_UNGROUPED_SILO_COUNT,
     Topology,
     assign_routes,
+    choose_chunk_row_count,
     choose_dealers,
     split_chunks,
     split_evenly,
@@ -38,6 +45,23 @@ def test_chunks_cover_each_row_once_and_are_bounded(row_count):
     spans = split_chunks(row_count)
     assert list_indexes(spans) == list(range(row_count))
     assert all(0 < span.stop - span.start <= CHUNK_ROW_COUNT for span in spans)
+
+
+@pytest.mark.parametrize(
+    ("helper_host", "layer_type", "expected_count"),
+    [
+        ("first", '"linear"', LOCAL_CHUNK_ROW_COUNT),
+        ("second", '"linear"', CHUNK_ROW_COUNT),
+        ("first", '"torch", factory = "modules:Block"', CHUNK_ROW_COUNT),
+    ],
+)
+def test_chunks_are_larger_only_on_one_host_without_torch(helper_host, layer_type, expected_count):
+    text = format_job("demo", PROFILES["demo"], 7, 10).replace('"linear"', layer_type, 1)
+    orchestrator, helper = (
+        SimpleNamespace(workers=[Address(host, 7000)]) for host in ("first", helper_host)
+    )
+    consortium = SimpleNamespace(servers=[orchestrator, helper])
+    assert choose_chunk_row_count(parse_job(text), consortium) == expected_count
 
 
 @given(table_sizes, batch_sizes, worker_counts)
