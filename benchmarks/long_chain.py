@@ -26,8 +26,15 @@ import psutil
 from cluster_harness import create_workspace, wait_until
 from duotrain.commit.history import read_history
 from duotrain.commit.payload_files import read_payload_file
-from duotrain.commit.record import SERVER_NAMES, compute_payload_digest, compute_seed_hash
+from duotrain.commit.record import (
+    SERVER_NAMES,
+    compute_position_tag,
+    compute_seed_hash,
+    derive_mask_seed,
+    derive_release_seed,
+)
 from duotrain.net.identity import load_identity
+from duotrain.protocol.sharing import derive_payload_seed, draw_sum
 from ledger_pair import LedgerPair
 
 CHECKPOINT_INTERVAL = 50
@@ -46,19 +53,28 @@ async def write_chains(source: Path, directories: dict[int, Path]) -> None:
     history = read_history(source / "orchestrator")
     records = {entry.record.kind: entry.record for entry in history.entries}
 
-    async def commit_copy(pair, kind, is_filler):
-        template = records[kind]
-        digests, attempt = template.payload_digests, template.attempt
-        if is_filler:
-            attempt = os.urandom(len(attempt))
-        # A filler step names the payloads of the step before it, which are still stored.
-        if not is_filler or kind != "step" or pair.ledgers[0].head.kind != "step":
-            for name, digest in digests.items():
+    def draw_mask(attempt, name, size):
+        derive_seed = derive_release_seed if name == "released" else derive_mask_seed
+        return draw_sum([derive_payload_seed(derive_seed(k, attempt), name) for k in keys], size)
+
+    async def commit_copy(pair, kind, step, is_filler):
+        """An attempt ID names its record's position, so a moved payload needs a new mask."""
+        template, head = records[kind], pair.ledgers[0].head
+        tag = compute_position_tag(pair.ledgers[0].record_count, kind, step)
+        attempt = template.attempt
+        if kind != "setup":
+            attempt = os.urandom(len(attempt) - len(tag)) + tag
+        if is_filler and kind == head.kind == "step":
+            digests = head.payload_digests  # These payloads are still stored.
+        else:
+            digests = {}
+            for name, digest in template.payload_digests.items():
                 payload = read_payload_file(source / "orchestrator", digest)
                 if payload is None:  # Pruned, as it will be in the long chain.
                     payload = np.zeros(1, np.int64)
-                    digests[name] = compute_payload_digest(payload)
-                await asyncio.gather(*(ledger.stage(payload) for ledger in pair.ledgers))
+                payload = payload - draw_mask(template.attempt, name, len(payload))
+                payload += draw_mask(attempt, name, len(payload))
+                digests[name], _ = await asyncio.gather(*(x.stage(payload) for x in pair.ledgers))
         seed_hashes = [compute_seed_hash(key, attempt) for key in keys]
         record = pair.ledgers[0].create_record(
             kind, attempt, digests, seed_hashes, template.row_counts, roster=template.roster
@@ -72,11 +88,11 @@ async def write_chains(source: Path, directories: dict[int, Path]) -> None:
         with tempfile.TemporaryDirectory(dir="/dev/shm") as directory:
             pair = LedgerPair(Path(directory))
             await pair.restart(storage_keys=keys, job_hash=records["setup"].job_hash)
-            await commit_copy(pair, "setup", is_filler=False)
+            await commit_copy(pair, "setup", 0, is_filler=False)
             for step in range(1, step_count + 1):
-                await commit_copy(pair, "step", is_filler=step < step_count)
+                await commit_copy(pair, "step", step, is_filler=step < step_count)
                 if step % CHECKPOINT_INTERVAL == 0:
-                    await commit_copy(pair, "checkpoint", is_filler=step < step_count)
+                    await commit_copy(pair, "checkpoint", step, is_filler=step < step_count)
             pair.close()
             shutil.copytree(directory, run_directory)
         shutil.copytree(source / "identities", run_directory / "identities")
