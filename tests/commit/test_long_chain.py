@@ -137,12 +137,14 @@ async def test_the_background_check_repairs_different_records_on_both_servers(pa
         for index in indexes:
             corrupt_record(directory, index)
     monkeypatch.setattr(session, "CHECK_BATCH_INTERVAL_SECONDS", 0)
-    await pair.restart()
-    while len(pair.recoveries) < 2:
+    pair.open()
+    while True:
+        with suppress(SessionError):  # One server's check may precede the other's synchronization.
+            await pair.connect()
+        if len(pair.recoveries) >= 2:
+            break
         with pytest.raises(SessionError, match="must be repaired"):
             await asyncio.wait_for(pair.sessions[0].wait_for_failure(), 30)
-        with suppress(SessionError):  # The other server's check may end this session too.
-            await pair.connect()
     assert {action for _, action in pair.recoveries} == {"repair_chain"}
     assert audit_directories(pair.directories).findings == []
 
