@@ -34,6 +34,7 @@ class Control:
         self._history_descriptor: int | None = None
         self._history: list[Event] = []
         self._history_offset = 0
+        self._last_events: dict[str, dict[str, Event]] = {}
         self._kill_patterns: list[tuple[str, str]] = []
         self._kills_size = 0
 
@@ -97,8 +98,16 @@ class Control:
         self._history_offset += len(content)
         # SIGKILL can cut a write at a page boundary, and the next event then shares its line.
         for line in content.splitlines():
-            self._history.append(json.loads(line[line.rfind(b'{"node"') :]))
+            self._history.append(event := json.loads(line[line.rfind(b'{"node"') :]))
+            if event["event"] == "start":
+                self._last_events.pop(event["node"], None)
+            self._last_events.setdefault(event["node"], {})[event["event"]] = event
         return self._history
+
+    def find_last_event(self, node_name: str, event_name: str) -> Event | None:
+        """Return the node's newest such event since its last start."""
+        self.read_history()
+        return self._last_events.get(node_name, {}).get(event_name)
 
     def find_events(self, **fields: object) -> list[Event]:
         return [event for event in self.read_history() if fields.items() <= event.items()]

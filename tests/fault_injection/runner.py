@@ -218,11 +218,10 @@ class FaultRun:
         return result
 
     def _find_last_step(self, name: str, event_name: str) -> int:
-        for event in reversed(self.control.read_history()):
-            if event["node"] == name and event["event"] in (event_name, "start"):
-                is_current = event["process_id"] == self.nodes[name].process.pid
-                return event.get("step", -1) if is_current else -1
-        return -1
+        event = self.control.find_last_event(name, event_name)
+        return (
+            event["step"] if event and event["process_id"] == self.nodes[name].process.pid else -1
+        )
 
     def _create_consortium(self, addresses: list[Address]) -> Consortium:
         def create_certificates(name: str) -> tuple[str]:
