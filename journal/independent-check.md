@@ -524,3 +524,38 @@ for B1 alone, or for the four server machines.
 
 Some faults overlapped a recovery. In phase 7, O1 lost power within 1 s of the restarted helper being ready, so that
 restart is not timed. Each emptied bank was ready about when the next worker was killed.
+
+## Eighth check, on one machine, as of commit 7e1b9a1
+
+The product had gained sharded sums, silos that run ahead of the commit, links between sibling workers, P6, P7 and the privacy
+bounds of deferral. A model that wrote none of it extended the checker. Unlike the first author, it read some source: the
+deferral planner, and the end of the attempt ID, which `docs/storage.md` now documents.
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| How to test P6 and P7 from outside | Altering messages, which needs the product's code and which `tests/tampering` does | Run unchanged nodes without consent, with another job or with a unilateral `--steps`, and follow each silo's model file |
+| How to treat exit status 75 | Accepting it from any node, which would loosen `exit_statuses` | Require it from a node whose port the checker occupies, and from no other |
+| When an earlier deferred plan excuses a wait | Whenever two banks' outages overlap | Only if the helper's `deferred-plans.v1` showed such a plan for that step |
+
+No existing limit changed. `failover` now skips a gap in which a privacy bound may forbid deferral. All runs were on one
+32-core machine, at load averages up to 81, and each ran once. Every run had two or more hosts per server.
+
+| Network | Job | Steps | Restarts | Worst time from ready to commit | Worst failover gap | Failed checks |
+|---|---|---|---|---|---|---|
+| Loopback | `demo` without silo weights or consent, with `early_end` | 300 | 5 | 0.24 s | | None |
+| Loopback | `benchmark`, 5 silos, 2 replicas, `wait`, 31 random faults | 300 | 27 | 0.40 s | 0.26 s | `completeness` |
+| Loopback | `fraud-team`, 7 silos, `defer`, 36 random faults | 400 | 31 | 0.72 s | 0.26 s | None |
+| 12 network namespaces | `benchmark`, 14 silos, 2 replicas, `wait` | 570 | 19 | 0.49 s | 0.88 s | None |
+| The same | `fraud-team`, 14 silos, `defer` | 420 | 16 | 0.78 s | 0.54 s | None |
+| The same | `benchmark`, as above | 896 | 59 | 0.75 s | 1.06 s | None |
+| The same | `fraud-team`, as above | 608 | 42 | 0.75 s | 0.89 s | None |
+
+Only the last two rows used exactly that commit; the others are up to 10 minutes older. `completeness` failed because no
+random fault hit two banks' first replicas, so their standbys never served. The namespace runs pause every first replica. They
+add killed and paused hosts, isolated hosts, a partition between sibling workers and a one-way partition. The first two ended
+before their last faults, so the next two have more steps and the killed hosts earlier. None of these runs can show a missing fsync.
+
+23. **After a 4.1 s partition between two sibling workers, the next commit came 2.1 to 2.3 s after its end**, in all three runs
+    that reached it. After an isolation of 7 s, which exceeds the heartbeat timeout, the helper's machine needed under 1 s.
+    The gap of 6.2 to 6.4 s fits both TCP's doubling retransmission timeout and the heartbeat timeout; no packets were recorded.
+    The documents give no limit for a healed partition.
