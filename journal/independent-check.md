@@ -550,7 +550,7 @@ No existing limit changed. `failover` now skips a gap in which a privacy bound m
 | The same | `benchmark`, as above | 896 | 59 | 0.75 s | 1.06 s | None |
 | The same | `fraud-team`, as above | 608 | 42 | 0.75 s | 0.89 s | None |
 
-Only the last two rows used exactly that commit; the others are up to 10 minutes older. `completeness` failed because no
+Only the last two rows used exactly that commit; the others used slightly earlier ones. `completeness` failed because no
 random fault hit two banks' first replicas, so their standbys never served. The namespace runs pause every first replica. They
 add killed and paused hosts, isolated hosts, a partition between sibling workers and a one-way partition. The first two ended
 before their last faults, so the next two have more steps and the killed hosts earlier. None of these runs can show a missing fsync.
