@@ -324,14 +324,18 @@ class Orchestrator:
                     "use the same duotrain release and warm-start file, then start a new run"
                 )
 
+        async def compute_record() -> Record:
+            seed_hash = attempt.acceptance.result().seed_hash
+            results = await run_all([execution.compute_record(seed_hash), wait_for_silos()])
+            return cast("Record", results[0])
+
         remedy = self._stragglers.wait_for_remedy(
             attempt.kind, attempt.position, cast("Plan", attempt.plan), attempt.unfinished_links
         )
-        record = execution.compute_record(attempt.acceptance.result().seed_hash)
-        outcome = await run_first(run_all([record, wait_for_silos()]), remedy)
+        outcome = await run_first(compute_record(), remedy)
         if isinstance(outcome, str):
             raise AttemptFailedError(outcome)
-        return execution, outcome[0]
+        return execution, outcome
 
     def _drop_attempts(self) -> None:
         for attempt in self._attempts:
