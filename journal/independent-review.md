@@ -349,3 +349,30 @@ remained. The product is right to keep them: that server had restarted after the
 before it has compared chains. The manual now says so. The test allows 20 files in that case and none otherwise, spares included.
 
 `test_pauses.py` had been failing since a planner method was renamed. Only its call changed.
+
+## Replaced tests
+
+A model that wrote none of these replacements compared each with the test of commit 2c5c32f.
+
+| Replacement | Verdict |
+|---|---|
+| The early-send tests became tests of the release reader and of payload requests | **Weaker** in one point. A silo had to halt on another attempt's half. It now relies on the record's digest, and no test gave it a wrong payload. A planted bug in the workers now does. The other cases are kept |
+| The relay test is gone with the relay | As strict: runs with several shards compare the digest, and kill at each `Weights` message |
+| P5 counts the rows that workers start, not those that coordinators assign | Stricter: it is observed later, and the comparison is the same |
+| Mask reuse is checked by word range, not by call site | Stricter for a second use at one site. Two named functions may repeat a mask, and neither opens a value |
+| Both servers may have `reveal_seed` | **Weaker**: whatever was sent under that name was exempt. With the helper's mask seed in its place, the check failed only because a mask had a second stream. Now only `reveal` may draw from it, and that bug is planted |
+| `skip_silo` and `acknowledge_before_write` bypass the product's checks | As strict: the nodes would refuse both bugs, and these tests are of the history check. Their expected violations are unchanged |
+| Under `wait`, the refused plan is that of step 12, not 11 | As strict: two successors are planned before the override. The exact step is required, and it must not commit. The helper's refusal is an addition |
+| During a pause, step 8 must not commit, not step 7 | Right for a silo or a worker, because step 7 can be complete. **Weaker** for a coordinator, without which nothing commits. That case now forbids step 6 |
+| While a node is down, at most step 6 commits | Unchanged. Step 7 may have run ahead, but the disconnection aborts it before the test lets step 6 commit |
+| In `no_server_layers`, one worker gets only seeds | As strict: the set of receivers is exact, and that worker must still receive messages |
+| The range test sets `gradient_scale` | As strict: that skips the silo's trial, and the same error is required of the run |
+| Kill points no longer name the part of a sum or an opening | Coarser: a process dies at the first part only. A sum now has one part per owner, and the simulation interrupts at any message |
+
+Two faults in the product appeared in the same pass.
+
+- **A lost fix.** The commit in which the last silo adds its own term also removed the rule that an open attempt's sum is never
+  evicted, so the second hang above was back. `vulture` showed the unused attribute, and the simulation's test failed. The rule now
+  has a unit test too.
+- **Extra payloads.** A server that stopped during a second synchronization removed no file, although it had compared the chains
+  before. After one synchronization an unreferenced file is pruned, uncommitted or a copy of the other server's, so `close` removes it.

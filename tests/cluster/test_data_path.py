@@ -118,6 +118,16 @@ def test_silo_requests_the_payload_of_a_sum_that_it_missed(tmp_path, node_name, 
     assert len(run.control.find_events(event="kill")) == bool(point)
 
 
+def test_no_silo_applies_a_sum_that_differs_from_the_committed_payload(tmp_path):
+    workspace = create_workspace(tmp_path, (300,))
+    with start_run(workspace, planted_bug="send_wrong_sum") as run:
+        for node in run.nodes.values():
+            node.is_supervised = False
+        run.control.set_step_limit(None)
+        run.wait_for_output("bank-000", "the released payload does not match record 3")
+    assert not run.control.find_events(event="apply", step=3)
+
+
 @pytest.mark.parametrize("planted_bug", ["", "release_seeds_under_defer"])
 def test_no_silo_gets_a_seed_before_the_commit_under_defer(tmp_path, planted_bug):
     workspace = create_divided_workspace(tmp_path, "defer")

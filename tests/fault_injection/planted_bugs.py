@@ -20,6 +20,7 @@ from duotrain.protocol.data_messages import ReleaseSeed
 from duotrain.silo.attempt import SiloAttempt
 from duotrain.training.silo_state import SiloState
 from duotrain.training.topology import MAX_WORKER_WEIGHT
+from duotrain.worker.links import WorkerLinks
 from duotrain.worker.sums import Sums
 from fault_injection.hooks import wrap_function
 
@@ -94,6 +95,13 @@ def release_seeds_under_defer() -> None:
             work.links.send_to_silos(ReleaseSeed(work.attempt.id, work.attempt.step, seed))
 
 
+def send_wrong_sum() -> None:
+    @wrap_function(WorkerLinks, "send_to_silos")
+    def send_to_silos(original, links, message, *arrays, **keywords):
+        offset = 2**40 * (message.step == AFFECTED_STEP)
+        original(links, message, *(words + offset for words in arrays), **keywords)
+
+
 def rotate_worker_weights() -> None:
     """Not a bug: another worker is the slowest in each plan, so shards and routes keep moving."""
     call_counts = itertools.count()
@@ -156,6 +164,7 @@ PLANTED_BUGS = {
         double_step,
         rotate_worker_weights,
         release_seeds_under_defer,
+        send_wrong_sum,
         upload_wrong_checkpoint,
         ignore_consent_at_orchestrator,
         ignore_consent_at_servers,

@@ -142,6 +142,8 @@ def find_key_reuse(capture: Capture) -> list[str]:
     for key, offset, size, word, caller in (event.fields for event in capture.find_events("draw")):
         if keys_by_word.setdefault((offset, word), key) != key:
             findings.add("two keys have the same keystream")
+        if find_root(key) in reveal_seeds and caller != "ServerEngine.reveal":
+            findings.add("a reveal_seed masks a value outside a direct reveal")
         if caller and caller not in UNMASKING_FUNCTIONS and find_root(key) in owners:
             masking_spans[key].append((offset, offset + size, caller))
     for spans in masking_spans.values():

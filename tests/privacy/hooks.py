@@ -215,6 +215,14 @@ def _ignore_start_indexes(recorder: Recorder) -> None:
         return original(seeds, size, start_index)
 
 
+def _share_mask_seed(recorder: Recorder) -> None:
+    """A planted bug: the reveal_seed that the orchestrator gets is the helper's mask seed."""
+
+    @wrap_function(Seed, "derive")
+    def derive_seed(original, parent, *labels):
+        return original(parent, *("mask" if label == "reveal pads" else label for label in labels))
+
+
 def _repeat_root_seed(recorder: Recorder) -> None:
     """A planted bug: a silo has one root seed."""
     Seed.generate = lambda: Seed(recorder.party.encode().ljust(32))
@@ -265,6 +273,7 @@ MODIFICATIONS = {
     "reveal_directly": _reveal_directly,
     "omit_attempt_ids": _omit_attempt_ids,
     "ignore_start_indexes": _ignore_start_indexes,
+    "share_mask_seed": _share_mask_seed,
     "repeat_root_seed": _repeat_root_seed,
     "raise_exceptions": _raise_exceptions,
 }

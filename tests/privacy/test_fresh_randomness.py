@@ -138,8 +138,15 @@ def test_checks_detect_a_reused_seed(tmp_path, modifications, expected_finding, 
     assert "fingerprint" in audit.stdout + audit.stderr
 
 
-def test_checks_detect_shards_that_draw_the_same_words(tmp_path):
+@pytest.mark.parametrize(
+    ("modification", "expected_finding"),
+    [
+        ("ignore_start_indexes", "a storage mask is reused in ParameterTaskRunner.publish_weights"),
+        ("share_mask_seed", "a reveal_seed masks a value outside a direct reveal"),
+    ],
+)
+def test_checks_detect_a_misused_mask(tmp_path, modification, expected_finding):
     workspace = create_job_workspace(tmp_path, "one_hidden_layer")
-    workspace.run_cluster(**create_cluster_options(workspace, "ignore_start_indexes"))
-    expected_finding = "a storage mask is reused in ParameterTaskRunner.publish_weights"
-    assert checks.find_key_reuse(Capture(workspace)) == [expected_finding]
+    workspace.run_cluster(**create_cluster_options(workspace, modification))
+    findings = set(checks.find_key_reuse(Capture(workspace)))
+    assert findings - {"a reveal_seed has another stream"} == {expected_finding}
