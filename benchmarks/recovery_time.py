@@ -114,7 +114,7 @@ def measure_fault(run, fault):
 
 
 def run_faults(arguments, run):
-    run._prefix = [sys.executable, "-m", "duotrain"]
+    run.command = [sys.executable, "-m", "duotrain"]  # Without the hooks.
     for name in run.silo_names:
         run.nodes[name].flags["processes"] = None
     run.start_nodes(*run.nodes)

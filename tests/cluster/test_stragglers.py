@@ -50,7 +50,7 @@ def start_run(directory, remedy, step_count, has_proxy=False, training=None, **t
     training["straggler_policy"] = "defer" if remedy == "defer" else "wait"
     workspace = create_workspace(directory, ROW_COUNTS, {"training": training, **tables})
     with create_run(workspace, has_proxy=has_proxy) as run:
-        run._prefix[run._prefix.index("fault_injection.node")] = "straggler_node"
+        run.control.straggler_flag_path.touch()
         run.nodes[LARGEST].flags["processes"] = 2
         run.start_nodes(*run.nodes)
         for name in (LARGEST, SMALLEST) if remedy == "replica" else ():

@@ -28,6 +28,8 @@ class Control:
         self.preload_path = directory / "preload.so"
         self.checkpoint_hold_path = directory / "hold_checkpoints"
         """While this file exists, the orchestrator does not begin to commit a checkpoint."""
+        self.straggler_flag_path = directory / "straggler_hooks"
+        """A node that starts while this file exists installs the hooks of stragglers.py."""
         self._history_path = directory / "history.jsonl"
         self._kills_path = directory / "kills.jsonl"
         self._limit_path = directory / "step_limit"

@@ -23,6 +23,11 @@ def run_node(control_directory: str, run_directory: str, bug_name: str, *argumen
     from duotrain.cli.main import run_command
     from fault_injection.hooks import Hooks
 
+    if control.straggler_flag_path.exists():
+        from fault_injection.stragglers import install_straggler_hooks
+
+        party_name = Path(arguments[arguments.index("--identity") + 1]).name
+        install_straggler_hooks(control.directory, arguments[0], party_name)
     Hooks(control, node_name).install(role=arguments[0])
     if bug_name:
         from fault_injection.planted_bugs import PLANTED_BUGS

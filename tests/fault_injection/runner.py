@@ -62,7 +62,7 @@ class FaultRun:
         self.control = Control(workspace.run_directory.with_name("control"))
         self.silo_names = list(find_silo_files(workspace.data_directory))
         self.nodes: dict[str, Node] = {}
-        self._prefix = self.control.create_command_prefix(workspace.run_directory, planted_bug)
+        self.command = self.control.create_command_prefix(workspace.run_directory, planted_bug)
         self.control.set_step_limit(0)
         self.consortium = self._create_consortium(addresses)
         for party, role in self.consortium.iterate_parties():
@@ -271,7 +271,7 @@ class FaultRun:
 
     def _spawn_process(self, name: str) -> None:
         node = self.nodes[name]
-        command = [*self._prefix, node.role]
+        command = [*self.command, node.role]
         for flag, value in node.flags.items():
             if value is not None:
                 command += [f"--{flag}"] if value is True else [f"--{flag}", str(value)]

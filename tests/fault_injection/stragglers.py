@@ -1,4 +1,4 @@
-"""The entry point of fault_injection.node, with faults that concern slow silos.
+"""Hooks for faults that concern slow silos. Files in the control directory enable each.
 
 A silo claims the file `pause-<party>` when it is announced an attempt of the kind in that file,
 and stops itself at the given point of that attempt. While the file `plan` exists, the orchestrator
@@ -28,7 +28,6 @@ from duotrain.net.endpoint import Endpoint
 from duotrain.protocol import data_messages, messages
 from duotrain.training.run_layout import RunLayout
 from fault_injection.hooks import wrap_function
-from fault_injection.node import run_node
 
 SUBSCRIBE_DELAY_SECONDS = 0.2
 
@@ -107,19 +106,16 @@ def install_check_override(directory: Path) -> None:
             original(*arguments)
 
 
-if __name__ == "__main__":
-    control_directory, role = Path(sys.argv[1]), sys.argv[4]
-    if (control_directory / "no_heartbeat_timeout").exists():
+def install_straggler_hooks(directory: Path, role: str, party_name: str) -> None:
+    if (directory / "no_heartbeat_timeout").exists():
         liveness.TIMEOUT_TICKS = sys.maxsize
     if role == "silo":
-        identity_directory = Path(sys.argv[sys.argv.index("--identity") + 1])
-        install_pause_points(control_directory, identity_directory.name)
-        install_connection_blocks(control_directory, identity_directory.name)
+        install_pause_points(directory, party_name)
+        install_connection_blocks(directory, party_name)
     elif role == "orchestrator":
         # Parallel tests delay a process by tenths of a second. simulation/test_pauses.py tests the
         # default.
         lateness.MIN_TIMEOUT_SECONDS = 0.4
-        install_plan_override(control_directory)
+        install_plan_override(directory)
     elif role == "helper":
-        install_check_override(control_directory)
-    sys.exit(run_node(*sys.argv[1:]))
+        install_check_override(directory)
