@@ -62,4 +62,5 @@ shared 2 cores, which inflates the figures and allows no comparison of the rates
 The single worker's time is about the whole step. It is 1.3 to 2 ms per row task, nearly all of it
 fixed cost, so the rule now counts tasks in place of silos: a worker per 16. That gives these jobs 8,
 2 and 1 workers on 32 cores. Further workers cost processor time, and the rate on 2 cores fell by 4%
-to 38% with them, so the limit of a quarter of the cores stays.
+to 38% with them, so the limit of a quarter of the cores stayed. It later became
+[a third](single-host.md).

@@ -42,6 +42,12 @@ without changing any stream.
 | `draw_words`, 64 words | 1.3 us |
 | `draw_words`, 1 MiB | 69 us |
 
+## Without AVX-512
+
+On Zen 3, a stream of 512 KiB took 150 us with GCM and 92 us with CTR. `Stream` now uses CTR unless
+the processor has AVX-512, and the test checks both modes. [single-host.md](single-host.md) has the
+gain per step. An AVX-512 processor without VAES was not measured, and keeps GCM.
+
 ## Public randomness
 
 Row order, dropout and hashing need random access and no secrecy, so `ring/keyed.py` uses the

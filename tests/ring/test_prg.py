@@ -7,12 +7,15 @@ from hypothesis import given
 from hypothesis import strategies as st
 from numpy.testing import assert_array_equal
 
+from duotrain.ring import prg
 from duotrain.ring.prg import Seed, Stream
 
 SEED = Seed(bytes(range(32)))
 
 
-def test_stream_is_the_aes_256_counter_mode_keystream():
+@pytest.mark.parametrize("mode_name", ["_GCM_MODE", "_CTR_MODE"])
+def test_stream_is_the_aes_256_counter_mode_keystream(monkeypatch, mode_name):
+    monkeypatch.setattr(prg, "_MODE", getattr(prg, mode_name))
     key = hashlib.blake2b(key=SEED.key, person=b"stream", digest_size=32).digest()
     encryptor = Cipher(algorithms.AES256(key), modes.CTR((2).to_bytes(16))).encryptor()
     assert Stream(SEED).draw_words(20_001).tobytes() == encryptor.update(bytes(8 * 20_001))

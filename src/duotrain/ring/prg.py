@@ -9,6 +9,7 @@ from typing import Self, SupportsIndex
 import numpy as np
 from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 
+from duotrain.ring.kernels import list_instruction_sets
 from duotrain.ring.types import WORD_BYTES, Words
 
 SEED_BYTES = 32
@@ -16,11 +17,12 @@ FINGERPRINT_BYTES = 16
 
 Label = str | bytes | SupportsIndex
 
-# GCM encrypts in counter mode, and OpenSSL's GCM code is over twice as fast as its CTR code (see
-# journal/pseudorandom-generator.md). The tag is never computed. The nonce can be constant because
-# each key produces one stream.
-_MODE = modes.GCM(bytes(12))
+# Both modes give the same keystream. OpenSSL's GCM code is over twice as fast as its CTR code with
+# AVX-512, and slower without (journal/pseudorandom-generator.md). The tag is never computed. The
+# nonce can be constant because each key produces one stream.
 _FIRST_COUNTER = 2  # GCM's counter for its first block of text (NIST SP 800-38D, section 7.1).
+_GCM_MODE, _CTR_MODE = modes.GCM(bytes(12)), modes.CTR(_FIRST_COUNTER.to_bytes(16))
+_MODE = _GCM_MODE if "avx512" in list_instruction_sets() else _CTR_MODE
 _ZERO_BYTES = memoryview(bytes(1 << 16))
 
 
@@ -52,8 +54,8 @@ class Seed:
 class Stream:
     """The AES-256 counter-mode keystream of a seed, read sequentially as words.
 
-    Two streams of one seed are identical. A stream ends after 64 GiB, GCM's limit: drawing more
-    raises ValueError.
+    Two streams of one seed are identical. Drawing more than 64 GiB, GCM's limit, may raise
+    ValueError.
     """
 
     __slots__ = ("_encryptor",)
