@@ -10,6 +10,7 @@ import ctypes
 import functools
 import os
 import signal
+import threading
 import time
 from collections.abc import Callable, Iterator
 from typing import Any
@@ -70,6 +71,7 @@ class Hooks:
         self._node_name = node_name
         self._get_sync_count = ctypes.CDLL(str(control.preload_path)).get_thread_sync_count
         self._record_kind = "none"
+        self._kill_lock = threading.Lock()
 
     def install(self, role: str) -> None:
         self._record_event("start")
@@ -88,9 +90,10 @@ class Hooks:
         self._control.append_event(header | {"event": event} | fields)
 
     def _reach_point(self, point: str) -> None:
-        if self._control.claim_kill(self._node_name, point):
-            self._record_event("kill", point=point)
-            os.kill(os.getpid(), signal.SIGKILL)
+        with self._kill_lock:  # Another thread's kill must not fall between a claim and its event.
+            if self._control.claim_kill(self._node_name, point):
+                self._record_event("kill", point=point)
+                os.kill(os.getpid(), signal.SIGKILL)
 
     @contextlib.contextmanager
     def _surround_with_points(self, operation: str) -> Iterator[None]:
