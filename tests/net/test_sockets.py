@@ -133,3 +133,17 @@ async def test_listener_reports_no_refusal_for_a_surplus_connection(network):
     client, server = await network.connect(address)
     await wait_until(lambda: server.bytes_received)
     assert (client.peer_name, network.refusals["orchestrator"]) == ("orchestrator", [])
+
+
+@pytest.mark.parametrize("algorithm", [b"bbr", b"cubic"])
+def test_only_bbr_gets_a_shorter_retransmission_timeout(algorithm):
+    with socket.socket() as sock:
+        try:
+            sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, algorithm)
+            default_microseconds = sock.getsockopt(socket.IPPROTO_TCP, sockets._TCP_RTO_MIN_US)
+        except OSError:
+            pytest.skip("the kernel lacks this algorithm or the option")
+        sockets.configure_socket(sock, "192.0.2.1")
+        microseconds = sock.getsockopt(socket.IPPROTO_TCP, sockets._TCP_RTO_MIN_US)
+    assert default_microseconds == 200_000
+    assert (40_000 < microseconds < 60_000) if algorithm == b"bbr" else (microseconds == 200_000)

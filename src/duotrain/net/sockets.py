@@ -19,6 +19,9 @@ CONNECT_TIMEOUT_SECONDS = 1.5
 # TCP repeats a lost SYN only after 1 s (RFC 6298), which is half of the time for a recovery.
 CONNECT_INTERVAL_SECONDS = 0.15
 LISTEN_BACKLOG = 4096
+MAX_ACK_DELAY_MICROSECONDS = 10_000
+MIN_RETRANSMISSION_MICROSECONDS = 45_000  # Above the 40 ms by which older kernels delay an ACK.
+_TCP_RTO_MIN_US, _TCP_DELACK_MAX_US = 45, 46  # In linux/tcp.h since Linux 6.15.
 # tcpi_pacing_rate and tcpi_notsent_bytes of `struct tcp_info` in linux/tcp.h, since Linux 4.6.
 _TCP_INFO = struct.Struct("=104xQ32xI")
 
@@ -35,6 +38,20 @@ def configure_socket(sock: socket.socket, peer_host: str) -> None:
         # Other links keep the system's algorithm.
         with contextlib.suppress(OSError):
             sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"reno")
+    elif hasattr(socket, "TCP_CONGESTION"):
+        _shorten_timeouts(sock)
+
+
+def _shorten_timeouts(sock: socket.socket) -> None:
+    """A lost last segment otherwise stalls the step for over 200 ms (journal/scarce-links.md).
+
+    Only BBR gets the shorter timeout. Other algorithms restart slow start after being idle for one
+    retransmission timeout, which would then happen in every step.
+    """
+    with contextlib.suppress(OSError):
+        sock.setsockopt(socket.IPPROTO_TCP, _TCP_DELACK_MAX_US, MAX_ACK_DELAY_MICROSECONDS)
+        if sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, 16).startswith(b"bbr"):
+            sock.setsockopt(socket.IPPROTO_TCP, _TCP_RTO_MIN_US, MIN_RETRANSMISSION_MICROSECONDS)
 
 
 def read_send_state(sock: socket.socket) -> tuple[int, int]:

@@ -1,5 +1,6 @@
 """A worker's connections, as its attempts use them."""
 
+import asyncio
 from collections import deque
 from collections.abc import Iterable
 from typing import Any, NamedTuple
@@ -39,6 +40,7 @@ class WorkerLinks:
         }
         self.silos: dict[Connection, ConnectedSilo] = {}
         self.table_sizes: list[int] = []
+        self.sum_spread_seconds = 0.0
 
     def add_silo(self, connection: Connection, silo_index: int) -> ConnectedSilo:
         self.silos[connection] = silo = ConnectedSilo(silo_index, deque(maxlen=MAX_OPEN_MAILBOXES))
@@ -60,7 +62,10 @@ class WorkerLinks:
     def send_to_silos(
         self, message: ReleasedPart | ReleaseSeed, *arrays: Words, skipped: Connection | None = None
     ) -> None:
-        """Send to the silos for which this worker collects. The largest go first."""
+        """Send to the silos for which this worker collects. The largest go first.
+
+        A payload is spread over sum_spread_seconds, so the caller must not modify it.
+        """
         items = [
             item
             for item in self.silos.items()
@@ -69,7 +74,13 @@ class WorkerLinks:
         if self.table_sizes:
             items.sort(key=lambda item: -self.table_sizes[item[1].silo_index])
         limit_bytes = max(MAX_SUM_BACKLOG_BYTES, 4 * sum(array.nbytes for array in arrays))
-        for connection, silo in items:
+        interval_seconds = self.sum_spread_seconds / max(1, len(items)) if arrays else 0.0
+        for position, (connection, silo) in enumerate(items):
             has_capacity = connection.queued_bytes < limit_bytes
             if has_capacity or message.attempt_id in silo.attempt_ids:
-                connection.send(message, *arrays)
+                if delay_seconds := position * interval_seconds:
+                    asyncio.get_running_loop().call_later(
+                        delay_seconds, connection.send, message, *arrays
+                    )
+                else:
+                    connection.send(message, *arrays)

@@ -25,7 +25,7 @@ from duotrain.runtime.options import NodeOptions
 from duotrain.runtime.run_end import RunEndFile, wait_until_idle
 from duotrain.runtime.traffic import TrafficMeter
 from duotrain.training.programs import UPDATE_KINDS
-from duotrain.training.topology import is_balanced
+from duotrain.training.topology import is_balanced, is_remote
 from duotrain.worker.attempt import WorkerAttempt
 from duotrain.worker.links import WorkerLinks
 from duotrain.worker.peer_outbox import split_batch
@@ -85,7 +85,7 @@ class Worker:
         if not is_helper:
             helper = self._options.consortium.helper
             loops += [self._connect_to_worker(helper, index) for index in self._links.peers]
-        if self._is_balanced:
+        if self._is_balanced or is_remote(self._options.consortium):
             loops.append(self._round_trips.run(lambda: self._attempts))
         try:
             await run_first(self._result, self._linger_after_end(), *loops)
