@@ -2,7 +2,7 @@
 
 Each server expands its masks from its own seed. To share a value, the dealer subtracts words of
 the secondary server's stream and sends the difference to the primary server, so the secondary
-receives nothing but its seed. Each method draws in the same order as its twin in server.py.
+receives nothing but its seed. Each method draws in the order of its counterpart in server.py.
 
 Material goes out in phases. Phase 0 depends on the seeds alone. Phase i > 0 holds the owner's
 i-th inputs and the offsets that the program needs before the inputs after those.

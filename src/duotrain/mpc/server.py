@@ -2,7 +2,7 @@
 
 Each of them includes a fresh draw from the sender's stream, which the receiver does not know.
 Each word from the dealer includes a fresh draw from the other server's stream. Each method draws
-in the same order as its twin in dealer.py.
+in the same order as its counterpart in dealer.py.
 """
 
 import math
