@@ -1,5 +1,74 @@
 # Speed on one machine
 
+## With the sharded data path
+
+[Performance](../docs/performance.md#one-machine) has every final pair. All tuning was on 32-core Zen 3
+machines with seed 7. Equal runs differed by up to 14% (655, 715 and 746), so a gain of a few percent
+below is an indication only.
+
+### Problem
+
+One run each, the released commit and then d4fab6e: SGD 518 and 690 (1.33 times), `fraud-team` 357
+and 482 (1.35), `wide` 118 and 276 (2.3). `many-silos` gave 141, against the released commit's usual 130.
+
+| Busy cores at d4fab6e | Workers | Silos | Coordinators | CPU seconds per step |
+|---|---|---|---|---|
+| SGD | 12.4, each 72% to 85% | 9.8 | 0.9 | 2.0; the released commit 2.1 |
+| `many-silos` | 7.5 | 14.2 | 1.1 | 8.6 |
+
+So the new data path had filled idle cores, but had hardly cut the work. The profile is flat. With
+the AVX2 kernels on Zen 5: Python 31%, native kernels 29% (matrix products 25%), the kernel 13%,
+OpenSSL 8%, NumPy 8%, libc 7%. With 300 silos, the orchestrator had 45% of its py-spy samples inside
+`send`. The guess was that each woken silo preempts it.
+
+### What each change gained by itself
+
+| Change | Job | Without | With |
+|---|---|---|---|
+| One chunk per route on one host (measured with 320 rows; 384 is the longest route) | SGD | 655, 715, 746 | 746 |
+| | `fraud-team` | 521 | 558 |
+| 10 workers in place of 8, with those chunks | SGD | 624, 643 | 795, 757 |
+| `SCHED_BATCH`, switched during one run with 14 workers | `many-silos` | 156, 170 | 184, 189 |
+| [CTR mode](pseudorandom-generator.md#without-avx-512) without AVX-512 | SGD | 751, 803 | 801, 830 |
+| The same, together with huge pages | `fraud-team` | 554, 558 | 608, 584 |
+
+The job has 20 routes, so 10 workers have two each, while some of 8 have three. Part of that gain is
+thus specific to these table sizes; 12 workers gave 752 and 790. The attempt carries the chunk size,
+because parties may list other hosts for the same worker. `SCHED_BATCH` showed no clear gain with 14 silos, so
+it applies only above 8 nodes per core.
+
+### What failed
+
+| Variant | Result | Control |
+|---|---|---|
+| 2 shards and 2 parts of the silo sum, for fewer messages | 593 | 655 to 746 |
+| 4 shards and 4 parts, with large chunks, `fraud-team` | 463 | 558 |
+| 6 workers; 4 workers with large chunks | 672; 578 | 655 to 746 |
+| Routes of 512 rows, with large chunks | 714 | 746 |
+| Rare garbage collection | 667 | 655 to 746 |
+| Huge pages for the heap (`glibc.malloc.hugetlb`) | 753, 812 | 751, 803 |
+| `many-silos`: silos at nice 10; each pinned to a core | 172, 171; 193, 175 | 182, 182 with only their `SCHED_BATCH` |
+| `many-silos`: 16 workers | 177 | 189 with 10 |
+
+Wrong guess: that fewer, larger shards would win on loopback. Their owners' serial work is on every
+step's critical path.
+
+### Roofline and next steps
+
+At 2 CPU seconds per step, 32 cores allow about 960 steps per minute, and the goal of 2.3 times needs
+about 1,200. So scheduling has little left to give, and the work itself must shrink. At 8.6 seconds,
+`many-silos` is bounded by about 220, and its goal is 300.
+
+- A silo with 4 rows takes about 6 ms per step, in about 10 wake-ups, although its arithmetic takes 0.2 ms.
+  Cold caches are the likely cause. Seven wake-ups are messages: the announcement, two release
+  seeds, the reveal, the sum and two releases. Joining them, or forking the silos from one process so
+  that they share pages, was not tried.
+- Python's third is spread over hundreds of functions. It needs fewer messages (two term seeds per
+  silo and owner, and weights and partial sums between all siblings), or a native frame path.
+- The state digest and the payload digest are together 1.4% of a silo's samples, and were left alone.
+
+The sections below are about the data path before it was sharded.
+
 ## Result
 
 Commit 4b64f27 is 0.93 to 0.97 times as fast as `baseline` on one machine, in alternating runs. The
