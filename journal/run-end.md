@@ -77,7 +77,7 @@ A replica that has applied the final export already exits by itself.
 Only the heartbeat timeout noticed a paused helper or worker, after about 7 s. Each coordinator now
 compares its links' byte counters every 0.1 s, pings a link after two silent ticks and names it after
 six. A link in use carries no ping. Closing a dead server's connections also disconnects the banks and
-the twin worker, so those are named only 0.5 s after the last server process has returned.
+the peer worker, so those are named only 0.5 s after the last server process has returned.
 
 A session's tasks are cancelled some event loop iterations after its connection closes. Once, the
 orchestrator's status task ran in that gap and named all banks for a whole outage of the helper. A

@@ -96,7 +96,7 @@ orchestrator had seen every bank, but banks also need the helper's welcome. If t
 banks to subscribe formed the plan. The wait now begins at the first subscription.
 
 Each case has a real-process test that fails without its fix. Not covered: a worker that reaches its
-coordinator and its twin but no bank looks like a fault of those banks.
+coordinator and its peer but no bank looks like a fault of those banks.
 
 ## Real processes
 

@@ -132,7 +132,7 @@ Not built:
 
 - **Coalescing the sends of one event-loop iteration.** Counted in real runs, a small message followed another on its
   connection in the same iteration for 6% of the messages of `benchmark` (140 per step), and 32% of those of `many-silos`
-  with 30 silos (440 per step, 88% of them `TaskWords` between twins). At the 8 to 15 us of a send, that bounds the gain
+  with 30 silos (440 per step, 88% of them `TaskWords` between peers). At the 8 to 15 us of a send, that bounds the gain
   at 2 ms and 7 ms of CPU time per step over all processes. A held message would wait for whatever computation comes
   next, and arming the send thread against that takes two system calls to save one. Fewer, larger tasks remove the same
   messages.
