@@ -37,3 +37,9 @@ No case leaked or committed a wrong step. Ten failed otherwise:
 
 A false `silo_key` is caught only by a range check or by the orchestrator's own comparison of the
 silos' digests. It equals an error in a share, which the threat model lists.
+
+## A `Close` for a running attempt
+
+The injected `Close` usually reached a silo that had run ahead and finished. Under load it came earlier once, and the run waited
+forever for an honest bank. A silo now answers the `Close` of an open attempt with a `Failure`. An orchestrator that has dropped
+the attempt ignores it, and any other retries. A planted bug sends the `Close` directly after the announcement.

@@ -128,6 +128,12 @@ def test_no_silo_applies_a_sum_that_differs_from_the_committed_payload(tmp_path)
     assert not run.control.find_events(event="apply", step=3)
 
 
+def test_attempt_that_is_closed_only_at_a_silo_is_retried(tmp_path):
+    with start_run(create_workspace(tmp_path), planted_bug="close_running_attempt") as run:
+        run.finish_and_verify()
+    assert any("closed" in event["reason"] for event in run.read_events("orchestrator", "abort"))
+
+
 @pytest.mark.parametrize("planted_bug", ["", "release_seeds_under_defer"])
 def test_no_silo_gets_a_seed_before_the_commit_under_defer(tmp_path, planted_bug):
     workspace = create_divided_workspace(tmp_path, "defer")

@@ -14,6 +14,7 @@ from duotrain.coordinator.load_balancer import WorkerBalancer
 from duotrain.coordinator.orchestrator import Orchestrator
 from duotrain.coordinator.planner import StragglerPolicy
 from duotrain.coordinator.release_gate import ReleaseGate
+from duotrain.net.connection import Connection
 from duotrain.protocol import messages
 from duotrain.protocol.attempts import AttemptRules
 from duotrain.protocol.data_messages import ReleaseSeed
@@ -102,6 +103,18 @@ def send_wrong_sum() -> None:
         original(links, message, *(words + offset for words in arrays), **keywords)
 
 
+def close_running_attempt() -> None:
+    """The orchestrator closes one attempt at one silo, and still waits for that silo."""
+    match_counts = itertools.count()
+
+    @wrap_function(Connection, "send")
+    def send(original, connection, message, *arrays):
+        original(connection, message, *arrays)
+        is_match = isinstance(message, messages.Announce) and message.attempt.step == AFFECTED_STEP
+        if is_match and not next(match_counts):
+            original(connection, messages.Close(message.attempt.id))
+
+
 def rotate_worker_weights() -> None:
     """Not a bug: another worker is the slowest in each plan, so shards and routes keep moving."""
     call_counts = itertools.count()
@@ -165,6 +178,7 @@ PLANTED_BUGS = {
         rotate_worker_weights,
         release_seeds_under_defer,
         send_wrong_sum,
+        close_running_attempt,
         upload_wrong_checkpoint,
         ignore_consent_at_orchestrator,
         ignore_consent_at_servers,

@@ -305,6 +305,9 @@ class Silo:
                 task = asyncio.create_task(self._run_attempt(attempt, connection))
                 self._attempts[spec.id] = attempt, task
             case messages.Close(attempt_id):
+                if attempt_id in self._attempts:  # An orchestrator that still awaits it retries.
+                    reason = "a silo was told that the attempt is closed"
+                    self._connections[0].send(messages.Failure(attempt_id, reason))
                 self._close_attempt(attempt_id)
             case messages.Ping() if self._context and connection.peer_role == "orchestrator":
                 self._context.executors.ping_executors(
