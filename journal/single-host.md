@@ -6,6 +6,13 @@
 machines with seed 7. Equal runs differed by up to 14% (655, 715 and 746), so a gain of a few percent
 below is an indication only.
 
+The final medians are 1.44 (SGD), 1.36 (`fraud-team`), 2.14 (`wide`) and 1.31 (`many-silos`), so the
+first two miss the required 1.5. Wrong guess: that they had reached it. That rested on the released
+commit's first run on a fresh machine, which in the final series was 5% to 15% below its best.
+
+`baseline`'s reference failed to start on the measured machine. On a Zen 5 machine, with data generated
+there, it gave another digest than the measured runs. The cause was not examined.
+
 ### Problem
 
 One run each, the released commit and then d4fab6e: SGD 518 and 690 (1.33 times), `fraud-team` 357
