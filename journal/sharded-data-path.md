@@ -22,6 +22,23 @@ further groups of collectors, and forward subtotals to the owner.
 gets it before the commit, so one silo squares it in plaintext and supplies the summary as an input. Under `defer` the sum is not
 released in time, so the squares stay on shares there.
 
+## The gain of each part
+
+Commit d404223 on `regional` with SGD, with one part switched off at a time. The last three variants alternated every 5 steps in
+one run of 260 steps. Sharding changes the payload layout of a whole run, so it had one pair of runs of 80 steps. On these
+machines, 2c5c32f gave 134 to 249 steps per minute.
+
+| Switched off | How | Mean step, ms | Median step, ms | Gain, by the mean and the median |
+|---|---|---|---|---|
+| Sharded silo sum | One worker pair owns the whole sum | 234 against 181 | 221 against 178 | 1.29, 1.24 |
+| Pipelined commit | Silos wait for the commit | 244 against 197 | 239 against 179 | 1.24, 1.34 |
+| Cached state | The state and the gradient make a round trip to the coordinator | 200 against 197 | 197 against 179 | 1.02, 1.10 |
+| Priorities | Silos send material with `send`, not `send_bulk` | 199 against 197 | 194 against 179 | 1.01, 1.08 |
+
+The first two gains are clear. The last two are within the noise by the mean, and 8% to 10% by the median. Both stay: Adam's state is
+twice as large, and priorities bound a heartbeat's delay on a [slow link](send-priorities.md). The first variant leaves the server
+parameters sharded, and the last leaves the servers' priorities on, so neither shows the whole effect.
+
 ## Running ahead under `defer`: built, and dropped
 
 The design said to make the plan durable on both servers while the rows are in flight. Durable pins were built (f2ea59c). But a

@@ -83,5 +83,7 @@ state that is kept after an abort shows as a run that does not end, and gave no 
 - The table reader's thread pool deadlocked on simulated threads. Tables are now read once, outside the
   simulation.
 
+At commit 67450d3, with the sharded data path, seeds 500,000 to 510,199 all passed, in 0.45 to 0.68 CPU-seconds each.
+
 `pauses.py` stays. It tests the straggler policy's gaps and throughput over hundreds of steps with
 modelled computation times. Here computation takes no simulated time, and a step costs real CPU time.
