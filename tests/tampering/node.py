@@ -114,6 +114,13 @@ def install_recorders(record_event) -> None:
         record_event("apply", index=record.index, digest=hashlib.sha256(released).hexdigest())
         original(follower, record, released)
 
+    @wrap_function(SiloFollower, "_verify_checkpoint")
+    def verify_checkpoint(original, follower, record, seeds):
+        """A silo that falls behind loads the payload that the others only verify."""
+        original(follower, record, seeds)
+        digest = hashlib.sha256(follower.state.create_checkpoint()).hexdigest()
+        record_event("apply", index=record.index, digest=digest)
+
     @wrap_function(Monitor, "set_state")
     def set_state(original, monitor, state, waiting_for=(), *arguments, **keywords):
         if waiting_for:
