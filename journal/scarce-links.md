@@ -30,3 +30,20 @@ these links, and would cost several round trips per burst on an ordinary network
 **Spreading must not slow a fast link.** The workers' probes separate the two cases: the median round trip exceeds the minimum by
 24 to 26 ms on `constrained`, and by 2 to 5 ms on `regional`, also on machines that stall. The spread grows between 8 and 16 ms. The
 first thresholds, 3 and 6 ms, were a guess, and lay inside the range of `regional`.
+
+## A slow link at a bank: slower than before
+
+`distant` was first timed at commit 67450d3, too late for a fix: 46.2, 43.6 and 43.0 steps per minute, against 47.9, 48.0 and 46.8 for
+2c5c32f in turn. The largest bank retransmitted 1,080 to 1,290 packets in 18 steps with either commit. A bank of middle size
+retransmitted about 200, and with 2c5c32f none. One run each of 18 steps:
+
+| Variant | Steps per minute |
+|---|---|
+| The default retransmission timeout of 200 ms | 43.6 |
+| Material in a burst, without waiting for a receipt | 43.5 |
+| No direct reveals | 43.2 |
+| One worker pair owns the whole silo sum | 46.4 |
+
+The first three guesses were wrong. The last suggests that a sum sent on many connections overflows the link, because each
+connection's BBR assumes the whole rate. It is within the noise of one run, and costs 26% on `regional`, so it was not adopted. The
+next step is one pacing rate for all of a bank's connections, which should also remove the losses that 2c5c32f had.

@@ -24,7 +24,7 @@ released in time, so the squares stay on shares there.
 
 ## The gain of each part
 
-Commit d404223 on `regional` with SGD, with one part switched off at a time. The last three variants alternated every 5 steps in
+Commit d404223 on `regional` with SGD, with one part switched off at a time. The last three variants alternated every 8 steps in
 one run of 260 steps. Sharding changes the payload layout of a whole run, so it had one pair of runs of 80 steps. On these
 machines, 2c5c32f gave 134 to 249 steps per minute.
 
