@@ -559,3 +559,20 @@ before their last faults, so the next two have more steps and the killed hosts e
     that reached it. After an isolation of 7 s, which exceeds the heartbeat timeout, the helper's machine needed under 1 s.
     The gap of 6.2 to 6.4 s fits both TCP's doubling retransmission timeout and the heartbeat timeout; no packets were recorded.
     The documents give no limit for a healed partition.
+
+## Ninth check on separate machines, as of commit 67450d3
+
+The unchanged checker ran the last two jobs above on 12 machines of 8 cores: 3 per server with 4 workers, and 6 for the 14 banks. Round
+trips were 5 ms between the servers and 20 ms to the banks. Each job ran once, with five power losses (one of every machine), four
+partitions, emptied and restored state directories, pauses, a bank without consent and an orchestrator with another job.
+
+| Job | Steps | Restarts | Worst time from ready to commit | From a pause's end | Worst failover gap | Failed checks |
+|---|---|---|---|---|---|---|
+| `benchmark`, 2 replicas, `wait` | 390 | 59 | 0.92 s | 2.41 s | 2.73 s | `failover` |
+| `fraud-team`, `defer` | 270 | 42 | 1.44 s | 2.91 s | 1.48 s | None |
+
+P1 to P7 held in both, with the right digests.
+
+24. **When the first replicas of all 14 banks paused within 0.33 s, nothing committed for 2.73 s**; the limit is 2 s. The orchestrator
+    aborted step 25 three times, for 2, 5 and 7 late banks, and the last abort came 1.35 s after the second. The helper had
+    restarted 3 s earlier, which may have raised those banks' adaptive timeouts. The cause was not confirmed, and is not fixed.
