@@ -1,16 +1,17 @@
 # A kill after an upgrade leaves a redundant copy of the model
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** The independent `copies` test.
 
-**Symptom.** `model-before-rewind-STEP.safetensors` remains although no rewind happened.
+**Symptom.** `model-before-rewind-STEP.safetensors` remained although no rewind happened.
 
-**Cause.** The retry finds an existing copy, and keeps it.
+**Cause.** A silo copied the old file first, and removed the copy after writing an equal model. A retry found an
+existing copy, and kept it.
 
-**Fix.** Removing any equal copy was rejected, because it could be that of a real rewind.
+**Fix.** The silo compares the old file with the new model in memory, and copies it only if they differ. Removing any
+equal copy was rejected, because it could be that of a real rewind.
 
-**Cost.** None.
+**Cost.** An export is decoded twice; not measured.
 
-**Test.** `tests/silo/test_release_store.py::test_interrupted_rewrite_of_the_same_model_leaves_no_copy`, expected to
-fail
+**Test.** `tests/silo/test_release_store.py::test_interrupted_rewrite_of_the_same_model_leaves_no_copy`

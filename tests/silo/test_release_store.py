@@ -1,5 +1,6 @@
 """The copies of the models that a rewind has abandoned."""
 
+import dataclasses
 import errno
 from unittest import mock
 
@@ -18,14 +19,19 @@ def directory(tmp_path):
     return chain.state_directory
 
 
-def export_model(directory, step, weight, failure_count=0):
-    """Return the model file. The first failure_count tries fail before they store release.v1."""
+def create_model(directory, step, weight):
     model = read_model(directory / MODEL_FILE_NAME)
     tensors = {name: 0 * tensor + weight for name, tensor in model.tensors.items()}
+    return dataclasses.replace(model, step=step, tensors=tensors)
+
+
+def export_model(directory, step, weight, failure_count=0):
+    """Return the model file. The first failure_count tries fail before they store release.v1."""
+    model = create_model(directory, step, weight)
 
     def replace_outputs():
-        with ReleaseStore(directory).replace_outputs(bytes([step, weight]), step):
-            write_outputs(directory, model.job, tensors, model.statistics, step, {})
+        with ReleaseStore(directory).replace_outputs(bytes([step, weight]), model):
+            write_outputs(directory, model.job, model.tensors, model.statistics, step, {})
 
     error = OSError(errno.ENOSPC, "injected failure")
     with mock.patch.object(ReleaseStore, "_store_fields", side_effect=error):
@@ -64,11 +70,11 @@ def test_model_without_a_release_file_is_kept_if_it_differs(directory, next_weig
     assert read_copies(directory) == ({} if next_weight == 1 else {"model-before-rewind-5": model})
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a retry keeps any existing copy")
 def test_interrupted_rewrite_of_the_same_model_leaves_no_copy(directory):
     export_model(directory, 5, 1)
     (directory / "release.v1").unlink()
-    with pytest.raises(SystemExit), ReleaseStore(directory).replace_outputs(bytes([5, 1]), 5):
+    model = create_model(directory, 5, 1)
+    with pytest.raises(SystemExit), ReleaseStore(directory).replace_outputs(bytes([5, 1]), model):
         raise SystemExit
     export_model(directory, 5, 1)
     assert read_copies(directory) == {}

@@ -217,14 +217,11 @@ class SiloFollower:
             metrics = {} if summary is None else compute_metrics(self._job, summary)
             self.export_hash = b""
             self._end_file.remove()
-            with self.releases.replace_outputs(compute_record_hash(record), record.step):
+            rules = self._get_export_rules(record)
+            model = self.state.decode_export(weights, exported, record.step, rules)
+            with self.releases.replace_outputs(compute_record_hash(record), model):
                 self.state.write_export(
-                    self._state_directory,
-                    weights,
-                    exported,
-                    record.step,
-                    metrics,
-                    self._get_export_rules(record),
+                    self._state_directory, weights, exported, record.step, metrics, rules
                 )
 
     def _get_export_rules(self, record: Record) -> RunRules:

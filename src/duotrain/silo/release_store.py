@@ -10,7 +10,13 @@ import msgspec
 from duotrain.atomic_file import sync_path
 from duotrain.commit.files import add_checksum, read_checked_file, translate_os_errors
 from duotrain.errors import ConfigError
-from duotrain.model_file import MODEL_FILE_NAME, compute_model_digest, read_model, read_result
+from duotrain.model_file import (
+    MODEL_FILE_NAME,
+    Model,
+    compute_model_digest,
+    read_model,
+    read_result,
+)
 from duotrain.output_file import replace_file
 from duotrain.protocol.messages import ModelRelease
 
@@ -44,19 +50,14 @@ class ReleaseStore:
         return is_same_export and bool(read_verified_result(self._state_directory, export_hash))
 
     @contextlib.contextmanager
-    def replace_outputs(self, export_hash: bytes, step: int) -> Iterator[None]:
+    def replace_outputs(self, export_hash: bytes, model: Model) -> Iterator[None]:
         """The block writes the output files. A model that a rewind has abandoned is kept."""
         directory = self._state_directory
-        is_other_export = self._content.export_hash != export_hash
-        copy_path = None
         with contextlib.suppress(ConfigError), translate_os_errors(directory):
-            old_step = read_model(directory / MODEL_FILE_NAME).step
-            if old_step > step or (old_step == step and is_other_export):
-                copy_path = _copy_model(directory, old_step)
+            old_model = read_model(directory / MODEL_FILE_NAME)
+            if old_model.step >= model.step and not _is_same_model(old_model, model):
+                _copy_model(directory, old_model.step)
         yield
-        with translate_os_errors(directory):
-            if copy_path and _is_same_model(copy_path, directory / MODEL_FILE_NAME):
-                copy_path.unlink()  # An interrupted write, or release 0.1.0, left that file.
         result = msgspec.json.encode(read_result(directory))
         self._store_fields(export_hash=export_hash, result=result)
 
@@ -69,32 +70,32 @@ class ReleaseStore:
             self._content = content
 
 
-def _is_same_model(first_path: Path, second_path: Path) -> bool:
-    """Return whether the files give the same scores, whatever their format versions."""
+def _is_same_model(first_model: Model, second_model: Model) -> bool:
+    """Return whether the models give the same scores, whatever their format versions."""
     first, second = (
         (
             compute_model_digest(model.tensors),
             model.job,
             *model.statistics.mean,
             *model.statistics.std,
+            *(model.statistics.untrained_columns or ()),
         )
-        for model in map(read_model, (first_path, second_path))
+        for model in (first_model, second_model)
     )
     return first == second
 
 
-def _copy_model(directory: Path, step: int) -> Path | None:
-    """Copy the model file to an unused path and return that, or None if it already has a copy."""
+def _copy_model(directory: Path, step: int) -> None:
+    """Copy the model file to an unused path, unless it already has a copy."""
     content = (directory / MODEL_FILE_NAME).read_bytes()
     path, copy_number = directory / f"model-before-rewind-{step}.safetensors", 1
     while path.exists():
         if path.read_bytes() == content:
             sync_path(directory)  # The writer may have been killed after its rename.
-            return None
+            return
         copy_number += 1
         path = directory / f"model-before-rewind-{step}-{copy_number}.safetensors"
     replace_file(path, content)
-    return path
 
 
 def read_verified_result(state_directory: Path, export_hash: bytes) -> dict[str, Any]:

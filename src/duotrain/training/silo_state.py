@@ -11,6 +11,7 @@ from duotrain.data.statistics import Statistics
 from duotrain.data.validation_split import Split, describe_changed_rows, resolve_split
 from duotrain.errors import ConfigError
 from duotrain.model_file import (
+    Model,
     compute_model_digest,
     read_model,
     read_split_history,
@@ -177,11 +178,17 @@ class SiloState:
         rules: RunRules | None = None,
     ) -> dict[str, object]:
         """Write the model and the result file, and return the result."""
+        model = self.decode_export(weights, exported, step, rules)
+        return write_outputs(
+            directory, model.job, model.tensors, model.statistics, step, metrics, self.split.history
+        )
+
+    def decode_export(
+        self, weights: Words, exported: Words, step: int, rules: RunRules | None
+    ) -> Model:
         silo, server = self._model.silo, self._model.server
         server_weights = server.decode_exported(exported)
         tensors = silo.layout.to_tensors(weights.view(np.float64))
         tensors |= server.layout.to_tensors(server_weights)
         job = self._model.job if rules is None else self._model.job.replace_rules(rules)
-        return write_outputs(
-            directory, job, tensors, self.statistics, step, metrics, self.split.history
-        )
+        return Model(job, tensors, self.statistics, step)
