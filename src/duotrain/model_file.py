@@ -108,16 +108,19 @@ def write_model(
     save_model(path, model)
 
 
+def remove_warm_start(job: Job) -> Job:
+    """Return the job of a model file. The path differs between silos, and weights supersede it."""
+    return msgspec.structs.replace(job, model=msgspec.structs.replace(job.model, warm_start=None))
+
+
 def save_model(path: Path, model: Model) -> None:
     """Replace `path` atomically and durably. Only its owner can read it."""
     job, tensors, statistics = model.job, model.tensors, model.statistics
-    # The path of a warm-start file differs between silos, and the weights supersede it.
-    model_spec = msgspec.structs.replace(job.model, warm_start=None)
     metadata = _Metadata(
         format_version=FORMAT_VERSION,
         step=int(model.step),
         model_digest=compute_model_digest(tensors),
-        job=msgspec.structs.replace(job, model=model_spec).replace_rules(RunRules()),
+        job=remove_warm_start(job).replace_rules(RunRules()),
         rules=job.get_rules(),
         mean=statistics.mean.tolist(),
         std=statistics.std.tolist(),

@@ -4,9 +4,10 @@ import dataclasses
 import errno
 from unittest import mock
 
+import msgspec
 import pytest
 
-from duotrain.model_file import MODEL_FILE_NAME, read_model, write_outputs
+from duotrain.model_file import MODEL_FILE_NAME, read_model, save_model, write_outputs
 from duotrain.silo.release_store import ReleaseStore
 from follower_harness import FakeChain
 
@@ -77,4 +78,13 @@ def test_interrupted_rewrite_of_the_same_model_leaves_no_copy(directory):
     with pytest.raises(SystemExit), ReleaseStore(directory).replace_outputs(bytes([5, 1]), model):
         raise SystemExit
     export_model(directory, 5, 1)
+    assert read_copies(directory) == {}
+
+
+def test_rewrite_of_a_warm_started_model_leaves_no_copy(directory):
+    model = read_model(directory / MODEL_FILE_NAME)
+    spec = msgspec.structs.replace(model.job.model, warm_start="start.safetensors")
+    model = dataclasses.replace(model, job=msgspec.structs.replace(model.job, model=spec))
+    with ReleaseStore(directory).replace_outputs(b"another record", model):
+        save_model(directory / MODEL_FILE_NAME, model)
     assert read_copies(directory) == {}

@@ -16,6 +16,7 @@ from duotrain.model_file import (
     compute_model_digest,
     read_model,
     read_result,
+    remove_warm_start,
 )
 from duotrain.output_file import replace_file
 from duotrain.protocol.messages import ModelRelease
@@ -75,7 +76,7 @@ def _is_same_model(first_model: Model, second_model: Model) -> bool:
     first, second = (
         (
             compute_model_digest(model.tensors),
-            model.job,
+            remove_warm_start(model.job),
             *model.statistics.mean,
             *model.statistics.std,
             *(model.statistics.untrained_columns or ()),
