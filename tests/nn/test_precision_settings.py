@@ -9,6 +9,7 @@ import pytest
 from cluster_harness import create_workspace
 from duotrain.config.run_rules import RunRules
 from duotrain.errors import ConfigError
+from duotrain.mpc.plain import PlainEngine, run_immediately
 from duotrain.training.plain_rows import create_central_model
 from scale_harness import create_job, list_layers
 from tolerance_harness import (
@@ -89,7 +90,6 @@ def test_dithered_hidden_gradients_on_shares_equal_the_reference(layers, tmp_pat
     assert workspace.run_cluster()["model_digest"] == workspace.compute_reference_digest()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no plan has the stated resolution")
 @pytest.mark.parametrize(
     ("widths", "loss", "eps"),
     [((32, 16, 2), {"pos_weight": 1 / 625}, 1e-8), ((32, 1), {"type": "mse"}, 1e-12)],
@@ -98,3 +98,24 @@ def test_job_that_release_0_1_0_trained_well_is_accepted(widths, loss, eps):
     options = {"loss": loss, "batch_size": 256, "optimizer": {"type": "adam", "eps": eps}}
     job = create_job(32, list_layers(*widths), **options)
     assert create_central_model(job).server.resolution_refusal is None
+
+
+@pytest.mark.cluster
+def test_small_eps_on_shares_equals_the_reference(tmp_path):
+    job = {
+        "model": {"server": list_layers(8, 1), "loss": {"type": "mse"}},
+        "training": {"steps": 4, "batch_size": 256, "optimizer": {"type": "adam", "eps": 1e-12}},
+    }
+    workspace = create_workspace(tmp_path, (400, 300), job)
+    assert workspace.run_cluster()["model_digest"] == workspace.compute_reference_digest()
+
+
+def test_gradient_norm_check_of_a_small_eps_covers_the_optimizers_bound():
+    options = {"loss": {"type": "mse"}, "optimizer": {"type": "adam", "eps": 1e-12}}
+    server = create_central_model(create_job(32, list_layers(32, 1), **options)).server
+    (guard,) = server.sum_guards
+    assert "raise eps, set max_grad_norm" in guard.message
+    for factor in 0.99, 1.01:
+        gradient_sum = np.array([[round(factor * server.plan.gradient_bound)]])
+        (term,) = run_immediately(server.measure_gradient_sum(PlainEngine(), gradient_sum))
+        assert (term > guard.limit) == (factor > 1)

@@ -105,6 +105,8 @@ def test_each_update_is_within_tolerance_on_random_jobs(seed):
         (10, {"batch_size": 256, "optimizer": ADAM}),
         (1000, {"batch_size": 8, "optimizer": ADAM}),
         (1, {"optimizer": ADAM | {"eps": 1e-12}}),
+        (10, {"optimizer": ADAM | {"eps": 1e-12}}),
+        (1000, {"batch_size": 32, "optimizer": ADAM | {"eps": 1e-12}}),
         (1, {"optimizer": ADAM | {"eps": 1}, "max_grad_norm": 1e-4}),
         (1, {"optimizer": ADAM | {"betas": [0.1, 0.02]}, "max_grad_norm": 1}),
         (1, {"optimizer": ADAM | {"betas": [0, 0.99999]}, "max_grad_norm": 1}),
@@ -116,6 +118,19 @@ def test_each_update_is_within_tolerance_on_random_jobs(seed):
 def test_job_that_needs_more_bits_is_accepted_and_within_tolerance(widths, pos_weight, options):
     loss = {"type": "bce", "pos_weight": pos_weight}
     model = create_model(16, list_layers(*widths), loss=loss, steps=100, **options)
+    assert model.server.resolution_refusal is None
+    assert_updates_within_tolerance(model, np.random.default_rng(0))
+
+
+@pytest.mark.parametrize("max_grad_norm", [None, 1])
+@pytest.mark.parametrize("optimizer", [SGD, ADAM])
+@pytest.mark.parametrize("weight", [1 / 625, 1e-6])
+@pytest.mark.parametrize("widths", [(2,), (32, 2), (32, 16, 2)])
+def test_update_with_small_class_weights_is_within_tolerance(
+    widths, weight, optimizer, max_grad_norm
+):
+    options = {"loss": {"pos_weight": weight}, "optimizer": optimizer, "steps": 100}
+    model = create_model(16, list_layers(*widths), max_grad_norm=max_grad_norm, **options)
     assert model.server.resolution_refusal is None
     assert_updates_within_tolerance(model, np.random.default_rng(0))
 
@@ -161,10 +176,13 @@ def test_large_batch_keeps_row_gradients_below_the_resolution(layer):
     ("options", "message"),
     [
         ({"precision": {"gradient_scale": 512}}, "set it to at most 256"),
-        ({"optimizer": ADAM | {"eps": 1e-12}, "batch_size": 1}, "set max_grad_norm, raise eps"),
+        (
+            {"optimizer": ADAM | {"eps": 1e-12, "betas": [0.999, 0.99999]}, "batch_size": 1},
+            "set max_grad_norm, raise eps",
+        ),
         ({"optimizer": ADAM | {"lr": 5e-8}}, "raise lr"),
         ({"optimizer": ADAM | {"betas": [0, 1e-9]}}, "betas nearer to the default"),
-        ({"loss": {"pos_weight": 1e-4}}, "multiply all class weights"),
+        ({"loss": {"pos_weight": 1e-7}}, "multiply all class weights"),
     ],
 )
 def test_only_a_new_run_is_refused_for_its_resolution(options, message):

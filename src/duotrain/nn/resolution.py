@@ -10,6 +10,7 @@ import msgspec
 from duotrain.config.job import CrossEntropySpec, Job, MseSpec, PrecisionSpec, SgdSpec
 
 MAX_LOST_BITS = 8
+MAX_EXTRA_GRADIENT_BITS = 20  # The silo layers' gradient sum then has up to 60 fraction bits.
 MAX_WEIGHT_LIMIT = 512  # Leaves the server weights 11 fraction bits in products.
 
 
@@ -21,14 +22,15 @@ def checks_resolution(job: Job) -> bool:
 def get_max_resolution(job: Job) -> float:
     """Return the largest unit to which the servers' optimizer may round a mean gradient."""
     spec, batch_size = job.training.optimizer, job.training.batch_size
+    scale = 2.0 ** -get_extra_gradient_bits(job)
     if not isinstance(spec, SgdSpec):
         # Adam raises eps to the resolution. That matters less where one row is more of the mean.
         eps_ratio = 8 if batch_size <= 256 else 2
-        return min(2.0**-12 / max(batch_size, 256), eps_ratio * spec.eps)
+        return min(scale * 2.0**-12 / max(batch_size, 256), eps_ratio * spec.eps)
     if spec.momentum or isinstance(job.model.loss, MseSpec):
-        return 2.0**-10 / max(batch_size, 32)
+        return scale * 2.0**-10 / max(batch_size, 32)
     # Only a velocity is dithered. Rounding to nearest could erase a batch without the rare class.
-    return 2.0**-12 / max(batch_size, 256)
+    return scale * 2.0**-12 / max(batch_size, 256)
 
 
 def get_loss_scale_bits(job: Job) -> int:
@@ -40,9 +42,20 @@ def get_loss_scale_bits(job: Job) -> int:
     return default_job.get_gradient_scale().bit_length() - 1
 
 
+def get_extra_gradient_bits(job: Job) -> int:
+    """Return the fraction bits that gradients gain from class weights far below 1.
+
+    Weights within MAX_LOST_BITS of 1 gain none, because stored runs depend on their scales.
+    """
+    weight_bits = -get_loss_scale_bits(job)
+    is_scaled = MAX_LOST_BITS < weight_bits <= MAX_EXTRA_GRADIENT_BITS and checks_resolution(job)
+    return weight_bits if is_scaled else 0
+
+
 def count_lost_bits(job: Job) -> int:
     """Return the bits by which gradient_scale makes gradients coarser than suits the loss."""
-    return job.get_gradient_scale().bit_length() - 1 - get_loss_scale_bits(job)
+    scale_bits = job.get_gradient_scale().bit_length() - 1 - get_extra_gradient_bits(job)
+    return scale_bits - get_loss_scale_bits(job)
 
 
 def find_scale_refusal(job: Job) -> str | None:

@@ -6,7 +6,7 @@ All bounds are in integer units. They follow from limits that each step checks b
 - The weights of each unit, and those that leave each input, have a limited L2 norm.
 - The L2 norms of the rows' loss gradients are limited, one by one and in their sum.
 - In a truncating plan, each hidden activation row and each hidden gradient has a limited norm.
-  With headroom, so has the gradient of all weights.
+  With headroom or a very small Adam eps, so has the gradient of all weights.
 
 A check is sound only if the checked value has not wrapped, so each one is planned from the bound
 that the earlier checks give. If all of them pass, then by induction no value has wrapped.
@@ -21,9 +21,11 @@ from duotrain.config.job import Job, LinearSpec, MseSpec, SgdSpec
 from duotrain.errors import ConfigError
 from duotrain.nn.layers import Layer, Linear, Relu, Rescale, RescaledRelu, add_linear_parameters
 from duotrain.nn.parameters import ParameterLayout
+from duotrain.nn.resolution import get_extra_gradient_bits
 
 WEIGHT_NORM_BITS = 20  # The weight limit, in integer units.
 GRADIENT_SUM_BOUND = 2.0**61  # What the optimizer accepts.
+MAX_GRADIENT_FRACTION_BITS = 61  # What the gradient clipper accepts.
 GUARD_MARGIN = 0.98  # Gradient sums stay this far below it, which saves SGD a truncation.
 PRODUCT_BOUND = 2.0**61.9  # What truncation and comparison accept.
 NORM_BOUND = 2.0**31.4  # A norm below this has a square below 2**63.
@@ -126,16 +128,22 @@ def _get_matrix_norm(layer: Linear) -> float:
 
 
 def plan_server_layers(
-    job: Job, input_width: int, needs_cut_gradient: bool, lost_bits: int = 0
+    job: Job,
+    input_width: int,
+    needs_cut_gradient: bool,
+    lost_bits: int = 0,
+    mean_gradient_limit: float | None = None,
 ) -> ServerPlan:
     """Use no per-row truncation if the bits allow it, else one after each hidden linear layer.
 
     lost_bits is the part of gradient_scale's bits that no class weight makes up for. Above
     LAZY_MAX_LOST_BITS, a truncating plan dithers its hidden gradients, and allows a row at least
     the gradient of the lazy plan that it replaces.
+
+    With mean_gradient_limit, the plan truncates, and checks the norm of the mean gradient.
     """
     plan, bounds = _plan_forward(job, input_width, needs_cut_gradient, truncates=False)
-    if max(bounds) <= PRODUCT_BOUND:
+    if max(bounds) <= PRODUCT_BOUND and mean_gradient_limit is None:
         _plan_lazy_backward(job, plan, bounds, input_width)
         resolution_bits = plan.loss_gradient_bits - LAZY_INPUT_BITS
         # Class weights enlarge the dominant gradients, whereas regression errors shrink.
@@ -143,6 +151,7 @@ def plan_server_layers(
             resolution_bits += job.get_gradient_scale().bit_length() - 1
             resolution_bits -= max(0, lost_bits - LAZY_MAX_LOST_BITS)
         if resolution_bits >= LAZY_MIN_GRADIENT_BITS:
+            _add_extra_gradient_bits(job, plan)
             return plan
     is_coarse = lost_bits > LAZY_MAX_LOST_BITS
     plan, bounds = _plan_forward(
@@ -150,7 +159,21 @@ def plan_server_layers(
     )
     input_bound = max(bounds[:-1], default=plan.input_norm)
     _plan_truncating_backward(job, plan, input_bound, input_width, widens_limits=is_coarse)
+    _add_extra_gradient_bits(job, plan)
+    if mean_gradient_limit is not None:
+        limit = GUARD_MARGIN * mean_gradient_limit * job.training.batch_size
+        _plan_sum_check(
+            plan, min(math.ldexp(limit, plan.gradient_fraction_bits), plan.gradient_bound)
+        )
     return plan
+
+
+def _add_extra_gradient_bits(job: Job, plan: ServerPlan) -> None:
+    """The limits are in integer units, so they shrink with the class weights."""
+    if extra_bits := get_extra_gradient_bits(job):
+        extra_bits = min(extra_bits, MAX_GRADIENT_FRACTION_BITS - plan.gradient_fraction_bits)
+        plan.loss_gradient_bits += extra_bits
+        plan.gradient_fraction_bits += extra_bits
 
 
 def _plan_forward(
@@ -252,10 +275,15 @@ def _plan_truncating_backward(
     plan.gradient_fraction_bits = plan.loss_gradient_bits
     # GRADIENT_SUM_BOUND would leave Adam too few fraction bits. Clipping has a lower bound.
     if job.get_headroom_bits() and job.training.max_grad_norm is None:
-        # GRADIENT_SUM_BOUND also holds for each layer's norm. The 2 covers the bias input.
-        prior_bound = 2 * GRADIENT_SUM_BOUND * math.sqrt(len(plan.linears))
-        plan.sum_check = plan_norm_check(GRADIENT_NORM_LIMIT, prior_bound, plan.layout.size)
-        plan.gradient_bound = GRADIENT_NORM_LIMIT
+        _plan_sum_check(plan, GRADIENT_NORM_LIMIT)
+
+
+def _plan_sum_check(plan: ServerPlan, limit: float) -> None:
+    """Limit the norm of a truncating plan's gradient sum."""
+    # GRADIENT_SUM_BOUND also holds for each layer's norm. The 2 covers the bias input.
+    prior_bound = 2 * GRADIENT_SUM_BOUND * math.sqrt(len(plan.linears))
+    plan.sum_check = plan_norm_check(limit, prior_bound, plan.layout.size)
+    plan.gradient_bound = limit
 
 
 def _set_loss_gradient_scale(

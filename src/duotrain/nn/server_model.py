@@ -11,7 +11,7 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
-from duotrain.config.job import Job, PrecisionSpec
+from duotrain.config.job import Job, PrecisionSpec, SgdSpec
 from duotrain.config.run_rules import RunRules
 from duotrain.errors import ConfigError, RangeError
 from duotrain.mpc.engine import Engine, T
@@ -19,6 +19,7 @@ from duotrain.nn.layers import Tape
 from duotrain.nn.optimizers.server import Precision, ServerOptimizer
 from duotrain.nn.resolution import checks_resolution, count_lost_bits, find_scale_refusal
 from duotrain.nn.scales import (
+    MEAN_GRADIENT_ROOM,
     WEIGHT_NORM_BITS,
     NormCheck,
     ServerPlan,
@@ -33,6 +34,8 @@ from duotrain.ring.kernels import get_row_norms
 from duotrain.ring.silo_kernels import decode_rows, scale_rows
 from duotrain.ring.types import Floats, Words
 
+_MEAN_GRADIENT_LIMITS = (2.0**20, 2.0**18, 2.0**16)
+
 
 class RangeCheck(NamedTuple):
     """A sum over the batch that must not exceed limit, and the error message if it does."""
@@ -45,6 +48,7 @@ class _Arithmetic(NamedTuple):
     plan: ServerPlan
     optimizer: ServerOptimizer
     refusal: str | None = None
+    is_limited_by_eps: bool = False
 
 
 def _plan_arithmetic(job: Job, input_width: int, needs_cut_gradient: bool) -> _Arithmetic:
@@ -67,7 +71,23 @@ def _plan_arithmetic(job: Job, input_width: int, needs_cut_gradient: bool) -> _A
                 return _Arithmetic(plan, optimizer)
     except ConfigError as error:
         refusal = str(error)
-    return cheapest._replace(refusal=refusal)
+    return _plan_small_eps(job, input_width, needs_cut_gradient) or cheapest._replace(
+        refusal=refusal
+    )
+
+
+def _plan_small_eps(job: Job, input_width: int, needs_cut_gradient: bool) -> _Arithmetic | None:
+    """Adam keeps a fixed number of bits below the gradient's bound, which a norm check lowers."""
+    if isinstance(job.training.optimizer, SgdSpec) or job.training.max_grad_norm is not None:
+        return None
+    least_limit = MEAN_GRADIENT_ROOM * job.get_gradient_scale() * 2 ** job.get_headroom_bits()
+    for limit in (each for each in _MEAN_GRADIENT_LIMITS if each >= least_limit):
+        with contextlib.suppress(ConfigError):
+            lost_bits = count_lost_bits(job)
+            plan = plan_server_layers(job, input_width, needs_cut_gradient, lost_bits, limit)
+            if not (optimizer := _create_optimizer(job, plan, Precision.WIDE)).refusal:
+                return _Arithmetic(plan, optimizer, is_limited_by_eps=True)
+    return None
 
 
 def _create_optimizer(job: Job, plan: ServerPlan, precision: Precision) -> ServerOptimizer:
@@ -90,8 +110,9 @@ class ServerModel:
         self.input_width = input_width
         self.needs_cut_gradient = needs_cut_gradient
         self._job = job
-        plan, self.optimizer, refusal = _plan_arithmetic(job, input_width, needs_cut_gradient)
-        self.resolution_refusal = refusal
+        arithmetic = _plan_arithmetic(job, input_width, needs_cut_gradient)
+        plan, self.optimizer = arithmetic.plan, arithmetic.optimizer
+        self.resolution_refusal = arithmetic.refusal
         """Why no run of this job may start. One that has begun still resumes."""
         self.plan, self.layout = plan, plan.layout
         weight_bits, weight_limit = get_weight_fraction_bits(job), job.get_weight_limit()
@@ -127,7 +148,10 @@ class ServerModel:
         ]
         self.sum_guards = []
         if plan.sum_check is not None:
-            message = f"the server layers' gradient exceeds its norm limit; {self._remedy}"
+            remedy = self._remedy
+            if arithmetic.is_limited_by_eps:
+                remedy = describe_remedy(job, "raise eps, set max_grad_norm or lower lr")
+            message = f"the server layers' gradient exceeds its norm limit; {remedy}"
             self.sum_guards.append(RangeCheck(plan.sum_check.limit, message))
 
     def create_state(self, weights: Floats) -> Words:
