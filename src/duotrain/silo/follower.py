@@ -196,6 +196,9 @@ class SiloFollower:
             release = messages.ModelRelease(record.step, record.index, *hashes)
         self.releases.store_release(release)
         self.validations.write_entries()
+        is_head = (head := self.heads.head) is not None and head.record_hash == record_hash
+        if is_head and record.index >= self._subscribed_checkpoint_index:  # No record is skipped.
+            self.validations.move_entries_after(record.step)
         keeps_trained_model = is_protected and not record.step
         if not keeps_trained_model and not self.releases.has_outputs(record_hash):
             self._write_outputs(record, released)

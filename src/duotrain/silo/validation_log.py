@@ -85,6 +85,18 @@ class ValidationLog:
             _write_entries(self._path, (item for item in entries if item.attempt in self._steps))
         self._unwritten_entries, self._can_append = [], True
 
+    def move_entries_after(self, step: int) -> None:
+        """Move the entries after `step` to the rewind file. Call after `write_entries`."""
+        if self._last_step <= step:
+            return
+        entries = _read_entries(self._path)[0]
+        later_entries = [entry for entry in entries if entry.step > step]
+        _write_entries(self._rewound_path, _read_entries(self._rewound_path)[0] + later_entries)
+        _write_entries(self._path, (entry for entry in entries if entry.step <= step))
+        self._own_metrics |= {entry.attempt: entry.own for entry in later_entries}
+        self._steps = {key: value for key, value in self._steps.items() if value <= step}
+        self._last_step = max(self._steps.values(), default=0)
+
     def begin_rewind(self) -> None:
         """Move every entry to another file. The replay restores those that the chain still has."""
         if self._steps:
