@@ -63,6 +63,7 @@ def audit_evidence(nodes: Sequence[NodeEvidence]) -> AuditResult:
     result.findings += _check_lengths(servers, result.record_count)
     result.findings += _check_agreement(servers)
     result.findings += _check_silo_heads(nodes, servers)
+    result.findings += _check_server_fingerprints(servers)
     result.findings += _check_fingerprints(nodes)
     return result
 
@@ -146,6 +147,17 @@ def _check_silo_heads(nodes: Sequence[NodeEvidence], servers: list[_Server]) -> 
                 f"{node.name} saw record {head.index} (step {head.step}) committed, "
                 f"but no audited server holds it{hint if has_only_files else ''}",
             )
+
+
+def _check_server_fingerprints(servers: list[_Server]) -> Iterator[Finding]:
+    """One server's log may be empty, because a server that copies records creates no seed."""
+    names = [node.name for node, chain in servers if chain.entries]
+    if len(names) > 1 and not any(len(node.fingerprints) for node, _ in servers):
+        yield Finding(
+            "directory",
+            f"{' and '.join(names)} have records but no seed fingerprint, "
+            "so the servers' seeds cannot be checked",
+        )
 
 
 def _is_log_prefix(node: NodeEvidence, other: NodeEvidence) -> bool:

@@ -103,9 +103,14 @@ class Store:
         entries = self.read_entries(self._next_check_index)
         if self.damage is not None:
             raise self._create_damage_error()
-        for header in (entry.header for entry in entries if entry.header.kind == "validation"):
-            if self.payloads.read_payload(header.payload_digests["released"]) is None:
-                raise SessionError(f"The released payload of record {header.index} must be copied.")
+        # The whole batch is read first, so that one synchronization copies every corrupt payload.
+        indexes = [
+            header.index
+            for header in (entry.header for entry in entries if entry.header.kind == "validation")
+            if self.payloads.read_payload(header.payload_digests["released"]) is None
+        ]
+        if indexes:
+            raise SessionError(f"The released payload of record {indexes[0]} must be copied.")
         self._next_check_index += len(entries)
         if self._next_check_index >= self.confirmed_count:
             self._next_check_index = 0
