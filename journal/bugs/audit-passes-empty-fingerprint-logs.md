@@ -1,16 +1,17 @@
-# `audit` passes with empty fingerprint logs
+# `audit` passed with empty fingerprint logs
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** The independent `runbook` test.
 
-**Symptom.** With every log truncated, it prints "0 seed fingerprints" and passes.
+**Symptom.** With every log truncated, it printed "0 seed fingerprints" and passed.
 
-**Cause.** It checks only that each log exists. A node that has only copied records may have an empty one.
+**Cause.** It checked only that each log exists.
 
-**Fix.** Not attempted.
+**Fix.** It fails if both servers have records and neither has a fingerprint. Requiring one of every node was rejected:
+a server that has only copied records, a standby and a worker create no seed.
 
-**Cost.** None.
+**Cost.** A finished run in which both servers lost their disks in turn fails the audit, because that evidence is gone.
 
-**Test.** `tests/cluster/test_finished_run_damage.py::test_audit_fails_if_every_fingerprint_log_is_empty`, expected to
-fail
+**Test.** `tests/cluster/test_finished_run_damage.py::test_audit_fails_if_every_fingerprint_log_is_empty`, and
+`tests/commit/test_damaged_evidence.py`

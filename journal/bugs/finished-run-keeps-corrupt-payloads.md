@@ -1,15 +1,21 @@
-# Restarts of a finished run do not repair corrupt validation payloads
+# Restarts of a finished run did not repair corrupt validation payloads or old records
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** The independent `runbook` test.
 
 **Symptom.** `audit` still failed after two restarts.
 
-**Cause.** Not confirmed. The coordinators probably exit before the background check reads those payloads.
+**Cause.** Only the background check read those files, and it starts 0.125 s after the synchronization. If the other
+nodes were already waiting, the coordinators had exited by then. It also ended the session at the first corrupt payload,
+so each session repaired only one.
 
-**Fix.** Not attempted.
+**Fix.** A coordinator that starts on a finished chain reads every record and validation payload before its first
+synchronization. The background check reads its whole batch before it ends the session. The first test used `local`,
+whose nodes start slowly enough for the background check, and so never failed. Its replacement starts the coordinators
+last.
 
-**Cost.** None.
+**Cost.** A restart of a finished run reads the whole chain once.
 
-**Test.** `tests/cluster/test_finished_run_damage.py::test_restart_repairs_corrupt_payloads`, expected to fail
+**Test.** `tests/cluster/test_finished_run_damage.py::test_restart_repairs_corrupt_payloads_and_records`, and
+`tests/commit/test_damaged_evidence.py`

@@ -1,16 +1,17 @@
-# A restore in place keeps a lost validation after the released step
+# A restore in place kept a lost validation after the released step
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** The independent `runbook` test.
 
 **Symptom.** After a restore of every node and `--steps 150`, `validation.jsonl` still ended with step 180.
 
-**Cause.** A new entry replaces only an entry of the same step.
+**Cause.** A new entry replaced only an entry of the same step.
 
-**Fix.** Not attempted. Restoring into empty directories avoids it.
+**Fix.** At an export that is the silo's head, later entries move to `validation-before-rewind.jsonl`. If the chain does
+have them, the replay restores them with the bank's own metrics.
 
 **Cost.** None.
 
-**Test.** `tests/cluster/test_finished_run_damage.py::test_export_removes_a_later_validation_that_the_chain_lacks`,
-expected to fail
+**Test.** `tests/cluster/test_finished_run_damage.py::test_export_removes_a_later_validation_that_the_chain_lacks`, and
+`tests/silo/test_lost_validations.py`

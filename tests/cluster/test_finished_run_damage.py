@@ -1,26 +1,34 @@
 """Files that are damaged or outdated after a run has finished."""
 
 import json
+import shutil
 
 import pytest
 
-from cluster_harness import create_workspace
+from cluster_harness import create_workspace, run_cli
 from duotrain.commit.audit import audit_directories
+from duotrain.commit.payload_files import get_payload_path
+from duotrain.commit.record import SERVER_NAMES
+from duotrain.runtime.run_end import RUN_END_FILE_NAME
+from fault_injection.runner import start_run
+from ledger_pair import execute_sql
+from release_harness import back_up_servers
 
 pytestmark = pytest.mark.cluster
 
 NODE_NAMES = "orchestrator", "helper", "bank-000", "bank-001"
+WORKER_NAMES = "orchestrator/worker-0", "helper/worker-0"
 STEP_COUNT = 6
+JOB = {
+    "data": {"validation_fraction": 0.2},
+    "training": {"steps": STEP_COUNT, "checkpoint_interval": 2},
+    "validation": {"interval": 2},
+}
 
 
 @pytest.fixture
 def workspace(tmp_path):
-    job = {
-        "data": {"validation_fraction": 0.2},
-        "training": {"steps": STEP_COUNT},
-        "validation": {"interval": 2},
-    }
-    workspace = create_workspace(tmp_path, (400, 300), job)
+    workspace = create_workspace(tmp_path, (400, 300), JOB)
     workspace.run_cluster()
     if findings := audit_run(workspace).findings:
         pytest.fail(f"the undamaged run fails the audit: {findings}")
@@ -31,7 +39,6 @@ def audit_run(workspace):
     return audit_directories([workspace.run_directory / name for name in NODE_NAMES])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a missing log is a finding")
 def test_audit_fails_if_every_fingerprint_log_is_empty(workspace):
     for path in workspace.run_directory.rglob("fingerprints.v1.log"):
         path.write_bytes(b"")
@@ -39,7 +46,6 @@ def test_audit_fails_if_every_fingerprint_log_is_empty(workspace):
     assert result.fingerprint_count or not result.is_passing
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only an equal step is replaced")
 def test_export_removes_a_later_validation_that_the_chain_lacks(workspace):
     path = workspace.run_directory / "bank-000" / "validation.jsonl"
     entry = json.loads(path.read_text().splitlines()[-1])
@@ -50,13 +56,65 @@ def test_export_removes_a_later_validation_that_the_chain_lacks(workspace):
     assert json.loads(path.read_text().splitlines()[-1])["step"] == STEP_COUNT
 
 
-@pytest.mark.xfail(
-    strict=False, raises=AssertionError, reason="the servers exit before a background check"
-)
-def test_restart_repairs_corrupt_payloads(workspace):
-    for path in (workspace.run_directory / "helper" / "payloads").rglob("*"):
-        if path.is_file() and (content := bytearray(path.read_bytes())):
-            content[-1] ^= 1
-            path.write_bytes(content)
-    workspace.run_cluster()
-    assert audit_run(workspace).findings == []
+def wait_for_exits(run, *names):
+    run.wait_until(lambda: all(run.nodes[name].finished_at for name in names), f"exit of {names}")
+
+
+@pytest.mark.parametrize("server_name", SERVER_NAMES)
+def test_restart_repairs_corrupt_payloads_and_records(tmp_path, server_name):
+    """The other nodes are already waiting, so the coordinators exit right after they connect."""
+    with start_run(create_workspace(tmp_path, (400, 300), JOB)) as run:
+        run.control.set_step_limit(None)
+        wait_for_exits(run, *SERVER_NAMES)
+        run.stop_nodes(*run.nodes)
+        directory = run.get_state_directory(server_name)
+        records = [entry.record for entry in run.read_chain().entries]
+        validation = next(record for record in records if record.kind == "validation")
+        get_payload_path(directory, validation.payload_digests["released"]).write_bytes(bytes(8))
+        execute_sql(directory, "UPDATE records SET record = x'00' WHERE record_index = 1")
+        other_names = [name for name in run.nodes if name not in SERVER_NAMES]
+        run.start_nodes(*other_names)
+        for name in other_names:
+            run.wait_until_awaited(name.split("/")[0] if "/" in name else "orchestrator", name)
+        for name in SERVER_NAMES:
+            run.nodes[name].flags["linger"] = 600
+        run.start_nodes(*SERVER_NAMES)
+        wait_for_exits(run, "orchestrator")
+    assert audit_run(run.workspace).findings == []
+
+
+@pytest.mark.parametrize("sees_halt", [True, False])
+def test_workers_of_a_rewound_run_await_their_coordinators(tmp_path, sees_halt):
+    """A worker without finished.v1 never exits by itself."""
+    with start_run(create_workspace(tmp_path, (400, 300), JOB)) as run:
+        run.advance_to(2)
+        with run.take_offline(*run.nodes):
+            back_up_servers(run)
+        run.control.set_step_limit(None)
+        wait_for_exits(run, *run.nodes)
+        run.stop_nodes(*run.nodes)
+        for name in SERVER_NAMES:  # A worker has its own disk, which is not restored.
+            directory = run.get_state_directory(name)
+            (directory / "worker-0").rename(tmp_path / "worker-0")
+            shutil.rmtree(directory)
+            shutil.copytree(run.control.directory / "backup" / name, directory)
+            shutil.rmtree(directory / "worker-0")
+            (tmp_path / "worker-0").rename(directory / "worker-0")
+        paths = [run.get_state_directory(name) / RUN_END_FILE_NAME for name in WORKER_NAMES]
+        assert all(path.exists() for path in paths)
+        if sees_halt:
+            run.start_nodes("orchestrator")
+            run.wait_until_awaited("helper")
+            for name in WORKER_NAMES[0], *run.silo_names:
+                run.start_nodes(name)
+                run.wait_until_awaited("helper/worker-0" if "/" in name else "helper", name)
+            run.start_nodes("helper")
+            for node in run.nodes.values():
+                node.is_supervised = False
+            assert "The servers lack record" in run.wait_for_failure(WORKER_NAMES[0])
+            assert not paths[0].exists()
+            return
+        head_hash = run.read_chain().entries[-1].record_hash.hex()
+        outcome = run_cli("rewind", "--run-dir", run.workspace.run_directory, "--to", head_hash)
+        assert outcome.returncode == 0
+        assert not any(path.exists() for path in paths)

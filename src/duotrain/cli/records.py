@@ -16,7 +16,7 @@ from duotrain.commit.evidence_file import encode_evidence
 from duotrain.errors import ConfigError, HaltError
 from duotrain.inspection.formatting import describe_audit_evidence
 from duotrain.inspection.step_log import iterate_steps
-from duotrain.launcher.run_directory import RunDirectory
+from duotrain.launcher.run_directory import WORKER_PREFIX, RunDirectory
 from duotrain.output_file import replace_file
 
 StateDirectoriesArgument = Annotated[
@@ -106,6 +106,8 @@ def approve_rewind(
     ],
 ) -> None:
     """Approve continuing from an older record after both servers lost committed steps."""
+    from duotrain.runtime.run_end import remove_run_end
+
     directories = _select_directories(state_directories, run_directory, is_for_audit=False)
     for directory in directories:  # A mistyped hash approves nothing.
         with preserve_ownership(directory):
@@ -113,6 +115,10 @@ def approve_rewind(
     for directory in directories:
         with preserve_ownership(directory):
             rewind.approve_rewind(directory, record_hash)
+    for directory in directories:
+        for path in directory, *directory.glob(f"{WORKER_PREFIX}*/"):
+            if rewind.is_worker_directory(path):  # It has no record that contradicts the old end.
+                remove_run_end(path)
     print(f"Approved in {len(directories)} state directories. Restart their nodes to rewind.")
 
 

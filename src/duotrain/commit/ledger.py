@@ -102,6 +102,10 @@ class Ledger:
         self._session = Session(send, self._store, submit, self._is_orchestrator, self._on_recovery)
         return self._session
 
+    def request_full_check(self) -> None:
+        """Make the next synchronization verify and repair every record and validation payload."""
+        self._store.needs_full_check = True
+
     async def synchronize(self) -> None:
         """Return once both servers hold the same chain with all its retained payloads.
 
@@ -271,7 +275,8 @@ class Ledger:
                 f"The servers lack record {head.index} (step {head.step}), which {silo_name} saw "
                 f"committed; restore a newer backup on either server or, to continue from step "
                 f"{0 if own_head is None else own_head.header.step}, run `duotrain rewind "
-                f"STATE_DIR --to {self.head_hash.hex()}` on both servers and on every silo."
+                f"STATE_DIR --to {self.head_hash.hex()}` on both servers, their workers and "
+                "every silo."
             )
 
     def _is_consistent(self, head: SiloHead, session: Session) -> bool:

@@ -46,6 +46,12 @@ def parse_rewind_hash(state_directory: Path, record_hash: str) -> bytes:
     return approved_hash
 
 
+def is_worker_directory(state_directory: Path) -> bool:
+    """A coordinator creates its database, and a silo its head file, when it first starts."""
+    names = DATABASE_FILE_NAME, HEAD_FILE_NAME
+    return not any((state_directory / name).exists() for name in names)
+
+
 def write_rewind_hash(state_directory: Path, approved_hash: bytes) -> None:
     """A silo's approval abandons its current head, and no later one."""
     path = state_directory / REWIND_FILE_NAME

@@ -47,6 +47,7 @@ class Store:
         self._server_index = server_index
         self._on_recovery = on_recovery
         self.damage: str | None = None
+        self.needs_full_check = False
         with ExitStack() as cleanup:
             cleanup.callback(disk.unlock)
             stored_chain = self._load_chain()
@@ -115,6 +116,14 @@ class Store:
         if self._next_check_index >= self.confirmed_count:
             self._next_check_index = 0
         return self._next_check_index == 0
+
+    def _check_all_entries(self) -> None:
+        """Read every record and validation payload, so that the synchronization repairs them."""
+        index = 0
+        while self.damage is None and (entries := self.read_entries(index)):
+            index += len(entries)
+        for entry in self.retained.validations.values():
+            self.payloads.read_payload(entry.header.payload_digests["released"])
 
     def find_missing_digests(self, digests: Iterable[bytes]) -> list[bytes]:
         """Return the `digests` to copy. The background check reads old validations' files."""
@@ -218,6 +227,9 @@ class Store:
             with self._guard_write():
                 self._disk.database.load_chain()
         self._forget_removed_payloads()
+        if self.needs_full_check:
+            self._check_all_entries()
+            self.needs_full_check = False
         return self._disk.read_rewind_hash()
 
     def finish_synchronization(self) -> None:

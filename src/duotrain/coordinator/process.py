@@ -174,6 +174,8 @@ class Coordinator:
 
     def _broadcast(self, message: messages.Finish) -> None:
         self._peer.send(message)
+        if not self._shutdown.has_ended:  # A worker then discards the end of a rolled-back run.
+            self._workers.report_progress(self._monitor.committed_step, self._monitor.head_index)
         self._workers.broadcast(message)
         for connection in self._silo_connections:
             if failure := self._range_checks.file.failure:  # The silo's report may be in flight.

@@ -56,6 +56,9 @@ class Shutdown:
         if self._run_end and not self._run_end.is_final and self._run_end.step != stop_step:
             self._file.remove()
             self._run_end = None
+        head = ledger.head
+        if self.has_ended or (head and (head.kind, head.step) == ("export", stop_step)):
+            ledger.request_full_check()  # This process exits before the background check is done.
         self._initial_head_hash: bytes | None = None
         self._has_peer_message = False
         self._has_progressed = False
