@@ -1,5 +1,7 @@
 """Whole runs in which fixed point does not yet follow float64."""
 
+import re
+
 import msgspec
 import pytest
 
@@ -27,10 +29,8 @@ def test_rare_fraud_with_a_large_class_weight_is_within_the_benchmark_tolerance(
     assert compute_distance(read_model(tmp_path / "model.safetensors").tensors, expected) <= 2e-4
 
 
-@pytest.mark.xfail(
-    strict=True, raises=RangeError, reason="the range limits are fixed when the run begins"
-)
-def test_run_that_float64_finishes_is_not_ended_by_a_range_check(tmp_path):
+def create_high_rate_arguments(directory, **precision):
+    """Return the arguments of `run_reference` for a job whose weights reach a norm above 64."""
     overrides = {
         "data": {"validation_fraction": 0.3},
         "model": {
@@ -39,8 +39,24 @@ def test_run_that_float64_finishes_is_not_ended_by_a_range_check(tmp_path):
             "loss": {"type": "bce", "pos_weight": 20},
         },
         "training": {"batch_size": 512, "optimizer": {"type": "sgd", "lr": 10, "momentum": 0.99}},
+        "precision": precision,
     }
-    workspace = create_workspace(tmp_path, (2000, 1000), overrides)
-    arguments = load_job(workspace.job_path), workspace.data_directory, tmp_path / "output"
+    workspace = create_workspace(directory, (2000, 1000), overrides)
+    return load_job(workspace.job_path), workspace.data_directory, directory / "output"
+
+
+def test_advised_weight_limit_finishes_a_run_whose_weights_keep_growing(tmp_path):
+    with pytest.raises(RangeError) as failure:
+        run_reference(*create_high_rate_arguments(tmp_path / "failed"))
+    (limit,) = re.findall(r"set precision\.weight_limit = (\d+)", str(failure.value))
+    arguments = create_high_rate_arguments(tmp_path / "advised", weight_limit=int(limit))
+    assert run_reference(*arguments)["validation"]["roc_auc"] > 0.7
+
+
+@pytest.mark.xfail(
+    strict=True, raises=RangeError, reason="the range limits are fixed when the run begins"
+)
+def test_run_that_float64_finishes_is_not_ended_by_a_range_check(tmp_path):
+    arguments = create_high_rate_arguments(tmp_path)
     assert run_reference(*arguments, run_type=FloatRun)["validation"]["roc_auc"] > 0.7
     run_reference(*arguments)

@@ -8,6 +8,7 @@ from cluster_harness import create_workspace, write_job
 from duotrain import api
 from duotrain.errors import ConfigError, RangeError
 from duotrain.model_file import MODEL_FILE_NAME
+from scale_harness import create_model, list_layers
 
 
 def test_advised_weight_limit_trains_and_warm_starts(tmp_path):
@@ -50,3 +51,9 @@ def test_warm_start_from_the_last_completed_step_names_the_limit_before_training
     with pytest.raises(ConfigError, match=r"warm_start .* set precision\.weight_limit = 4"):
         train_job("refused", 0.02, warm_start=warm_start)
     assert train_job("continued", 0.02, 4, warm_start=warm_start)["steps"] == 60
+
+
+@pytest.mark.parametrize(("widths", "limit"), [((128, 1), 512), ((128, 64, 1), 128)])
+def test_advised_weight_limit_leaves_the_hidden_activations_their_range(widths, limit):
+    guard = create_model(512, list_layers(*widths)).server.weight_guards[0]
+    assert f"set precision.weight_limit = {limit} " in guard.message

@@ -9,8 +9,10 @@ useful model. No committed step is lost.
 
 **Cause.** A 64-bit word bounds each value, and the scales are fixed when the run begins.
 
-**Fix.** None was tried. Wider limits cost the resolution that the tolerance needs. The error now says that its remedy needs a
-new run, which can warm-start from the last completed step.
+**Fix.** None. The test's job finishes with a `weight_limit` of 512, but as the default that would round every job's server
+weights 16 or 32 times more coarsely. Changing the scales during a run needs a new kind of record and a conversion of the
+optimizer's state on shares, which was not built. The error says that its remedy needs a new run, which can warm-start from
+the last completed step, and [names a limit that works](advised-weight-limit-too-small.md).
 
 **Cost.** None.
 

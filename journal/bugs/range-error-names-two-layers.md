@@ -9,7 +9,9 @@
 **Cause.** The bank sees only the product of the two layers' weights, and fails before the servers' check ends.
 
 **Fix.** None. Waiting for the servers' check would delay a failure that must be final at once; see [the earlier
-fix](refusal-names-wrong-layer.md).
+fix](refusal-names-wrong-layer.md). The bank could instead continue with a zero gradient when `u` exceeds its bound, and leave the
+error to the servers' check. That was rejected without being built: a deviating server could then remove a chunk's rows from the silo
+layers' sum by altering one word, where today it ends the run.
 
 **Cost.** None.
 

@@ -17,7 +17,12 @@ from duotrain.errors import ConfigError, RangeError
 from duotrain.mpc.engine import Engine, T
 from duotrain.nn.layers import Tape
 from duotrain.nn.optimizers.server import Precision, ServerOptimizer
-from duotrain.nn.resolution import checks_resolution, count_lost_bits, find_scale_refusal
+from duotrain.nn.resolution import (
+    MAX_WEIGHT_LIMIT,
+    checks_resolution,
+    count_lost_bits,
+    find_scale_refusal,
+)
 from duotrain.nn.scales import (
     MEAN_GRADIENT_ROOM,
     WEIGHT_NORM_BITS,
@@ -120,8 +125,15 @@ class ServerModel:
         self._weight_limit, self._remedy = weight_limit, describe_remedy(job)
         self.weight_checks = WeightChecks(plan.linears, weight_bound)
         weight_remedy = "lower lr or add weight_decay"
-        if larger_limit := self._find_weight_limit([4 * weight_limit, 2 * weight_limit]):
-            weight_remedy = f"set precision.weight_limit = {larger_limit}, {weight_remedy}"
+        # The weights' later growth is unknown, so only the largest limit works whenever any does.
+        limits = [MAX_WEIGHT_LIMIT >> shift for shift in range(MAX_WEIGHT_LIMIT.bit_length())]
+        if larger_limit := self._find_weight_limit(
+            [each for each in limits if each > weight_limit]
+        ):
+            weight_remedy = (
+                f"set precision.weight_limit = {larger_limit} (the most that suits this job; a lower "
+                f"limit rounds the weights less), {weight_remedy}"
+            )
         self._weight_remedy = describe_remedy(job, weight_remedy)
         self.weight_guards = [
             RangeCheck(0, self._describe_weight_excess(layer.name)) for layer in plan.linears
@@ -195,16 +207,25 @@ class ServerModel:
         )
 
     def _find_weight_limit(self, candidates: list[int]) -> int | None:
-        """Return the first candidate that leaves this job's layers and optimizer enough bits."""
+        """Return the first candidate that leaves this job's layers and optimizer enough bits.
+
+        A larger limit lowers that of the hidden activations. If one unit within a candidate could
+        exceed theirs, the next candidate is preferred.
+        """
+        accepted_limit = None
         for limit in candidates:
             with contextlib.suppress(ConfigError, msgspec.ValidationError):
                 fields = msgspec.structs.asdict(self._job.precision) | {"weight_limit": limit}
                 precision = msgspec.convert(fields, PrecisionSpec)
                 job = msgspec.structs.replace(self._job, precision=precision)
                 job = job.replace_rules(RunRules())  # A changed job starts a new run.
-                if not _plan_arithmetic(job, self.input_width, self.needs_cut_gradient).refusal:
-                    return limit
-        return None
+                arithmetic = _plan_arithmetic(job, self.input_width, self.needs_cut_gradient)
+                if not arithmetic.refusal:
+                    accepted_limit, unit_bound = limit, limit * arithmetic.plan.input_norm
+                    checks = arithmetic.plan.activation_checks.values()
+                    if all(math.isqrt(each.limit) << each.shift >= unit_bound for each in checks):
+                        break
+        return accepted_limit
 
     async def measure_activations(self, tape: Tape[T]) -> list[T]:
         """Return these rows' terms of the forward range checks."""
