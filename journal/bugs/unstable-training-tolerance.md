@@ -1,17 +1,43 @@
 # Unstable training ends far from float64
 
-**Status.** Open. Every accepted job now has a tolerance per update, but only the benchmark job has one for a whole run.
+**Status.** Open. Every accepted job has a tolerance per update, but only the benchmark job has one for a whole run.
 
 **Found by.** The accuracy benchmarks; see [accuracy](../accuracy.md).
 
 **Symptom.** With 0.02% fraud, `pos_weight` 1,000 and `lr` 0.05, the weights are 4.3e-2 from float64 after 100 steps. Adam's runs
 scatter somewhat more than float32's after 1,000 steps.
 
-**Cause.** Such training amplifies any rounding. Float64 ends 4.7e-2 from itself if its initial weights are rounded once to 16
-fraction bits.
+**Cause.** A rounding changes the sign of a ReLU on a fraud row, which weighs as much as 1,000 other rows, and the runs then
+separate. A finer arithmetic only makes the first such change come later. An earlier version of this entry said that the job
+amplifies any rounding, which was too strong: float32 often gets through 100 steps without one.
 
-**Fix.** None. The forward pass sets the error, and [4 more bits everywhere](../gradient-range.md), which do not fit a word,
-would lower it by under half.
+A NumPy float64 copy of the step, with each rounding behind a switch, trained the test's job on three data seeds. The figures
+are the distance from the unrounded run at step 100, and in brackets the first step in which a ReLU differs on a fraud row.
+
+| Rounding | The test's seed | Seed 8 | Seed 9 | Step 10, the test's seed |
+|---|---|---|---|---|
+| All of the next seven | 5.5e-2 (21) | 1.8e-2 (21) | 9.3e-2 (9) | 3.9e-5 |
+| Loss gradient times row norm, 2 fraction bits with dither | 5.5e-2 (21) | 1.8e-2 (21) | 9.3e-2 (9) | 3.8e-5 |
+| Server weights, 16 bits | 2.5e-2 (23) | 2.3e-2 (30) | 4.5e-3 (33) | 8.0e-6 |
+| Server inputs, 15 bits of the row's norm | 2.5e-2 (23) | 2.2e-2 (18) | 7.5e-4 (81) | 6.2e-6 |
+| Silo activations, 16 bits | 2.5e-2 (23) | 3.3e-4 (94) | 4.2e-4 (91) | 2.7e-6 |
+| Features, 16 bits | 4.8e-3 (71) | 3.2e-4 (71) | 1.3e-2 (46) | 9.0e-7 |
+| Silo row gradients, 14 bits | 1.2e-4 (90) | 3.5e-4 (71) | 1.0e-3 (70) | 1.7e-6 |
+| Silo weights, 20 bits | 5.1e-5 (none) | 3.1e-4 (94) | 8.7e-4 (93) | 1.5e-6 |
+| All, with 5 more bits of loss gradient | 2.3e-2 (23) | 1.1e-2 (30) | 4.9e-3 (38) | 9.2e-6 |
+| All but the loss gradient | 2.5e-2 (23) | 2.3e-2 (30) | 4.9e-3 (33) | 9.3e-6 |
+| Only the forward pass, with 4 more bits | 2.5e-2 (23) | 3.1e-4 (94) | 4.3e-3 (65) | 1.5e-6 |
+| All, with 8 more bits | 2.6e-5 (none) | 2.9e-4 (94) | 9.5e-4 (93) | 2.1e-7 |
+| All, with 12 more bits | 2.2e-5 (none) | 8.8e-5 (71) | 2.2e-6 (none) | 1.2e-7 |
+| Float32 | 3.0e-5 (none) | 8.8e-5 (71) | 8.7e-4 (93) | 1.5e-7 |
+
+The loss gradient's rounding is the largest, and alone gives the whole distance. But four other roundings each miss the tolerance of
+2e-4 alone on the test's seed, every one misses it on the other two, and so does float32 on seed 9.
+
+**Fix.** None. [Headroom](../gradient-range.md) for SGD would give the loss gradient 5 bits. That lowers the error of step 10 by a
+factor of 4 to 37, but still misses the tolerance by a factor of 24 or more, and it needs a new setup version. The tolerance held on all
+three seeds only with 12 more bits in every value. A silo product already uses 62 bits and a logit 58.5, so that needs words of about 90 bits
+in the kernels, the comparisons and the protocol.
 
 **Cost.** None.
 
