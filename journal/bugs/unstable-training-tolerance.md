@@ -36,7 +36,7 @@ The loss gradient's rounding is the largest, and alone gives the whole distance.
 
 **Fix.** None. [Headroom](../gradient-range.md) for SGD would give the loss gradient 5 bits. That lowers the error of step 10 by a
 factor of 4 to 37, but still misses the tolerance by a factor of 24 or more, and it needs a new setup version. The tolerance held on all
-three seeds only with 12 more bits in every value. A silo product already uses 62 bits and a logit 58.5, so that needs words of about 90 bits
+three seeds only with 12 more bits in every value. A silo product already uses 62 bits and a logit 58.5, so that needs words of about 96 bits
 in the kernels, the comparisons and the protocol.
 
 **Cost.** None.

@@ -126,13 +126,11 @@ class ServerModel:
         self.weight_checks = WeightChecks(plan.linears, weight_bound)
         weight_remedy = "lower lr or add weight_decay"
         # The weights' later growth is unknown, so only the largest limit works whenever any does.
-        limits = [MAX_WEIGHT_LIMIT >> shift for shift in range(MAX_WEIGHT_LIMIT.bit_length())]
-        if larger_limit := self._find_weight_limit(
-            [each for each in limits if each > weight_limit]
-        ):
+        shifts = range(MAX_WEIGHT_LIMIT.bit_length() - weight_limit.bit_length())
+        if larger_limit := self._find_weight_limit([MAX_WEIGHT_LIMIT >> shift for shift in shifts]):
             weight_remedy = (
-                f"set precision.weight_limit = {larger_limit} (the most that suits this job; a lower "
-                f"limit rounds the weights less), {weight_remedy}"
+                f"set precision.weight_limit = {larger_limit} (the most that suits this job; "
+                f"a lower limit rounds the weights less), {weight_remedy}"
             )
         self._weight_remedy = describe_remedy(job, weight_remedy)
         self.weight_guards = [
