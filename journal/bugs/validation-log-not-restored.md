@@ -1,16 +1,18 @@
-# A finished silo does not restore a removed `validation.jsonl`
+# A finished silo did not restore a removed `validation.jsonl`
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** The independent `durability` test.
 
-**Symptom.** The consortium's entries return only if the model is removed too.
+**Symptom.** The consortium's entries returned only if the model was removed too.
 
-**Cause.** A silo with an intact final model subscribes to no records.
+**Cause.** A silo with an intact final model subscribed to no records.
 
-**Fix.** Treating the log like the model was rejected, because a finished silo whose log was moved would then wait for
-servers that have exited.
+**Fix.** `release.v1` stores the number of validations. A silo with fewer entries omits `export_hash` from its hello, so
+the servers replay them. Treating the log like the model was rejected, because a silo whose log was moved would then
+wait forever for servers that have exited. It still exits after `--linger` without them.
 
-**Cost.** None.
+**Cost.** Such a silo needs both coordinators, and stays while only the orchestrator runs.
 
-**Test.** `tests/cluster/test_combined_faults.py::test_finished_silo_restores_its_validation_log`, expected to fail
+**Test.** `tests/cluster/test_combined_faults.py::test_finished_silo_restores_its_validation_log`, and
+`test_finished_silo_restores_an_earlier_line_of_its_validation_log`

@@ -55,10 +55,13 @@ class Verification:
     reference_digest: str
     differing_columns: tuple[str, ...] = ()
     """The numeric columns whose mean or standard deviation differs, which no digest covers."""
+    differing_silos: tuple[str, ...] = ()
+    """The silos whose training or validation rows are not those that the run began with."""
 
     @property
     def is_equal(self) -> bool:
-        return self.run_digest == self.reference_digest and not self.differing_columns
+        has_equal_inputs = not self.differing_columns and not self.differing_silos
+        return self.run_digest == self.reference_digest and has_equal_inputs
 
 
 def generate_data(
@@ -118,8 +121,7 @@ def train_reference(
     job = _load_run_job(job_path, replay_directory, steps)
     data_path, plans = Path(data_directory), None
     if replay_directory is not None:
-        silo_names = list(find_silo_files(data_path, is_new_run=False))
-        plans = read_plans(Path(replay_directory), job, silo_names, steps)
+        plans = _read_run_plans(Path(replay_directory), job, data_path, steps)
         steps = len(plans)
     run_type = {"fixed": CentralRun, "float64": FloatRun}.get(arithmetic)
     if run_type is None:
@@ -135,6 +137,13 @@ def train_reference(
         on_start,
         on_warnings,
     )
+
+
+def _read_run_plans(
+    replay_directory: Path, job: Job, data_directory: Path, steps: int | None
+) -> list[tuple[int, ...]]:
+    silo_names = list(find_silo_files(data_directory, is_new_run=False))
+    return read_plans(replay_directory, job, silo_names, steps)
 
 
 def _check_output_directory(directory: Path) -> None:
@@ -200,17 +209,16 @@ def verify_run(
     on_step: Callable[[int], None] | None = None,
 ) -> Verification:
     """Replay a local run's log centrally, up to the step of its released model."""
-    run_path = Path(run_directory)
+    from duotrain.launcher.run_inputs import find_changed_silos
+    from duotrain.reference import InputDigests, run_reference
+
+    run_path, data_path, digests = Path(run_directory), Path(data_directory), InputDigests()
     model = read_runnable_model(find_model_file(run_path), list_factories(load_job(Path(job_path))))
+    job = _load_run_job(job_path, run_path / ORCHESTRATOR, model.step)
+    plans = _read_run_plans(run_path / ORCHESTRATOR, job, data_path, model.step)
     with tempfile.TemporaryDirectory(prefix="duotrain-") as output_directory:
-        result = train_reference(
-            job_path,
-            data_directory,
-            output_directory,
-            steps=model.step,
-            replay_directory=run_path / ORCHESTRATOR,
-            on_step=on_step,
-        )
+        paths = data_path, Path(output_directory)
+        result = run_reference(job, *paths, model.step, plans, on_step, on_digests=digests.update)
         expected = read_model(Path(output_directory, MODEL_FILE_NAME)).statistics
     differs = model.statistics.std != expected.std
     if model.job.setup_version == 1:  # Model format 1 stores 1 for an all-null column.
@@ -219,8 +227,9 @@ def verify_run(
     return Verification(
         model.step,
         compute_model_digest(model.tensors),
-        result["model_digest"],
+        str(result["model_digest"]),
         tuple(compress(model.job.data.numeric, differs)),
+        tuple(find_changed_silos(RunDirectory(run_path), digests)),
     )
 
 

@@ -2,6 +2,7 @@
 
 import fcntl
 import os
+import re
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from itertools import count
@@ -12,6 +13,11 @@ PRIVATE_MODE = 0o600
 """For weights, scores, rows and shares: the directory may be open to other users."""
 PUBLIC_MODE = 0o666
 PRIVATE_DIRECTORY_MODE = 0o700
+_STATE_TEMPORARY_NAME = re.compile(
+    r"\.([a-z-]+\.v1|module-fingerprint|(profile|result)\.json|validation(-before-rewind)?\.jsonl"
+    r"|model(-before-rewind[-\d]+)?\.safetensors)\.tmp(\.\d+)?"
+)
+"""Other temporary files in a state directory belong to other programs."""
 
 
 def sync_path(path: Path) -> None:
@@ -65,10 +71,11 @@ def open_replacement(
     sync_path(path.parent)
 
 
-def remove_abandoned_files(directory: Path) -> None:
-    """Remove the temporary files of writers that were killed in `open_replacement`."""
-    for path in directory.glob(".*.tmp"):
-        _remove_if_abandoned(path)
+def remove_abandoned_files(state_directory: Path) -> None:
+    """Remove the temporary files of nodes that were killed in `open_replacement`."""
+    for path in state_directory.glob(".*.tmp*"):
+        if _STATE_TEMPORARY_NAME.fullmatch(path.name):
+            _remove_if_abandoned(path)
 
 
 def is_open_file(path: Path, descriptor: int) -> bool:

@@ -49,6 +49,8 @@ from duotrain.training.warm_start import check_output_directories
 MAX_THREAD_COUNT = 8
 MIN_ISOLATED_FILE_BYTES = 2**25
 """A larger file is read by a child process, because readers in threads contend for the GIL."""
+InputDigests = dict[str, tuple[bytes, bytes]]
+"""The digests of each silo's tables and of the warm-start file, by silo name."""
 
 
 class CentralRun:
@@ -79,6 +81,12 @@ class CentralRun:
         list(executor.map(lambda silo: silo.open_tables(self.silo_state.statistics), self._silos))
         self.has_validation_rows = any(summary.validation_row_count for summary in summaries)
         self.has_validation_rows |= bool(np.any(self.layout.stream.get_validation_counts()))
+
+    def get_input_digests(self) -> InputDigests:
+        return {
+            name: (summary.content_digest, self.silo_state.warm_start_digest)
+            for name, summary in self._summaries.items()
+        }
 
     def list_profile_warnings(self) -> list[str]:
         job, statistics = self.model.job, self.silo_state.statistics
@@ -192,6 +200,7 @@ def run_reference(
     run_type: type[CentralRun] = CentralRun,
     on_start: Callable[[dict[str, int]], None] | None = None,
     on_warnings: Callable[[list[str]], None] | None = None,
+    on_digests: Callable[[InputDigests], None] | None = None,
 ) -> dict[str, object]:
     """Train, write the model and the result file, and return the result.
 
@@ -227,6 +236,8 @@ def run_reference(
         run = run_type(job, silos, executor)
         if plans is None and run.silo_state.split.refusal:
             raise ConfigError(run.silo_state.split.refusal)
+        if on_digests is not None:
+            on_digests(run.get_input_digests())
         if on_start is not None:
             on_start(dict(zip(silo_files, map(int, run.layout.stream.row_counts), strict=True)))
         if process_count := choose_process_count(run.model, stop_step):

@@ -42,6 +42,19 @@ def test_a_node_removes_the_temporary_file_of_a_killed_writer(tmp_path):
     asyncio.run(start_node())
 
 
+def test_a_node_keeps_the_temporary_files_of_other_programs(tmp_path):
+    paths = [tmp_path / name for name in (".notes.tmp", ".scores.csv.tmp", ".model.onnx.tmp")]
+    own_paths = [tmp_path / name for name in (".model.safetensors.tmp", ".release.v1.tmp.1")]
+    for path in paths + own_paths:
+        path.touch()
+
+    async def start_node():
+        async with Monitor("bank", "silo", tmp_path, 1):
+            assert [path for path in paths + own_paths if path.exists()] == paths
+
+    asyncio.run(start_node())
+
+
 def test_run_directory_is_durable(recorder, tmp_path):
     run = RunDirectory(tmp_path / "runs" / "first")
     with run.acquire_lock():

@@ -1,6 +1,7 @@
 """Repairs, rewinds and rebuilt outputs at the start and the end of a run."""
 
 import asyncio
+import json
 import shutil
 from unittest import mock
 
@@ -94,13 +95,23 @@ def test_empty_server_checks_the_head_of_a_silo_with_an_older_setup_version(tmp_
         asyncio.run(admit_silo())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a finished silo does not subscribe")
 def test_finished_silo_restores_its_validation_log(workspace):
     workspace.run_cluster()
     path = workspace.run_directory / "bank-000" / "validation.jsonl"
     path.unlink()
     workspace.run_cluster()
     assert path.exists()
+
+
+def test_finished_silo_restores_an_earlier_line_of_its_validation_log(tmp_path):
+    workspace = create_workspace(tmp_path, ROW_COUNTS, JOB | {"validation": {"interval": 2}})
+    workspace.run_cluster()
+    path = workspace.run_directory / "bank-000" / "validation.jsonl"
+    lines = path.read_text().splitlines(keepends=True)
+    path.write_text("".join(lines[1:]))
+    workspace.run_cluster()
+    expected = [json.loads(lines[0]) | {"own": {}}, *map(json.loads, lines[1:])]
+    assert list(map(json.loads, path.read_text().splitlines())) == expected
 
 
 @pytest.mark.xfail(

@@ -42,6 +42,7 @@ from duotrain.runtime.options import (
     DEFAULT_REJOIN_TIMEOUT_SECONDS,
     NodeOptions,
 )
+from duotrain.runtime.state_owner import check_state_owner
 from duotrain.training.schedule import get_stop_step
 
 SERVER_ROLES: tuple[Role, Role] = ("orchestrator", "helper")
@@ -250,6 +251,7 @@ def _check_role(options: NodeOptions, *expected_roles: Role) -> Role:
 
 def _run_node(options: NodeOptions, role: str, run: Callable[[Monitor], Awaitable[None]]) -> None:
     """Run a node until it finishes, fails, or receives SIGTERM or SIGINT."""
+    check_state_owner(options.state_directory, options.identity.name, role)
     tune_allocator()
     status_interval_seconds = max(
         MIN_STATUS_INTERVAL_SECONDS, len(options.consortium.silos) / SILO_STATUS_WRITES_PER_SECOND

@@ -111,7 +111,11 @@ def verify_run(
     if not verification.is_equal:
         subject = f"the digests after step {verification.step}"
         if verification.run_digest == verification.reference_digest:
-            subject = f"the statistics of {format_names(verification.differing_columns)}"
+            subject = (
+                f"the statistics of {format_names(verification.differing_columns)}"
+                if verification.differing_columns
+                else f"the inputs of {format_names(verification.differing_silos)} and the run's"
+            )
         raise HaltError(
             f"{subject} differ; check that --data-dir holds "
             "the data that the run trained on, then run `duotrain audit`"

@@ -2,6 +2,7 @@
 
 import hmac
 from collections.abc import Sequence
+from pathlib import Path
 from typing import Literal
 
 import msgspec
@@ -10,7 +11,7 @@ from blake3 import blake3
 
 from duotrain.commit.errors import InvalidChainError
 from duotrain.config.run_rules import SETUP_VERSION
-from duotrain.errors import HaltError
+from duotrain.errors import HaltError, StorageError
 from duotrain.ring.prg import Seed
 from duotrain.ring.types import Words
 
@@ -194,6 +195,18 @@ def find_release_seed(storage_key: bytes, record: RecordHeader, server_index: in
         if seed.get_fingerprint() == record.seed_hashes[server_index]:
             return seed
     return None
+
+
+def check_storage_key(
+    storage_key: bytes, record: RecordHeader, server_index: int, state_directory: Path
+) -> None:
+    """Raise StorageError unless the server built `record` with `storage_key`."""
+    if find_release_seed(storage_key, record, server_index) is None:
+        raise StorageError(
+            f"The {SERVER_NAMES[server_index]}'s storage key does not match record "
+            f"{record.index} of the chain for {state_directory}; use the identity "
+            "that started this run, or empty state directories for a new run."
+        )
 
 
 def check_mask_seeds(record: RecordHeader, seeds: Sequence[Seed]) -> None:

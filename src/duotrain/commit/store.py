@@ -19,7 +19,7 @@ from duotrain.commit.database_errors import is_failed_fsync
 from duotrain.commit.disk import ServerDisk
 from duotrain.commit.errors import DiskFullError, InvalidChainError, SessionError
 from duotrain.commit.payload_store import PayloadStore, RecoveryCallback
-from duotrain.commit.record import SERVER_NAMES, decode_record, find_release_seed, is_forged_record
+from duotrain.commit.record import check_storage_key, decode_record, is_forged_record
 from duotrain.commit.retention import RetainedEntries
 from duotrain.commit.spool import RecordSpool
 from duotrain.errors import StorageError
@@ -158,12 +158,7 @@ class Store:
                 f"{header.job_hash.hex()[:16]}, not {self._job_hash.hex()[:16]}; "
                 "use the original job file or an empty state directory."
             )
-        if find_release_seed(self._storage_key, header, self._server_index) is None:
-            raise StorageError(
-                f"The {SERVER_NAMES[self._server_index]}'s storage key does not match record "
-                f"{header.index} of the chain for {self._disk.state_directory}; use the identity "
-                "that started this run, or empty state directories for a new run."
-            )
+        check_storage_key(self._storage_key, header, self._server_index, self._disk.state_directory)
 
     def is_forged(self, encoded: bytes) -> bool:
         """Return whether the peer's record lacks the tag that this server would have given it."""

@@ -1,7 +1,6 @@
 """The checks of one party. None of them changes the run, and the nodes may be running."""
 
 import asyncio
-import contextlib
 import os
 import shutil
 import statistics
@@ -17,7 +16,12 @@ import msgspec
 import uvloop
 
 from duotrain.atomic_file import PRIVATE_DIRECTORY_MODE, create_directory
+from duotrain.commit.database import DATABASE_FILE_NAME
+from duotrain.commit.errors import InvalidChainError
+from duotrain.commit.files import translate_os_errors
 from duotrain.commit.history import read_history_ends
+from duotrain.commit.record import EMPTY_CHAIN_HASH, SERVER_NAMES, check_storage_key
+from duotrain.commit.rewind import read_rewind_hash
 from duotrain.commit.silo_head import HEAD_FILE_NAME, find_current_slot
 from duotrain.config.consortium import Address, Server, load_consortium
 from duotrain.config.job import Job
@@ -49,7 +53,12 @@ from duotrain.runtime.failed_checks import read_failed_check
 from duotrain.runtime.memory import check_process_memory
 from duotrain.runtime.open_files import check_file_limit
 from duotrain.runtime.options import CACHE_DIRECTORY_NAME
-from duotrain.silo.table_digest import TableDigestFile, compute_table_digest
+from duotrain.runtime.state_owner import check_state_owner
+from duotrain.silo.table_digest import (
+    TableDigestFile,
+    compute_table_digest,
+    read_stored_setup_version,
+)
 from duotrain.target_trial import check_target_range
 from duotrain.training.model import SplitModel
 from duotrain.training.silo_data import DataSummary, SiloData
@@ -201,7 +210,8 @@ class Preflight:
         slot = find_current_slot(head_path.read_bytes()) if head_path.is_file() else None
         if slot:
             self._check_stored_job(slot.job_hash)
-        has_begun = slot is not None
+        # A rewind to the empty chain starts the run again, with any inputs.
+        has_begun = slot is not None and read_rewind_hash(head_path.parent) != EMPTY_CHAIN_HASH
         summary, results = self._scan_files(options.data_path, has_begun)
         yield from results
         check_target_range(self._job, options.data_path, options.state_directory)
@@ -227,10 +237,12 @@ class Preflight:
     def _scan_files(
         self, data_path: Path, has_begun: bool
     ) -> tuple[DataSummary, list[CheckResult]]:
-        """Only the servers store a run's setup version. Also return a warning or failure."""
+        """Try each setup version that the run may have. Also return a warning or failure."""
         options, errors, summaries = self._options, list[DataError](), list[DataSummary]()
         paths = data_path, options.validation_path, options.state_directory / CACHE_DIRECTORY_NAME
-        for version in range(SETUP_VERSION, 0, -1) if has_begun else [SETUP_VERSION]:
+        version = read_stored_setup_version(options.state_directory) if has_begun else SETUP_VERSION
+        versions = [version] if version else range(SETUP_VERSION, 0, -1)
+        for version in versions:
             try:
                 job = resolve_run_rules(self._job, version)
                 summaries.append(summary := SiloData(job, *paths).scan_files())
@@ -280,11 +292,28 @@ class Preflight:
                 "pass that job's file, or a new --state-dir for a new run"
             )
 
+    def _check_stored_chain(self) -> None:
+        """A server copies a missing or corrupt chain, and refuses any other unusable one."""
+        directory = self._options.state_directory
+        try:
+            with translate_os_errors(directory):
+                has_chain = (directory / DATABASE_FILE_NAME).is_file()
+            entries = read_history_ends(directory).entries if has_chain else []
+        except StorageError as error:
+            if isinstance(error.__cause__, InvalidChainError):
+                return
+            raise
+        for entry in entries:
+            self._check_stored_job(entry.record.job_hash)
+            if self._role != "silo":
+                server_index = SERVER_NAMES.index(self._role)
+                check_storage_key(self._identity.storage_key, entry.record, server_index, directory)
+
     def _check_disk(self) -> str:
         directory = self._options.state_directory
-        with contextlib.suppress(StorageError):  # A server copies a missing or damaged chain.
-            for entry in read_history_ends(directory).entries:
-                self._check_stored_job(entry.record.job_hash)
+        roles = ["silo"] if self._role == "silo" else [self._role, "worker"]
+        check_state_owner(directory, self._identity.name, *roles)
+        self._check_stored_chain()
         try:
             create_directory(directory, PRIVATE_DIRECTORY_MODE)
             fsync_seconds = _measure_fsync_seconds(directory)

@@ -64,6 +64,8 @@ class SiloFollower:
         self._end_file = RunEndFile(state_directory, get_job_hash(model.job))
         self.export_hash = self._find_final_export_hash()
         """The hash of the record whose model is in the silo's files, or empty if unknown."""
+        logged_count = self.validations.get_extent()[0]
+        self._lacks_validations = logged_count < self.releases.get_validation_count()
         self.setup_sum = b""
         state_bytes = WORD_BYTES * model.get_sum_sizes("checkpoint")[Sum.SILO]
         self._snapshots = SnapshotStore(state_directory, state_bytes, consortium)
@@ -85,6 +87,10 @@ class SiloFollower:
     @property
     def index(self) -> int:
         return -1 if self.record is None else self.record.index
+
+    def get_complete_export_hash(self) -> bytes:
+        """Return `export_hash`, or nothing if the servers must first restore validation.jsonl."""
+        return b"" if self._lacks_validations else self.export_hash
 
     def get_report(self) -> messages.Applied:
         return messages.Applied(self.index, self._verified_checkpoint_index, self.state.has_stopped)
@@ -194,8 +200,9 @@ class SiloFollower:
         if record.step and not is_protected:  # The model of step 0 is known from the job.
             hashes = record_hash, record.parent_hash, self.setup_attempt
             release = messages.ModelRelease(record.step, record.index, *hashes)
-        self.releases.store_release(release)
+        self.releases.store_release(release, self.validations.count_entries(record.step))
         self.validations.write_entries()
+        self._lacks_validations = False
         is_head = (head := self.heads.head) is not None and head.record_hash == record_hash
         if is_head and record.index >= self._subscribed_checkpoint_index:  # No record is skipped.
             self.validations.move_entries_after(record.step)

@@ -171,7 +171,7 @@ class Silo:
                     summary.validation_row_count,
                     table_digest,
                     follower.heads.head,
-                    follower.export_hash,
+                    follower.get_complete_export_hash(),
                     follower.index,
                     split_history=follower.state.earlier_history if holds_out_rows else None,
                     setup_version=self._options.job.setup_version,
@@ -328,8 +328,8 @@ class Silo:
         reader = ReleaseReader(inbox, self._connections, self._sums, self._changes)
         while True:
             releases, masked = await reader.read_release(follower.index)
-            if releases[0].record.kind == "export":
-                self._digest_file.store_digest()
+            if releases[0].record.kind != "step":  # `check` compares it with the current inputs.
+                self._digest_file.store_digest(self._options.job.setup_version)
             # Only an export needs disk space, and applying it again changes no state.
             apply_release = functools.partial(follower.apply_release, releases, masked)
             await retry_while_disk_is_full(self._monitor, apply_release)

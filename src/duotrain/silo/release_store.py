@@ -25,11 +25,15 @@ RELEASE_FILE_NAME = "release.v1"
 
 
 class _Content(msgspec.Struct, frozen=True):
-    """The output files were written from the record export_hash, and result.json has result."""
+    """The output files were written from the record export_hash, and result.json has result.
+
+    validation_count is the number of validations before the newest export.
+    """
 
     release: ModelRelease | None = None
     export_hash: bytes = b""
     result: bytes = b""
+    validation_count: int = 0
 
 
 class ReleaseStore:
@@ -42,8 +46,13 @@ class ReleaseStore:
         """The trained model that the banks have received. A rewind may have removed its record."""
         return self._content.release
 
-    def store_release(self, release: ModelRelease | None) -> None:
-        self._store_fields(release=release)
+    def get_validation_count(self) -> int:
+        """Earlier releases stored no count, but result.json shows that there was a validation."""
+        has_metrics = bool(read_result(self._state_directory).get("validation"))
+        return max(self._content.validation_count, int(has_metrics))
+
+    def store_release(self, release: ModelRelease | None, validation_count: int = 0) -> None:
+        self._store_fields(release=release, validation_count=validation_count)
 
     def has_outputs(self, export_hash: bytes) -> bool:
         """Return whether the output files are intact, and were written from that record."""

@@ -1,4 +1,4 @@
-"""A silo's record of the inputs behind its model file, for a restart without the servers."""
+"""A silo's record of the inputs of its run, for `check` and a restart without the servers."""
 
 import contextlib
 from pathlib import Path
@@ -6,7 +6,7 @@ from pathlib import Path
 from duotrain.atomic_file import sync_path
 from duotrain.commit.files import add_checksum, read_checked_file
 from duotrain.errors import DataError
-from duotrain.ring.prg import Seed
+from duotrain.ring.prg import FINGERPRINT_BYTES, Seed
 
 TABLE_DIGEST_FILE_NAME = "table-digest.v1"
 
@@ -24,9 +24,7 @@ class TableDigestFile:
     def __init__(self, state_directory: Path, table_digest: bytes) -> None:
         self._path = state_directory / TABLE_DIGEST_FILE_NAME
         self._table_digest = table_digest
-        self._stored_digest = b""
-        with contextlib.suppress(OSError):
-            self._stored_digest = bytes(read_checked_file(self._path))
+        self._stored_digest, self._stored_version = _read_content(self._path)
 
     def has_other_digest(self) -> bool:
         return self._stored_digest not in (b"", self._table_digest)
@@ -42,11 +40,28 @@ class TableDigestFile:
             )
         return bool(self._stored_digest)
 
-    def store_digest(self) -> None:
-        """Call once a server has compared the digest with the run's first record."""
-        if self._stored_digest != self._table_digest:
+    def store_digest(self, setup_version: int = 0) -> None:
+        """Call once a server has compared the digest with the run's first record.
+
+        Pass `setup_version` only if the servers have confirmed it.
+        """
+        has_version = setup_version in (0, self._stored_version)
+        if self._stored_digest != self._table_digest or not has_version:
             with contextlib.suppress(OSError):
-                self._path.write_bytes(add_checksum(self._table_digest))
+                version_suffix = bytes([setup_version]) if setup_version else b""
+                self._path.write_bytes(add_checksum(self._table_digest + version_suffix))
                 sync_path(self._path)
                 sync_path(self._path.parent)
-                self._stored_digest = self._table_digest
+                self._stored_digest, self._stored_version = self._table_digest, setup_version
+
+
+def read_stored_setup_version(state_directory: Path) -> int:
+    """Return the setup version under which the stored digest was computed, or 0 if unknown."""
+    return _read_content(state_directory / TABLE_DIGEST_FILE_NAME)[1]
+
+
+def _read_content(path: Path) -> tuple[bytes, int]:
+    content = b""
+    with contextlib.suppress(OSError):
+        content = bytes(read_checked_file(path))
+    return content[:FINGERPRINT_BYTES], int.from_bytes(content[FINGERPRINT_BYTES:])

@@ -51,6 +51,9 @@ class ValidationLog:
         attempt = max(reversed(self._steps), key=self._steps.__getitem__, default="")
         return len(self._steps), bytes.fromhex(attempt)
 
+    def count_entries(self, last_step: int) -> int:
+        return sum(step <= last_step for step in self._steps.values())
+
     def store_own_metrics(self, attempt_id: bytes, summary: Words) -> None:
         """Call before the silo sends its term, because the record may commit after its exit."""
         metrics = {attempt_id.hex(): compute_metrics(self._job, summary)}

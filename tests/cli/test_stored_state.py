@@ -1,0 +1,130 @@
+"""`check`, `verify` and the nodes compare their arguments with the state that a run has stored."""
+
+import json
+import shutil
+import sqlite3
+from contextlib import closing
+
+import pyarrow.parquet
+import pytest
+
+from cluster_harness import create_table, create_workspace, run_cli, write_silos
+from duotrain import api
+from duotrain.commit.rewind import approve_rewind
+from fault_injection.runner import start_run
+
+pytestmark = pytest.mark.cluster
+
+ROW_COUNTS = (400, 300)
+
+
+@pytest.fixture
+def workspace(tmp_path):
+    workspace = create_workspace(tmp_path, ROW_COUNTS, {"training": {"steps": 2}})
+    (directory := workspace.data_directory / "validation" / "bank-000").mkdir(parents=True)
+    for index in range(2):
+        pyarrow.parquet.write_table(
+            create_table(40, index + 1), directory / f"part-{index}.parquet"
+        )
+    return workspace
+
+
+def list_arguments(workspace, name, directory_name=None):
+    run = workspace.run_directory
+    arguments = ["--job", workspace.job_path, "--consortium", run / "consortium.toml"]
+    arguments += ["--identity", run / "identities" / name]
+    arguments += ["--state-dir", run / (directory_name or name)]
+    if name.startswith("bank"):
+        arguments += ["--data", workspace.data_directory / f"{name}.parquet"]
+        arguments += ["--allow-gradient-sharing"]
+    return arguments
+
+
+def get_check_failures(invoke, *arguments):
+    outcome = invoke("check", "--offline", "--json", *arguments)
+    results = map(json.loads, outcome.stdout.splitlines())
+    return "\n".join(item["message"] for item in results if item["outcome"] == "failed")
+
+
+def test_check_compares_a_server_with_its_chain(invoke, workspace):
+    workspace.run_cluster()
+    arguments, directory = list_arguments(workspace, "helper"), workspace.run_directory / "helper"
+    assert not get_check_failures(invoke, *arguments)
+    shutil.rmtree(workspace.run_directory / "identities" / "helper")
+    with pytest.raises(Exception, match="storage key does not match"):
+        workspace.run_cluster()  # It generates the identity, and lists it in the consortium file.
+    assert "storage key does not match" in get_check_failures(invoke, *arguments)
+    with closing(sqlite3.connect(directory / "chain.sqlite")) as connection:
+        connection.execute("PRAGMA user_version = 2")
+    assert "format version 2" in get_check_failures(invoke, *arguments)
+    (directory / "chain.sqlite").write_bytes(b"x" * 4096)  # The server would copy the chain.
+    assert not get_check_failures(invoke, *arguments)
+
+
+def test_check_notices_changed_data_before_the_first_export(invoke, workspace):
+    with start_run(workspace) as run:
+        run.advance_to(1)
+        run.wait_until(lambda: run.get_reported_step("bank-001") == 1, "step 1 at the silo")
+    shutil.copy(
+        run.nodes["bank-001"].flags["consortium"], workspace.run_directory / "consortium.toml"
+    )
+    arguments = list_arguments(workspace, "bank-001")
+    assert not get_check_failures(invoke, *arguments)
+    write_silos(workspace.data_directory, create_table(sum(ROW_COUNTS), seed=9), ROW_COUNTS)
+    assert "cannot resume" in get_check_failures(invoke, *arguments)
+    approve_rewind(workspace.run_directory / "bank-001", "00" * 32)  # The run starts again.
+    assert not get_check_failures(invoke, *arguments)
+
+
+def test_state_directory_of_another_node_is_refused(invoke, workspace):
+    workspace.run_cluster()
+    for role, name, directory_name in (
+        ("silo", "bank-001", "bank-000"),
+        ("helper", "helper", "orchestrator"),
+        ("worker", "helper", "helper"),
+    ):
+        arguments = list_arguments(workspace, name, directory_name)
+        outcome = run_cli(role, *arguments)
+        assert outcome.returncode == 2
+        assert f"is the state directory of {directory_name} " in outcome.stderr
+        if role != "worker":
+            assert "is the state directory of" in get_check_failures(invoke, *arguments)
+    assert not get_check_failures(invoke, *list_arguments(workspace, "helper", "helper/worker-0"))
+    assert workspace.run_cluster()["steps"] == 2
+
+
+def test_verify_fails_without_a_part_of_the_validation_data(invoke, workspace):
+    workspace.run_cluster()
+    assert invoke("verify", *workspace.get_arguments()).exit_status == 0
+    (workspace.data_directory / "validation" / "bank-000" / "part-1.parquet").unlink()
+    outcome = invoke("verify", *workspace.get_arguments())
+    assert outcome.exit_status == 2
+    assert "the inputs of bank-000 " in outcome.stderr
+
+
+def test_verify_fails_for_a_changed_label_that_no_batch_has_used(workspace):
+    workspace.run_cluster()
+    paths = workspace.job_path, workspace.data_directory
+    used_rows = {int(row) for rows in api.iterate_batches(*paths) for row in rows}
+    table = create_table(sum(ROW_COUNTS))
+    labels = table["is_fraud"].to_numpy().copy()
+    labels[max(set(range(len(labels))) - used_rows)] ^= 1
+    table = table.drop_columns("is_fraud").append_column("is_fraud", [labels])
+    write_silos(workspace.data_directory, table, ROW_COUNTS)
+    verification = api.verify_run(*paths, workspace.run_directory)
+    assert verification.run_digest == verification.reference_digest
+    assert not verification.is_equal
+
+
+def test_check_reads_the_data_by_the_rules_of_the_stored_run(invoke, tmp_path):
+    """Before setup version 3, a directory `f0=1` did not fill the nulls of the column f0."""
+    table = create_table(sum(ROW_COUNTS))
+    table = table.drop_columns("f0").append_column("f0", [[1.0] * 699 + [None]])
+    workspace = create_workspace(tmp_path, ROW_COUNTS, {"training": {"steps": 2}}, table)
+    workspace.run_cluster()
+    path = workspace.data_directory / "bank-001.parquet"
+    content = path.read_bytes()
+    path.unlink()
+    (path / "f0=1").mkdir(parents=True)
+    (path / "f0=1" / "part-0.parquet").write_bytes(content)
+    assert "cannot resume" in get_check_failures(invoke, *list_arguments(workspace, "bank-001"))
