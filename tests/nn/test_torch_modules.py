@@ -137,6 +137,39 @@ class RowTransformer(nn.Module):
         return self.layer(inputs[..., None] * self.tokens).mean(1)
 
 
+class Activations(nn.Linear):
+    """ONNX Runtime has a float64 kernel for none of these functions."""
+
+    def __init__(self, in_features, out_features):
+        super().__init__(in_features, out_features)
+        self.layers = nn.ModuleList(
+            [
+                nn.GELU(),
+                nn.GELU("tanh"),
+                nn.LeakyReLU(),
+                nn.PReLU(out_features),
+                nn.ELU(0.3),
+                nn.SELU(),
+                nn.Softplus(),
+                nn.Mish(),
+                nn.Hardsigmoid(),
+                nn.Hardswish(),
+            ]
+        )
+
+    def forward(self, inputs):
+        hidden = 4 * super().forward(inputs)
+        return sum(layer(hidden) for layer in self.layers) / 8 + hidden.erf()
+
+
+class Convolution(nn.Conv1d):
+    def __init__(self, in_features, out_features):
+        super().__init__(1, out_features, 2)
+
+    def forward(self, inputs):
+        return super().forward(inputs[:, None]).mean(2)
+
+
 def create_tied_layers(in_features, out_features):
     shared = nn.Linear(out_features, out_features)
     return nn.Sequential(nn.Linear(in_features, out_features), shared, nn.Tanh(), shared)
@@ -294,10 +327,24 @@ def test_onnx_export_gives_the_scores_of_predict(tmp_path, factory):
     check_exported_scores(tmp_path, factory)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="target_std scales the float32 error")
-def test_onnx_scores_of_a_regression_are_within_the_absolute_tolerance(tmp_path):
-    train_model(tmp_path, nn.Linear, loss={"type": "mse", "target_std": 1e4})
-    check_exported_scores(tmp_path, nn.Linear)
+@pytest.mark.parametrize(
+    "factory",
+    [nn.Linear, create_tied_layers, RandomConstant, CreatedTensor, RowTransformer, Activations],
+)
+def test_onnx_scores_of_a_regression_are_within_the_absolute_tolerance(tmp_path, factory):
+    train_model(tmp_path, factory, loss={"type": "mse", "target_std": 1e4})
+    check_exported_scores(tmp_path, factory)
+
+
+def test_regression_with_a_convolution_is_exported_in_float32(tmp_path):
+    train_model(tmp_path, Convolution, loss={"type": "mse"})
+    check_exported_scores(tmp_path, Convolution)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="ONNX Runtime has no float64 Conv")
+def test_onnx_scores_of_a_regression_with_a_convolution_are_within_the_tolerance(tmp_path):
+    train_model(tmp_path, Convolution, loss={"type": "mse", "target_std": 1e4})
+    check_exported_scores(tmp_path, Convolution)
 
 
 def check_exported_scores(tmp_path, factory):
@@ -309,8 +356,9 @@ def check_exported_scores(tmp_path, factory):
 
 
 @pytest.mark.parametrize("factory", [PythonBranch, PythonRowCount, MistranslatedOperator])
-def test_onnx_trace_that_differs_from_the_module_is_refused(tmp_path, factory):
-    train_model(tmp_path, factory)
+@pytest.mark.parametrize("loss_type", ["bce", "mse"])
+def test_onnx_trace_that_differs_from_the_module_is_refused(tmp_path, factory, loss_type):
+    train_model(tmp_path, factory, loss={"type": loss_type})
     with pytest.raises(ConfigError, match=r"to ONNX \((a Python branch|the graph computes other)"):
         api.export_model(tmp_path, tmp_path / "model.onnx", factories=[get_factory_name(factory)])
     assert not (tmp_path / "model.onnx").exists()

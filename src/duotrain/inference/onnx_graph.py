@@ -165,7 +165,8 @@ def _add_torch_module(
 ) -> str:
     trace = trace_module(builder.model, name, spec, width, _OPSET_VERSIONS[STANDARD_DOMAIN])
     graph = onnx.compose.add_prefix_graph(trace, f"{name}/")
-    builder.add_node("Cast", inputs, output=f"{name}/inputs", to=TensorProto.FLOAT)
+    input_type = graph.input[0].type.tensor_type.elem_type
+    builder.add_node("Cast", inputs, output=f"{name}/inputs", to=input_type)
     builder.nodes += graph.node
     builder.initializers += graph.initializer
     return builder.add_node("Cast", f"{name}/outputs", to=TensorProto.DOUBLE)

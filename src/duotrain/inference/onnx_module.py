@@ -1,15 +1,19 @@
-"""Traces a PyTorch module to ONNX in float32, because runtimes lack many operators in float64."""
+"""Traces a PyTorch module to ONNX. ONNX Runtime lacks many operators in float64."""
 
+import contextlib
 import io
 import warnings
 from typing import Any
 
 import numpy as np
 import onnx
+from numpy.typing import DTypeLike, NDArray
 
-from duotrain.config.job import TorchSpec
+from duotrain.config.job import MseSpec, TorchSpec
 from duotrain.data.rows import FEATURE_LIMIT
 from duotrain.errors import ConfigError
+from duotrain.inference.onnx_activations import expand_activations
+from duotrain.inference.onnx_builder import GraphBuilder
 from duotrain.model_file import Model
 from duotrain.nn.parameters import ParameterLayout
 from duotrain.nn.torch_calls import apply_torch_settings
@@ -24,7 +28,19 @@ _TOLERANCE = 1e-4  # Far above the rounding errors of float32.
 def trace_module(
     model: Model, name: str, spec: TorchSpec, width: int, opset_version: int
 ) -> onnx.GraphProto:
-    """Return a graph from "inputs" to "outputs". Raise ConfigError unless it equals the module."""
+    """Return a graph from "inputs" to "outputs". Raise ConfigError unless it equals the module.
+
+    Float64 is slower, so only a regression uses it: its target_std multiplies the rounding error.
+    """
+    if isinstance(model.job.model.loss, MseSpec):
+        with contextlib.suppress(ConfigError):
+            return _trace_with_dtype(model, name, spec, width, opset_version, np.float64)
+    return _trace_with_dtype(model, name, spec, width, opset_version, np.float32)
+
+
+def _trace_with_dtype(
+    model: Model, name: str, spec: TorchSpec, width: int, opset_version: int, dtype: DTypeLike
+) -> onnx.GraphProto:
     layout = ParameterLayout()
     module = TorchModule(name, spec, width, model.job.seed, layout)
     try:
@@ -41,12 +57,17 @@ def trace_module(
     options.intra_op_num_threads, options.log_severity_level = 1, 4
     try:
         expected = [module.forward(weights, inputs, is_training=False)[0] for inputs in probes]
-        content = _export_trace(module, np.zeros((2, width)), opset_version)
-        if content != _export_trace(module, _draw_inputs(19, width, FEATURE_LIMIT), opset_version):
+        content = _export_trace(module, np.zeros((2, width), dtype), opset_version)
+        large_inputs = _draw_inputs(19, width, FEATURE_LIMIT).astype(dtype)
+        if content != _export_trace(module, large_inputs, opset_version):
             raise ValueError("a Python branch or number depends on the inputs or their row count")
+        trace = onnx.load_from_string(content)
+        if dtype == np.float64:
+            expand_activations(GraphBuilder(model), trace.graph)
+        content = trace.SerializeToString()
         session = onnxruntime.InferenceSession(content, options, ["CPUExecutionProvider"])
         for inputs, outputs in zip(probes, expected, strict=True):
-            (actual,) = session.run(None, {"inputs": inputs.astype(np.float32)})
+            (actual,) = session.run(None, {"inputs": inputs.astype(dtype)})
             if not are_values_close(actual, outputs, _TOLERANCE):
                 raise ValueError("the graph computes other values than the module")
     except Exception as error:  # The module is the user's code.
@@ -55,7 +76,7 @@ def trace_module(
             f"{name}: PyTorch cannot convert {spec.factory} to ONNX ({reason}); "
             "export the model as .safetensors"
         ) from error
-    return onnx.load_from_string(content).graph
+    return trace.graph
 
 
 def _draw_inputs(row_count: int, width: int, bound: float) -> Floats:
@@ -64,17 +85,20 @@ def _draw_inputs(row_count: int, width: int, bound: float) -> Floats:
     return values.astype(np.float32).astype(np.float64)
 
 
-def _export_trace(module: TorchModule, inputs: Floats, opset_version: int) -> bytes:
-    """This converts the module to float32 in place."""
+def _export_trace(module: TorchModule, inputs: NDArray[Any], opset_version: int) -> bytes:
+    """This converts the module to the dtype of `inputs` in place."""
     import torch
 
     buffer: Any = io.BytesIO()
-    with apply_torch_settings(torch.float32), warnings.catch_warnings(action="ignore"):
-        for submodule in module.module.float().eval().modules():
-            vars(submodule).update(_convert_constants(vars(submodule)))
+    is_float32 = inputs.dtype == np.float32
+    default_dtype = torch.float32 if is_float32 else module.default_dtype
+    with apply_torch_settings(default_dtype), warnings.catch_warnings(action="ignore"):
+        if is_float32:
+            for submodule in module.module.float().modules():
+                vars(submodule).update(_convert_constants(vars(submodule)))
         torch.onnx.export(
-            module.module,
-            (torch.tensor(inputs, dtype=torch.float32),),
+            module.module.eval(),
+            (torch.tensor(inputs),),
             buffer,
             input_names=["inputs"],
             output_names=["outputs"],

@@ -71,6 +71,7 @@ class TorchModule:
         self.out_features = spec.out_features
         self._function = _create_checked_module(name, spec, in_features, job_seed)
         self.module = self._function.module
+        self.default_dtype = self._function.default_dtype
         self.has_gradient = self._function.has_gradient
         self._initial_weights = flatten_tensors(self.module.parameters())
         start = layout.size
