@@ -1,6 +1,6 @@
 # The memory check passes jobs that do not fit
 
-**Status.** Open for a silo's child processes. Fixed for the batch.
+**Status.** Open for the gap between the estimate and the peak. Fixed for the batch and a silo's child processes.
 
 **Found by.** A review of the journal.
 
@@ -8,13 +8,15 @@
 
 **Cause.** The estimate omitted the batch and a silo's child processes.
 
-**Fix.** A worker's estimate now includes its share of the batch. From batch 256 to 8,192, one worker grew by
-100 MB with fused layers (estimate 94 MB) and by 566 MB with two hidden layers of 256 (estimate 464 MB). Child
-processes are still omitted: their count depends on the other banks' row counts, which are unknown at the
-start. The estimate also stays below the peak on purpose, because an upper bound would refuse jobs that fit.
+**Fix.** A worker's estimate now includes its share of the batch. From batch 256 to 8,192, one worker grew by 100 MB
+with fused layers (estimate 94 MB) and by 566 MB with two hidden layers of 256 (estimate 464 MB). The number of child
+processes depends on the other banks' row counts, so the silo checks them when it learns those: it starts only as many
+as fit with twice their estimate, and refuses a `--processes` that does not fit. The estimate for a required process
+stays below the peak. The peak depends on timing and on up to 256 MB that the allocator retains, so an upper bound would
+refuse jobs that fit.
 
-**Cost.** None.
+**Cost.** A silo with little memory computes with fewer processes.
 
-**Test.**
-`tests/runtime/test_memory_estimate.py::test_worker_is_refused_if_its_share_of_the_batch_does_not_fit`.
-`test_estimate_covers_a_silo_with_child_processes` is expected to fail.
+**Test.** In `tests/runtime/test_memory_estimate.py`: `test_worker_is_refused_if_its_share_of_the_batch_does_not_fit`,
+`test_estimate_covers_a_silo_with_child_processes` and `test_silo_starts_only_the_child_processes_that_fit`.
+`test_estimate_covers_the_peak_of_a_silo` is expected to fail.

@@ -1,16 +1,18 @@
-# If the orchestrator crashes in every validation attempt, every node stays healthy
+# If the orchestrator crashed in every validation attempt, every node stayed healthy
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** The independent `retries` test.
 
 **Symptom.** After 100 s and 9 failed attempts, every node said `validating`, and `/health` returned 200.
 
-**Cause.** Only the orchestrator's memory has the failure count, and no commit is overdue in the state `validating`.
+**Cause.** Only the orchestrator's memory had the failure count, and no commit is overdue in the state `validating`.
 
-**Fix.** None was tried. Each monitor could count the failures, but a worker cannot yet distinguish a failed attempt
-from a pause, and each node would need the rule for a recovered attempt.
+**Fix.** The helper counts the begun attempts that end with a session, by the same rule, and reports `failures` in its
+`Waiting` message. The orchestrator publishes that cause as it does its own. Counting in each monitor was rejected: a
+worker cannot distinguish a failed attempt from a pause.
 
-**Cost.** None.
+**Cost.** None. The orchestrator's own `/health` stays 200 if its process never lives for 60 s, and nobody counts if
+both coordinators crash in every attempt.
 
 **Test.** `tests/simulation/test_retry_status.py::test_validation_in_which_the_orchestrator_keeps_crashing_is_unhealthy`

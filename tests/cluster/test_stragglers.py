@@ -18,7 +18,7 @@ import pytest
 
 from cluster_harness import create_table, create_workspace, run_cli, write_silos
 from duotrain.commit.history import read_history
-from duotrain.coordinator.orchestrator import SUBSCRIPTION_GRACE_SECONDS
+from duotrain.coordinator.party_waits import SUBSCRIPTION_GRACE_SECONDS
 from duotrain.coordinator.record_stream import WINDOW_RECORD_COUNT
 from duotrain.monitoring.status_files import EVENTS_FILE, read_json_lines, read_node_status
 from fault_injection.runner import create_run

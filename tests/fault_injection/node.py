@@ -1,6 +1,7 @@
 """A node's entry point: CONTROL_DIRECTORY RUN_DIRECTORY PLANTED_BUG, then `duotrain` arguments."""
 
 import ctypes
+import faulthandler
 import os
 import signal
 import sys
@@ -13,6 +14,7 @@ PR_SET_PDEATHSIG = 1
 
 def run_node(control_directory: str, run_directory: str, bug_name: str, *arguments: str) -> int:
     ctypes.CDLL(None).prctl(PR_SET_PDEATHSIG, signal.SIGKILL)  # No node outlives its test.
+    faulthandler.enable()  # A native crash would leave no output.
     control = Control(Path(control_directory))
     state_directory = Path(arguments[arguments.index("--state-dir") + 1])
     node_name = str(state_directory.relative_to(run_directory))

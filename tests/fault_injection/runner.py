@@ -286,7 +286,9 @@ class FaultRun:
         for name, node in self.nodes.items():
             if not node.is_supervised or (exit_status := node.process.poll()) is None:
                 continue
-            assert exit_status in (0, -signal.SIGKILL), f"{name} failed: {self.read_output(name)}"
+            assert exit_status in (0, -signal.SIGKILL), (
+                f"{name} failed: {self.read_output(name)} (exit status {exit_status})"
+            )
             if exit_status:
                 self._spawn_process(name)
             elif node.finished_at is None:

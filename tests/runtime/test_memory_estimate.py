@@ -1,5 +1,7 @@
 """What the estimate behind the memory check covers."""
 
+from pathlib import Path
+
 import psutil
 import pytest
 
@@ -22,7 +24,6 @@ def test_worker_is_refused_if_its_share_of_the_batch_does_not_fit(monkeypatch):
 
 
 @pytest.mark.cluster
-@pytest.mark.xfail(reason="the estimate omits child processes", raises=AssertionError, strict=True)
 def test_estimate_covers_a_silo_with_child_processes(tmp_path):
     workspace = create_workspace(tmp_path, (3000,), {"training": {"batch_size": 1024}})
     with start_run(workspace) as run:
@@ -30,4 +31,26 @@ def test_estimate_covers_a_silo_with_child_processes(tmp_path):
         silo = psutil.Process(run.nodes["bank-000"].process.pid)
         usages = [process.memory_info() for process in (silo, *silo.children())]
     used_bytes = sum(usage.rss - usage.shared for usage in usages)
-    assert memory.estimate_process_bytes(SplitModel(run.job), "silo") >= used_bytes
+    assert len(usages) > 1
+    assert memory.estimate_silo_bytes(SplitModel(run.job), len(usages)) >= used_bytes
+
+
+def test_silo_starts_only_the_child_processes_that_fit(monkeypatch):
+    monkeypatch.setattr(memory, "read_memory_limits", lambda: MemoryLimits(*[500 * 10**6] * 2))
+    model = SplitModel(create_job(64, list_layers(1024, 1024, 1), batch_size=8192))
+    assert memory.limit_process_count(model, 16, is_requested=False) == 2
+    assert memory.limit_process_count(model, 3, is_requested=True) == 3
+    with pytest.raises(ConfigError, match="fewer --processes"):
+        memory.limit_process_count(model, 16, is_requested=True)
+
+
+@pytest.mark.cluster
+@pytest.mark.xfail(reason="the estimate is a lower bound", raises=AssertionError, strict=False)
+def test_estimate_covers_the_peak_of_a_silo(tmp_path):
+    tables = {"training": {"batch_size": 256}, "model": {"server": list_layers(1024, 1024, 1)}}
+    with start_run(create_workspace(tmp_path, (3000,), tables)) as run:
+        run.advance_to(2)
+        silo = psutil.Process(run.nodes["bank-000"].process.pid)
+        status = Path(f"/proc/{silo.pid}/status").read_text()
+        peak_bytes = 1024 * int(status.split("VmHWM:")[1].split()[0]) - silo.memory_info().shared
+    assert memory.estimate_process_bytes(SplitModel(run.job), "silo") >= peak_bytes

@@ -169,7 +169,6 @@ def test_crashes_of_the_helper_are_not_attributed_to_a_bank(monkeypatch):
         assert run.get_status("orchestrator").detail == expected
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a restart resets the failure count")
 def test_validation_in_which_the_orchestrator_keeps_crashing_is_unhealthy(monkeypatch):
     extend_computation(monkeypatch, "validation", 30)
     with start_run(validation_interval=6) as run:
@@ -177,4 +176,8 @@ def test_validation_in_which_the_orchestrator_keeps_crashing_is_unhealthy(monkey
         for _ in range(8):
             run.restart_node("orchestrator")
             run.run_for(10)
-        assert "helper" not in list_healthy_names(run)
+        assert list_healthy_names(run) == ["orchestrator"]  # Its process has waited for only 10 s.
+        assert run.get_status("orchestrator").detail.startswith("attempts keep failing")
+        run.run_for(14)
+        assert list_healthy_names(run) == list(run.nodes)
+        run.advance_by(1, 30)

@@ -68,7 +68,7 @@ class LatenessDetector:
         self._starting_links: set[SiloLink] = set()
         self._ready_silo_indexes: set[int] = set()
 
-    async def run(self) -> None:
+    async def run(self, on_outage: Callable[[], None]) -> None:
         """Advance the clock, and repeat the Ping of each probe whose answer was insufficient."""
         loop = asyncio.get_running_loop()
         while True:
@@ -77,6 +77,7 @@ class LatenessDetector:
             self.clock_seconds += min(loop.time() - start_time, MAX_TICK_SECONDS)
             if self._is_server_down():
                 self._grace_end_seconds = self.clock_seconds + SERVER_RETURN_GRACE_SECONDS
+                on_outage()
             self.probe_links(list(self._probes))
 
     def record_step(self, seconds: float) -> None:
@@ -113,6 +114,10 @@ class LatenessDetector:
                 probe.has_ping_in_flight = True
                 link.connection.send(messages.Ping())
 
+    def record_latency(self, link: SiloLink, seconds: float) -> None:
+        """Raise the replica's timeout above seconds."""
+        self._peak_latencies[link] = max(self._peak_latencies.get(link, 0.0), seconds)
+
     def handle_pong(self, link: SiloLink, pong: messages.Pong) -> float | None:
         """Return how long the replica has been late, if this answer ends its lateness."""
         if (probe := self._probes.get(link)) is None:
@@ -136,7 +141,7 @@ class LatenessDetector:
         # A retry gains nothing over an answer that is this quick, so the timeout must exceed it.
         is_quick = seconds < self._get_timeout(link) + 2 * self.step_seconds
         if is_quick and not (probe.is_joining or probe.is_stalled or probe.min_timeout_seconds):
-            self._peak_latencies[link] = max(self._peak_latencies.get(link, 0.0), seconds)
+            self.record_latency(link, seconds)
         del self._probes[link]
         return seconds if was_late else None
 

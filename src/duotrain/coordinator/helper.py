@@ -9,6 +9,7 @@ from duotrain.commit.errors import SessionError
 from duotrain.commit.messages import ChainCommit
 from duotrain.concurrency import discard_futures, run_first
 from duotrain.coordinator.attempt import CoordinatorAttempt, ServerContext
+from duotrain.coordinator.attempt_failures import AttemptFailures
 from duotrain.coordinator.record_stream import SiloLink
 from duotrain.coordinator.release_gate import ReleaseGate
 from duotrain.monitoring.wait_report import WaitForwarder
@@ -45,6 +46,7 @@ class Proposal:
     parent: ChainHead
     begin: asyncio.Future[messages.Begin]
     execution: CoordinatorAttempt | None = None
+    begin_time: float | None = None
     task: asyncio.Task[None] = dataclasses.field(init=False)
 
 
@@ -57,6 +59,7 @@ class Helper:
         inbox: asyncio.Queue[Any],
         options: NodeOptions,
         peer_link: ExclusiveLink,
+        failures: AttemptFailures | None = None,
     ) -> None:
         self._options = options
         self._gate = ReleaseGate(context)
@@ -74,6 +77,7 @@ class Helper:
         self._newest_step_id: bytes | None = None
         self._awaited_by_orchestrator: list[str] = []
         self._unpaired_seconds = 0.0
+        self._failures = failures or AttemptFailures()
         context.workers.on_failure = context.peer.send
         context.silos.on_message = self._handle_silo_message
 
@@ -85,8 +89,15 @@ class Helper:
             run_end: messages.RunEnded = await run_first(*work)
             return run_end
         finally:
+            if seconds := self._get_running_seconds():  # A crashed orchestrator cannot count this.
+                self._failures.record_failure("the session ended", seconds)
             for proposal in self._proposals.values():
                 proposal.task.cancel()
+
+    def _get_running_seconds(self) -> float:
+        now = asyncio.get_running_loop().time()
+        begin_times = (proposal.begin_time for proposal in self._proposals.values())
+        return now - max((time for time in begin_times if time is not None), default=now)
 
     def _handle_silo_message(self, link: SiloLink, message: Any) -> None:
         if link.applied.has_stopped:
@@ -114,7 +125,11 @@ class Helper:
             missing_names = context.workers.get_down_names() + context.silos.get_unseen_names()
             missing_names += self._poll_unpaired_names(missing_names)
             own_names = [self._options.identity.name] if self._approval_request else []
-            orchestrator_forwarder.send_names(own_names + missing_names, [context.peer])
+            self._failures.set_parent_index(context.ledger.record_count - 1)
+            is_failing = self._failures.is_repeating(self._get_running_seconds())
+            orchestrator_forwarder.send_names(
+                own_names + missing_names, [context.peer], "failures" if is_failing else ""
+            )
             silent_names = [context.peer.peer_name] if self._peer_link.is_silent else []
             if silent_names or silo_forwarder.sent_names:
                 connections = [link.connection for link in context.silos.iterate_links()]
@@ -215,6 +230,7 @@ class Helper:
             raise ProtocolViolation("the orchestrator began an attempt that is not open")
         if proposal.begin.done() or proposal.attempt.index != self._context.ledger.record_count:
             refuse_attempt(proposal.attempt, "the orchestrator began it out of order")
+        proposal.begin_time = asyncio.get_running_loop().time()
         proposal.begin.set_result(begin)
 
     def _check_decision(self, attempt_id: bytes) -> None:

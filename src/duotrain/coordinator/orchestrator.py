@@ -9,7 +9,6 @@ import asyncio
 import functools
 import math
 import secrets
-from collections.abc import Callable
 from typing import Any, cast
 
 from duotrain.commit.errors import SessionError
@@ -17,6 +16,7 @@ from duotrain.commit.record import Record
 from duotrain.concurrency import discard_futures, run_all, run_first
 from duotrain.coordinator.attempt import CoordinatorAttempt, ServerContext
 from duotrain.coordinator.attempt_failures import AttemptFailures
+from duotrain.coordinator.party_waits import PartyWaits
 from duotrain.coordinator.planner import Plan, StragglerPolicy
 from duotrain.coordinator.progress_watchdog import ProgressWatchdog
 from duotrain.coordinator.record_stream import SiloLink
@@ -42,8 +42,6 @@ from duotrain.training.topology import (
 PIPELINE_DEPTH = 3
 """Open attempts. There is one less if plans can change, because no step then runs ahead."""
 STATUS_INTERVAL_SECONDS = 0.1
-SUBSCRIPTION_GRACE_SECONDS = 1.2
-REPORT_GRACE_SECONDS = 1.0
 MAX_STATUS_MESSAGES_PER_SECOND = 2000
 
 
@@ -87,7 +85,6 @@ class Orchestrator:
         peer_link: ExclusiveLink,
         failures: AttemptFailures | None = None,
     ) -> None:
-        self._peer_link = peer_link
         self._context = context
         self._inbox = inbox
         self._job = options.job
@@ -95,12 +92,10 @@ class Orchestrator:
         self._options = options
         self._gate = ReleaseGate(context)
         self._skips_to_export = False
-        self._absent_names: list[str] = []
-        self._stragglers = StragglerPolicy(context, self._is_server_down)
+        self._waits = PartyWaits(context, peer_link)
+        self._stragglers = StragglerPolicy(context, self._waits.is_server_down)
         self._attempts: list[OpenAttempt] = []  # The running attempt, then its successors.
         self._checkpoint_seconds = 0.0  # The next step has run for this long when it begins.
-        self._missing_at_helper: list[str] = []
-        self._get_overdue_names: Callable[[], list[str]] | None = None
         self._failures = failures or AttemptFailures()
         self._may_reveal_directly = options.job.mode == "secure" and is_remote(options.consortium)
         self._helper_weights = [MAX_WORKER_WEIGHT] * context.model.worker_count
@@ -108,6 +103,11 @@ class Orchestrator:
         self._newest_step_id: bytes | None = None
         self._chunk_row_count = choose_chunk_row_count(options.job, options.consortium)
         self._timing = StepTimingLog(context.monitor, context.model.worker_count)
+        self._watchdog = ProgressWatchdog(
+            self._get_progress,
+            lambda: self._attempts[0].is_committing,
+            lambda: self._attempts[0].kind,
+        )
         context.peer.on_transfer = self._timing.meter.count_peer
         context.workers.on_traffic = self._timing.add_report
         context.workers.on_failure = self._handle_failure
@@ -148,7 +148,7 @@ class Orchestrator:
             )
         self._failures.set_parent_index(position.record_index)
         await self._wait_for_hellos(position)
-        await self._wait_for_subscriptions()
+        await self._waits.wait_for_subscriptions(position.step >= self._stop_step)
         self._gate.check_stop_step(self._stop_step)
         while kind := await self._choose_next_kind(position):
             self._gate.check_consent(kind, position)
@@ -169,7 +169,7 @@ class Orchestrator:
                 context.monitor.record_event("abort", step=position.step + 1, reason=str(error))
                 self._drop_attempts()
                 await asyncio.sleep(retries.record_failure(str(error)))
-        await self._wait_for_export(position.record_index)
+        await self._waits.wait_for_export(position.record_index)
 
     def _get_running_seconds(self) -> float:
         """Return the time since the running attempt's Begin, or 0 if none has begun."""
@@ -180,7 +180,7 @@ class Orchestrator:
         """Return whether every silo that the record after position requires has connected."""
         kind = get_next_kind(self._job, position, self._stop_step, True)
         self._gate.require_deferred_silos(position, kind)
-        return bool(self._absent_names) or not self._context.silos.get_unseen_names()
+        return bool(self._waits.absent_names) or not self._context.silos.get_unseen_names()
 
     async def _wait_for_hellos(self, position: ChainHead) -> None:
         await self._context.changes.wait_until(lambda: self._has_hellos(position))
@@ -189,7 +189,7 @@ class Orchestrator:
         """Return None while a known party is awaited, because a retry would not help."""
         if not self._attempts or (attempt := self._attempts[0]).plan is None:
             return None
-        if self._is_server_down() or self._missing_at_helper:
+        if self._waits.is_server_down() or self._waits.missing_at_helper:
             return None
         if self._stragglers.has_unready_link(attempt.plan):
             return None
@@ -197,9 +197,8 @@ class Orchestrator:
         return attempt, server_counts, sum(attempt.progress_counts.values())
 
     async def _abort_stalled_attempts(self) -> None:
-        watchdog = ProgressWatchdog(self._get_progress, lambda: self._attempts[0].is_committing)
         while True:
-            seconds = await watchdog.wait_for_stall()
+            seconds = await self._watchdog.wait_for_stall()
             if (attempt := self._attempts[0]).is_committing:
                 raise SessionError(f"A commit made no progress for {seconds:g} s.")
             attempt.fail(messages.Failure(b"", f"the attempt made no progress for {seconds:g} s"))
@@ -212,7 +211,7 @@ class Orchestrator:
     async def _omit_absent_silos(self) -> None:
         """Only the export, and no step, may commit without the absent silos' heads."""
         options = self._options
-        self._absent_names = names = await self._gate.wait_for_absent_names(
+        self._waits.absent_names = names = await self._gate.wait_for_absent_names(
             options.stop_step, options.absence_timeout_seconds
         )
         self._skip_to_export(
@@ -225,49 +224,6 @@ class Orchestrator:
         self._context.silos.allow_early_welcome()
         self._context.changes.notify()
         await asyncio.Event().wait()
-
-    async def _wait_for_subscriptions(self) -> None:
-        """A plan treats a silo as late until it subscribes, a round trip after its SessionConfig.
-
-        A silo also needs the helper to answer, so the first subscription starts the timeout. The
-        helper accepts no step before it has seen every silo, so an earlier deferral gains nothing.
-        """
-        silos, changes = self._context.silos, self._context.changes
-
-        def list_unsubscribed_names() -> list[str]:
-            return [
-                silos.names[index]
-                for index, links in enumerate(silos.links)
-                if index not in silos.optional_indexes
-                and not any(link.is_subscribed for link in links)
-            ]
-
-        def may_start_timeout() -> bool:
-            is_ending = bool(self._absent_names) or self._gate.get_head().step >= self._stop_step
-            is_helper_ready = is_ending or set(self._missing_at_helper).isdisjoint(silos.names)
-            return is_helper_ready and any(link.is_subscribed for link in silos.iterate_links())
-
-        while True:  # The helper's report of a missing silo may follow the first subscription.
-            await self._wait_for_reports(may_start_timeout, list_unsubscribed_names)
-            await changes.wait_with_timeout(
-                lambda: not (list_unsubscribed_names() and may_start_timeout()),
-                SUBSCRIPTION_GRACE_SECONDS,
-            )
-            if may_start_timeout() or not list_unsubscribed_names():
-                return
-
-    async def _wait_for_export(self, index: int) -> None:
-        get_names = functools.partial(self._get_names_behind, index)
-        await self._wait_for_reports(lambda: not get_names(), get_names)
-
-    async def _wait_for_reports(
-        self, condition: Callable[[], object], get_names: Callable[[], list[str]]
-    ) -> None:
-        """Wait for silos outside an attempt. One that is merely applying a record is not named."""
-        if not await self._context.changes.wait_with_timeout(condition, REPORT_GRACE_SECONDS):
-            self._get_overdue_names = get_names
-            await self._context.changes.wait_until(condition)
-            self._get_overdue_names = None
 
     async def _choose_next_kind(self, position: ChainHead) -> Kind | None:
         silos = self._context.silos
@@ -282,8 +238,8 @@ class Orchestrator:
                     if report.index == position.record_index
                 ]
 
-            get_names = functools.partial(self._get_names_behind, position.record_index)
-            await self._wait_for_reports(list_decisions, get_names)
+            get_names = functools.partial(self._waits.get_names_behind, position.record_index)
+            await self._waits.wait_for_reports(list_decisions, get_names)
             if any(list_decisions()):
                 self._stop_step = position.step
         return self._get_next_kind(position)
@@ -399,6 +355,7 @@ class Orchestrator:
             self._stragglers.record_step(
                 record.attempt, self._checkpoint_seconds + seconds, end_times["commit"] - sum_time
             )
+            self._watchdog.record_step()
             self._timing.add_step(
                 record.attempt, record.step, execution.opening_time, execution.end_times
             )
@@ -491,44 +448,22 @@ class Orchestrator:
                     if not self._context.silos.rules.are_valid_weights(weights):
                         raise ProtocolViolation("the helper's worker weights are not valid")
                     self._helper_weights = weights
-                case messages.Waiting(names):
-                    if self._context.peer.peer_name in set(names) - set(self._missing_at_helper):
-                        reason = f"this early end needs the helper's --steps {self._stop_step}"
-                        self._context.monitor.record_event("refusal", reason=reason)
-                    self._missing_at_helper = names
-                    self._context.changes.notify()
+                case messages.Waiting():
+                    self._waits.handle_helper_report(message, self._stop_step)
                 case messages.Failure():
                     self._handle_failure(quote_failure(self._context.peer.peer_name, message))
                 case _:
                     refuse_message(self._context.peer, message)
 
-    def _get_names_behind(self, index: int) -> list[str]:
-        silos = self._context.silos
-        return [
-            name
-            for name, links in zip(silos.names, silos.links, strict=True)
-            if all(link.applied.index < index for link in links) and name not in self._absent_names
-        ]
-
-    def _get_down_server_names(self) -> list[str]:
-        """A silent helper's last report may be out of date."""
-        names = self._context.workers.get_down_names()
-        if self._peer_link.is_silent:
-            return [*names, self._context.peer.peer_name]
-        return names + [name for name in self._missing_at_helper if "/" in name]
-
-    def _is_server_down(self) -> bool:
-        return bool(self._context.workers.get_missing_names() or self._get_down_server_names())
-
     def _get_awaited_names(self) -> list[str]:
         context = self._context
         unpaired_names = context.workers.get_missing_names()
         twin_names = [f"{context.peer.peer_name}/{name.split('/')[1]}" for name in unpaired_names]
-        unseen_names = context.silos.get_unseen_names() + self._missing_at_helper
+        unseen_names = context.silos.get_unseen_names() + self._waits.missing_at_helper
         if names := unpaired_names + twin_names + unseen_names:
             return names
-        if self._get_overdue_names is not None:
-            return self._get_overdue_names()
+        if self._waits.get_overdue_names is not None:
+            return self._waits.get_overdue_names()
         if self._attempts and (attempt := self._attempts[0]).plan is None:
             return self._stragglers.get_absent_names(attempt.kind, attempt.position)
         if self._failures.has_recovered(self._get_running_seconds()):
@@ -536,9 +471,10 @@ class Orchestrator:
         return list(self._stragglers.awaited_seconds)
 
     def _get_wait_cause(self, names: list[str]) -> messages.WaitCause:
-        if self._context.peer.peer_name in self._missing_at_helper:
+        if self._context.peer.peer_name in self._waits.missing_at_helper:
             return "approval"
-        if self._failures.is_repeating(self._get_running_seconds()):
+        is_failing = self._failures.is_repeating(self._get_running_seconds())
+        if is_failing or self._waits.helper_cause == "failures":
             return "failures"
         is_validating = self._attempts and self._attempts[0].kind == "validation"
         return "validation" if is_validating and not names else ""
@@ -548,10 +484,11 @@ class Orchestrator:
         context = self._context
         wait_filter, forwarder = WaitFilter(), WaitForwarder()
         while True:
-            down_names, other_names = self._get_down_server_names(), self._get_awaited_names()
+            down_names, other_names = self._waits.get_down_server_names(), self._get_awaited_names()
             state, names = wait_filter.choose_names(down_names, other_names)
             cause = self._get_wait_cause(names)
-            detail = f"attempts keep failing: {self._failures.last_reason}" * (cause == "failures")
+            reason = self._failures.last_reason or "the helper reports restarts of the orchestrator"
+            detail = f"attempts keep failing: {reason}" * (cause == "failures")
             context.report_state(state, names, self._stragglers.awaited_seconds, cause, detail)
             if names or cause or forwarder.sent_names:
                 connections = [link.connection for link in context.silos.iterate_links()]

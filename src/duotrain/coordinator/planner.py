@@ -8,7 +8,11 @@ from collections.abc import Callable, Collection
 from typing import Any, NamedTuple
 
 from duotrain.coordinator.attempt import ServerContext
-from duotrain.coordinator.failure_detector import TICK_SECONDS, LatenessDetector
+from duotrain.coordinator.failure_detector import (
+    HEARTBEAT_TIMEOUT_SECONDS,
+    TICK_SECONDS,
+    LatenessDetector,
+)
 from duotrain.coordinator.load_balancer import SiloBalancer
 from duotrain.coordinator.progress_watchdog import MIN_ATTEMPT_TIMEOUT_SECONDS
 from duotrain.coordinator.record_stream import SiloLink
@@ -88,7 +92,7 @@ class StragglerPolicy:
         return any(detector.is_late(link) or detector.is_starting(link) for link in plan.links)
 
     async def run(self) -> None:
-        await self._detector.run()
+        await self._detector.run(self.failures.discard_recent_failures)
 
     def record_step(
         self, attempt_id: bytes, seconds: float, sum_age_seconds: float = math.inf
@@ -134,15 +138,27 @@ class StragglerPolicy:
                 and other.is_subscribed
                 and other.hello.replica_index == link.hello.replica_index
             )
-        elif isinstance(message, messages.Pong) and (
-            seconds := self._detector.handle_pong(link, message)
+        elif isinstance(message, messages.Pong):
+            self._handle_pong(link, message)
+
+    def _handle_pong(self, link: SiloLink, pong: messages.Pong) -> None:
+        """A bank that is late whenever it serves is slow, so further deferrals gain nothing."""
+        was_joining = self._detector.is_joining(link)
+        if not (seconds := self._detector.handle_pong(link, pong)):
+            return
+        self._context.monitor.record_event(
+            "caught_up",
+            party=link.name,
+            replica=link.hello.replica_index,
+            seconds=round(seconds, 3),
+        )
+        if (
+            self._late_abort_counts[_get_replica_key(link)] > TOLERATED_FAILURE_COUNT
+            and not was_joining
+            and seconds < HEARTBEAT_TIMEOUT_SECONDS
+            and link is self._choose_replica(self._silos.links[link.silo_index])
         ):
-            self._context.monitor.record_event(
-                "caught_up",
-                party=link.name,
-                replica=link.hello.replica_index,
-                seconds=round(seconds, 3),
-            )
+            self._detector.record_latency(link, seconds)
 
     def remove_link(self, link: SiloLink) -> None:
         self._detector.remove_link(link)

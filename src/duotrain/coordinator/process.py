@@ -401,4 +401,5 @@ class Coordinator:
             )
             self._shutdown.record_end(await orchestrator.run())
         else:
-            self._shutdown.record_end(await Helper(context, inbox, self._options, self._peer).run())
+            helper = Helper(context, inbox, self._options, self._peer, self._attempt_failures)
+            self._shutdown.record_end(await helper.run())

@@ -4,22 +4,34 @@ message. It limits the time without progress, not the attempt's duration."""
 import asyncio
 from collections.abc import Callable
 
+from duotrain.training.schedule import Kind
+
 POLL_SECONDS = 0.5
 MIN_ATTEMPT_TIMEOUT_SECONDS = 15.0
 COMMIT_TIMEOUT_SECONDS = 120.0
 """A commit cannot be aborted, so its retry costs a new session."""
 IDLE_MARGIN = 4
+IDLE_DECAY_PER_COMMIT = 0.999
 
 
 class ProgressWatchdog:
     """get_progress returns a value that changes with any progress, or None in an expected wait."""
 
     def __init__(
-        self, get_progress: Callable[[], object], is_committing: Callable[[], bool]
+        self,
+        get_progress: Callable[[], object],
+        is_committing: Callable[[], bool],
+        get_kind: Callable[[], Kind],
     ) -> None:
         self._get_progress = get_progress
         self._is_committing = is_committing
+        self._get_kind = get_kind
         self._longest_idle_seconds = 0.0
+        self._recent_idle_seconds = 0.0
+
+    def record_step(self) -> None:
+        """Only a step's timeout decays. Other records are rare, and their retries cost more."""
+        self._recent_idle_seconds *= IDLE_DECAY_PER_COMMIT
 
     async def wait_for_stall(self) -> float:
         """Return the seconds without progress. An idle time, as in a slow fsync, raises later
@@ -31,11 +43,17 @@ class ProgressWatchdog:
             if progress is not None and progress == previous:
                 idle_seconds += POLL_SECONDS
             else:
-                self._longest_idle_seconds = max(self._longest_idle_seconds, idle_seconds)
+                self._record_idle_time(idle_seconds)
                 idle_seconds = 0.0
-        self._longest_idle_seconds = 2 * idle_seconds / IDLE_MARGIN  # This doubles the timeout.
+        self._record_idle_time(2 * idle_seconds / IDLE_MARGIN)  # This doubles the timeout.
         return idle_seconds
+
+    def _record_idle_time(self, seconds: float) -> None:
+        self._longest_idle_seconds = max(self._longest_idle_seconds, seconds)
+        self._recent_idle_seconds = max(self._recent_idle_seconds, seconds)
 
     def _get_timeout(self) -> float:
         seconds = COMMIT_TIMEOUT_SECONDS if self._is_committing() else MIN_ATTEMPT_TIMEOUT_SECONDS
-        return max(seconds, IDLE_MARGIN * self._longest_idle_seconds)
+        is_step = self._get_kind() == "step"
+        idle_seconds = self._recent_idle_seconds if is_step else self._longest_idle_seconds
+        return max(seconds, IDLE_MARGIN * idle_seconds)

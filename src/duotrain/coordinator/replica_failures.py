@@ -8,6 +8,8 @@ from duotrain.coordinator.record_stream import SiloLink
 TOLERATED_FAILURE_COUNT = 2
 MIN_BACKOFF_SECONDS = 2.0
 MAX_BACKOFF_DOUBLING_COUNT = 5
+OUTAGE_DETECTION_SECONDS = 1.0
+"""The most by which a silo's report of a lost worker precedes that of the worker's server."""
 
 
 @dataclasses.dataclass
@@ -31,6 +33,13 @@ class ReplicaFailures:
             failures = self._failures.setdefault(link, _Failures(self._get_time()))
             failures.last_time = self._get_time()
             failures.count += 1
+
+    def discard_recent_failures(self) -> None:
+        """Call while a server process is down, because a silo may have detected that first."""
+        start_time = self._get_time() - OUTAGE_DETECTION_SECONDS
+        self.remove_links(
+            [link for link, failures in self._failures.items() if failures.last_time >= start_time]
+        )
 
     def remove_links(self, links: Iterable[SiloLink]) -> None:
         for link in links:

@@ -13,6 +13,8 @@ from duotrain.training.topology import CHUNK_ROW_COUNT, CHUNK_WINDOW, MAX_ROUTE_
 
 PROCESS_BYTES = 40 * 10**6
 """The interpreter, without the library pages that processes share."""
+PEAK_MARGIN = 2
+"""Covers the peak. It applies to optional processes, where too high an estimate refuses no job."""
 
 
 def estimate_process_bytes(model: SplitModel, role: str) -> int:
@@ -38,6 +40,34 @@ def check_process_memory(model: SplitModel, role: str) -> str:
     remedy = "more workers or " if role == "worker" else ""
     subject = f"the {role} process"
     return _check_memory(estimate_process_bytes(model, role), subject, f"{remedy}a smaller model")
+
+
+def estimate_silo_bytes(model: SplitModel, process_count: int) -> int:
+    """process_count includes the main process. A child process needs about as much."""
+    return process_count * estimate_process_bytes(model, "silo")
+
+
+def limit_process_count(model: SplitModel, process_count: int, is_requested: bool) -> int:
+    """Return how many of a silo's processes fit. A count from --processes is refused instead.
+
+    The main process already runs, so its interpreter is not part of the available memory.
+    """
+    if process_count == 1 or (limits := read_memory_limits()) is None:
+        return process_count
+
+    def estimate_needed_bytes(count: int) -> int:
+        return estimate_silo_bytes(model, count) - PROCESS_BYTES
+
+    if is_requested:
+        subject = f"a silo with {process_count} processes"
+        _check_memory(estimate_needed_bytes(process_count), subject, "fewer --processes")
+        return process_count
+    while (
+        process_count > 1
+        and PEAK_MARGIN * estimate_needed_bytes(process_count) > limits.available_bytes
+    ):
+        process_count -= 1
+    return process_count
 
 
 def check_local_memory(model: SplitModel, silo_count: int) -> None:

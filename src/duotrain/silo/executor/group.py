@@ -15,6 +15,7 @@ from duotrain.net.endpoint import Endpoint
 from duotrain.protocol.messages import Pong
 from duotrain.resources import get_core_count
 from duotrain.ring.memory_file import create_memory_file
+from duotrain.runtime.memory import limit_process_count
 from duotrain.silo.executor.executor import Executor, SumHandler
 from duotrain.silo.executor.messages import (
     Command,
@@ -62,7 +63,8 @@ class ExecutorGroup:
         parameter_count = model.silo.layout.size + model.server.layout.size
         product_count = share * model.job.training.batch_size * parameter_count
         useful_count = min(math.ceil(product_count / PRODUCTS_PER_EXECUTOR), get_core_count())
-        self.count = min(self.route_count, process_count or useful_count)
+        count = min(self.route_count, process_count or useful_count)
+        self.count = limit_process_count(model, count, is_requested=bool(process_count))
         descriptor = create_memory_file("duotrain-executors")
         os.ftruncate(descriptor, get_memory_bytes(model, self.count))
         self.memory = ExecutorMemory(model, self.count, descriptor)
