@@ -12,9 +12,12 @@ default dtype stayed float64.
 **Fix.** One lock covers those settings, and only the CPU's generator is seeded. The probe compares the values of two
 modules, so another thread's draw gives a refusal and no wrong constant.
 
-A thread outside duotrain still sees float64 and the seeded generator while a factory runs. A thread-local function mode
-cannot change type promotion, as in `torch.arange(4) / 3`, so it would change stored fingerprints. A child process
-cannot return a module that does not pickle. Neither was built.
+A thread outside duotrain still sees float64 and the seeded generator while a factory runs. A prototype passed the dtype and a
+private generator through a thread-local `TorchFunctionMode`. It gave the same weights for `Linear`, `Embedding` and
+`TransformerEncoderLayer`, but other weights for a factory that uses `torch.manual_seed`, `torch.get_default_dtype`,
+`torch.Tensor(3, 3)` or `torch.arange(4) / 3`. The mode does not see the first two calls, so it cannot fall back to the
+process's settings either, and such a factory's stored runs would not resume. It was dropped. A child process cannot return a
+module that does not pickle, and was not built.
 
 **Cost.** Modules of one process run one at a time. Not timed.
 

@@ -13,7 +13,8 @@
 the recall of a model whose scores really tie.
 
 **Cost.** A validation's sum grows from at most 1 MiB to 128 KiB per class. Jobs with more than 128 classes report only
-loss and accuracy, so the finder's script, which expects the three metrics for 1,000 classes, fails on their absence.
+loss and accuracy, so the finder's script, which expects the three metrics for 1,000 classes, fails on their absence. With
+`--classes 128` its errors are at most 0.0011, against its tolerance of 0.01.
 
 **Test.** `tests/nn/test_metrics.py::test_multiclass_metrics_are_close_to_scikit_learn` and
 `test_no_ranking_metric_is_reported_from_coarse_bins`
