@@ -40,6 +40,7 @@ class HeadSlot(msgspec.Struct, frozen=True, array_like=True):
     slot_index: int
     job_hash: bytes
     head: SiloHead
+    setup_hash: bytes = b""
 
 
 def encode_slot(slot: HeadSlot) -> bytes:
@@ -125,6 +126,8 @@ class SiloHeadStore:
             self._rewind_hash = self._disk.read_rewind_hash()
             cleanup.pop_all()
         self._head = None if slot is None else slot.head
+        self.setup_hash = b"" if slot is None else slot.setup_hash
+        """The hash of the first record of the head's chain, or empty if unknown."""
         self._write_count = 0 if slot is None else slot.write_count
         # Writes never go to the slot that holds the newest durable head.
         self._slot_index = 0 if slot is None else 1 - slot.slot_index
@@ -163,6 +166,8 @@ class SiloHeadStore:
                 "check their state directories with `duotrain audit`."
             )
         self._previous = current
+        if record.kind == "setup":
+            self.setup_hash = current.record_hash
         if record.kind in ("setup", "step", "checkpoint"):
             self._weight_step = record.step
         if is_rewinding or self._head is None or record.index > self._head.index:
@@ -179,7 +184,7 @@ class SiloHeadStore:
 
     def _write_head(self, head: SiloHead, should_sync: bool) -> None:
         self._write_count += 1
-        slot = HeadSlot(self._write_count, self._slot_index, self._job_hash, head)
+        slot = HeadSlot(self._write_count, self._slot_index, self._job_hash, head, self.setup_hash)
         self._disk.write_slot(self._slot_index, encode_slot(slot))
         if should_sync:
             self._disk.sync_slots()

@@ -178,6 +178,7 @@ class Silo:
                     allows_gradient_sharing=self._options.allows_gradient_sharing,
                     failed_check=self._checks.file.failure,
                     release=follower.releases.release,
+                    setup_hash=follower.heads.setup_hash,
                 )
                 with self._delay_errors():
                     await self._run_session(hello)
