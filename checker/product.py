@@ -186,5 +186,5 @@ def read_silo_head(state_directory):
             slots.append(msgspec.msgpack.decode(body))
     if not slots:
         return None
-    head = max(slots, key=lambda slot: slot[0])[-1]
+    head = max(slots, key=lambda slot: slot[0])[3]
     return [head["index"], head["record_hash"].hex()[:HASH_DIGIT_COUNT]]
