@@ -1,9 +1,11 @@
 """The helper and the silos limit a step's plans themselves, also after their restart."""
 
+import shutil
+
 import pytest
 
 from cluster_harness import create_workspace
-from duotrain.training.plan_history import PLAN_REFUSAL, PlanHistory
+from duotrain.training.plan_history import PLAN_REFUSAL, PLANS_FILE_NAME, PlanHistory
 from duotrain.training.run_layout import RunLayout
 from fault_injection.runner import start_run
 
@@ -34,3 +36,43 @@ def test_step_with_two_earlier_deferred_plans_waits_for_the_late_bank(tmp_path, 
             assert run.get_reported_step() == 1
         run.finish_and_verify()
         assert run.read_chain().entries[2].record.debts == ()
+
+
+def replace_plans(run, party_name, debts, late_silos):
+    directory = run.get_state_directory(party_name)
+    (directory / PLANS_FILE_NAME).unlink()
+    layout, plans = RunLayout(run.job, ROW_COUNTS, 1), PlanHistory(directory)
+    counts = plans.choose_plan(layout, 3, debts, late_silos)
+    assert plans.admit_plan(layout, 3, debts, counts)
+    assert {index for index, count in enumerate(counts) if not count} == late_silos
+
+
+@pytest.mark.parametrize("disk_state", ["empty", "corrupt", "old"])
+def test_helper_with_a_lost_history_refuses_a_third_plan(tmp_path, disk_state):
+    """No bank has both earlier plans, so only the helper can refuse the third."""
+    with start_run(create_workspace(tmp_path, ROW_COUNTS, JOB)) as run:
+        run.advance_to(0)
+        directory = run.get_state_directory("helper")
+        with run.take_offline("bank-004"):
+            run.advance_to(2)
+            debts = run.read_chain().entries[2].record.debts
+            with run.take_offline("orchestrator", "helper", "bank-001", "bank-002"):
+                replace_plans(run, "bank-001", debts, {2, 4})
+                replace_plans(run, "bank-002", debts, {1, 4})
+                (directory / PLANS_FILE_NAME).unlink()
+                if disk_state == "empty":
+                    shutil.rmtree(directory)
+                elif disk_state == "corrupt":
+                    (directory / PLANS_FILE_NAME).write_bytes(b"corrupt")
+                run.control.set_step_limit(None)
+
+            def is_decided():
+                reasons = [abort["reason"] for abort in run.read_events("orchestrator", "abort")]
+                return PLAN_REFUSAL in reasons or run.get_reported_step() > 2
+
+            run.wait_until(is_decided, "a refusal or a commit")
+            assert len(run.read_chain().get_steps()) == 2
+            run.wait_until_awaited("bank-004")
+            run.wait_until_awaited("bank-004", "helper")
+        run.finish_and_verify()
+        assert run.read_chain().get_steps()[2].record.row_counts[4]

@@ -14,8 +14,8 @@ def create_plan(*late_silos, step=1):
     return plan_step(LAYOUT.stream, step, LAYOUT.expand_debts([]), late_silos).tolist()
 
 
-def admit_plan(history, *late_silos, step=1):
-    return history.admit_plan(LAYOUT, step, [], create_plan(*late_silos, step=step))
+def admit_plan(history, *late_silos, step=1, reports=None):
+    return history.admit_plan(LAYOUT, step, [], create_plan(*late_silos, step=step), reports)
 
 
 def test_third_deferred_plan_is_refused_also_after_a_restart(tmp_path):
@@ -29,13 +29,33 @@ def test_third_deferred_plan_is_refused_also_after_a_restart(tmp_path):
         assert admit_plan(each, 5, step=2)
 
 
-@pytest.mark.xfail(reason="a lost history counts as empty", strict=True, raises=AssertionError)
+def create_reports(late_sets, silo_indexes=range(14)):
+    history = PlanHistory()
+    for late_silos in late_sets:
+        assert admit_plan(history, *late_silos)
+    return [(index, history.get_report()) for index in silo_indexes]
+
+
 def test_lost_history_admits_no_plan_that_it_had_ruled_out(tmp_path):
-    history = PlanHistory(tmp_path)
-    admit_plan(history, 0)
-    admit_plan(history, 0, 1)
+    reports = create_reports([(0,), (0, 1)])
     (tmp_path / PLANS_FILE_NAME).write_bytes(b"corrupt")
-    assert not admit_plan(PlanHistory(tmp_path), 5)
+    history = PlanHistory(tmp_path)
+    assert history.get_report() is None
+    assert not admit_plan(history, 5, reports=[])
+    assert not admit_plan(history, 5, reports=reports)
+    assert admit_plan(history, 0, reports=reports)
+
+
+def test_false_report_does_not_admit_its_plan():
+    reports = create_reports([(0,), (0, 1)]) + create_reports([(5,)], [3])
+    assert not admit_plan(PlanHistory(), 5, reports=reports)
+
+
+def test_deferral_waits_while_the_silos_without_a_report_could_fill_a_batch():
+    history = PlanHistory()
+    assert not admit_plan(history, 5, reports=create_reports([], [13]))
+    assert admit_plan(history, reports=[])
+    assert admit_plan(history, 0, reports=create_reports([], range(1, 14)))
 
 
 def test_plans_that_exchange_two_similar_banks_are_refused():
@@ -63,3 +83,10 @@ def test_only_deferred_plans_of_uncommitted_steps_are_stored(tmp_path):
         admit_plan(history, 0, step=step)
         sizes.append(path.stat().st_size)
     assert max(sizes) < 1.5 * sizes[0]
+
+
+@pytest.mark.xfail(reason="no present node has the plans", strict=True, raises=AssertionError)
+def test_plans_survive_the_loss_of_the_helper_and_of_every_serving_replica():
+    """The serving replicas, which are absent, stored two plans. The standbys answer for them."""
+    assert not admit_plan(PlanHistory(), 5, reports=create_reports([(0,), (0, 1)]))
+    assert not admit_plan(PlanHistory(), 5, reports=create_reports([]))

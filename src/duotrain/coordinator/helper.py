@@ -28,7 +28,7 @@ from duotrain.protocol.release_policy import allows_release, list_next_kinds
 from duotrain.ring.prg import Seed
 from duotrain.runtime.links import ExclusiveLink
 from duotrain.runtime.options import NodeOptions
-from duotrain.training.plan_history import PLAN_REFUSAL, PlanHistory
+from duotrain.training.plan_history import PLAN_REFUSAL, PlanHistory, PlanReport
 from duotrain.training.programs import UPDATE_KINDS
 from duotrain.training.schedule import ChainHead
 from duotrain.training.topology import MAX_WORKER_WEIGHT
@@ -66,6 +66,7 @@ class Helper:
         self._approval_request = ""
         self._cause: messages.WaitCause = ""
         self._plans = PlanHistory(options.state_directory)
+        self._resumed_step = context.ledger.head.step + 1 if context.ledger.head else None
         self._peer_link = peer_link
         self._context = context
         self._inbox = inbox
@@ -260,7 +261,8 @@ class Helper:
         await context.changes.wait_until(lambda: self._is_ready(attempt, proposal.parent))
         await self._check_kind(attempt, proposal.parent)
         silos.rules.check_plan(attempt, silos.validation_counts)
-        if not admit_attempt(self._plans, silos.layout, attempt, context.ledger.head):
+        reports = self._list_plan_reports() if attempt.step == self._resumed_step else None
+        if not admit_attempt(self._plans, silos.layout, attempt, context.ledger.head, reports):
             context.peer.send(messages.Failure(attempt.id, PLAN_REFUSAL))
             return
         nonce = secrets.token_bytes(NONCE_BYTES)
@@ -288,6 +290,12 @@ class Helper:
         self._request_weights()
         if attempt.kind == "export":
             context.changes.notify()
+
+    def _list_plan_reports(self) -> list[tuple[int, PlanReport]]:
+        """Only a session's first step can have an earlier sum: rows follow the parent's commit."""
+        silos = self._context.silos
+        hellos = [*silos.hellos.items(), *((x.silo_index, x.hello) for x in silos.iterate_links())]
+        return [(silo_index, hello.deferred_plans) for silo_index, hello in hellos]
 
     def _request_weights(self) -> None:
         balancer = self._context.workers.balancer

@@ -94,6 +94,7 @@ class Orchestrator:
         self._skips_to_export = False
         self._waits = PartyWaits(context, peer_link)
         self._stragglers = StragglerPolicy(context, self._waits.is_server_down)
+        self._undeferrable_names: list[str] = []  # The late silos of a plan that was just refused.
         self._attempts: list[OpenAttempt] = []  # The running attempt, then its successors.
         self._checkpoint_seconds = 0.0  # The next step has run for this long when it begins.
         self._failures = failures or AttemptFailures()
@@ -336,7 +337,10 @@ class Orchestrator:
         outcome = await run_first(
             self._raise_failed_check(attempt), attempt.failure, self._compute_record(attempt)
         )
+        self._undeferrable_names = []
         if isinstance(outcome, messages.Failure):
+            if outcome.reason == PLAN_REFUSAL and attempt.kind == "step":
+                self._undeferrable_names = self._list_deferred_names(attempt)
             if attempt.failed_link is not None:
                 self._stragglers.failures.record_failure(attempt.failed_link)
             raise AttemptFailedError(outcome.reason)
@@ -360,6 +364,12 @@ class Orchestrator:
                 record.attempt, record.step, execution.opening_time, execution.end_times
             )
         self._checkpoint_seconds = seconds if record.kind == "checkpoint" else 0.0
+
+    def _list_deferred_names(self, attempt: OpenAttempt) -> list[str]:
+        silos, position = self._context.silos, attempt.position
+        base_counts = silos.layout.get_base_counts(position.step + 1, position.debts)
+        counts = cast("Plan", attempt.plan).row_counts
+        return [name for i, name in enumerate(silos.names) if base_counts[i] and not counts[i]]
 
     async def _compute_record(self, attempt: OpenAttempt) -> tuple[CoordinatorAttempt, Record]:
         context = self._context
@@ -468,7 +478,7 @@ class Orchestrator:
             return self._stragglers.get_absent_names(attempt.kind, attempt.position)
         if self._failures.has_recovered(self._get_running_seconds()):
             return self._stragglers.get_late_names()
-        return list(self._stragglers.awaited_seconds)
+        return list(self._stragglers.awaited_seconds) or self._undeferrable_names
 
     def _get_wait_cause(self, names: list[str]) -> messages.WaitCause:
         if self._context.peer.peer_name in self._waits.missing_at_helper:

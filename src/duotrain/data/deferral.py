@@ -57,6 +57,16 @@ def are_plans_mixed(training: TrainingSpec, counts: Words, other_counts: Words) 
     return bool(differences[:-2].sum() >= MIN_MIXING_RATIO * differences[-1])
 
 
+def can_fill_batch(stream: BatchStream, step: int, debts: Words, silos: Collection[int]) -> bool:
+    """Return False only if every plan of the step has rows of a silo outside `silos`."""
+    training = stream.job.training
+    if len(silos) < training.min_contributing_silos:
+        return False
+    base_counts = plan_repayment(stream, step, debts)
+    max_counts = np.maximum(base_counts, _get_deferral_stages(stream, step, debts)[-1])
+    return bool(max_counts[list(silos)].sum() >= training.batch_size)
+
+
 def check_plan(
     stream: BatchStream, step: int, debts: Words, counts: Words, is_logged: bool = False
 ) -> None:

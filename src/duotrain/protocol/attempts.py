@@ -6,7 +6,7 @@ seed and no mailbox. The helper's approval shows a silo that the helper computed
 """
 
 import hmac
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from typing import NoReturn
 
 import msgspec
@@ -19,7 +19,7 @@ from duotrain.protocol.failures import ProtocolViolation
 from duotrain.protocol.messages import NONCE_BYTES, Announce, Attempt
 from duotrain.ring.prg import Seed
 from duotrain.training.model import SplitModel
-from duotrain.training.plan_history import PlanHistory
+from duotrain.training.plan_history import PlanHistory, PlanReport
 from duotrain.training.programs import list_parameter_tasks
 from duotrain.training.run_layout import RunLayout
 from duotrain.training.schedule import ChainHead
@@ -102,13 +102,17 @@ class AttemptRules:
 
 
 def admit_attempt(
-    plans: PlanHistory, layout: RunLayout, attempt: Attempt, head: Record | None
+    plans: PlanHistory,
+    layout: RunLayout,
+    attempt: Attempt,
+    head: Record | None,
+    reports: Iterable[tuple[int, PlanReport]] | None = None,
 ) -> bool:
     """Return whether the step's earlier attempts leave room for a plan that passed `check_plan`."""
     if attempt.kind != "step" or layout.job.training.straggler_policy == "wait":
         return True
     plans.discard_steps(get_chain_head(head).step)
-    return plans.admit_plan(layout, attempt.step, attempt.debts, attempt.row_counts)
+    return plans.admit_plan(layout, attempt.step, attempt.debts, attempt.row_counts, reports)
 
 
 def approve_attempt(helper_key: Seed, attempt_id: bytes) -> bytes:

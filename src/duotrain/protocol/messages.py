@@ -14,6 +14,7 @@ from duotrain.commit.silo_head import SiloHead
 from duotrain.config.run_rules import SETUP_VERSION, SetupVersionNumber
 from duotrain.data.validation_split import SplitHistory
 from duotrain.ring.prg import SEED_BYTES
+from duotrain.training.plan_history import PlanReport
 from duotrain.training.schedule import Kind
 from duotrain.training.topology import CHUNK_ROW_COUNT
 
@@ -137,6 +138,7 @@ class SiloHello(BaseMessage, frozen=True):
     failed_check: FailedCheck | None = None
     setup_hash: bytes = b""
     """The hash of the first record of the head's chain, or empty if unknown."""
+    deferred_plans: PlanReport = None
 
 
 class SetupVersion(BaseMessage, frozen=True):

@@ -1,6 +1,8 @@
 """A silo's part of one attempt: it selects rows, directs its executors and shares their sums."""
 
+import asyncio
 from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
 from typing import NamedTuple
 
 import numpy as np
@@ -61,6 +63,7 @@ class SiloContext(NamedTuple):
     options: NodeOptions
     plans: PlanHistory
     sums: ReleasedSums
+    sync_pool: ThreadPoolExecutor
 
 
 class SiloAttempt:
@@ -93,6 +96,9 @@ class SiloAttempt:
         if not admit_attempt(context.plans, context.layout, attempt, context.follower.record):
             orchestrator.send(messages.Failure(attempt.id, PLAN_REFUSAL))
             return
+        if context.plans.has_plan(attempt.step, attempt.debts, attempt.row_counts):
+            loop = asyncio.get_running_loop()
+            await loop.run_in_executor(context.sync_pool, context.plans.write_file)
         if attempt.kind == "export":  # The dealt material alone completes some exports.
             await self._start_rows()
         topology = context.model.get_topology(context.layout.table_sizes, attempt.worker_weights)

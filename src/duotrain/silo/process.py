@@ -135,6 +135,8 @@ class Silo:
         check_gradient_sharing(self._model, options.allows_gradient_sharing)
         self._data = open_silo_data(settings)
         self._follower = SiloFollower(self._model, heads, options)
+        self._plans = PlanHistory(options.state_directory, is_durable=False)
+        self._sync_pool = create_thread_pool(1, "heads")
         self._changes = Notifier()
         self._attempts: dict[bytes, tuple[SiloAttempt, asyncio.Task[None]]] = {}
         self._sums = ReleasedSums(self._model, self._changes, self._attempts)
@@ -179,6 +181,7 @@ class Silo:
                     failed_check=self._checks.file.failure,
                     release=follower.releases.release,
                     setup_hash=follower.heads.setup_hash,
+                    deferred_plans=self._plans.get_report() if follower.heads.head else None,
                 )
                 with self._delay_errors():
                     await self._run_session(hello)
@@ -230,7 +233,7 @@ class Silo:
     async def _sync_heads(self) -> None:
         """Make the steps' heads durable, without delaying a step. The others are already."""
         heads, path = self._follower.heads, self._options.state_directory / HEAD_FILE_NAME
-        synced_head, pool = heads.head, create_thread_pool(1, "heads")
+        synced_head, pool = heads.head, self._sync_pool
         while True:
             while heads.head == synced_head:
                 await self._changes.wait_for_change()
@@ -404,8 +407,9 @@ class Silo:
             FingerprintLog(options.state_directory),
             self._changes,
             options,
-            PlanHistory(options.state_directory, is_durable=False),
+            self._plans,
             self._sums,
+            self._sync_pool,
         )
 
     def _broadcast(self, message: messages.BaseMessage) -> None:

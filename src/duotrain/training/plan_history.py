@@ -4,17 +4,20 @@ A server and a silo together can learn the sum of an aborted attempt, so each fu
 step gives them a difference of sums. The step's plan without late silos is always allowed and
 never stored: `check_plan` has compared each deferred plan with it. So a step can always finish by
 waiting, and a run without late silos writes nothing.
+
+A sum exists only once the helper and every participant have stored its plan. The helper cannot
+tell a restored file from a current one, so each session also takes the silos' copies into account.
 """
 
-import contextlib
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Iterable, Sequence
 from pathlib import Path
+from typing import Annotated
 
 import msgspec
 import numpy as np
 
 from duotrain.commit.files import add_checksum, read_checked_file, translate_os_errors
-from duotrain.data.deferral import are_plans_mixed, plan_step
+from duotrain.data.deferral import are_plans_mixed, can_fill_batch, plan_step
 from duotrain.output_file import replace_file
 from duotrain.training.run_layout import RunLayout
 
@@ -29,24 +32,30 @@ class _Entry(msgspec.Struct, frozen=True, array_like=True):
 
     step: int
     debts: list[int]
-    counts: list[int]
+    counts: list[Annotated[int, msgspec.Meta(ge=0, lt=2**32)]]
+
+
+PlanReport = list[_Entry] | None
+"""A silo's stored plans, or None if it may have lost some."""
 
 
 class PlanHistory:
     """With a state_directory, a plan is in a file there before `admit_plan` returns.
 
-    Without is_durable, that file may be lost to a power failure or a full disk. That suits a silo,
-    because no attempt runs before the helper has admitted its plan.
+    Without is_durable, the caller runs `write_file` afterwards. A silo does so in a thread, because
+    it must keep answering pings.
     """
 
     def __init__(self, state_directory: Path | None = None, is_durable: bool = True) -> None:
         self._is_durable = is_durable
         self._path = None if state_directory is None else state_directory / PLANS_FILE_NAME
         self._entries: list[_Entry] = []
+        self._is_corrupt = False
         if self._path is not None and self._path.exists():
             with translate_os_errors(self._path):
                 content = read_checked_file(self._path)
-            if content:  # A corrupt file is equivalent to a replaced disk.
+            self._is_corrupt = not content
+            if content:
                 self._entries = msgspec.msgpack.decode(content, type=list[_Entry])
 
     def choose_plan(
@@ -63,38 +72,80 @@ class PlanHistory:
         return layout.get_base_counts(step, debts)
 
     def admit_plan(
-        self, layout: RunLayout, step: int, debts: Sequence[int], counts: Sequence[int]
+        self,
+        layout: RunLayout,
+        step: int,
+        debts: Sequence[int],
+        counts: Sequence[int],
+        reports: Iterable[tuple[int, PlanReport]] | None = None,
     ) -> bool:
-        """Record a plan that passed `check_counts`. Return False if its attempt must not run."""
+        """Record a plan that passed `check_counts`. Return False if its attempt must not run.
+
+        Pass reports, with their silo indexes, if this history may lack plans of the step.
+        """
         counts = list(counts)
         if counts in self._list_plans(step, debts) or counts == layout.get_base_counts(step, debts):
             return True
-        if not self._is_admissible(layout, step, debts, counts):
+        reported = [] if reports is None else _list_reported_plans(layout, step, debts, reports)
+        if reported is None or not self._is_admissible(layout, step, debts, counts, reported):
             return False
         entries = [*self._entries, _Entry(step, list(debts), counts)]
-        content = add_checksum(msgspec.msgpack.encode(entries))
-        if self._path is not None and self._is_durable:
-            replace_file(self._path, content)
-        elif self._path is not None:
-            with contextlib.suppress(OSError):
-                self._path.write_bytes(content)
-        self._entries = entries
+        if self._is_durable:
+            self._write_entries(entries)
+        self._entries, self._is_corrupt = entries, False
         return True
+
+    def has_plan(self, step: int, debts: Sequence[int], counts: Sequence[int]) -> bool:
+        return list(counts) in self._list_plans(step, debts)
+
+    def write_file(self) -> None:
+        self._write_entries(self._entries)
+
+    def get_report(self) -> PlanReport:
+        return None if self._is_corrupt else self._entries
 
     def discard_steps(self, committed_step: int) -> None:
         """Forget the steps up to committed_step. The file follows with the next deferred plan."""
         self._entries = [entry for entry in self._entries if entry.step > committed_step]
+
+    def _write_entries(self, entries: list[_Entry]) -> None:
+        if self._path is not None:
+            replace_file(self._path, add_checksum(msgspec.msgpack.encode(entries)))
 
     def _list_plans(self, step: int, debts: Sequence[int]) -> list[list[int]]:
         key = step, list(debts)
         return [entry.counts for entry in self._entries if (entry.step, entry.debts) == key]
 
     def _is_admissible(
-        self, layout: RunLayout, step: int, debts: Sequence[int], counts: list[int]
+        self,
+        layout: RunLayout,
+        step: int,
+        debts: Sequence[int],
+        counts: list[int],
+        reported_plans: Iterable[list[int]] = (),
     ) -> bool:
         plans = self._list_plans(step, debts)
+        for plan in reported_plans:  # A silo's claim that counts was admitted does not admit it.
+            if plan != counts and plan not in plans:
+                plans.append(plan)
         if not plans or counts in plans or counts == layout.get_base_counts(step, debts):
             return True
         return len(plans) < MAX_DEFERRED_PLAN_COUNT and all(
             are_plans_mixed(layout.job.training, np.array(counts), np.array(plan)) for plan in plans
         )
+
+
+def _list_reported_plans(
+    layout: RunLayout, step: int, debts: Sequence[int], reports: Iterable[tuple[int, PlanReport]]
+) -> list[list[int]] | None:
+    """Return None if the silos without a report could have run a plan of the step on their own."""
+    silo_count = len(layout.table_sizes)
+    key, unreported_silos = (step, list(debts), silo_count), set(range(silo_count))
+    plans: list[list[int]] = []
+    for silo_index, report in reports:
+        if report is not None:
+            unreported_silos.discard(silo_index)
+            plans += (e.counts for e in report if (e.step, e.debts, len(e.counts)) == key)
+    if can_fill_batch(layout.stream, step, layout.expand_debts(debts), unreported_silos):
+        return None
+    return plans
