@@ -75,6 +75,48 @@ class UnseededConstant(nn.Linear):
         return super().forward(inputs) + self.offsets
 
 
+class PermanentCache(nn.Linear):
+    """Stores a function of the weights at its first call in evaluation mode."""
+
+    cache = None
+
+    def forward(self, inputs):
+        if self.training:
+            return inputs @ self.weight.tanh().T + self.bias
+        if self.cache is None:
+            self.cache = self.weight.tanh().detach()
+        return inputs @ self.cache.T + self.bias
+
+
+class EvaluationCache(PermanentCache):
+    def train(self, mode=True):
+        if mode:
+            self.cache = None
+        return super().train(mode)
+
+
+class FoldedWeight(PermanentCache):
+    def train(self, mode=True):
+        self.cache = None if mode else self.weight.tanh().detach()
+        return super().train(mode)
+
+
+class MergedWeight(nn.Linear):
+    """Adds a second matrix to the weight in place for evaluation, as low-rank adapters do."""
+
+    def __init__(self, in_features, out_features):
+        super().__init__(in_features, out_features)
+        self.delta = nn.Parameter(torch.ones(out_features, in_features))
+
+    def train(self, mode=True):
+        if mode != self.training:
+            self.weight.data += -self.delta.data if mode else self.delta.data
+        return super().train(mode)
+
+    def forward(self, inputs):
+        return super().forward(inputs) + (inputs @ self.delta.T if self.training else 0)
+
+
 class Checkpointing(GatedBranch):
     def compute_branch(self, hidden):
         return checkpoint(lambda values: self.inner(values).tanh(), hidden, use_reentrant=False)
@@ -207,6 +249,7 @@ def predict_scores(directory, factory, output_name="scores"):
         (HiddenDropout, "is random"),
         (StochasticDepth, "is random"),
         (UnseededConstant, "default generator only"),
+        (PermanentCache, "keeps values of earlier weights"),
     ],
 )
 def test_problem_that_the_initial_outputs_hide_is_refused(factory, message):
@@ -267,6 +310,32 @@ def test_fingerprint_of_format_2_is_accepted_if_the_outputs_are_unchanged(
     else:
         with pytest.raises(ConfigError, match="computes other values"):
             read_runnable_model(path, factories)
+
+
+@pytest.mark.parametrize("factory", [EvaluationCache, FoldedWeight, MergedWeight])
+def test_evaluation_uses_the_given_weights(factory):
+    module, generator = create_module(factory), np.random.default_rng(0)
+    inputs = generator.normal(size=(5, 4))
+    for weights in generator.normal(size=(2, module.indexes.stop)):
+        oracle = factory(4, 8).double()
+        nn.utils.vector_to_parameters(torch.tensor(weights), oracle.parameters())
+        outputs, _ = module.forward(weights, inputs, is_training=False)
+        np.testing.assert_allclose(outputs, oracle(torch.tensor(inputs)).detach(), atol=1e-12)
+
+
+def test_initial_weights_are_those_of_training_mode():
+    layouts = ParameterLayout(), ParameterLayout()
+    for factory, layout in zip((nn.Linear, MergedWeight), layouts, strict=True):
+        TorchModule("silo.0", TorchSpec(get_factory_name(factory), 8), 4, 0, layout)
+    expected, actual = (layout.create_initial_weights(0) for layout in layouts)
+    np.testing.assert_array_equal(actual[: len(expected)], expected)
+
+
+@pytest.mark.parametrize("loss_type", ["bce", "mse"])
+@pytest.mark.parametrize("factory", [EvaluationCache, FoldedWeight, MergedWeight])
+def test_onnx_export_of_a_module_with_evaluation_state(tmp_path, factory, loss_type):
+    train_model(tmp_path, factory, loss={"type": loss_type})
+    check_exported_scores(tmp_path, factory)
 
 
 def test_predict_works_in_inference_mode(tmp_path):

@@ -104,9 +104,15 @@ class ModuleFunction:
         return [part.view(each.shape) for each, part in zip(self._parameters, parts, strict=True)]
 
     def _load_state(self, weights: Iterable[torch.Tensor], is_training: bool) -> None:
-        self.module.train(is_training)
+        """Change the weights in training mode, as PyTorch's training loop does.
+
+        A module may derive values from its weights for evaluation, and keep them until `train()`.
+        """
+        if not self.module.training:
+            self.module.train(True)
         for parameter, values in zip(self._parameters, weights, strict=True):
             self._load_parameter(parameter, values)
+        self.module.train(is_training)
 
     def _load_parameter(self, parameter: torch.Tensor, values: torch.Tensor) -> None:
         """Replace the storage, because the graph of an earlier call may still have views of it."""

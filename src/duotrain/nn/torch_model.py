@@ -209,6 +209,7 @@ def _create_checked_module(
                     function, second_module, weights, probe, spec.out_features
                 )
                 function.forward(weights, probe, is_training=False)  # Restores the weights.
+                module.train(True)  # Evaluation mode may have merged some of them.
     except Exception as error:  # The factory and the module are the user's code.
         reason = " ".join(f"{type(error).__name__}: {error}".split())
         raise ConfigError(

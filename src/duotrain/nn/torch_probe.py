@@ -25,6 +25,10 @@ _COUPLING_PROBLEM = (
     "couples the rows of a batch, which no single silo holds; "
     "replace BatchNorm or attention across rows with a per-row layer"
 )
+_CACHE_PROBLEM = (
+    "keeps values of earlier weights in evaluation mode; "
+    "remove that cache, or clear it in train(True)"
+)
 
 
 class _InPlaceFunction(ModuleFunction):
@@ -69,7 +73,13 @@ def find_output_problem(
                 return problem
     reference = _InPlaceFunction(second_module, function.default_dtype)
     gradient = draw_probe_values("gradient", len(inputs), out_features)
-    return _find_backward_problem(function, reference, noisy_weights, inputs, gradient)
+    if problem := _find_backward_problem(function, reference, noisy_weights, inputs, gradient):
+        return problem
+    # This is the first evaluation of `reference`, whereas `function` had one with other weights.
+    actual, expected = (
+        each.forward(noisy_weights, inputs, is_training=False)[0] for each in (function, reference)
+    )
+    return None if are_values_close(actual, expected, _OUTPUT_TOLERANCE) else _CACHE_PROBLEM
 
 
 def draw_probe_values(label: str, row_count: int, width: int) -> Floats:
