@@ -59,7 +59,10 @@ def log_internal_error(error: BaseException | None) -> None:
     """Write the description of `error`, if there is one, to standard error."""
     if error is not None:
         with contextlib.suppress(OSError):  # Standard error may be a file on a full disk.
-            print(describe_internal_error(error), file=sys.stderr)
+            describe = (
+                describe_resource_error if is_transient_error(error) else describe_internal_error
+            )
+            print(describe(error), file=sys.stderr)
 
 
 def _handle_loop_error(loop: "asyncio.AbstractEventLoop", context: dict[str, Any]) -> None:

@@ -18,6 +18,7 @@ from duotrain.commit.files import DirectoryLock
 from duotrain.config.consortium import Address
 from duotrain.errors import DuotrainError, HaltError
 from duotrain.inspection.status import get_effective_state, interpret_status
+from duotrain.internal_errors import log_internal_error
 from duotrain.launcher.ports import reserve_addresses
 from duotrain.monitoring.monitor import Monitor
 from duotrain.monitoring.status_files import read_node_status
@@ -118,3 +119,42 @@ def test_a_busy_metrics_port_replaces_the_status_of_a_finished_node(tmp_path):
     with socket.create_server(("127.0.0.1", 0)) as listener, pytest.raises(DuotrainError):
         asyncio.run(run_node(Address(*listener.getsockname())))
     assert read_node_status(tmp_path).state == "failed"
+
+
+@pytest.mark.parametrize(
+    ("arguments", "expected_detail"),
+    [
+        (["orchestrator", "--identity", "north", "--steps", 999999], "--steps is 999999"),
+        (["helper", "--identity", "south", "--steps", 999999], "--steps is 999999"),
+        (["worker", "--identity", "south", "--index", 1], "--index is 1"),
+    ],
+)
+def test_refused_option_replaces_the_status_of_a_finished_node(
+    create_consortium, tmp_path, arguments, expected_detail
+):
+    async def finish_node():
+        async with Monitor("north", "orchestrator", tmp_path / "state", 1):
+            pass
+
+    create_consortium()
+    write_job(tmp_path / "job.toml")
+    asyncio.run(finish_node())
+    assert run_cli(*arguments, "--state-dir", "state").returncode == 2
+    status = read_node_status(tmp_path / "state")
+    assert status.state == "failed"
+    assert expected_detail in status.detail
+
+
+def test_lack_of_a_resource_is_not_reported_as_an_internal_error(tmp_path, capsys):
+    error = OSError(errno.EMFILE, "protected value")
+
+    async def fail_node():
+        async with Monitor("north", "orchestrator", tmp_path, 1):
+            raise error
+
+    with pytest.raises(OSError, match="protected value"):
+        asyncio.run(fail_node())
+    log_internal_error(error)
+    for text in read_node_status(tmp_path).detail, capsys.readouterr().err:
+        assert text.startswith("a system resource is unavailable: OSError (Too many open files)")
+        assert "protected value" not in text

@@ -165,12 +165,16 @@ def start_worker(
     options = _load_options(job, consortium, identity, state_directory, bind, metrics)
     server_index = SERVER_ROLES.index(_check_role(options, *SERVER_ROLES))
     worker_count = len(options.consortium.orchestrator.workers)
-    if index >= worker_count:
-        raise ConfigError(
-            f"--index is {index}, but {consortium} lists {worker_count} worker(s) per server; "
-            f"use an index from 0 to {worker_count - 1}"
-        )
-    _run_node(options, "worker", lambda monitor: run_worker(options, server_index, index, monitor))
+
+    async def run_checked_worker(monitor: Monitor) -> None:
+        if index >= worker_count:
+            raise ConfigError(
+                f"--index is {index}, but {consortium} lists {worker_count} worker(s) per server; "
+                f"use an index from 0 to {worker_count - 1}"
+            )
+        await run_worker(options, server_index, index, monitor)
+
+    _run_node(options, "worker", run_checked_worker)
 
 
 def start_silo(
@@ -256,12 +260,14 @@ def _run_node(options: NodeOptions, role: str, run: Callable[[Monitor], Awaitabl
     status_interval_seconds = max(
         MIN_STATUS_INTERVAL_SECONDS, len(options.consortium.silos) / SILO_STATUS_WRITES_PER_SECOND
     )
-    stop_step = get_stop_step(options.job, options.stop_step)
+    stop_step = options.job.training.steps
+    if role == "orchestrator" and options.stop_step is not None:
+        stop_step = min(stop_step, options.stop_step)
     monitor = Monitor(
         options.identity.name,
         role,
         options.state_directory,
-        stop_step if role == "orchestrator" else options.job.training.steps,
+        stop_step,
         options.metrics_address,
         SERVER_STATUS_INTERVAL_SECONDS if role in SERVER_ROLES else status_interval_seconds,
     )
@@ -269,6 +275,7 @@ def _run_node(options: NodeOptions, role: str, run: Callable[[Monitor], Awaitabl
     async def run_with_monitor() -> None:
         async with monitor:
             try:
+                get_stop_step(options.job, options.stop_step)  # The status shows a refusal.
                 check_process_memory(options.create_model(), role)
                 if role != "silo":
                     consortium = options.consortium

@@ -15,7 +15,7 @@ from duotrain.coordinator.replica_heads import check_replica_head, stop_replica
 from duotrain.coordinator.standby_delay import delay_standby
 from duotrain.coordinator.warm_start_tags import WarmStartTags
 from duotrain.data.validation_split import resolve_split
-from duotrain.errors import HaltError
+from duotrain.errors import ConfigError, HaltError
 from duotrain.net.connection import Connection
 from duotrain.protocol import messages
 from duotrain.protocol.attempts import AttemptRules, get_chain_head
@@ -23,6 +23,7 @@ from duotrain.protocol.release_policy import requires_consent
 from duotrain.protocol.sharing import derive_silo_key
 from duotrain.ring.types import Words
 from duotrain.runtime.links import refuse_message
+from duotrain.runtime.open_files import check_file_limit
 from duotrain.runtime.options import NodeOptions
 from duotrain.training.run_layout import RunLayout
 
@@ -78,7 +79,15 @@ class SiloRegistry:
             record = self._ledger.get_latest("step", "validation")
         if record is None or record.kind != "step":
             return set()
-        return {i for i, debt in enumerate(record.debts) if debt > 0 and not record.row_counts[i]}
+        parent = self._ledger.get_record(record.index - 1)
+        while parent.kind not in ("setup", "step"):
+            parent = self._ledger.get_record(parent.index - 1)
+        debts, old_debts = (item.debts or [0] * len(self.names) for item in (record, parent))
+        return {  # A silo that was ahead may have no debt yet.
+            index
+            for index, row_count in enumerate(record.row_counts)
+            if not row_count and debts[index] > min(0, old_debts[index])
+        }
 
     def _is_interval_export(self, step: int) -> bool:
         """Return whether training continues after the export of step, with every bank's consent."""
@@ -159,9 +168,10 @@ class SiloRegistry:
         if self._has_changed_data(link):
             await self._resolve_changed_data(link)
             return
-        if len(self.links[link.silo_index]) >= MAX_REPLICA_COUNT:
-            # Half-open connections count until they time out, so a retry can succeed.
-            connection.refuse(f"{link.name} already has {MAX_REPLICA_COUNT} replicas; stop one")
+        try:
+            self._check_capacity(link)
+        except ConfigError as error:
+            connection.refuse(str(error))
             return
         self._add_link(link)
         try:
@@ -174,6 +184,15 @@ class SiloRegistry:
                 del self.hellos[link.silo_index]
             self.on_disconnection(link)
             self._changes.notify()
+
+    def _check_capacity(self, link: SiloLink) -> None:
+        """Half-open connections count until they time out, so a retry can succeed."""
+        others = self.links[link.silo_index]
+        if len(others) >= MAX_REPLICA_COUNT:
+            raise ConfigError(f"{link.name} already has {MAX_REPLICA_COUNT} replicas; stop one")
+        if any(other.hello.replica_index != link.hello.replica_index for other in others):
+            node_count = 1 + sum(max(1, len(links)) for links in self.links)
+            check_file_limit(node_count, len(self._options.consortium.helper.workers))
 
     async def _resolve_changed_data(self, link: SiloLink) -> None:
         """No record pins the data yet, so no replica exits. Both servers prefer the same one."""

@@ -30,6 +30,8 @@ from duotrain.atomic_file import (
 )
 from duotrain.commit.files import DirectoryLock, translate_os_errors
 from duotrain.errors import DuotrainError
+from duotrain.exit_status import is_transient_error
+from duotrain.internal_errors import describe_resource_error
 from duotrain.monitoring.status_files import (
     EVENTS_FILE,
     PROGRESS_FILE,
@@ -170,6 +172,8 @@ class Monitor:
             self.set_state("finished" if self._state == "finished" else "stopped")
         elif isinstance(error, DuotrainError):
             self.set_state("failed", detail=str(error))
+        elif is_transient_error(error):
+            self.set_state("failed", detail=describe_resource_error(error))
         else:
             # The message of an unexpected exception may quote a protected value.
             self.set_state("failed", detail=f"internal error ({type(error).__name__})")

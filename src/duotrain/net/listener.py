@@ -1,6 +1,8 @@
 """Accepts TCP connections and runs one task for each."""
 
 import asyncio
+import errno
+import resource
 import socket
 from collections.abc import Callable, Coroutine
 from typing import Any
@@ -9,6 +11,8 @@ from duotrain.config.consortium import Address
 from duotrain.net.sockets import describe_os_error
 
 _ACCEPT_RETRY_SECONDS = 0.1
+RESERVED_FILE_COUNT = 16
+"""Clients never get these descriptors, so the process can still open its own files."""
 
 
 class Listener:
@@ -42,10 +46,19 @@ class Listener:
         if not self._is_closed:
             self._loop.add_reader(self._socket.fileno(), self._accept_clients)
 
+    def _accept_client(self) -> tuple[socket.socket, Any]:
+        """A new descriptor is the lowest free one, so all below it are in use."""
+        sock, peer_address = self._socket.accept()
+        limit, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
+        if limit != resource.RLIM_INFINITY and sock.fileno() >= limit - RESERVED_FILE_COUNT:
+            sock.close()
+            raise OSError(errno.EMFILE, "")
+        return sock, peer_address
+
     def _accept_clients(self) -> None:
         while True:
             try:
-                sock, peer_address = self._socket.accept()
+                sock, peer_address = self._accept_client()
             except (BlockingIOError, ConnectionAbortedError):
                 return
             except OSError as error:

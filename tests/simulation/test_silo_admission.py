@@ -1,0 +1,38 @@
+"""Which silos a coordinator admits, and which it awaits at the start of a session."""
+
+import resource
+
+import pytest
+
+from duotrain.runtime.open_files import BASE_FILE_COUNT
+from simulation.scripted import start_run
+from simulation.test_failover import remove_delay_outliers  # noqa: F401
+
+
+@pytest.mark.parametrize("name", ["orchestrator", "helper"])
+def test_reconnection_does_not_wait_for_a_deferred_bank_that_is_ahead(name):
+    with start_run(straggler_policy="defer") as run:
+        run.advance_by(4)
+        run.stop_node("bank-001.0")
+        run.advance_by(30)  # The other banks fill in.
+        run.restart_node("bank-001.0")
+        records = run.world.checker.reported_records
+        run.wait_until(lambda: records[-1].kind == "step" and records[-1].row_counts[1])
+        run.stop_node("bank-000.0")
+        run.wait_until(lambda: records[-1].kind == "step" and not records[-1].row_counts[0])
+        assert records[-1].debts[0] < 0
+        run.restart_node(name)
+        run.advance_by(3, 3)
+
+
+def test_standby_is_refused_if_it_exceeds_the_limit_on_open_files(monkeypatch):
+    """The limit covers one worker, three silos and one standby."""
+    monkeypatch.setattr(resource, "getrlimit", lambda kind: (BASE_FILE_COUNT + 3 + 3 + 1,) * 2)
+    with start_run(replica_counts=(1, 1, 3)) as run:
+        run.advance_by(8)
+        replicas = [node for name, node in run.nodes.items() if name.startswith("bank-002")]
+        run.run_for(2)
+        assert sum(node.monitor.committed_step > 0 for node in replicas) == 2
+        run.stop_node(next(node.name for node in replicas if node.monitor.committed_step))
+        run.advance_by(4)
+        run.wait_until(lambda: all(node.monitor.committed_step for node in replicas))
