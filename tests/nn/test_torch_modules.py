@@ -144,6 +144,13 @@ class CreatedTensor(GatedBranch):
         return self.inner(torch.zeros(hidden.shape).scatter(1, hidden.argmax(1, True), 1.0))
 
 
+class BareSqueeze(nn.Linear):
+    """For a single row, `squeeze` removes the row axis too."""
+
+    def forward(self, inputs):
+        return super().forward(inputs[:, None].squeeze())
+
+
 class StepFunction(nn.Linear):
     def forward(self, inputs):
         return (super().forward(inputs) > 0).to(inputs.dtype)
@@ -321,6 +328,21 @@ def test_evaluation_uses_the_given_weights(factory):
         nn.utils.vector_to_parameters(torch.tensor(weights), oracle.parameters())
         outputs, _ = module.forward(weights, inputs, is_training=False)
         np.testing.assert_allclose(outputs, oracle(torch.tensor(inputs)).detach(), atol=1e-12)
+
+
+@pytest.mark.parametrize("out_features", [1, 8])
+def test_single_row_may_lose_its_row_axis(out_features):
+    generator, results = np.random.default_rng(0), []
+    weights, inputs, gradient = (
+        generator.normal(size=shape) for shape in (5 * out_features, (1, 4), (1, out_features))
+    )
+    for factory in BareSqueeze, nn.Linear:
+        spec = TorchSpec(get_factory_name(factory), out_features)
+        module = TorchModule("silo.0", spec, 4, 0, ParameterLayout())
+        outputs, backward = module.forward(weights, inputs, is_training=True)
+        results.append((outputs, *backward(gradient)))
+    for actual, expected in zip(*results, strict=True):
+        np.testing.assert_allclose(actual, expected, atol=1e-12, strict=True)
 
 
 def test_initial_weights_are_those_of_training_mode():

@@ -58,6 +58,8 @@ class ModuleFunction:
             self._load_state(self._split_weights(torch.tensor(weights)), is_training)
             # The copy allows in-place operations on the input, such as ReLU(inplace=True).
             outputs = self.module(leaf.clone())
+            if len(inputs) == 1:  # A `squeeze()` without an axis removes the row axis too.
+                outputs = outputs.reshape(1, -1)
             self.has_gradient |= outputs.requires_grad
             # The forward pass may have constrained a parameter through `.data`.
             used_weights = [parameter.data for parameter in self._parameters]
