@@ -47,6 +47,7 @@ class Greeting(msgspec.Struct, tag="_greeting"):
 
     worker_index tells a server's processes apart, because they share one certificate.
     process_nonce is random, so it changes when the process restarts.
+    starvation_seconds is the longest time for which native code has prevented its heartbeats.
     """
 
     job_hash: bytes
@@ -55,6 +56,7 @@ class Greeting(msgspec.Struct, tag="_greeting"):
     consortium: ConsortiumSummary = ConsortiumSummary()
     worker_index: int | None = None
     process_nonce: int = 0
+    starvation_seconds: Annotated[int, msgspec.Meta(ge=0)] = 0
 
 
 class Probe(msgspec.Struct, tag="_probe"):

@@ -207,6 +207,7 @@ class Endpoint:
             self._check_shared_inputs(greeting)
             self._check_process(address, expected_name, greeting.worker_index)
             connection.listener_nonce = greeting.process_nonce
+            self.heartbeats.extend_timeout(connection.stream, greeting.starvation_seconds)
         return connection
 
     async def _serve_client(
@@ -247,6 +248,7 @@ class Endpoint:
                 "check the identity and the address"
             )
         self._check_shared_inputs(greeting)
+        self.heartbeats.extend_timeout(connection.stream, greeting.starvation_seconds)
         connection.send(self._create_greeting(is_probe=False))
         if not greeting.is_probe:
             connection.message_decoder = self._message_decoder
@@ -264,7 +266,13 @@ class Endpoint:
     def _create_greeting(self, is_probe: bool) -> Greeting:
         fingerprint, summary = self._module_fingerprint, self._consortium_summary
         return Greeting(
-            self._job_hash, is_probe, fingerprint, summary, self._worker_index, self._process_nonce
+            self._job_hash,
+            is_probe,
+            fingerprint,
+            summary,
+            self._worker_index,
+            self._process_nonce,
+            round(self.heartbeats.send_thread.longest_starvation_seconds),
         )
 
     def _check_shared_inputs(self, greeting: Greeting) -> None:

@@ -22,6 +22,7 @@ class _Activity:
     bytes_received: int = 0
     silent_ticks: int = 0
     idle_ticks: int = 0
+    extra_timeout_ticks: int = 0
     on_overdue: Callable[[], None] | None = None
 
 
@@ -53,6 +54,12 @@ class HeartbeatMonitor:
         """Call `handler` each time that `is_overdue` becomes true."""
         if stream in self.streams:
             self.streams[stream].on_overdue = handler
+
+    def extend_timeout(self, stream: TlsStream, starvation_seconds: int) -> None:
+        """The peer has held its GIL for that long, and will again when the attempt is retried."""
+        if stream in self.streams:
+            seconds = min(2 * starvation_seconds, liveness.MAX_BUSY_SECONDS)
+            self.streams[stream].extra_timeout_ticks = round(seconds / liveness.TICK_SECONDS)
 
     def is_overdue(self, stream: TlsStream) -> bool:
         """Return whether `stream` is open, but its peer has missed a heartbeat."""
@@ -113,8 +120,9 @@ def _check_stream(stream: TlsStream, activity: _Activity) -> None:
         is_alive = stream.bytes_received != activity.bytes_received or not stream.is_reading
     activity.bytes_received = stream.bytes_received
     activity.silent_ticks = 0 if is_alive else activity.silent_ticks + 1
-    if activity.silent_ticks >= liveness.TIMEOUT_TICKS:
-        stream.abort(f"it sent nothing for {liveness.TIMEOUT_TICKS * liveness.TICK_SECONDS:g} s")
+    timeout_ticks = liveness.TIMEOUT_TICKS + activity.extra_timeout_ticks
+    if activity.silent_ticks >= timeout_ticks:
+        stream.abort(f"it sent nothing for {timeout_ticks * liveness.TICK_SECONDS:g} s")
     elif _count_idle_ticks(stream, activity, 1):
         stream.write([HEARTBEAT_FRAME])
 

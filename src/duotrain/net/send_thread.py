@@ -18,9 +18,12 @@ class SendThread:
     """Flushes writable sockets that have queued output, and calls `on_interval` periodically."""
 
     def __init__(self, on_interval: Callable[[], None]) -> None:
+        self.longest_starvation_seconds = 0.0
+        """The longest time for which a computation of the event loop has held the GIL."""
         self._on_interval = on_interval
         self._poller = select.epoll()
         self._flush_callbacks: dict[int, Callable[[], None]] = {}
+        self._loop_cpu_seconds = 0.0
         self._is_started = False
         self._is_stopped = False
 
@@ -28,7 +31,8 @@ class SendThread:
         """Run until `stop`, or until the running event loop is closed. Later calls do nothing."""
         if not self._is_started:
             loop = asyncio.get_running_loop()
-            threading.Thread(target=self._run, args=(loop,), name="send", daemon=True).start()
+            arguments = loop, time.pthread_getcpuclockid(threading.get_ident())
+            threading.Thread(target=self._run, args=arguments, name="send", daemon=True).start()
             self._is_started = True
 
     def stop(self) -> None:
@@ -45,12 +49,25 @@ class SendThread:
         self._poller.unregister(descriptor)
         del self._flush_callbacks[descriptor]
 
-    def _run(self, loop: asyncio.AbstractEventLoop) -> None:
+    def _record_starvation(self, delay_seconds: float, cpu_clock_id: int) -> None:
+        """A stopped process is late too, but its event loop computes for at most one interval."""
+        previous_seconds = self._loop_cpu_seconds
+        with contextlib.suppress(OSError):  # The event loop's thread has ended.
+            self._loop_cpu_seconds = time.clock_gettime(cpu_clock_id)
+        is_busy = self._loop_cpu_seconds - previous_seconds > 1.5 * liveness.BUSY_CHECK_SECONDS
+        if is_busy and delay_seconds > liveness.TOLERATED_PAUSE_SECONDS:
+            self.longest_starvation_seconds = max(self.longest_starvation_seconds, delay_seconds)
+
+    def _run(self, loop: asyncio.AbstractEventLoop, cpu_clock_id: int) -> None:
+        self._record_starvation(0.0, cpu_clock_id)
         deadline = time.monotonic() + liveness.BUSY_CHECK_SECONDS
         while not self._is_stopped and not loop.is_closed():
             # The loop's thread closes a stream whose TLS session or allocation has failed.
             with contextlib.suppress(ProtocolError, MemoryError):
                 if (now := time.monotonic()) >= deadline:
+                    self._record_starvation(
+                        now - deadline + liveness.BUSY_CHECK_SECONDS, cpu_clock_id
+                    )
                     deadline = now + liveness.BUSY_CHECK_SECONDS
                     self._on_interval()
                 elif self._poller.poll(deadline - now, 1):
