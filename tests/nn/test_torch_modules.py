@@ -51,6 +51,19 @@ class RowCoupling(GatedBranch):
         return hidden.mean(0)
 
 
+class WeakRowCoupling(GatedBranch):
+    def compute_branch(self, hidden):
+        return 1e-4 * hidden.mean(0) * (not self.training)
+
+
+class Float32Gate(nn.Linear):
+    """The last bit of a float32 sigmoid can depend on the element's index in the tensor."""
+
+    def forward(self, inputs):
+        hidden = super().forward(inputs)
+        return hidden * hidden.float().sigmoid().type_as(hidden)
+
+
 class GradientCoupling(GatedBranch):
     def compute_branch(self, hidden):
         return hidden.mean(0) - hidden.mean(0).detach()
@@ -252,6 +265,7 @@ def predict_scores(directory, factory, output_name="scores"):
     ("factory", "message"),
     [
         (RowCoupling, "couples the rows"),
+        (WeakRowCoupling, "couples the rows"),
         (GradientCoupling, "couples the rows"),
         (HiddenDropout, "is random"),
         (StochasticDepth, "is random"),
@@ -343,6 +357,12 @@ def test_single_row_may_lose_its_row_axis(out_features):
         results.append((outputs, *backward(gradient)))
     for actual, expected in zip(*results, strict=True):
         np.testing.assert_allclose(actual, expected, atol=1e-12, strict=True)
+
+
+def test_module_with_a_float32_function_is_accepted_with_any_seed():
+    spec = TorchSpec(get_factory_name(Float32Gate), 6)
+    for seed in range(30):
+        assert TorchModule("silo.0", spec, 4, seed, ParameterLayout()).has_gradient
 
 
 def test_initial_weights_are_those_of_training_mode():

@@ -18,6 +18,7 @@ _ROW_SPANS = (slice(0, 5), slice(5, 6), slice(6, None))
 # Without this noise, a branch whose last weights start at zero would have no effect.
 _WEIGHT_NOISE_BOUND = 2.0**-6
 _OUTPUT_TOLERANCE = 1e-9
+_SPAN_TOLERANCE = 2e-6  # A float32 kernel's last bit depends on the element's index.
 _GRADIENT_TOLERANCE = 1e-5  # A module may sum over rows in float32.
 # Stochastic depth changes only a few calls.
 _RANDOM_CALL_COUNT = 256
@@ -104,16 +105,26 @@ def _find_forward_problem(
     outputs, _ = function.forward(weights, inputs, is_training)
     call_count = 1 if _get_generator_states() == generator_states else _RANDOM_CALL_COUNT
 
-    def has_same_outputs(rows: slice) -> bool:
+    def has_same_outputs(rows: slice, tolerance: float = _OUTPUT_TOLERANCE) -> bool:
         actual, _ = function.forward(weights, inputs[rows], is_training)
-        return are_values_close(actual, outputs[rows], _OUTPUT_TOLERANCE)
+        return are_values_close(actual, outputs[rows], tolerance)
+
+    def ignores_other_rows(rows: slice) -> bool:
+        """The rows keep their indexes, so this comparison needs no slack for float32."""
+        changed_inputs = np.resize(inputs[rows], inputs.shape)
+        changed_inputs[rows] = inputs[rows]
+        actual, _ = function.forward(weights, changed_inputs, is_training)
+        return are_values_close(actual[rows], outputs[rows], _OUTPUT_TOLERANCE)
 
     if not all(map(has_same_outputs, [slice(None)] * call_count)):
         return (
             "is random, so its result would depend on which silo holds a row; "
             'replace torch.nn.Dropout with a layer { type = "dropout" }'
         )
-    return None if all(map(has_same_outputs, _ROW_SPANS)) else _COUPLING_PROBLEM
+    is_per_row = all(
+        has_same_outputs(rows, _SPAN_TOLERANCE) and ignores_other_rows(rows) for rows in _ROW_SPANS
+    )
+    return None if is_per_row else _COUPLING_PROBLEM
 
 
 def _find_backward_problem(
