@@ -56,6 +56,18 @@ def test_export_removes_a_later_validation_that_the_chain_lacks(workspace):
     assert json.loads(path.read_text().splitlines()[-1])["step"] == STEP_COUNT
 
 
+def test_restore_in_place_drops_the_validations_of_another_run(tmp_path):
+    earlier, workspace = (create_workspace(tmp_path / name, (400, 300), JOB) for name in "ab")
+    earlier.run_cluster(stop_step=1)
+    directory = workspace.run_directory / "bank-000"
+    directory.mkdir(parents=True)
+    shutil.copy(earlier.run_directory / "bank-000" / "validation.jsonl", directory)
+    workspace.run_cluster()
+    for name, expected in ("validation", [2, 4, 6]), ("validation-before-rewind", [1]):
+        lines = (directory / f"{name}.jsonl").read_text().splitlines()
+        assert [json.loads(line)["step"] for line in lines] == expected
+
+
 def wait_for_exits(run, *names):
     run.wait_until(lambda: all(run.nodes[name].finished_at for name in names), f"exit of {names}")
 

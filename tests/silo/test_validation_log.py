@@ -65,7 +65,9 @@ def test_rewinding_silo_requests_every_validation(chain):
     with chain.open_follower() as follower:
         chain.apply_records(follower, range(7))
     write_rewind_hash(chain.state_directory, chain.entries[5].record.parent_hash)
-    configs = [SimpleNamespace(checkpoint_index=0, export_index=0, export_hash=b"")] * 2
+    configs = [
+        SimpleNamespace(lacks_validation=False, checkpoint_index=0, export_index=0, export_hash=b"")
+    ] * 2
     with chain.open_follower() as follower:
         assert follower.create_subscription(configs).validation_count == 0
 

@@ -292,7 +292,9 @@ class SiloRegistry:
         settings = self._table_sizes, worker_count, checkpoint_index, self.silo_key.key
         export = self._ledger.get_latest("export")
         export_fields = (export.index, compute_record_hash(export)) if export else (0, b"")
-        connection.send(messages.SessionConfig(*settings, *export_fields))
+        attempt = link.hello.validation_attempt
+        lacks_validation = bool(attempt) and attempt not in self._ledger.list_validation_attempts()
+        connection.send(messages.SessionConfig(*settings, *export_fields, lacks_validation))
         subscription, _ = await connection.receive()
         if not isinstance(subscription, messages.Subscribe):
             refuse_message(connection, subscription)

@@ -240,16 +240,16 @@ class Preflight:
         """Try each setup version that the run may have. Also return a warning or failure."""
         options, errors, summaries = self._options, list[DataError](), list[DataSummary]()
         paths = data_path, options.validation_path, options.state_directory / CACHE_DIRECTORY_NAME
-        version = read_stored_setup_version(options.state_directory) if has_begun else SETUP_VERSION
-        versions = [version] if version else range(SETUP_VERSION, 0, -1)
-        for version in versions:
+        run_version = read_stored_setup_version(options.state_directory)
+        for version in range(SETUP_VERSION, 0, -1) if has_begun else [SETUP_VERSION]:
             try:
                 job = resolve_run_rules(self._job, version)
                 summaries.append(summary := SiloData(job, *paths).scan_files())
             except DataError as error:
                 errors.append(error)
                 continue
-            if not has_begun or not self._has_other_table_digest(job, summary):
+            is_possible = run_version in (0, version)
+            if not has_begun or (is_possible and not self._has_other_table_digest(job, summary)):
                 if not errors:
                     return summary, []
                 message = f"only a run that an earlier release began accepts this data: {errors[0]}"

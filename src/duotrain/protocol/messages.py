@@ -139,6 +139,8 @@ class SiloHello(BaseMessage, frozen=True):
     setup_hash: bytes = b""
     """The hash of the first record of the head's chain, or empty if unknown."""
     deferred_plans: PlanReport = None
+    validation_attempt: bytes = b""
+    """The attempt ID of the newest entry of validation.jsonl, or empty."""
 
 
 class SetupVersion(BaseMessage, frozen=True):
@@ -343,6 +345,8 @@ class SessionConfig(BaseMessage, frozen=True):
     silo_key: SeedKey
     export_index: int = 0
     export_hash: bytes = b""
+    lacks_validation: bool = False
+    """The validation_attempt of the silo's hello is not in the chain."""
 
 
 class Applied(BaseMessage, frozen=True):

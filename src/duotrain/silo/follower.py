@@ -56,6 +56,7 @@ class SiloFollower:
         self._model = model
         self._is_consenting = options.allows_gradient_sharing
         self._newest_export_index = 0
+        self._has_lost_validation = False
         self._last_summary: dict[int, Words] = {}  # By record index.
         self._job = model.job
         self._prepared: _PreparedStep | None = None
@@ -69,7 +70,7 @@ class SiloFollower:
         self.setup_sum = b""
         state_bytes = WORD_BYTES * model.get_sum_sizes("checkpoint")[Sum.SILO]
         self._snapshots = SnapshotStore(state_directory, state_bytes, consortium)
-        if snapshot := self._snapshots.load_snapshot(heads.head):
+        if snapshot := self._snapshots.load_snapshot(heads.head, heads.setup_hash):
             heads.resume_after(snapshot.record)
             self.record, self.setup_sum = snapshot.record, snapshot.setup_sum
             self.state.apply_setup(np.frombuffer(snapshot.setup_sum, np.int64).copy())
@@ -106,7 +107,9 @@ class SiloFollower:
         if config.export_index and not self.releases.has_outputs(config.export_hash):
             missing_export_index = config.export_index
         indexes = config.checkpoint_index, missing_export_index
-        extent = (0, b"") if self._is_rewinding() else self.validations.get_extent()
+        self._has_lost_validation = all(item.lacks_validation for item in configs)
+        is_replaced = self._is_rewinding() or self._has_lost_validation
+        extent = (0, b"") if is_replaced else self.validations.get_extent()
         return messages.Subscribe(self.get_report(), *indexes, *extent)
 
     def _is_rewinding(self) -> bool:
@@ -133,8 +136,10 @@ class SiloFollower:
         """Apply a record that both servers have released. Without masked, verify a checkpoint."""
         record, seeds = releases[0].record, [Seed(release.mask_seed) for release in releases]
         check_mask_seeds(record, seeds)
-        if self._is_rewinding():
+        self._snapshots.check_successor(record)
+        if self._is_rewinding() or self._has_lost_validation:
             self.validations.begin_rewind()
+            self._has_lost_validation = False
         if masked is None:
             self.heads.accept_record(record)
             self._verify_checkpoint(record, seeds)
@@ -179,7 +184,11 @@ class SiloFollower:
             case "validation":
                 if self._is_next_record(record):
                     self.state.apply_validation(released, record.step)
-                self._last_summary = {record.index: released}
+                # A replayed one must not displace that of the current record, which is not resent.
+                kept = {
+                    index: item for index, item in self._last_summary.items() if index == self.index
+                }
+                self._last_summary = kept | {record.index: released}
                 self.validations.add_entry(record.attempt, record.step, released)
             case "export":
                 self._apply_export(record, released)
@@ -188,7 +197,8 @@ class SiloFollower:
         if self.record is not None and self.record.kind == "step" and self._snapshots.is_due():
             self.state.check_step(self.record.step)
             checkpoint = self.state.create_checkpoint().tobytes()
-            self._snapshots.start_write(Snapshot(self.record, self.setup_sum, checkpoint))
+            snapshot = Snapshot(self.record, self.setup_sum, checkpoint, self.heads.setup_hash)
+            self._snapshots.start_write(snapshot)
 
     def _apply_export(self, record: Record, released: Words) -> None:
         """Only the chain's newest export is written, so no replay takes the files back."""

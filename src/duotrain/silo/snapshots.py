@@ -15,10 +15,11 @@ import msgspec
 
 from duotrain.atomic_file import sync_path
 from duotrain.commit.files import add_checksum, read_checked_file, translate_os_errors
-from duotrain.commit.record import Record
+from duotrain.commit.record import Record, compute_record_hash
 from duotrain.commit.silo_head import HEAD_FILE_NAME, SiloHead
 from duotrain.concurrency import create_thread_pool
 from duotrain.config.consortium import Consortium, is_loopback_host
+from duotrain.errors import StorageError
 
 SLOT_FILE_NAMES = ("snapshot-0.v1", "snapshot-1.v1")
 MIN_STATE_BYTES = 2**16
@@ -35,6 +36,8 @@ class Snapshot(msgspec.Struct, frozen=True, array_like=True):
     record: Record
     setup_sum: bytes
     checkpoint: bytes
+    setup_hash: bytes = b""
+    """The hash of the first record of its chain. Earlier releases stored none."""
 
 
 def get_snapshot_interval(state_bytes: int, consortium: Consortium) -> float:
@@ -56,29 +59,50 @@ class SnapshotStore:
         )
         self._due_time = 0.0
         self._slot_index = 0
+        self._loaded_record: Record | None = None
         self._thread_pool = create_thread_pool(1, "snapshots")
         self._write: asyncio.Future[None] | None = None
 
-    def load_snapshot(self, head: SiloHead | None) -> Snapshot | None:
-        """Return the newest snapshot that precedes head, which the servers will check.
+    def load_snapshot(self, head: SiloHead | None, setup_hash: bytes) -> Snapshot | None:
+        """Return the newest snapshot of head's run that precedes head, which the servers check.
 
         The others are removed. Without a head, or after a rewind, they may be of another chain.
         """
         snapshots = {}
-        end_index = 0 if head is None or head.rewind_hash is not None else head.index
+        end_index = head.index if head and head.rewind_hash is None and setup_hash else 0
         for slot_index, path in enumerate(self._paths):
             snapshot = _read_snapshot(path)
-            if snapshot is not None and snapshot.record.index < end_index:
+            if snapshot and snapshot.record.index < end_index and snapshot.setup_hash == setup_hash:
                 snapshots[slot_index] = snapshot
-            elif path.exists():
-                with translate_os_errors(path):
-                    path.unlink()
-                    sync_path(self._state_directory)
+            else:
+                self._remove_file(path)
         if not snapshots:
             return None
         newest_index = max(snapshots, key=lambda index: snapshots[index].record.index)
         self._slot_index = 1 - newest_index
+        self._loaded_record = snapshots[newest_index].record
         return snapshots[newest_index]
+
+    def check_successor(self, record: Record) -> None:
+        """If the loaded snapshot is of an abandoned fork, remove it and have the silo restart."""
+        loaded = self._loaded_record
+        if (
+            loaded
+            and record.index == loaded.index + 1
+            and record.parent_hash != compute_record_hash(loaded)
+        ):
+            for path in self._paths:
+                self._remove_file(path)
+            raise StorageError(
+                f"the snapshot of step {loaded.step} in {self._state_directory} is not of the "
+                "servers' chain, and has been removed; start this silo again"
+            ).mark_transient()
+
+    def _remove_file(self, path: Path) -> None:
+        if path.exists():
+            with translate_os_errors(path):
+                path.unlink()
+                sync_path(self._state_directory)
 
     def is_due(self) -> bool:
         """A random first interval keeps silos from writing during the same step."""
