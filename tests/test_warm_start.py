@@ -56,8 +56,8 @@ def create_run(directory, job, bank_rows=BANK_ROWS, model_path=None):
     return workspace
 
 
-def create_runs(directory, first_job, second_job, bank_rows=BANK_ROWS):
-    first = create_run(directory / "first", first_job)
+def create_runs(directory, first_job, second_job, bank_rows=BANK_ROWS, first_rows=BANK_ROWS):
+    first = create_run(directory / "first", first_job, first_rows)
     train_centrally(first)
     model_path = first.run_directory / MODEL_FILE_NAME
     return first, create_run(directory / "second", second_job, bank_rows, model_path)
@@ -152,12 +152,58 @@ def test_reordered_rows_are_not_validated_on_after_another_bank_has_left(tmp_pat
             raise
 
 
-def check_holdout(directory, bank_rows):
-    first, second = create_runs(directory, HOLDOUT_JOB, HOLDOUT_JOB | {"seed": 8}, bank_rows)
+def check_holdout(directory, bank_rows, first_rows=BANK_ROWS):
+    second_job = HOLDOUT_JOB | {"seed": 8}
+    first, second = create_runs(directory, HOLDOUT_JOB, second_job, bank_rows, first_rows)
     result = train_centrally(second)
     held_out = set(np.concatenate(list(bank_rows.values()))) - list_trained_rows(second, bank_rows)
     assert result["validation"]["row_count"] == len(held_out)
-    assert held_out.isdisjoint(list_trained_rows(first, BANK_ROWS))
+    assert held_out.isdisjoint(list_trained_rows(first, first_rows))
+
+
+def test_higher_fraction_is_refused_if_every_bank_has_a_new_name(tmp_path):
+    bank_rows = {f"bank-{name}": rows for name, rows in BANK_ROWS.items()} | {"d": np.r_[600:650]}
+    second_job = HOLDOUT_JOB | {"data": {"validation_fraction": 0.3}}
+    _, second = create_runs(tmp_path, HOLDOUT_JOB, second_job, bank_rows)
+    with pytest.raises(ConfigError, match="validation_fraction exceeds"):
+        train_centrally(second)
+
+
+EQUAL_ROWS = {"a": np.r_[:200], "b": np.r_[200:400], "c": np.r_[400:600]}
+
+
+def rename_equal_banks(**old_names):
+    tables = EQUAL_ROWS | {"new": np.r_[600:800]}
+    return {name: tables[old_name] for name, old_name in old_names.items()}
+
+
+@pytest.mark.parametrize(
+    "old_names",
+    [
+        {"x": "c", "y": "b", "z": "a"},
+        {"c": "c", "x": "b", "y": "a"},
+        {"b": "b", "c": "c", "x": "new", "y": "a"},
+        {"c": "c", "x": "b"},
+    ],
+)
+def test_new_names_that_match_another_bank_of_equal_size_are_refused(tmp_path, old_names):
+    bank_rows = rename_equal_banks(**old_names)
+    _, second = create_runs(tmp_path, HOLDOUT_JOB, HOLDOUT_JOB, bank_rows, EQUAL_ROWS)
+    with pytest.raises(ConfigError, match="validation could use rows of training"):
+        train_centrally(second)
+
+
+@pytest.mark.parametrize(
+    "old_names",
+    [
+        {"x": "a", "y": "b", "z": "c"},
+        {"c": "c", "x": "a", "y": "b"},
+        {"b": "b", "c": "c", "x": "a", "y": "new"},
+        {"a": "a", "b": "b", "x": "new"},
+    ],
+)
+def test_renamed_banks_of_equal_size_keep_their_holdout(tmp_path, old_names):
+    check_holdout(tmp_path, rename_equal_banks(**old_names), EQUAL_ROWS)
 
 
 @pytest.mark.parametrize(

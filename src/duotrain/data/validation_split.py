@@ -5,7 +5,7 @@ indexes. Those indexes shift when a silo joins or leaves, so a model file record
 by their indexes in the run that they first took part in. Nothing here depends on a row's content.
 """
 
-from collections import defaultdict, deque
+from collections import Counter, defaultdict, deque
 from collections.abc import Collection, Iterator, Mapping, Sequence
 from itertools import accumulate
 from typing import NamedTuple
@@ -77,6 +77,10 @@ def resolve_split(job: Job, row_counts: Mapping[str, int], earlier: SplitHistory
         return Split(new_segments, None, _describe_refusal(reason) if fraction else None)
     known = earlier.departed_silos | earlier.silos
     retained, changed_names = _match_silos(row_counts, earlier)
+    new_counts = {name: count for name, count in row_counts.items() if name not in retained}
+    departed = {name: segments for name, segments in known.items() if name not in row_counts}
+    old_names = _match_renamed_silos(new_counts, departed)
+    renamed = {name: departed[old_name] for name, old_name in old_names.items()}
     reason = ""
     if changed_names:
         name = changed_names[0]
@@ -84,14 +88,11 @@ def resolve_split(job: Job, row_counts: Mapping[str, int], earlier: SplitHistory
             f"{name} has {row_counts[name]} rows but had {_count_rows(known[name])}, so the rows "
             "that the file was trained on cannot be identified"
         )
-    elif retained and fraction > earlier.validation_fraction:
+    elif (retained or renamed) and fraction > earlier.validation_fraction:
         reason = f"data.validation_fraction exceeds the file's {earlier.validation_fraction}"
     if reason and fraction:
         return Split(new_segments, None, _describe_refusal(reason))
-    new_counts = {name: count for name, count in row_counts.items() if name not in retained}
     joined = _cut_rows(create_segments(job, sum(new_counts.values())), new_counts)
-    departed = {name: segments for name, segments in known.items() if name not in row_counts}
-    renamed = _match_renamed_silos(new_counts, departed)
     if job.setup_version >= 3:
         joined |= renamed
     silos = {name: retained.get(name) or joined[name] for name in row_counts}
@@ -99,6 +100,8 @@ def resolve_split(job: Job, row_counts: Mapping[str, int], earlier: SplitHistory
     split = Split(_join_rows(silos), history)
     if not fraction:
         return split
+    if ambiguous_name := _find_ambiguous_name(row_counts, known):
+        return _confirm_renaming(split, ambiguous_name, earlier, list(retained), old_names)
     return _add_conditions(split, row_counts, earlier, list(retained), new_counts.keys() - renamed)
 
 
@@ -172,12 +175,41 @@ def _match_silos(
 
 def _match_renamed_silos(
     new_counts: Mapping[str, int], departed: Mapping[str, list[Segment]]
-) -> dict[str, list[Segment]]:
-    """A new name with a departed silo's row count gets its split, which also suits new rows."""
-    candidates: dict[int, deque[list[Segment]]] = defaultdict(deque)
+) -> dict[str, str]:
+    """Map a new name to a departed silo with its row count, whose split also suits new rows."""
+    candidates: dict[int, deque[str]] = defaultdict(deque)
     for name in sorted(departed):
-        candidates[_count_rows(departed[name])].append(departed[name])
+        candidates[_count_rows(departed[name])].append(name)
     return {name: candidates[n].popleft() for name, n in new_counts.items() if candidates[n]}
+
+
+def _find_ambiguous_name(
+    row_counts: Mapping[str, int], known: Mapping[str, list[Segment]]
+) -> str | None:
+    """Return a new name whose row count allows several pairings with departed silos."""
+    new_counts = {name: count for name, count in row_counts.items() if name not in known}
+    departed_counts = Counter(_count_rows(known[name]) for name in known.keys() - row_counts)
+    name_counts = departed_counts + Counter(new_counts.values())
+    names = (name for name, n in new_counts.items() if departed_counts[n] and name_counts[n] > 2)
+    return next(names, None)
+
+
+def _confirm_renaming(
+    split: Split,
+    ambiguous_name: str,
+    earlier: SplitHistory,
+    retained_names: Sequence[str],
+    old_names: Mapping[str, str],
+) -> Split:
+    """The fingerprint confirms a pairing only if it covers the earlier run's whole table."""
+    if not old_names:  # `_match_silos` has taken the equal total for the earlier table.
+        return split._replace(compared_names=tuple(retained_names))
+    new_names = {name: name for name in retained_names}
+    new_names |= {old: new for new, old in old_names.items()}
+    if set(old_names.values()) <= earlier.silos.keys() <= new_names.keys():
+        return split._replace(compared_names=tuple(new_names[old] for old in sorted(earlier.silos)))
+    reason = f"{ambiguous_name} is a new name, and its row count does not identify one earlier silo"
+    return split._replace(refusal=_describe_refusal(reason))
 
 
 def _add_conditions(

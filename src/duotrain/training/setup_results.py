@@ -90,8 +90,11 @@ def decode_statistics(job: Job, released: Words, earlier: Statistics | None) -> 
 
 
 def decode_compared_fingerprint(job: Job, released: Words) -> int | None:
-    """Return the fingerprint of the `compared_names` of `create_setup_term`, if there is one."""
-    return _decode_fingerprint(released[-1]) if _count_fingerprints(job) == 2 else None
+    """Return the fingerprint of the `compared_names` of `create_setup_term`, if there is one.
+
+    It is 0 in a stored setup that compared no silo.
+    """
+    return (_decode_fingerprint(released[-1]) or None) if _count_fingerprints(job) == 2 else None
 
 
 def _decode_fingerprint(word: int) -> int:

@@ -1,0 +1,20 @@
+# Renamed banks were validated on trained rows
+
+**Status.** Fixed.
+
+**Found by.** The independent `connectors` test.
+
+**Symptom.** With every bank renamed, one more bank and a higher `validation_fraction`, 255 of 398 validation rows had
+been trained on. Banks of equal size that changed their order of name got each other's holdout.
+
+**Cause.** The check of the fraction covered only banks that kept their name. Equal row counts were paired by name
+without any confirmation.
+
+**Fix.** The check covers renamed banks. If several pairings are possible, the row fingerprint must confirm the chosen
+one, and the run is refused where it cannot because a bank has left. Refusing every ambiguous pairing was rejected,
+because renaming all banks of a pilot with equal tables is ordinary use.
+
+**Cost.** Replacing two banks by new ones of exactly their common size is refused.
+
+**Test.** `tests/test_warm_start.py::test_higher_fraction_is_refused_if_every_bank_has_a_new_name` and
+`test_new_names_that_match_another_bank_of_equal_size_are_refused`
