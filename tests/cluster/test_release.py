@@ -212,3 +212,28 @@ def test_local_run_releases_the_model_without_a_removed_data_file(tmp_path):
     outcome = run_cli("local", *workspace.get_arguments(), "--steps", 3)
     assert expected_digest in outcome.stdout
     assert "warning: the model of step 3 is released without bank-000" in outcome.stderr
+
+
+def test_release_at_an_interval_export_has_the_validation(tmp_path):
+    job = {"data": {"validation_fraction": 0.1}, "training": {"export_interval": 3}}
+    workspace = create_workspace(tmp_path, (200, 100), job)
+    with start_run(workspace) as run:
+        run.advance_to(3)
+        run.wait_until(lambda: list_kinds(run, 3)[-1:] == ["export"], "the export of step 3")
+    expected = workspace.run_reference(3)
+    assert "validation" in expected
+    for _ in range(2):
+        assert workspace.run_cluster(stop_step=3).items() >= expected.items()
+        assert list_kinds(run, 3)[-3:] == ["export", "validation", "export"]
+    assert workspace.run_cluster().items() >= workspace.run_reference().items()
+
+
+def test_interrupted_release_without_a_bank_adds_no_second_export(tmp_path):
+    workspace = create_workspace(tmp_path, (200, 100), {"data": {"validation_fraction": 0.1}})
+    with start_run(workspace) as run:
+        run.advance_to(3)
+    (workspace.data_directory / "bank-000.parquet").unlink()
+    for _ in range(2):
+        assert "validation" not in workspace.run_cluster(stop_step=3)
+        assert list_kinds(run, 3) == ["step", "export"]
+        (run.get_state_directory("orchestrator") / "finished.v1").unlink()

@@ -80,5 +80,6 @@ def test_stop_step_is_any_step_of_the_job():
 def test_resumed_run_repeats_a_scheduled_validation_that_a_release_omitted(step, expected_kind):
     job = create_scheduled_job(validation_interval=5)
     position = ChainHead(kind="export", step=step, is_unvalidated_export=True)
-    assert get_next_kind(job, position, step, True) is None
+    assert get_next_kind(job, position, step, True) == "validation"
+    assert get_next_kind(job, position, step, False) is None
     assert get_next_kind(job, position, 30, True) == expected_kind

@@ -252,7 +252,7 @@ class Orchestrator:
         kind = get_next_kind(self._job, position, self._stop_step, has_validation_rows)
         if kind == "validation" and position.step >= self._stop_step and self._gate.refuses_rows():
             self._skip_to_export("without validation metrics, because a bank refuses further rows")
-            return "export"
+            return self._get_next_kind(position)
         return kind
 
     def _open_attempt(self, kind: Kind, position: ChainHead) -> None:

@@ -82,8 +82,10 @@ def list_next_kinds(
     A release may omit its checkpoint and validation, which can fail or need an absent bank.
     """
     kinds = {get_next_kind(job, parent, job.training.steps, has_validation_rows)}
-    if may_release and parent.kind not in (None, "export"):
-        kinds |= {get_next_kind(job, parent, parent.step, has_validation_rows), "export"}
+    if may_release and parent.kind is not None:
+        kinds.add(get_next_kind(job, parent, parent.step, has_validation_rows))
+        if parent.kind != "export":
+            kinds.add("export")
     return kinds
 
 

@@ -42,8 +42,8 @@ def get_next_kind(
         "validation": has_validation_rows and (is_last or is_due(job.validation.interval)),
         "export": is_last or is_due(job.training.export_interval),
     }
-    if position.is_unvalidated_export and not is_last and due_kinds["validation"]:
-        return "validation"  # A release omitted it, and early stopping depends on it.
+    if position.is_unvalidated_export and due_kinds["validation"]:
+        return "validation"  # A release omitted it, or the export was not then the last record.
     for kind in _ORDER_AFTER_STEP[_ORDER_AFTER_STEP.index(position.kind) + 1 :]:
         if due_kinds.get(kind):
             return kind
