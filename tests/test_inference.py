@@ -24,10 +24,10 @@ from duotrain.inference.predict import predict_file
 from duotrain.model_file import (
     compute_model_digest,
     read_model,
-    read_warm_start,
     write_model,
     write_result,
 )
+from duotrain.training.warm_start import read_warm_start
 from torch_oracle import TorchModel
 
 ROW_COUNT = 1300

@@ -89,6 +89,31 @@ def test_dropout_and_the_binary_loss_may_change(tmp_path):
     assert second.compute_reference_digest(0) == first.compute_reference_digest()
 
 
+@pytest.mark.parametrize("is_added", [True, False])
+@pytest.mark.parametrize("has_column_list", [True, False])
+def test_dropout_may_change_before_a_layer_with_weights(tmp_path, is_added, has_column_list):
+    dropout = {"type": "dropout"}
+    layers = [LINEAR, RELU, LINEAR], [dropout, LINEAR, RELU, dropout, LINEAR]
+    first, second = create_runs(
+        tmp_path, *({"model": {"silo": silo}} for silo in layers[:: 1 if is_added else -1])
+    )
+    model = read_model(model_path := first.run_directory / MODEL_FILE_NAME)
+    if not has_column_list:
+        statistics = Statistics(model.statistics.mean, model.statistics.std)
+        save_model(model_path, dataclasses.replace(model, statistics=statistics))
+    train_centrally(second, steps=0)
+    tensors = read_model(second.run_directory / MODEL_FILE_NAME).tensors
+    for actual, expected in zip(tensors.values(), model.tensors.values(), strict=True):
+        np.testing.assert_array_equal(actual, expected)
+
+
+def test_dropout_before_a_module_is_refused_with_its_cause(tmp_path):
+    silo = [{"type": "dropout"}, *create_module_job()["model"]["silo"]]
+    _, second = create_runs(tmp_path, create_module_job(), {"model": {"silo": silo}})
+    with pytest.raises(ConfigError, match="keep the number of dropout layers before it"):
+        train_centrally(second)
+
+
 def test_module_must_compute_the_values_of_the_file(tmp_path, monkeypatch):
     _, second = create_runs(tmp_path, create_module_job(), create_module_job() | {"seed": 8})
     with pytest.raises(ConfigError, match="set seed = 7"):

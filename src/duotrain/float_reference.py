@@ -12,7 +12,7 @@ import numpy as np
 
 from duotrain.config.job import Job
 from duotrain.errors import RangeError
-from duotrain.model_file import read_warm_start, write_outputs
+from duotrain.model_file import write_outputs
 from duotrain.nn.float_model import FloatModel, TrainingBatch
 from duotrain.nn.losses import compute_loss_gradient
 from duotrain.nn.metrics import get_summary_size, summarize_scores
@@ -20,6 +20,7 @@ from duotrain.nn.optimizers.clipping import NORM_EPSILON
 from duotrain.nn.optimizers.silo import SiloOptimizer
 from duotrain.reference import CentralRun
 from duotrain.training.silo_data import SiloData
+from duotrain.training.warm_start import read_warm_start
 
 _VALIDATION_CHUNK_SIZE = 4096
 

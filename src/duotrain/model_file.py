@@ -19,7 +19,7 @@ import safetensors.numpy
 
 from duotrain.atomic_file import sync_path
 from duotrain.commit.files import translate_os_errors
-from duotrain.config.job import Job, MseSpec
+from duotrain.config.job import Job
 from duotrain.config.run_rules import CATEGORY_VERSION, RunRules
 from duotrain.data.statistics import Statistics
 from duotrain.data.validation_split import SplitHistory
@@ -217,39 +217,6 @@ def read_runnable_model(path: Path, allowed_factories: Collection[str]) -> Model
             f"did when {path} was trained; install the version that the run used"
         )
     return model
-
-
-def read_warm_start(job: Job, shapes: Mapping[str, tuple[int, ...]]) -> dict[str, Floats]:
-    """Return the warm-start file's tensors, which must have exactly `shapes`; {} without a file."""
-    if job.model.warm_start is None:
-        return {}
-    path = Path(job.model.warm_start)
-    model = read_model(path)
-    for key in ("numeric", "log1p", "standardize", "categorical"):
-        if getattr(model.job.data, key) != getattr(job.data, key):
-            raise ConfigError(
-                f"model.warm_start: {path} was trained with a different data.{key}; "
-                "declare the same input columns in the same order"
-            )
-    trained_loss, loss = model.job.model.loss, job.model.loss
-    if isinstance(trained_loss, MseSpec) and isinstance(loss, MseSpec) and loss != trained_loss:
-        raise ConfigError(
-            f"model.warm_start: {path} predicts on another scale; in model.loss, set "
-            f"target_mean = {trained_loss.target_mean} and target_std = {trained_loss.target_std}"
-        )
-    if unused_names := sorted(model.tensors.keys() - shapes.keys()):
-        raise ConfigError(
-            f"model.warm_start: the job has no layer for {unused_names[0]} of {path}; "
-            "declare the same layers"
-        )
-    for name, shape in shapes.items():
-        found = model.tensors[name].shape if name in model.tensors else "no such tensor"
-        if (found or (1,)) != shape:  # A scalar has either shape.
-            raise ConfigError(
-                f"model.warm_start: the job needs {name} with shape {shape}, but {path} has "
-                f"{found}; declare the same layers"
-            )
-    return model.tensors
 
 
 def resolve_run_rules(job: Job, setup_version: int) -> Job:

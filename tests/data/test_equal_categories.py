@@ -52,6 +52,12 @@ def describe_period(frequency):
     return {"ARROW:extension:name": "pandas.period", "ARROW:extension:metadata": metadata}
 
 
+@pytest.mark.parametrize("unit", ["s", "us", "ns"])
+def test_dictionary_encoded_duration_equals_the_plain_one(read_parquet, unit):
+    durations = pa.array([timedelta(days=30), None, timedelta(seconds=90)], pa.duration(unit))
+    assert read_parquet(durations.dictionary_encode()) == read_parquet(durations)
+
+
 def test_clear_decimal_comma_needs_no_fraction_in_a_numeric_column(read_csv, read_parquet):
     assert read_csv(["5411,0", "", "a,1"]) == read_parquet(["5411", None, "a,1"])
 

@@ -27,7 +27,7 @@ from duotrain.ring.silo_kernels import compute_checksums, read_records
 from duotrain.ring.types import Words
 
 # Part of every cache key. Increase it when a file's layout or the meaning of a cell changes.
-_FORMAT_VERSION = 5
+_FORMAT_VERSION = 6
 _KEY_BYTES = 32
 
 

@@ -1,8 +1,11 @@
-"""Converts the Arrow extension types whose stored integers are not their values."""
+"""Converts the Arrow types whose stored integers are not their values."""
+
+import base64
 
 import msgspec
 import numpy as np
 import pyarrow as pa
+import pyarrow.parquet as pq
 
 from duotrain.data.features import ColumnLocation
 
@@ -23,6 +26,17 @@ _EPOCH_YEAR = 1970
 
 class _PeriodMetadata(msgspec.Struct):
     freq: str
+
+
+def find_encoded_durations(metadata: pq.FileMetaData) -> dict[str, pa.DataType]:
+    """Return the value type of each dictionary of durations, which Arrow reads as integers."""
+    if (text := (metadata.metadata or {}).get(b"ARROW:schema")) is None:
+        return {}
+    return {
+        field.name: field.type.value_type
+        for field in pa.ipc.read_schema(pa.py_buffer(base64.b64decode(text)))
+        if pa.types.is_dictionary(field.type) and pa.types.is_duration(field.type.value_type)
+    }
 
 
 def decode_extension(

@@ -9,7 +9,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from duotrain.data.cells import CellBatch, find_columns, fold_name
-from duotrain.data.extension_types import decode_extension
+from duotrain.data.extension_types import decode_extension, find_encoded_durations
 from duotrain.data.features import ColumnLocation
 from duotrain.data.file_opening import open_data_file
 from duotrain.data.files import (
@@ -113,6 +113,7 @@ def _read_columns(
         stored_names = [name for name in found_names if name not in constants]
         fields = {field.name: field for field in file.schema_arrow}
         decoded_names = {found_names[names.index(name)] for name in extension_names}
+        duration_types = find_encoded_durations(file.metadata)
         found_numeric_names = {found_names[names.index(name)] for name in numeric_names}
         directory_values = {fold_name(name): value for name, value in partition.items()}
         fill_values = {
@@ -126,6 +127,9 @@ def _read_columns(
                 return pa.repeat(constants[name], len(batch))
             column = batch.column(name)
             if name in decoded_names:
+                is_category = name not in found_numeric_names
+                if is_category and name in duration_types and pa.types.is_int64(column.type):
+                    column = column.cast(duration_types[name])
                 location = ColumnLocation(path, name, np.array([1]))
                 column = decode_extension(
                     column, fields[name], location, name in found_numeric_names

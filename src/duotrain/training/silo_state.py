@@ -15,7 +15,6 @@ from duotrain.model_file import (
     compute_model_digest,
     read_model,
     read_split_history,
-    read_warm_start,
     write_outputs,
 )
 from duotrain.nn.early_stopping import create_early_stopping_state, update_early_stopping
@@ -29,7 +28,7 @@ from duotrain.training.setup_results import (
     decode_statistics,
 )
 from duotrain.training.silo_data import DataSummary
-from duotrain.training.warm_start import complete_statistics, find_model_difference
+from duotrain.training.warm_start import complete_statistics, find_model_difference, read_warm_start
 
 
 class SiloState:

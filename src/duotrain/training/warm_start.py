@@ -1,19 +1,20 @@
 """Checks that a warm start continues its file's model, and that the run keeps that file."""
 
 import dataclasses
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from itertools import zip_longest
 from pathlib import Path
 
 import msgspec
 from msgspec.structs import replace
 
-from duotrain.config.job import DropoutSpec, Job, LayerSpec, MseSpec, TorchSpec
+from duotrain.config.job import DropoutSpec, Job, LayerSpec, MseSpec, ReluSpec, TorchSpec
 from duotrain.data.statistics import Statistics
 from duotrain.errors import ConfigError
-from duotrain.model_file import MODEL_FILE_NAME, Model
+from duotrain.model_file import MODEL_FILE_NAME, Model, read_model
 from duotrain.nn.module_fingerprint import compute_module_fingerprint, matches_module_fingerprint
 from duotrain.nn.unchanged_weights import find_unchanged_columns
+from duotrain.ring.types import Floats
 
 
 def check_output_directories(job: Job, output_directories: Iterable[Path]) -> None:
@@ -27,6 +28,40 @@ def check_output_directories(job: Job, output_directories: Iterable[Path]) -> No
                 f"to resume; copy the file out of {directory} and name the copy in the job, or "
                 "give the run another directory"
             )
+
+
+def read_warm_start(job: Job, shapes: Mapping[str, tuple[int, ...]]) -> dict[str, Floats]:
+    """Return the warm-start file's tensors, which must have exactly `shapes`; {} without a file."""
+    if job.model.warm_start is None:
+        return {}
+    path = Path(job.model.warm_start)
+    model = read_model(path)
+    for key in ("numeric", "log1p", "standardize", "categorical"):
+        if getattr(model.job.data, key) != getattr(job.data, key):
+            raise ConfigError(
+                f"model.warm_start: {path} was trained with a different data.{key}; "
+                "declare the same input columns in the same order"
+            )
+    trained_loss, loss = model.job.model.loss, job.model.loss
+    if isinstance(trained_loss, MseSpec) and isinstance(loss, MseSpec) and loss != trained_loss:
+        raise ConfigError(
+            f"model.warm_start: {path} predicts on another scale; in model.loss, set "
+            f"target_mean = {trained_loss.target_mean} and target_std = {trained_loss.target_std}"
+        )
+    tensors = _rename_tensors(job, model)
+    if unused_names := sorted(tensors.keys() - shapes.keys()):
+        raise ConfigError(
+            f"model.warm_start: the job has no layer for {unused_names[0]} of {path}; "
+            "declare the same layers"
+        )
+    for name, shape in shapes.items():
+        found = tensors[name].shape if name in tensors else "no such tensor"
+        if (found or (1,)) != shape:  # A scalar has either shape.
+            raise ConfigError(
+                f"model.warm_start: the job needs {name} with shape {shape}, but {path} has "
+                f"{found}; declare the same layers"
+            )
+    return tensors
 
 
 def find_model_difference(job: Job, model: Model) -> str | None:
@@ -60,8 +95,41 @@ def complete_statistics(job: Job, model: Model) -> Statistics:
     """
     if model.statistics.untrained_columns is not None:
         return model.statistics
-    names = find_unchanged_columns(replace(model.job, model=job.model), model.tensors)
+    layers = job.model.silo
+    if _find_moved_layers(job, model):  # Initial weights depend on the index. No module has moved.
+        modules = {index: spec for index, spec in enumerate(layers) if isinstance(spec, TorchSpec)}
+        layers = tuple(modules.get(index, spec) for index, spec in enumerate(model.job.model.silo))
+    trained_job = replace(model.job, model=replace(job.model, silo=layers))
+    names = find_unchanged_columns(trained_job, model.tensors)
     return dataclasses.replace(model.statistics, untrained_columns=names)
+
+
+def _find_moved_layers(job: Job, model: Model) -> dict[int, int]:
+    """Map the index of each of the file's silo layers with weights to the job's, if they differ."""
+    indexes = (
+        [i for i, spec in enumerate(specs) if not isinstance(spec, DropoutSpec | ReluSpec)]
+        for specs in (model.job.model.silo, job.model.silo)
+    )
+    return {old: new for old, new in zip(*indexes, strict=False) if old != new}
+
+
+def _rename_tensors(job: Job, model: Model) -> dict[str, Floats]:
+    """A tensor's name has its layer's index, which an added or removed dropout layer changes."""
+    prefixes = {}
+    for old_index, new_index in _find_moved_layers(job, model).items():
+        if isinstance(model.job.model.silo[old_index], TorchSpec):
+            raise ConfigError(
+                f"model.warm_start: the torch layer has index {old_index} in "
+                f"{job.model.warm_start} and {new_index} in model.silo, and the index seeds its "
+                "factory; declare the same layers, and keep the number of dropout layers before it"
+            )
+        prefixes[f"silo.{old_index}"] = f"silo.{new_index}"
+
+    def rename_tensor(name: str) -> str:
+        prefix, separator, suffix = name.rpartition(".")
+        return prefixes.get(prefix, prefix) + separator + suffix
+
+    return {rename_tensor(name): tensor for name, tensor in model.tensors.items()}
 
 
 def _compute_fingerprint(job: Job, model: Model, seed: int) -> str:
