@@ -185,7 +185,7 @@ def _list_tables(directory: Path, prefix: str = "", is_new_run: bool = True) -> 
             continue
         if path.name.lower() == _VALIDATION_NAME:
             raise DataError(f"{path}: name the directory {_VALIDATION_NAME!r}, in lower case")
-        check_part_names(path, list_table_files(path), tables.keys() - {name})
+        check_part_names(path, list_table_files(path), name, tables.keys() - {name})
     return dict(sorted(tables.items()))
 
 

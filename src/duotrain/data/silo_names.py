@@ -46,11 +46,15 @@ def check_silo_names(tables: dict[str, Path]) -> None:
             )
 
 
-def check_part_names(path: Path, parts: Iterable[Path], other_names: Collection[str]) -> None:
+def check_part_names(
+    path: Path, parts: Iterable[Path], name: str, other_names: Collection[str]
+) -> None:
     """Raise DataError if the directory `path` has an entry that is named after another silo."""
     for part in parts:
         # Numbers also name years, months and parts.
-        stems = (stem for stem in _iterate_stems(part.relative_to(path)) if not stem.isdigit())
+        stems = (
+            stem for stem in _iterate_stems(part.relative_to(path), name) if not stem.isdigit()
+        )
         if any(stem in other_names for stem in (part.stem, *stems)):
             raise DataError(
                 f"{path}: the directory holds files of other silos, such as "
@@ -67,9 +71,9 @@ def find_holdout_entry(path: Path, parts: Iterable[Path]) -> str | None:
     return None if all(names) else next(filter(None, names), None)
 
 
-def _iterate_stems(relative_path: Path) -> Iterator[str]:
-    """Yield each component, with any number of its suffixes removed."""
+def _iterate_stems(relative_path: Path, own_name: str) -> Iterator[str]:
+    """Yield each component, with any number of its suffixes removed, down to own_name."""
     for name in relative_path.parts:
-        while name:
+        while name and name != own_name:
             yield name
             name = name.rpartition(".")[0]
