@@ -1,17 +1,22 @@
-# `audit` fails a healthy run whose evidence is from different steps
+# `audit` failed a healthy run whose evidence was from different steps
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** The design review of evidence files.
 
-**Symptom.** Files that were written during training fail `agreement` or `silo_head`. The finding names this possible
-cause.
+**Symptom.** Files that were written during training failed `agreement` or `silo_head`.
 
-**Cause.** Earlier evidence cannot be told from that of a server that has lost records.
+**Cause.** Earlier evidence could not be told from that of a server that has lost records.
 
-**Fix.** Excusing the evidence of a running server, or with an earlier time, was rejected: both would pass two restored
-servers that are waiting for their banks.
+**Fix.** Evidence has the time of the node's newest record, and says whether a server was running. A running server may
+lack records if the other node's newest one committed after the server's evidence, because both servers held the whole
+chain then. Such a silo head is reported as not compared. Excusing every running server, or the earlier file, was
+rejected: both pass two restored servers that are waiting for their banks. The modification time of `head.v1` was
+rejected too, because a copy changes it.
 
-**Cost.** None.
+**Cost.** Evidence has version 3, and a head slot 9 more bytes. The comparison uses two hosts' clocks. A running,
+restored server whose clock is behind by more than the time since the lost commit would pass; a stopped one never does.
 
-**Test.** `tests/cli/test_evidence.py::test_evidence_from_different_steps_of_a_healthy_run_passes`, expected to fail
+**Test.** `tests/cli/test_evidence.py::test_evidence_from_different_steps_of_a_healthy_run_passes`,
+`test_a_silo_may_have_seen_records_since_the_servers_wrote_their_evidence` and
+`test_restored_servers_fail_the_audit_while_they_run`

@@ -16,9 +16,11 @@ from duotrain.commit.evidence import collect_evidence
 from duotrain.commit.evidence_file import encode_evidence
 from duotrain.commit.fingerprints import FingerprintLog
 from duotrain.commit.record import decode_record, derive_mask_seed
+from duotrain.commit.silo_head import SiloHeadStore
 from duotrain.errors import ConfigError
+from duotrain.inspection.formatting import describe_audit_evidence
 from duotrain.net.identity import load_identity
-from ledger_pair import execute_sql, run_with_pair
+from ledger_pair import JOB_HASH, execute_sql, run_with_pair
 
 PARTIES = ("orchestrator", "helper", "bank-000", "bank-001", "bank-002", "bank-003")
 
@@ -63,7 +65,8 @@ def test_files_give_the_result_of_the_state_directories(invoke, run_directory, w
 def test_files_contain_no_secret(run_directory, write_files):
     nodes = [node for path in write_files() for node in json.loads(Path(path).read_text())["nodes"]]
     expected_keys = {"name", "silo_head", "chain", "payload_count", "fingerprints", "findings"}
-    assert all(node.keys() == expected_keys | {"directory_id", "collected_at"} for node in nodes)
+    expected_keys |= {"directory_id", "collected_at"}
+    assert all(node.keys() - {"head_time"} == expected_keys for node in nodes)
     chains = [node["chain"] for node in nodes if node["chain"]]
     records = [base64.b64decode(text) for chain in chains for text in chain["records"]]
     content = b"".join([*records, *(base64.b64decode(node["fingerprints"]) for node in nodes)])
@@ -135,8 +138,8 @@ def test_the_auditor_verifies_the_chain_itself(invoke, run_directory, change, ex
 
 def test_invalid_arguments_are_refused(invoke, run_directory, write_files):
     path = Path(write_files()[0])
-    path.write_text(json.dumps(json.loads(path.read_text()) | {"version": 3, "nodes": None}))
-    assert "format version 3" in invoke("audit", path).get_error()
+    path.write_text(json.dumps(json.loads(path.read_text()) | {"version": 4, "nodes": None}))
+    assert "format version 4" in invoke("audit", path).get_error()
     head_path = run_directory / "bank-000" / "head.v1"
     assert "not an intact evidence file" in invoke("audit", head_path).get_error()
     assert "has no chain" in invoke("evidence", "data", "-o", "data.json").get_error()
@@ -216,7 +219,6 @@ async def test_earlier_evidence_does_not_hide_a_rollback(pair):
     assert {finding.check for finding in findings} == {"agreement"}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="early evidence looks like a loss")
 @run_with_pair
 async def test_evidence_from_different_steps_of_a_healthy_run_passes(pair):
     paths = [directory.with_suffix(".json") for directory in pair.directories]
@@ -224,3 +226,42 @@ async def test_evidence_from_different_steps_of_a_healthy_run_passes(pair):
         await pair.commit_kinds("step")
         path.write_bytes(encode_evidence(collect_evidence([directory])))
     assert audit_directories(paths).is_passing
+
+
+def write_file(directory):
+    path = directory.with_suffix(".json")
+    path.write_bytes(encode_evidence(collect_evidence([directory])))
+    return path
+
+
+def store_head(directory, record):
+    with closing(SiloHeadStore(directory, JOB_HASH)) as heads, closing(FingerprintLog(directory)):
+        heads.accept_record(record)
+
+
+@run_with_pair
+async def test_a_silo_may_have_seen_records_since_the_servers_wrote_their_evidence(pair):
+    paths, directory = (
+        list(map(write_file, pair.directories)),
+        pair.directories[0].with_name("bank"),
+    )
+    store_head(directory, *await pair.commit_kinds("export"))
+    result = audit_directories([*paths, write_file(directory)])
+    assert (result.findings, result.silo_head_count) == ([], 0)
+    assert "1 newer silo head(s)" in describe_audit_evidence(result)
+
+
+@pytest.mark.parametrize(("lost_count", "expected"), [(1, "agreement"), (2, "silo_head")])
+@run_with_pair
+async def test_restored_servers_fail_the_audit_while_they_run(pair, lost_count, expected):
+    """The others write their evidence later, and the silo's directory is copied later still."""
+    directory = pair.directories[0].with_name("bank")
+    store_head(directory, *await pair.commit_kinds("export"))
+    pair.close()
+    for server_directory in pair.directories[:lost_count]:
+        execute_sql(server_directory, "DELETE FROM records WHERE record_index = 1")
+    pair.open()
+    paths = list(map(write_file, pair.directories))
+    (directory / "head.v1").touch()
+    findings = audit_directories([*paths, write_file(directory)]).findings
+    assert [finding.check for finding in findings] == [expected]

@@ -27,6 +27,8 @@ class AuditResult(msgspec.Struct):
     committed_step: int = 0
     payload_count: int = 0
     silo_head_count: int = 0
+    newer_head_count: int = 0
+    """Silo heads that were not compared, because they are newer than the servers' evidence."""
     fingerprint_count: int = 0
 
     @property
@@ -48,11 +50,14 @@ def audit_evidence(nodes: Sequence[NodeEvidence]) -> AuditResult:
     own_findings = [finding for node in nodes for finding in node.findings]
     nodes = _remove_repeated_evidence(nodes)
     servers = [(node, node.chain) for node in nodes if node.chain is not None]
+    silos = [node for node in nodes if node.silo_head is not None]
+    compared_silos = [node for node in silos if not _has_newer_head(node, servers)]
     result = AuditResult(
         findings=own_findings,
         chain_count=len(servers),
         payload_count=sum(node.payload_count for node in nodes),
-        silo_head_count=sum(node.silo_head is not None for node in nodes),
+        silo_head_count=len(compared_silos),
+        newer_head_count=len(silos) - len(compared_silos),
         fingerprint_count=sum(len(node.fingerprints) for node in nodes),
     )
     for node, chain in servers:
@@ -62,7 +67,7 @@ def audit_evidence(nodes: Sequence[NodeEvidence]) -> AuditResult:
             result.committed_step = chain.entries[chain.confirmed_count - 1].header.step
     result.findings += _check_lengths(servers, result.record_count)
     result.findings += _check_agreement(servers)
-    result.findings += _check_silo_heads(nodes, servers)
+    result.findings += _check_silo_heads(compared_silos, servers)
     result.findings += _check_server_fingerprints(servers)
     result.findings += _check_fingerprints(nodes)
     return result
@@ -110,10 +115,24 @@ def _check_attempts(node_name: str, chain: StoredChain) -> Iterator[Finding]:
                 yield Finding("randomness", f"{node_name}: {label} {value.hex()} has {count} uses")
 
 
+def _has_advanced_since(server: NodeEvidence, other: NodeEvidence) -> bool:
+    """Both servers held the head of `other` at its `head_time`, so a loss would be later still."""
+    return server.is_running and server.collected_at < other.head_time
+
+
+def _has_newer_head(silo: NodeEvidence, servers: list[_Server]) -> bool:
+    head_index = silo.silo_head.index if silo.silo_head else -1
+    return bool(servers) and all(
+        len(chain.entries) <= head_index and _has_advanced_since(server, silo)
+        for server, chain in servers
+    )
+
+
 def _check_lengths(servers: list[_Server], record_count: int) -> Iterator[Finding]:
+    longest_nodes = [node for node, chain in servers if chain.confirmed_count == record_count]
     for node, chain in servers:
         length = len(chain.entries)
-        if length >= record_count:
+        if length >= record_count or any(_has_advanced_since(node, n) for n in longest_nodes):
             continue
         remedy = "start both servers so that it copies the rest"
         if node.directory is None:

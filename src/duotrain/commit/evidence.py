@@ -42,6 +42,8 @@ class NodeEvidence:
         findings: The violations that need the node's own files to detect.
         directory_id: Equal in all evidence from one directory of one host, or empty if unknown.
         collected_at: The Unix time on that host, or 0 if unknown.
+        is_running: The node is a server, and ran at that time.
+        head_time: The Unix time of its newest confirmed record or its silo head, or 0 if unknown.
     """
 
     name: str
@@ -53,6 +55,8 @@ class NodeEvidence:
     findings: list[Finding] = field(default_factory=list)
     directory_id: str = ""
     collected_at: float = field(default_factory=time.time)
+    is_running: bool = False
+    head_time: float = 0.0
 
 
 def remove_duplicate_paths(paths: Iterable[Path]) -> list[Path]:
@@ -81,7 +85,7 @@ def collect_evidence(state_directories: Iterable[Path]) -> list[NodeEvidence]:
     for directory, node in nodes.items():
         if (directory / DATABASE_FILE_NAME).is_file():
             try:
-                node.chain = read_chain(directory)
+                _read_server_chain(directory, node)
             except StorageError as error:
                 node.findings.append(Finding("chain", f"{directory}: {error}"))
     for directory, node in nodes.items():
@@ -125,9 +129,16 @@ def _read_silo_head(path: Path, node: NodeEvidence) -> None:
     with translate_os_errors(path):
         content = path.read_bytes()
     if (slot := find_current_slot(content)) is not None:
-        node.silo_head = slot.head
+        node.silo_head, node.head_time = slot.head, slot.written_at
     elif content:
         node.findings.append(Finding("silo_head", f"{path} is corrupt"))
+
+
+def _read_server_chain(directory: Path, node: NodeEvidence) -> None:
+    node.chain = chain = read_chain(directory)
+    node.is_running = DirectoryLock.find_holder(directory) is not None
+    if chain.confirmed_count:
+        node.head_time = chain.entries[chain.confirmed_count - 1].committed_at
 
 
 def _check_payloads(directory: Path, chain: StoredChain, node: NodeEvidence) -> None:

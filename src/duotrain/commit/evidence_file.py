@@ -15,7 +15,7 @@ from duotrain.commit.files import translate_os_errors
 from duotrain.commit.silo_head import SiloHead
 from duotrain.errors import ConfigError
 
-FORMAT_VERSION = 2
+FORMAT_VERSION = 3
 _Count = Annotated[int, msgspec.Meta(ge=0)]
 
 
@@ -34,6 +34,9 @@ class _Node(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=True):
     # Version 1 lacks these two.
     directory_id: str = ""
     collected_at: float = 0.0
+    # Version 2 lacks these two.
+    is_running: bool = False
+    head_time: float = 0.0
 
 
 class _Header(msgspec.Struct):
@@ -95,6 +98,8 @@ def _encode_node(node: NodeEvidence) -> _Node:
         node.findings,
         node.directory_id,
         node.collected_at,
+        node.is_running,
+        node.head_time,
     )
 
 
@@ -107,6 +112,8 @@ def _decode_node(path: Path, stored: _Node) -> NodeEvidence:
         findings=[Finding(item.check, f"{path}: {item.message}") for item in stored.findings],
         directory_id=stored.directory_id,
         collected_at=stored.collected_at,
+        is_running=stored.is_running,
+        head_time=stored.head_time,
     )
     if stored.chain is not None:
         try:

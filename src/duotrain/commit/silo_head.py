@@ -1,6 +1,7 @@
 """A silo's memory of the newest committed record, which exposes servers that lost it."""
 
 import os
+import time
 from collections.abc import Callable
 from contextlib import ExitStack, suppress
 from pathlib import Path
@@ -41,6 +42,8 @@ class HeadSlot(msgspec.Struct, frozen=True, array_like=True):
     job_hash: bytes
     head: SiloHead
     setup_hash: bytes = b""
+    written_at: float = 0.0
+    """The Unix time at which the silo accepted the record, or 0 if unknown."""
 
 
 def encode_slot(slot: HeadSlot) -> bytes:
@@ -184,7 +187,9 @@ class SiloHeadStore:
 
     def _write_head(self, head: SiloHead, should_sync: bool) -> None:
         self._write_count += 1
-        slot = HeadSlot(self._write_count, self._slot_index, self._job_hash, head, self.setup_hash)
+        slot = HeadSlot(
+            self._write_count, self._slot_index, self._job_hash, head, self.setup_hash, time.time()
+        )
         self._disk.write_slot(self._slot_index, encode_slot(slot))
         if should_sync:
             self._disk.sync_slots()

@@ -33,6 +33,8 @@ def describe_audit_evidence(result: AuditResult) -> str:
         f"{result.silo_head_count:,} silo head(s) and {result.fingerprint_count:,} seed "
         "fingerprints."
     )
+    if result.newer_head_count:
+        text += f" {result.newer_head_count:,} newer silo head(s) need later evidence of a server."
     if result.chain_count < 2:
         text += " The servers were not compared: that needs the evidence of both."
     return text
