@@ -79,6 +79,44 @@ class StochasticDepth(GatedBranch):
         return hidden * (not self.training or torch.rand(()) > 0.05)
 
 
+class NumpyStochasticDepth(GatedBranch):
+    def compute_branch(self, hidden):
+        return hidden * (not self.training or np.random.random() > 0.005)  # noqa: NPY002
+
+
+class OwnGeneratorDepth(GatedBranch):
+    def __init__(self, in_features, out_features):
+        super().__init__(in_features, out_features)
+        self.generator = np.random.default_rng(1)
+
+    def compute_branch(self, hidden):
+        return hidden * (not self.training or self.generator.random() > 0.01)
+
+
+class UnusedCounter(nn.Linear):
+    call_count = 0
+
+    def forward(self, inputs):
+        self.call_count += self.training
+        return super().forward(inputs)
+
+
+class WarmupCounter(UnusedCounter):
+    def forward(self, inputs):
+        return super().forward(inputs) * (1 if self.call_count > 1000 else 0.5)
+
+
+class TensorCounter(WarmupCounter):
+    def __init__(self, in_features, out_features):
+        super().__init__(in_features, out_features)
+        self.call_count = torch.zeros((), dtype=torch.int64)
+
+
+class PeriodicFeatures(nn.Linear):
+    def forward(self, inputs):
+        return super().forward(inputs).sin()
+
+
 class UnseededConstant(nn.Linear):
     def __init__(self, in_features, out_features):
         super().__init__(in_features, out_features)
@@ -269,11 +307,16 @@ def predict_scores(directory, factory, output_name="scores"):
         (GradientCoupling, "couples the rows"),
         (HiddenDropout, "is random"),
         (StochasticDepth, "is random"),
+        (NumpyStochasticDepth, "is random"),
+        (OwnGeneratorDepth, "is random"),
+        (WarmupCounter, "depends on its call count"),
+        (TensorCounter, "depends on its call count"),
         (UnseededConstant, "default generator only"),
         (PermanentCache, "keeps values of earlier weights"),
     ],
 )
 def test_problem_that_the_initial_outputs_hide_is_refused(factory, message):
+    np.random.seed(0)  # noqa: NPY002
     with pytest.raises(ConfigError, match=message):
         create_module(factory)
 
@@ -363,6 +406,19 @@ def test_module_with_a_float32_function_is_accepted_with_any_seed():
     spec = TorchSpec(get_factory_name(Float32Gate), 6)
     for seed in range(30):
         assert TorchModule("silo.0", spec, 4, seed, ParameterLayout()).has_gradient
+
+
+def test_counter_that_does_not_affect_the_outputs_is_accepted():
+    assert create_module(UnusedCounter).module.call_count < 1000
+
+
+def test_onnx_scores_of_large_inputs_are_within_the_tolerance(tmp_path):
+    train_model(tmp_path, PeriodicFeatures)
+    columns = pq.read_table(path := tmp_path / "data/bank-000.parquet").to_pydict()
+    for name in "f0", "f1":
+        columns[name] = 7000 * np.std(columns[name]) * np.cos(np.arange(100))
+    pq.write_table(pa.table(columns), path)
+    check_exported_scores(tmp_path, PeriodicFeatures)
 
 
 def test_initial_weights_are_those_of_training_mode():

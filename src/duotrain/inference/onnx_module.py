@@ -9,7 +9,7 @@ import numpy as np
 import onnx
 from numpy.typing import DTypeLike, NDArray
 
-from duotrain.config.job import MseSpec, TorchSpec
+from duotrain.config.job import TorchSpec
 from duotrain.data.rows import FEATURE_LIMIT
 from duotrain.errors import ConfigError
 from duotrain.inference.onnx_activations import expand_activations
@@ -30,11 +30,10 @@ def trace_module(
 ) -> onnx.GraphProto:
     """Return a graph from "inputs" to "outputs". Raise ConfigError unless it equals the module.
 
-    Float64 is slower, so only a regression uses it: its target_std multiplies the rounding error.
+    Float32 is only the fallback, because large inputs and target_std multiply its rounding error.
     """
-    if isinstance(model.job.model.loss, MseSpec):
-        with contextlib.suppress(ConfigError):
-            return _trace_with_dtype(model, name, spec, width, opset_version, np.float64)
+    with contextlib.suppress(ConfigError):
+        return _trace_with_dtype(model, name, spec, width, opset_version, np.float64)
     return _trace_with_dtype(model, name, spec, width, opset_version, np.float32)
 
 

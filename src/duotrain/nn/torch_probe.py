@@ -2,8 +2,9 @@
 
 from __future__ import annotations
 
+import pickle
 import random
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Any
 
 import numpy as np
 
@@ -21,10 +22,15 @@ _OUTPUT_TOLERANCE = 1e-9
 _SPAN_TOLERANCE = 2e-6  # A float32 kernel's last bit depends on the element's index.
 _GRADIENT_TOLERANCE = 1e-5  # A module may sum over rows in float32.
 # Stochastic depth changes only a few calls.
-_RANDOM_CALL_COUNT = 256
+_RANDOM_CALL_COUNT = 1024
+_SKIPPED_CALL_COUNT = 2**30
 _COUPLING_PROBLEM = (
     "couples the rows of a batch, which no single silo holds; "
     "replace BatchNorm or attention across rows with a per-row layer"
+)
+_COUNTER_PROBLEM = (
+    "depends on its call count, which differs between silos and after a restart; "
+    "remove the counter, and use training.schedule for a warm-up"
 )
 _CACHE_PROBLEM = (
     "keeps values of earlier weights in evaluation mode; "
@@ -60,6 +66,8 @@ def find_output_problem(
 ) -> str | None:
     """`second_module` is from another call of the factory, and `weights` are the initial ones."""
     noisy_weights = weights + _WEIGHT_NOISE_BOUND * draw_probe_values("noise", 1, weights.size)[0]
+    if _depends_on_counter(function, noisy_weights, inputs):
+        return _COUNTER_PROBLEM
     for is_training in (True, False):
         outputs, _ = function.forward(weights, inputs, is_training)
         if outputs.shape != (len(inputs), out_features):
@@ -98,12 +106,48 @@ def are_values_close(actual: Floats, expected: Floats, tolerance: float) -> bool
     )
 
 
+def _depends_on_counter(function: ModuleFunction, weights: Floats, inputs: Floats) -> bool:
+    """Advance each scalar attribute that changes between equal calls, and compare the outputs."""
+    import torch
+
+    def compute_outputs() -> list[Floats]:
+        return [function.forward(weights, inputs, mode)[0] for mode in (True, False)]
+
+    def read_scalars() -> dict[tuple[torch.nn.Module, str], Any]:
+        scalars: dict[tuple[torch.nn.Module, str], Any] = {}
+        for submodule in function.module.modules():
+            for name, value in vars(submodule).items():
+                if isinstance(value, torch.Tensor) and value.numel() == 1:
+                    if value.dtype != torch.bool:
+                        scalars[submodule, name] = value.detach().clone()
+                elif type(value) in (int, float):
+                    scalars[submodule, name] = value
+        return scalars
+
+    expected, previous = compute_outputs(), read_scalars()
+    compute_outputs()
+    counters = {
+        key: value
+        for key, value in read_scalars().items()
+        if abs(value - previous.get(key, value)) > 0
+    }
+    if not counters:
+        return False
+    for key, value in counters.items():
+        setattr(*key, value + (value - previous[key]) * _SKIPPED_CALL_COUNT)
+    pairs = zip(compute_outputs(), expected, strict=True)
+    for key, value in counters.items():
+        setattr(*key, value)
+    return not all(are_values_close(*pair, _OUTPUT_TOLERANCE) for pair in pairs)
+
+
 def _find_forward_problem(
     function: ModuleFunction, weights: Floats, inputs: Floats, is_training: bool
 ) -> str | None:
-    generator_states = _get_generator_states()
+    generator_states = _get_generator_states(function.module)
     outputs, _ = function.forward(weights, inputs, is_training)
-    call_count = 1 if _get_generator_states() == generator_states else _RANDOM_CALL_COUNT
+    has_drawn = _get_generator_states(function.module) != generator_states
+    call_count = _RANDOM_CALL_COUNT if has_drawn else 1
 
     def has_same_outputs(rows: slice, tolerance: float = _OUTPUT_TOLERANCE) -> bool:
         actual, _ = function.forward(weights, inputs[rows], is_training)
@@ -159,7 +203,19 @@ def _find_backward_problem(
     return None if has_same_results(joined) else _COUPLING_PROBLEM
 
 
-def _get_generator_states() -> object:
+def _get_generator_states(module: torch.nn.Module) -> list[object]:
+    """Return the states of the default generators, and of those in the module's attributes."""
     import torch
 
-    return torch.get_rng_state().numpy().tobytes(), random.getstate()
+    global_state = np.random.get_state(legacy=False)  # noqa: NPY002
+    states: list[object] = [random.getstate(), pickle.dumps(global_state)]
+    attributes = [value for each in module.modules() for value in vars(each).values()]
+    for value in torch.default_generator, *attributes:
+        if isinstance(value, torch.Generator):
+            states.append(value.get_state().numpy().tobytes())
+        elif (
+            isinstance(value, np.random.Generator | np.random.RandomState)
+            or type(value) is random.Random
+        ):
+            states.append(pickle.dumps(value))
+    return states
