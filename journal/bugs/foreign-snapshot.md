@@ -15,7 +15,7 @@ their digests agreed.
 abandoned fork of the same run has the right statistics. It halted the silo at every start, and is now removed with exit
 status 75. `validation.jsonl` had the same gap: the servers now say whether they hold its newest entry, and otherwise
 the silo replays the file. The model, `finished.v1`, the own metrics and the cache were already bound to a hash. Another
-run's `failed-check.v1` stops the node with its remedy.
+run's `failed-check.v1` has [its own fix](foreign-failed-check.md).
 
 **Cost.** The first start after the upgrade replays from the newest checkpoint. The hello and `SessionConfig` each have
 one more field.

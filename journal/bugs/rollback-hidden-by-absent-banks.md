@@ -11,7 +11,9 @@ saw a later step is absent. The model is right for step N, but not the newest.
 
 **Fix.** None is possible while a release may omit a bank: to the present parties, this run is identical to
 one that never passed step N. Waiting for every bank would let a departed one withhold the model. The release
-warns and names the absent banks, and one that returns halts the run.
+warns and names the absent banks, and one that returns halts the run. Workers were considered as further witnesses,
+because their status has the committed step. They may be emptied at any time, and a restore of a server's machine
+takes them back too, as in the test.
 
 **Cost.** None.
 

@@ -11,6 +11,8 @@ import pytest
 from cluster_harness import create_table, create_workspace, run_cli, write_silos
 from duotrain import api
 from duotrain.commit.rewind import approve_rewind
+from duotrain.launcher.supervisor import NodeFailedError
+from duotrain.runtime.failed_checks import FAILED_CHECK_FILE_NAME
 from fault_injection.runner import start_run
 
 pytestmark = pytest.mark.cluster
@@ -51,7 +53,7 @@ def test_check_compares_a_server_with_its_chain(invoke, workspace):
     arguments, directory = list_arguments(workspace, "helper"), workspace.run_directory / "helper"
     assert not get_check_failures(invoke, *arguments)
     shutil.rmtree(workspace.run_directory / "identities" / "helper")
-    with pytest.raises(Exception, match="storage key does not match"):
+    with pytest.raises(NodeFailedError, match="storage key does not match"):
         workspace.run_cluster()  # It generates the identity, and lists it in the consortium file.
     assert "storage key does not match" in get_check_failures(invoke, *arguments)
     with closing(sqlite3.connect(directory / "chain.sqlite")) as connection:
@@ -128,3 +130,26 @@ def test_check_reads_the_data_by_the_rules_of_the_stored_run(invoke, tmp_path):
     (path / "f0=1").mkdir(parents=True)
     (path / "f0=1" / "part-0.parquet").write_bytes(content)
     assert "cannot resume" in get_check_failures(invoke, *list_arguments(workspace, "bank-001"))
+
+
+@pytest.mark.parametrize("name", ["bank-000", "helper"])
+@pytest.mark.parametrize("is_same_job", [False, True])
+def test_restore_in_place_ignores_the_failed_check_of_another_run(
+    invoke, tmp_path, name, is_same_job
+):
+    """The failed run has a feature that is too large, and the restored one has not."""
+    job = {"data": {"standardize": False}, "training": {"steps": 20}}
+    table = create_table(sum(ROW_COUNTS))
+    large_table = table.drop_columns("f0").append_column("f0", [1000 * table["f0"].to_numpy()])
+    failed_job = job if is_same_job else job | {"name": "earlier"}
+    failed = create_workspace(tmp_path / "failed", ROW_COUNTS[:1], failed_job, large_table)
+    with pytest.raises(NodeFailedError):
+        failed.run_cluster()
+    assert "failed range check" in get_check_failures(invoke, *list_arguments(failed, name))
+    workspace = create_workspace(tmp_path, ROW_COUNTS[:1], job, table)
+    workspace.run_cluster(stop_step=1)
+    shutil.copy(
+        failed.run_directory / name / FAILED_CHECK_FILE_NAME, workspace.run_directory / name
+    )
+    assert not get_check_failures(invoke, *list_arguments(workspace, name))
+    assert workspace.run_cluster()["steps"] == 20

@@ -16,7 +16,7 @@ from duotrain.commit.errors import DiskFullError, SessionError
 from duotrain.commit.fingerprints import FingerprintLog
 from duotrain.commit.ledger import Ledger
 from duotrain.commit.messages import LEDGER_MESSAGE_TYPES, ChainCommit, LedgerMessage
-from duotrain.commit.record import get_setup_version, is_in_roster
+from duotrain.commit.record import compute_record_hash, get_setup_version, is_in_roster
 from duotrain.concurrency import Notifier, run_first
 from duotrain.config.job_file import get_job_hash
 from duotrain.config.run_rules import SETUP_VERSION
@@ -46,6 +46,7 @@ from duotrain.protocol.data_messages import ReleasedPart
 from duotrain.protocol.failures import RunHalted
 from duotrain.ring.types import Words
 from duotrain.runtime.disk_space import retry_while_disk_is_full, wait_for_disk_space
+from duotrain.runtime.failed_checks import RunId
 from duotrain.runtime.links import ExclusiveLink, open_endpoint
 from duotrain.runtime.mailbox import Mailboxes
 from duotrain.runtime.module_record import check_module_record
@@ -105,7 +106,9 @@ class Coordinator:
         self._mailboxes = Mailboxes()
         self._fingerprints = FingerprintLog(options.state_directory)
         self._peer = ExclusiveLink(self._other_server.name)
-        self._range_checks = RangeChecks(self._peer, self._mailboxes, self._changes, monitor)
+        self._range_checks = RangeChecks(
+            self._peer, self._mailboxes, self._changes, monitor, self._get_run_id
+        )
         hosts = [address.host for address in self._server.workers]
         self._workers = WorkerPool(
             self._server.name, len(hosts), self._mailboxes, self._changes, hosts
@@ -140,6 +143,10 @@ class Coordinator:
         except RunHalted as error:
             self._broadcast(messages.Finish(str(error)))
             raise
+
+    def _get_run_id(self) -> RunId:
+        setup = self._ledger.get_latest("setup")
+        return RunId(get_job_hash(self._options.job), compute_record_hash(setup) if setup else b"")
 
     async def _check_links(self) -> None:
         while True:

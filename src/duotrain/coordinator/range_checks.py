@@ -5,7 +5,7 @@ Neither server sees the other's share of the result. Whichever saw it first coul
 
 import asyncio
 import itertools
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import Literal
 
 from duotrain.concurrency import Notifier
@@ -14,7 +14,7 @@ from duotrain.monitoring.monitor import Monitor
 from duotrain.net.connection import Connection
 from duotrain.protocol.messages import Attempt, CheckShare, ChecksPassed, FailedCheck
 from duotrain.ring.types import Words
-from duotrain.runtime.failed_checks import FailedCheckFile
+from duotrain.runtime.failed_checks import FailedCheckFile, RunId
 from duotrain.runtime.links import ExclusiveLink
 from duotrain.runtime.mailbox import Mailboxes
 
@@ -29,9 +29,14 @@ missed it. They need both servers' shares."""
 
 class RangeChecks:
     def __init__(
-        self, peer: ExclusiveLink, mailboxes: Mailboxes, changes: Notifier, monitor: Monitor
+        self,
+        peer: ExclusiveLink,
+        mailboxes: Mailboxes,
+        changes: Notifier,
+        monitor: Monitor,
+        get_run_id: Callable[[], RunId],
     ) -> None:
-        self.file = FailedCheckFile(monitor.state_directory, monitor)
+        self.file = FailedCheckFile(monitor.state_directory, monitor, get_run_id)
         self._peer = peer
         self._mailboxes = mailboxes
         self._changes = changes

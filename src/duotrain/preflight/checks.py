@@ -49,7 +49,7 @@ from duotrain.protocol.data_messages import Message
 from duotrain.protocol.release_policy import check_gradient_sharing, check_plaintext
 from duotrain.ring.types import WORD_BYTES
 from duotrain.runtime.certificate_expiry import EXPIRY_WARNING_PERIOD, describe_expiry
-from duotrain.runtime.failed_checks import read_failed_check
+from duotrain.runtime.failed_checks import RunId, read_failed_check
 from duotrain.runtime.memory import check_process_memory
 from duotrain.runtime.open_files import check_file_limit
 from duotrain.runtime.options import CACHE_DIRECTORY_NAME
@@ -103,6 +103,7 @@ class Preflight:
         self._options = options
         self._row_count: int | None = None
         self._prepared_bytes = 0
+        self._setup_hash = b""
         self._links: dict[str, LinkMeasurement] = {}
 
     def run_checks(self) -> Iterator[CheckResult]:
@@ -210,6 +211,7 @@ class Preflight:
         slot = find_current_slot(head_path.read_bytes()) if head_path.is_file() else None
         if slot:
             self._check_stored_job(slot.job_hash)
+            self._setup_hash = slot.setup_hash
         # A rewind to the empty chain starts the run again, with any inputs.
         has_begun = slot is not None and read_rewind_hash(head_path.parent) != EMPTY_CHAIN_HASH
         summary, results = self._scan_files(options.data_path, has_begun)
@@ -304,6 +306,7 @@ class Preflight:
                 return
             raise
         for entry in entries:
+            self._setup_hash = entries[0].record_hash
             self._check_stored_job(entry.record.job_hash)
             if self._role != "silo":
                 server_index = SERVER_NAMES.index(self._role)
@@ -344,7 +347,8 @@ class Preflight:
 
     def _check_stored_failure(self) -> Iterator[CheckResult]:
         directory = self._options.state_directory
-        if stored := read_failed_check(directory, self._identity.name):
+        run_id = RunId(self._job_hash, self._setup_hash)
+        if stored := read_failed_check(directory, self._identity.name, run_id):
             failure, reporter_name = stored
             message = (
                 f"{directory} has a failed range check, so this node will not train "

@@ -5,7 +5,9 @@ therefore final, so that it cannot repeat this with other errors.
 """
 
 import contextlib
+from collections.abc import Callable
 from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 
@@ -26,12 +28,35 @@ from duotrain.training.schedule import Kind
 FAILED_CHECK_FILE_NAME = "failed-check.v1"
 
 
-def read_failed_check(state_directory: Path, party_name: str) -> tuple[FailedCheck, str] | None:
-    """Return the stored failure and its reporter. A corrupt file counts as party_name's failure."""
+class RunId(NamedTuple):
+    """The hashes of a run's job and of its setup record. Either is empty if it is unknown."""
+
+    job_hash: bytes = b""
+    setup_hash: bytes = b""
+
+    def differs_from(self, other: "RunId") -> bool:
+        return any(a and b and a != b for a, b in zip(self, other, strict=True))
+
+
+class _Content(NamedTuple):
+    failure: FailedCheck
+    reporter_name: str
+    run_id: RunId = RunId()
+
+
+def read_failed_check(
+    state_directory: Path, party_name: str, run_id: RunId
+) -> tuple[FailedCheck, str] | None:
+    """Return the stored failure and its reporter. A corrupt file counts as party_name's failure.
+
+    A restore in place can leave the file of another run, which is ignored.
+    """
     path = state_directory / FAILED_CHECK_FILE_NAME
     try:
         with translate_os_errors(path), contextlib.suppress(FileNotFoundError, NotADirectoryError):
-            return msgspec.msgpack.decode(read_checked_file(path), type=tuple[FailedCheck, str])
+            content = msgspec.msgpack.decode(read_checked_file(path), type=_Content)
+            if not content.run_id.differs_from(run_id):
+                return content.failure, content.reporter_name
     except msgspec.DecodeError:
         return FailedCheck(0, "a range check failed, and its file is corrupt"), party_name
     return None
@@ -40,12 +65,15 @@ def read_failed_check(state_directory: Path, party_name: str) -> tuple[FailedChe
 class FailedCheckFile:
     """Holds the failure with the lowest record index."""
 
-    def __init__(self, state_directory: Path, monitor: Monitor) -> None:
+    def __init__(
+        self, state_directory: Path, monitor: Monitor, get_run_id: Callable[[], RunId] = RunId
+    ) -> None:
+        self._get_run_id = get_run_id
         self.failure: FailedCheck | None = None
         self._reporter_name = monitor.party_name
         self._path = state_directory / FAILED_CHECK_FILE_NAME
         self._monitor = monitor
-        if stored := read_failed_check(state_directory, monitor.party_name):
+        if stored := read_failed_check(state_directory, monitor.party_name, get_run_id()):
             self.failure, self._reporter_name = stored
 
     def record_failure(self, failure: FailedCheck, reporter_name: str) -> bool:
@@ -58,7 +86,8 @@ class FailedCheckFile:
         )
         # On a full disk, the two other parties' files remain.
         with contextlib.suppress(OSError), open_replacement(self._path) as file:
-            file.write(add_checksum(msgspec.msgpack.encode((failure, reporter_name))))
+            content = _Content(failure, reporter_name, self._get_run_id())
+            file.write(add_checksum(msgspec.msgpack.encode(content)))
         return True
 
     def describe_failure(self) -> str:

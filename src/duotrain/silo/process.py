@@ -47,6 +47,7 @@ from duotrain.protocol.release_policy import check_gradient_sharing
 from duotrain.ring.prg import Seed
 from duotrain.ring.types import Words
 from duotrain.runtime.disk_space import retry_while_disk_is_full
+from duotrain.runtime.failed_checks import RunId
 from duotrain.runtime.links import open_endpoint, refuse_message
 from duotrain.runtime.mailbox import MAX_REMEMBERED_ATTEMPTS, Mailbox
 from duotrain.runtime.options import NodeOptions
@@ -145,7 +146,12 @@ class Silo:
         self._has_open_tables = False
         self._has_reached_server = False
         self._announced_indexes: dict[bytes, int] = {}
-        self._checks = CheckOpener(self._model, monitor, self._broadcast)
+        self._checks = CheckOpener(
+            self._model,
+            monitor,
+            self._broadcast,
+            lambda: RunId(get_job_hash(options.job), heads.setup_hash),
+        )
         self._is_exiting = asyncio.Event()
         self._exit_error: Exception | None = None
         self._connections: list[Connection] = []

@@ -6,7 +6,7 @@ from duotrain.monitoring.monitor import Monitor
 from duotrain.protocol.failures import ProtocolViolation
 from duotrain.protocol.messages import CheckShare, ChecksPassed, FailedCheck
 from duotrain.ring.types import Words
-from duotrain.runtime.failed_checks import FailedCheckFile
+from duotrain.runtime.failed_checks import FailedCheckFile, RunId
 from duotrain.training.model import SplitModel
 from duotrain.training.programs import find_failed_check
 
@@ -25,8 +25,9 @@ class CheckOpener:
         model: SplitModel,
         monitor: Monitor,
         broadcast: Callable[[ChecksPassed | FailedCheck], None],
+        get_run_id: Callable[[], RunId] = RunId,
     ) -> None:
-        self.file = FailedCheckFile(monitor.state_directory, monitor)
+        self.file = FailedCheckFile(monitor.state_directory, monitor, get_run_id)
         self._model = model
         self._silo_name = monitor.party_name
         self._broadcast = broadcast
