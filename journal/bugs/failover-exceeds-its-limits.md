@@ -15,7 +15,18 @@ timeout during a partition.
 
 **Fix.** Needless waits are removed: the [retry delay](retry-delay-compounds.md), the [wait for a deferred
 bank](reconnection-awaits-deferred-bank.md) and [half-open connections](half-open-to-restarted-listener.md). On Linux
-6.15 or later, [TCP's backoff](tcp-backoff-prolongs-partition.md) is limited. The rest was not attempted.
+6.15 or later, [TCP's backoff](tcp-backoff-prolongs-partition.md) is limited. Native code that holds the GIL
+[aborts only its first attempt](gil-holder-retried-forever.md).
+
+A stall timeout of 0.4 s for a bank with a ready standby cut the gap after a silent link to a worker from 2.8 s to 1.5 or
+1.6 s on one machine. It was reverted: a 2 s partition then causes an abort, and the banks of one partition cause two, which
+`tests/simulation/test_pauses.py` forbids. A link that is silent for 2 s cannot be both tolerated and replaced within 2 s.
+
+A shorter limit for a busy loop would gain nothing. A bank in one is replaced or deferred because it answers no ping, with a
+measured gap of 0.2 s. Otherwise the run needs that process, and closing its connections does not restart it. Only an exit
+would, and that would also end a long computation in every retry.
+
+The rest was not attempted.
 
 **Cost.** None.
 

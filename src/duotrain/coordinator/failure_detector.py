@@ -188,6 +188,11 @@ class LatenessDetector:
         probe = self._probes.get(link)
         return 0.0 if probe is None else self.clock_seconds - probe.start_time
 
+    def is_pending(self, link: SiloLink, clock_seconds: float) -> bool:
+        """Return whether a probe that began by clock_seconds has neither ended nor timed out."""
+        probe = self._probes.get(link)
+        return probe is not None and probe.start_time <= clock_seconds and not self.is_late(link)
+
     def is_joining(self, link: SiloLink) -> bool:
         return link in self._probes and self._probes[link].is_joining
 

@@ -16,6 +16,7 @@ from duotrain.commit.record import Record
 from duotrain.concurrency import discard_futures, run_all, run_first
 from duotrain.coordinator.attempt import CoordinatorAttempt, ServerContext
 from duotrain.coordinator.attempt_failures import AttemptFailures
+from duotrain.coordinator.failure_detector import TICK_SECONDS
 from duotrain.coordinator.party_waits import PartyWaits
 from duotrain.coordinator.planner import Plan, StragglerPolicy
 from duotrain.coordinator.progress_watchdog import ProgressWatchdog
@@ -269,7 +270,10 @@ class Orchestrator:
             return attempt.plan
 
         while (plan := find_plan()) is None:
-            await context.changes.wait_for_change()
+            if self._stragglers.is_confirming:
+                await asyncio.sleep(TICK_SECONDS)
+            else:
+                await context.changes.wait_for_change()
         attempt.unfinished_links = set(plan.links)
         task_costs = [task.cost for task in list_parameter_tasks(context.model, kind)]
         counts = plan.row_counts or [0] * len(context.silos.names)

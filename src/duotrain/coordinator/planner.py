@@ -69,6 +69,10 @@ class StragglerPolicy:
         self._late_seconds: dict[str, float] = {}
         self._running_links: list[SiloLink] = []
         self._plans = PlanHistory()
+        self._has_lost_silo = False
+        self._confirmation_seconds = -math.inf
+        self.is_confirming = False
+        """Whether the last `find_plan` awaited an answer or a timeout, which notifies nobody."""
         self._last_done_time = math.inf
         self._retried_index = -1
         self._retry_counts: Counter[str] = Counter()  # By silo, for that parent index only.
@@ -161,6 +165,7 @@ class StragglerPolicy:
             self._detector.record_latency(link, seconds)
 
     def remove_link(self, link: SiloLink) -> None:
+        self._has_lost_silo |= link.is_subscribed and not self._detector.is_late(link)
         self._detector.remove_link(link)
         self._done_ratios.pop(link, None)
         self.failures.remove_links([link])
@@ -168,10 +173,29 @@ class StragglerPolicy:
     def find_plan(self, kind: Kind, position: ChainHead) -> Plan | None:
         """Return the plan to propose, or None while a silo that it needs has no connection."""
         plan, layout = self._choose_plan(kind, position), self._silos.layout
+        self.is_confirming = False
         if plan is not None and kind == "step":
+            if not self._confirm_participants(position, plan):
+                self.is_confirming = True
+                return None
             self._plans.discard_steps(position.step - RETAINED_STEP_COUNT)
             self._plans.admit_plan(layout, position.step + 1, position.debts, plan.row_counts)
         return plan
+
+    def _confirm_participants(self, position: ChainHead, plan: Plan) -> bool:
+        """Return whether a deferred plan's silos have answered since the last disconnection.
+
+        A step has few deferred plans, and the connections of one failure close at different times.
+        """
+        layout, detector = self._silos.layout, self._detector
+        if layout.job.training.straggler_policy != "defer" or (
+            plan.row_counts == layout.get_base_counts(position.step + 1, position.debts)
+        ):
+            return True
+        if self._has_lost_silo:
+            self._has_lost_silo, self._confirmation_seconds = False, detector.clock_seconds
+            detector.probe_links(plan.links)
+        return not any(detector.is_pending(link, self._confirmation_seconds) for link in plan.links)
 
     def _choose_plan(self, kind: Kind, position: ChainHead) -> Plan | None:
         row_counts, links = self._choose_links(kind, position)
