@@ -80,7 +80,9 @@ def test_address_of_another_worker_is_refused(tmp_path):
         verify_refusal_and_recovery(run, "bank-001", path, expected_text)
 
 
-@pytest.mark.parametrize("party_name", ["orchestrator", "helper", "bank-000"])
+@pytest.mark.parametrize(
+    "party_name", ["orchestrator", "helper", "bank-000", "orchestrator/worker-1"]
+)
 def test_parties_may_disagree_on_which_workers_share_a_host(tmp_path, party_name):
     """One party reaches all workers at one host. The worker weights change in every step."""
     job = {"model": DIVIDED_LAYERS, "training": {"steps": 10, "max_grad_norm": 1.0}}

@@ -33,6 +33,7 @@ class WorkerPool:
         self._mailboxes = mailboxes
         self._changes = changes
         self._is_ready = [False] * worker_count
+        self._states = [messages.WorkerState(False)] * worker_count
         self._acknowledged_ends: list[messages.RunEnded | None] = [None] * worker_count
         self._forwarder = WaitForwarder()
         self._reported_steps: list[messages.Progress | None] = [None] * worker_count
@@ -97,7 +98,7 @@ class WorkerPool:
         link = self.links[index]
         if not await link.claim(connection):
             return
-        self._set_ready(index, False)
+        self._set_state(index, messages.WorkerState(False))
         link.set_handler(connection, lambda *arguments: self._handle(connection, index, *arguments))
         self._reported_steps[index] = None
         if self._run_end is not None:
@@ -106,7 +107,7 @@ class WorkerPool:
             await connection.wait_closed()
         finally:
             if link.connection is connection:
-                self._set_ready(index, False)
+                self._set_state(index, messages.WorkerState(False))
 
     def _handle(self, connection: Connection, index: int, message: Any, payload: Words) -> None:
         self._message_count += 1
@@ -121,8 +122,8 @@ class WorkerPool:
                 self.balancer.add_sample(index, seconds)
             case messages.Traffic():
                 self.on_traffic(message)
-            case messages.WorkerState(is_paired):
-                self._set_ready(index, is_paired)
+            case messages.WorkerState():
+                self._set_state(index, message)
             case messages.RunEnded():
                 self._acknowledged_ends[index] = message
                 connection.send(messages.Finish())
@@ -132,8 +133,12 @@ class WorkerPool:
             case _:
                 refuse_message(connection, message)
 
-    def _set_ready(self, index: int, is_ready: bool) -> None:
-        was_ready, self._is_ready[index] = self._is_ready[index], is_ready
-        if was_ready and not is_ready:
+    def _set_state(self, index: int, state: messages.WorkerState) -> None:
+        self._states[index], was_ready = state, self._is_ready[index]
+        is_unbalanced = any(other.has_unbalanced_peer for other in self._states)
+        self._is_ready = [
+            other.is_paired and (other.has_every_peer or is_unbalanced) for other in self._states
+        ]
+        if was_ready and not self._is_ready[index]:
             self.on_failure(messages.Failure(b"", f"{self.get_name(index)} is disconnected"))
         self._changes.notify()

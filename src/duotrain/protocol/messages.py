@@ -308,9 +308,14 @@ class RoundTrip(BaseMessage, frozen=True):
 
 
 class WorkerState(BaseMessage, frozen=True):
-    """Worker to coordinator: whether it is connected to its peer and its siblings."""
+    """Worker to coordinator: whether it is connected to its peer and its siblings.
+
+    The helper's workers need every peer only if all of the orchestrator's are balanced.
+    """
 
     is_paired: bool
+    has_every_peer: bool = True
+    has_unbalanced_peer: bool = False
 
 
 class Progress(BaseMessage, frozen=True):

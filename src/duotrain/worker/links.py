@@ -30,7 +30,7 @@ class WorkerLinks:
     def __init__(self, worker_index: int, worker_count: int, is_balanced: bool = False) -> None:
         self._worker_index = worker_index
         self.is_balanced = is_balanced
-        """Whether every peer is required. The orchestrator's worker of this index decides it."""
+        """Whether the orchestrator's worker of this index connects to every peer."""
         self.peers = {
             index: ExclusiveLink(f"the orchestrator's worker {index}")
             for index in range(worker_count)

@@ -274,7 +274,7 @@ class Worker:
             self._context = self._context._replace(model=options.create_model())
         spec = assignment.attempt
         inputs = self._cache.find_entry(spec.cache_id) if spec.cache_id else ShardValues()
-        if inputs is None or self._get_missing_names():
+        if inputs is None or self._get_missing_names(bool(spec.worker_weights)):
             reason = "a worker lost a connection to another worker, or its cached state"
             self._coordinator.send(messages.Failure(spec.id, reason))
             self._mailboxes.close(spec.id)
@@ -295,9 +295,12 @@ class Worker:
         self._attempts[spec.id] = attempt, (task := asyncio.create_task(attempt.run()))
         task.add_done_callback(report_failure)
 
-    def _get_missing_names(self) -> list[str]:
-        other_server = self._options.consortium.servers[1 - self._context.server_index]
-        peers = self._links.get_required_peers()
+    def _get_missing_names(self, needs_every_peer: bool = False) -> list[str]:
+        """A helper's worker cannot know whether its other peers will connect."""
+        server_index, peers = self._context.server_index, self._links.peers
+        other_server = self._options.consortium.servers[1 - server_index]
+        if not needs_every_peer and (server_index or not self._is_balanced):
+            peers = {self._index: peers[self._index]}
         links = {f"{other_server.name}/worker-{i}": link for i, link in peers.items()}
         links |= {
             f"{self._server.name}/worker-{i}": link for i, link in self._links.siblings.items()
@@ -305,7 +308,10 @@ class Worker:
         return [name for name, link in links.items() if link not in self._connected_links]
 
     def _report_links(self) -> None:
-        self._coordinator.send(messages.WorkerState(not self._get_missing_names()))
+        is_paired, is_balanced = not self._get_missing_names(), self._links.is_balanced
+        has_every_peer = not self._get_missing_names(is_balanced)
+        has_unbalanced_peer = is_paired and not is_balanced
+        self._coordinator.send(messages.WorkerState(is_paired, has_every_peer, has_unbalanced_peer))
         if self._coordinator.is_connected:
             self._publish_state()
 
