@@ -20,8 +20,8 @@ reported as complete.
 A standby, or a restored replica, cannot know that it lacks a plan. If only such replicas answer for all participants of
 a plan, it is forgotten. The helper does not know a bank's replica count, so it cannot wait for the others.
 
-**Cost.** One atomic, fsynced write per bank and deferred step, not timed. A bank with a full disk cannot take part in
-such a step. After the servers reconnect, the first step waits if the absent banks could fill a batch. The hello has a
+**Cost.** One atomic, fsynced write per bank and deferred step, not timed. A bank with a full disk
+[keeps its plans in memory](full-disk-blocks-deferral.md). After the servers reconnect, the first step waits if the absent banks could fill a batch. The hello has a
 new field.
 
 **Test.** `tests/cluster/test_plan_history.py::test_helper_with_a_lost_history_refuses_a_third_plan` and

@@ -1,6 +1,10 @@
+import errno
+from unittest import mock
+
 import pytest
 
 from data_fixtures import create_job
+from duotrain import output_file
 from duotrain.data.deferral import plan_step
 from duotrain.data.synthetic import divide_rows
 from duotrain.training.plan_history import PLANS_FILE_NAME, PlanHistory
@@ -90,3 +94,18 @@ def test_plans_survive_the_loss_of_the_helper_and_of_every_serving_replica():
     """The serving replicas, which are absent, stored two plans. The standbys answer for them."""
     assert not admit_plan(PlanHistory(), 5, reports=create_reports([(0,), (0, 1)]))
     assert not admit_plan(PlanHistory(), 5, reports=create_reports([]))
+
+
+def test_silo_with_a_full_disk_takes_part_and_reports_no_outdated_plans(tmp_path, monkeypatch):
+    history = PlanHistory(tmp_path, is_durable=False)
+    assert admit_plan(history, 0)
+    history.write_file()
+    assert admit_plan(history, 0, 1)
+    with monkeypatch.context() as patch:
+        error = OSError(errno.ENOSPC, "")
+        patch.setattr(output_file, "open_replacement", mock.Mock(side_effect=error))
+        history.write_file()
+    assert len(history.get_report()) == 2
+    assert PlanHistory(tmp_path).get_report() is None
+    history.write_file()
+    assert PlanHistory(tmp_path).get_report() == history.get_report()

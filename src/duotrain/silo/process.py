@@ -137,6 +137,8 @@ class Silo:
         self._data = open_silo_data(settings)
         self._follower = SiloFollower(self._model, heads, options)
         self._plans = PlanHistory(options.state_directory, is_durable=False)
+        if options.job.training.straggler_policy == "defer":
+            self._plans.create_file()
         self._sync_pool = create_thread_pool(1, "heads")
         self._changes = Notifier()
         self._attempts: dict[bytes, tuple[SiloAttempt, asyncio.Task[None]]] = {}

@@ -9,13 +9,16 @@ A sum exists only once the helper and every participant have stored its plan. Th
 tell a restored file from a current one, so each session also takes the silos' copies into account.
 """
 
+import contextlib
 from collections.abc import Collection, Iterable, Sequence
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, cast
 
 import msgspec
 import numpy as np
 
+from duotrain.atomic_file import sync_path
+from duotrain.commit.errors import DiskFullError
 from duotrain.commit.files import add_checksum, read_checked_file, translate_os_errors
 from duotrain.data.deferral import are_plans_mixed, can_fill_batch, plan_step
 from duotrain.output_file import replace_file
@@ -98,8 +101,22 @@ class PlanHistory:
     def has_plan(self, step: int, debts: Sequence[int], counts: Sequence[int]) -> bool:
         return list(counts) in self._list_plans(step, debts)
 
+    def create_file(self) -> None:
+        """Call at a silo's start, because `write_file` cannot create one on a full disk."""
+        if self._path is not None and not self._path.exists():
+            with contextlib.suppress(DiskFullError):
+                self._write_entries(self._entries)
+
     def write_file(self) -> None:
-        self._write_entries(self._entries)
+        """On a full disk, empty the file. A restart then finds it corrupt, and reports None."""
+        try:
+            self._write_entries(self._entries)
+        except DiskFullError:
+            path = cast("Path", self._path)
+            with translate_os_errors(path):
+                path.write_bytes(b"")
+                sync_path(path)
+                sync_path(path.parent)
 
     def get_report(self) -> PlanReport:
         return None if self._is_corrupt else self._entries
