@@ -11,9 +11,11 @@ from torch import nn
 
 from cluster_harness import create_table, create_workspace, run_cli
 from duotrain import api
+from duotrain.config.job_file import load_job
 from duotrain.data.statistics import Statistics
 from duotrain.errors import ConfigError
 from duotrain.model_file import MODEL_FILE_NAME, read_model, save_model
+from duotrain.training.warm_start import read_warm_start
 
 LINEAR, RELU = {"type": "linear", "out_features": 8}, {"type": "relu"}
 TABLE = create_table(900)
@@ -54,6 +56,13 @@ def create_run(directory, job, bank_rows=BANK_ROWS, model_path=None):
     for name, indexes in bank_rows.items():
         pq.write_table(TABLE.take(indexes), workspace.data_directory / f"{name}.parquet")
     return workspace
+
+
+def keep_only_moments(model_path):
+    """Remove the statistics that release 0.1.0 did not store."""
+    model = read_model(model_path)
+    statistics = Statistics(model.statistics.mean, model.statistics.std)
+    save_model(model_path, dataclasses.replace(model, statistics=statistics))
 
 
 def create_runs(directory, first_job, second_job, bank_rows=BANK_ROWS, first_rows=BANK_ROWS):
@@ -99,8 +108,7 @@ def test_dropout_may_change_before_a_layer_with_weights(tmp_path, is_added, has_
     )
     model = read_model(model_path := first.run_directory / MODEL_FILE_NAME)
     if not has_column_list:
-        statistics = Statistics(model.statistics.mean, model.statistics.std)
-        save_model(model_path, dataclasses.replace(model, statistics=statistics))
+        keep_only_moments(model_path)
     train_centrally(second, steps=0)
     tensors = read_model(second.run_directory / MODEL_FILE_NAME).tensors
     for actual, expected in zip(tensors.values(), model.tensors.values(), strict=True):
@@ -111,6 +119,31 @@ def test_dropout_before_a_module_is_refused_with_its_cause(tmp_path):
     silo = [{"type": "dropout"}, *create_module_job()["model"]["silo"]]
     _, second = create_runs(tmp_path, create_module_job(), {"model": {"silo": silo}})
     with pytest.raises(ConfigError, match="keep the number of dropout layers before it"):
+        train_centrally(second)
+
+
+ACTIVATION = {"type": "torch", "factory": f"{__name__}:create_activation", "out_features": 8}
+
+
+def create_activation(in_features, out_features):
+    return nn.GELU()
+
+
+def test_stored_run_may_have_replaced_a_layer_without_weights(tmp_path):
+    """Only a new run is refused for that, and `read_warm_start` serves both."""
+    jobs = ({"model": {"silo": [LINEAR, layer, LINEAR]}} for layer in (RELU, ACTIVATION))
+    first, second = create_runs(tmp_path, *jobs)
+    tensors = read_model(first.run_directory / MODEL_FILE_NAME).tensors
+    shapes = {name: tensor.shape for name, tensor in tensors.items()}
+    assert read_warm_start(load_job(second.job_path), shapes).keys() == tensors.keys()
+
+
+def test_moved_dropout_does_not_call_a_factory_that_only_the_file_names(tmp_path, monkeypatch):
+    layers = [LINEAR, ACTIVATION], [{"type": "dropout"}, LINEAR]
+    first, second = create_runs(tmp_path, *({"model": {"silo": silo}} for silo in layers))
+    keep_only_moments(first.run_directory / MODEL_FILE_NAME)
+    monkeypatch.setattr(nn, "GELU", lambda: pytest.fail("the factory was called"))
+    with pytest.raises(ConfigError, match="declare the same layers"):
         train_centrally(second)
 
 
@@ -160,9 +193,7 @@ def test_moved_rows_are_refused(tmp_path, name):
 
 def test_merger_is_refused_for_a_file_without_a_row_fingerprint(tmp_path):
     first, second = create_runs(tmp_path, HOLDOUT_JOB, HOLDOUT_JOB, CHANGED_ROWS["merger"])
-    model = read_model(model_path := first.run_directory / MODEL_FILE_NAME)
-    statistics = Statistics(model.statistics.mean, model.statistics.std)
-    save_model(model_path, dataclasses.replace(model, statistics=statistics))
+    keep_only_moments(first.run_directory / MODEL_FILE_NAME)
     with pytest.raises(ConfigError, match="rows have moved between silos"):
         train_centrally(second)
 
@@ -229,6 +260,15 @@ def test_new_names_that_match_another_bank_of_equal_size_are_refused(tmp_path, o
 )
 def test_renamed_banks_of_equal_size_keep_their_holdout(tmp_path, old_names):
     check_holdout(tmp_path, rename_equal_banks(**old_names), EQUAL_ROWS)
+
+
+@pytest.mark.parametrize("rows", [BANK_ROWS, EQUAL_ROWS], ids=["unequal", "equal"])
+def test_permuting_names_are_refused_for_a_file_without_a_row_fingerprint(tmp_path, rows):
+    bank_rows = {"x": rows["c"], "y": rows["a"], "z": rows["b"]}
+    first, second = create_runs(tmp_path, HOLDOUT_JOB, HOLDOUT_JOB, bank_rows, rows)
+    keep_only_moments(first.run_directory / MODEL_FILE_NAME)
+    with pytest.raises(ConfigError, match="validation could use rows of training"):
+        train_centrally(second)
 
 
 @pytest.mark.parametrize(

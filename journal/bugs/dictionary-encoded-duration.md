@@ -11,6 +11,7 @@ it reads as `int64`.
 
 **Fix.** The reader takes the type from the stored schema. Models of category versions 1 and 2 keep their scores.
 
-**Cost.** New runs on such a column have another digest.
+**Cost.** New runs on such a column have another digest. Category version 3 is not released yet, so
+the rule joins it: a model that 0.2.0.dev1 or dev2 trained on such a column must be trained again.
 
 **Test.** `tests/data/test_equal_categories.py::test_dictionary_encoded_duration_equals_the_plain_one`

@@ -8,7 +8,7 @@
 
 **Cause.** The check removed suffixes from a part's name past the name of its own silo.
 
-**Fix.** It stops at that name.
+**Fix.** It stops at the length of that name. Stopping only at the name itself missed `bank.de-0.parquet`.
 
 **Cost.** None.
 

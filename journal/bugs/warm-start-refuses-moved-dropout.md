@@ -11,6 +11,10 @@
 **Fix.** The file's layers with weights are paired with the job's in order, and their tensors are renamed. A `torch`
 module is refused at another index, with that cause, because the index seeds its factory and so its constants.
 
+The first version paired modules without parameters too, so some stored runs no longer resumed, as the independent
+`modules` test showed. It could also call a factory that only the file named. Tensors are now renamed only if one lacks
+its layer, and then all modules must keep their indexes.
+
 **Cost.** None.
 
 **Test.** `tests/test_warm_start.py::test_dropout_may_change_before_a_layer_with_weights`

@@ -74,6 +74,7 @@ def find_holdout_entry(path: Path, parts: Iterable[Path]) -> str | None:
 def _iterate_stems(relative_path: Path, own_name: str) -> Iterator[str]:
     """Yield each component, with any number of its suffixes removed, down to own_name."""
     for name in relative_path.parts:
-        while name and name != own_name:
+        min_length = len(own_name) if name.startswith(own_name) else 0
+        while len(name) > min_length:
             yield name
             name = name.rpartition(".")[0]

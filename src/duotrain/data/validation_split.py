@@ -202,14 +202,15 @@ def _confirm_renaming(
     old_names: Mapping[str, str],
 ) -> Split:
     """The fingerprint confirms a pairing only if it covers the earlier run's whole table."""
+    reason = f"{ambiguous_name} is a new name, and its row count does not identify one earlier silo"
+    split = split._replace(unconfirmed_refusal=_describe_refusal(reason))
     if not old_names:  # `_match_silos` has taken the equal total for the earlier table.
         return split._replace(compared_names=tuple(retained_names))
     new_names = {name: name for name in retained_names}
     new_names |= {old: new for new, old in old_names.items()}
     if set(old_names.values()) <= earlier.silos.keys() <= new_names.keys():
         return split._replace(compared_names=tuple(new_names[old] for old in sorted(earlier.silos)))
-    reason = f"{ambiguous_name} is a new name, and its row count does not identify one earlier silo"
-    return split._replace(refusal=_describe_refusal(reason))
+    return split._replace(refusal=split.unconfirmed_refusal)
 
 
 def _add_conditions(
@@ -233,8 +234,11 @@ def _add_conditions(
     if list(earlier_counts.values()) == list(row_counts.values()):
         return split  # A silo with a new name may have new rows.
     ends, earlier_ends = _find_ends(row_counts), _find_ends(earlier_counts)
-    unchanged_counts = earlier_counts.items() & row_counts.items()
-    has_moved_silo = any(ends[name] != earlier_ends[name] for name, _ in unchanged_counts)
+    new_counts = {name: n for name, n in row_counts.items() if name not in earlier_counts}
+    departed = {name: rows for name, rows in earlier.silos.items() if name not in row_counts}
+    old_names = {name: name for name, _ in earlier_counts.items() & row_counts.items()}
+    old_names |= _match_renamed_silos(new_counts, departed)
+    has_moved_silo = any(ends[name] != earlier_ends[old] for name, old in old_names.items())
     return split._replace(
         compared_names=tuple(row_counts), unconfirmed_refusal=refusal if has_moved_silo else None
     )

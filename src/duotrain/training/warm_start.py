@@ -2,7 +2,7 @@
 
 import dataclasses
 from collections.abc import Iterable, Mapping
-from itertools import zip_longest
+from itertools import compress, zip_longest
 from pathlib import Path
 
 import msgspec
@@ -104,26 +104,35 @@ def complete_statistics(job: Job, model: Model) -> Statistics:
     return dataclasses.replace(model.statistics, untrained_columns=names)
 
 
-def _find_moved_layers(job: Job, model: Model) -> dict[int, int]:
-    """Map the index of each of the file's silo layers with weights to the job's, if they differ."""
-    indexes = (
-        [i for i, spec in enumerate(specs) if not isinstance(spec, DropoutSpec | ReluSpec)]
+def _find_moved_layers(job: Job, model: Model) -> dict[str, str]:
+    """Map the name of each of the file's silo layers with weights to the job's, if one has moved.
+
+    Raise ConfigError if the `torch` layers then have other indexes.
+    """
+    old_layers, new_layers = (
+        {
+            f"silo.{index}": isinstance(spec, TorchSpec)
+            for index, spec in enumerate(specs)
+            if not isinstance(spec, DropoutSpec | ReluSpec)
+        }
         for specs in (model.job.model.silo, job.model.silo)
     )
-    return {old: new for old, new in zip(*indexes, strict=False) if old != new}
+    stored_names = {".".join(name.split(".")[:2]) for name in model.tensors}
+    if stored_names & old_layers.keys() <= new_layers.keys():
+        return {}
+    old_modules, new_modules = (set(compress(x, x.values())) for x in (old_layers, new_layers))
+    if old_modules != new_modules:
+        raise ConfigError(
+            f"model.warm_start: {job.model.warm_start} has its torch layers at other indexes than "
+            "model.silo, and a layer's index seeds its factory; declare the same layers, and "
+            "keep the number of dropout layers before it"
+        )
+    return dict(zip(old_layers, new_layers, strict=False))
 
 
 def _rename_tensors(job: Job, model: Model) -> dict[str, Floats]:
     """A tensor's name has its layer's index, which an added or removed dropout layer changes."""
-    prefixes = {}
-    for old_index, new_index in _find_moved_layers(job, model).items():
-        if isinstance(model.job.model.silo[old_index], TorchSpec):
-            raise ConfigError(
-                f"model.warm_start: the torch layer has index {old_index} in "
-                f"{job.model.warm_start} and {new_index} in model.silo, and the index seeds its "
-                "factory; declare the same layers, and keep the number of dropout layers before it"
-            )
-        prefixes[f"silo.{old_index}"] = f"silo.{new_index}"
+    prefixes = _find_moved_layers(job, model)
 
     def rename_tensor(name: str) -> str:
         prefix, separator, suffix = name.rpartition(".")
