@@ -23,7 +23,10 @@ DATABASE_COLUMNS = {
     "retention": ["prune_index"],
     "metadata": ["name", "content"],
 }
-METADATA_TYPES = {"retained_indexes": tuple[int, list[int], list[int]]}
+METADATA_TYPES = {
+    "retained_indexes": tuple[int, list[int], list[int]],
+    "parity_N": tuple[int, list[bytes]],
+}
 CHECKED_FILE_TYPES = {
     "deferred-plans.v1": list[tuple[int, list[int], list[int]]],
     "pending-nodes.v1": list[tuple[Name, int]],
@@ -99,8 +102,8 @@ def find_database_errors(state_directory):
             yield f"has the columns {columns}"
         records = decode_records(database)
         for name, content in database.execute("SELECT name, content FROM metadata"):
-            if name in METADATA_TYPES:
-                decode_checked(content, METADATA_TYPES[name])
+            if (kind := re.sub(r"\d+$", "N", name)) in METADATA_TYPES:
+                decode_checked(content, METADATA_TYPES[kind])
             else:
                 yield f"has the undocumented metadata {name!r}"
     for record in records:

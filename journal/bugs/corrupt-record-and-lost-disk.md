@@ -1,18 +1,22 @@
-# A corrupt old record and the loss of the other disk halt the run
+# A corrupt old record and the loss of the other disk halted the run
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** The design review of long chains.
 
-**Symptom.** If both happen within one background pass, about 10 minutes, the servers halt until a backup has the
-record. No step is lost silently.
+**Symptom.** If both happened within one background pass, about 10 minutes, the servers halted until a backup had the
+record. No step was lost silently.
 
-**Cause.** An empty server copies every record and verifies each link, although training does not need the old one.
+**Cause.** An empty server copies every record and verifies each link, and the other server held the only second copy.
 
-**Fix.** Not attempted. It needs a chain with a recorded gap, which `verify` could then no longer replay.
+**Fix.** When it prunes, a server adds the pruned records to XOR parity in `metadata`: 16 stripes per 512 records, which
+restore any 16 adjacent records, and so a whole page. A repair or copy uses it for a record that cannot be read. A chain
+with a recorded gap was rejected, because `verify` and `audit` could never pass again. Restoring on every read was tried
+first: no session ended, so the database stayed corrupt. Two lost records of one stripe, or blocks that an earlier
+release pruned, still need the other server or a backup.
 
-**Cost.** None.
+**Cost.** About 4% more `chain.sqlite`, and one row of about 7 KB in each pruning's transaction.
 
 **Test.**
-`tests/commit/test_storage_faults.py::test_training_survives_a_corrupt_old_record_and_the_loss_of_the_other_disk`,
-expected to fail
+`tests/commit/test_storage_faults.py::test_training_survives_a_corrupt_old_record_and_the_loss_of_the_other_disk`, and
+`tests/commit/test_long_chain.py::test_parity_restores_adjacent_records_that_the_peer_lacks`

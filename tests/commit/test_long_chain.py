@@ -8,7 +8,7 @@ from random import Random
 
 import pytest
 
-from duotrain.commit import database, queries, session, spool, synchronization
+from duotrain.commit import database, parity, queries, session, spool, synchronization
 from duotrain.commit.audit import audit_directories
 from duotrain.commit.chain import create_entry, find_retained_digests
 from duotrain.commit.database import read_chain
@@ -200,6 +200,8 @@ async def test_a_record_that_both_servers_lost_halts_without_loss(pair, damage_p
     await commit_and_prune(pair)
     pair.close()
     corrupt_record(pair.directories[0], 5)
+    for directory in pair.directories:
+        execute_sql(directory, "DELETE FROM metadata WHERE name = 'parity_0'")
     damage_peer(pair.directories[1])
     content = (pair.directories[0] / "chain.sqlite").read_bytes()
     pair.open()
@@ -209,6 +211,32 @@ async def test_a_record_that_both_servers_lost_halts_without_loss(pair, damage_p
         await pair.connect()
     pair.close()
     assert (pair.directories[0] / "chain.sqlite").read_bytes()[100:] == content[100:]
+
+
+@pytest.mark.parametrize("damage", [corrupt_record, remove_record])
+@run_with_pair
+async def test_parity_restores_adjacent_records_that_the_peer_lacks(pair, monkeypatch, damage):
+    monkeypatch.setattr(parity, "BLOCK_RECORD_COUNT", 2 * parity.STRIPE_COUNT)
+    records = [record for _ in range(3) for record in await commit_and_prune(pair)]
+    pair.close()
+    for index in range(25, 25 + parity.STRIPE_COUNT):  # They span two blocks and two prunings.
+        damage(pair.directories[0], index)
+    shutil.rmtree(pair.directories[1])
+    await pair.restart()
+    await pair.connect()
+    for directory in pair.directories:
+        assert [entry.record for entry in read_history(directory).entries[1:]] == records
+
+
+@run_with_pair
+async def test_two_lost_records_of_one_stripe_halt(pair):
+    await commit_and_prune(pair, 30)
+    pair.close()
+    for index in 5, 5 + parity.STRIPE_COUNT:
+        corrupt_record(pair.directories[0], index)
+    shutil.rmtree(pair.directories[1])
+    with pytest.raises(HaltError, match="Neither server has an intact copy of record 5"):
+        await pair.restart()
 
 
 @pytest.mark.parametrize("server_index", [0, 1])

@@ -15,7 +15,8 @@ from duotrain.commit import database
 from duotrain.commit.audit import audit_directories
 from duotrain.commit.errors import DiskFullError, SessionError
 from duotrain.commit.history import read_history
-from duotrain.errors import HaltError, StorageError
+from duotrain.commit.messages import ChainCommit
+from duotrain.errors import StorageError
 from duotrain.exit_status import is_transient_error
 from fsync_recorder import FsyncRecorder
 from ledger_pair import execute_sql, run_with_pair
@@ -267,7 +268,6 @@ async def test_the_orchestrator_fsyncs_each_transaction_before_it_reports_a_step
     assert {item for item in statements if "synchronous" in item} == {"PRAGMA synchronous = FULL"}
 
 
-@pytest.mark.xfail(strict=True, raises=HaltError, reason="a chain cannot be copied with a gap")
 @run_with_pair
 async def test_training_survives_a_corrupt_old_record_and_the_loss_of_the_other_disk(pair):
     records = await commit_and_prune(pair, *["step"] * 6)
@@ -278,9 +278,8 @@ async def test_training_survives_a_corrupt_old_record_and_the_loss_of_the_other_
     assert pair.ledgers[0].head == records[-1]
 
 
-@pytest.mark.xfail(strict=True, raises=HaltError, reason="the revived record looks confirmed")
-@run_with_pair
-async def test_a_backup_with_a_record_whose_fsync_failed_is_no_fork(pair, monkeypatch):
+async def back_up_after_a_failed_fsync(pair, monkeypatch, is_copied=False):
+    """Return a helper's backup with a record that both servers have since lost."""
     backup, write_records = (
         pair.directories[1].with_name("backup"),
         database.ChainDatabase.write_records,
@@ -295,11 +294,62 @@ async def test_a_backup_with_a_record_whose_fsync_failed_is_no_fork(pair, monkey
 
     with monkeypatch.context() as patches:
         patches.setattr(database.ChainDatabase, "write_records", fail_fsync_at_helper)
-        await collect_commit_errors(pair, await pair.stage_record("step"))
+        if is_copied:
+            await decide_step(pair)
+            with pytest.raises((DiskFullError, SessionError)):
+                await pair.connect()
+        else:
+            await collect_commit_errors(pair, await pair.stage_record("step"))
     pair.close()
     shutil.rmtree(pair.directories[0])
     await pair.restart()
+    return backup
+
+
+async def decide_step(pair):
+    """Return a record that only the orchestrator has written."""
+    record, is_decided = await pair.stage_record("step"), asyncio.Event()
+
+    def drop_decision(message):
+        if isinstance(message, ChainCommit):
+            is_decided.set()
+        return isinstance(message, ChainCommit)
+
+    pair.should_drop = drop_decision
+    commit = asyncio.create_task(pair.ledgers[0].commit(record))
+    await is_decided.wait()
+    commit.cancel()
+    pair.should_drop = lambda message: False
+    return record
+
+
+@pytest.mark.parametrize("is_copied", [False, True])
+@run_with_pair
+async def test_a_backup_with_a_record_whose_fsync_failed_is_no_fork(pair, monkeypatch, is_copied):
+    backup = await back_up_after_a_failed_fsync(pair, monkeypatch, is_copied)
     records = await pair.commit_kinds("step", "step")
     pair.directories[1] = backup
     await pair.restart()
     assert pair.ledgers[1].head == records[-1]
+
+
+@run_with_pair
+async def test_the_orchestrators_decision_replaces_a_revived_record(pair, monkeypatch):
+    backup = await back_up_after_a_failed_fsync(pair, monkeypatch)
+    record = await decide_step(pair)
+    pair.directories[1] = backup
+    await pair.restart()
+    assert [ledger.head for ledger in pair.ledgers] == [record, record]
+
+
+@pytest.mark.parametrize("is_offered", [False, True])
+@run_with_pair
+async def test_a_record_that_the_helper_has_not_confirmed_is_kept(pair, is_offered):
+    (record,) = await pair.commit_kinds("step")
+    pair.close()
+    for directory in pair.directories:
+        execute_sql(directory, "UPDATE records SET is_confirmed = 0 WHERE record_index = 1")
+    if not is_offered:
+        shutil.rmtree(pair.directories[0])
+    await pair.restart()
+    assert [read_history(path).entries[-1].record for path in pair.directories] == [record, record]

@@ -71,7 +71,3 @@ class DiskImage:
     def read_durable_file(self, path: str) -> bytes:
         """Return the content that every power loss preserves, or nothing."""
         return self.files[path].versions[0] if self.has_durable_name(path) else b""
-
-    def discard_failed_transactions(self):
-        for file in self.files.values():
-            file.failed_version = None

@@ -79,10 +79,6 @@ class FaultInjector:
         for node in self.random.sample(world.coordinators + world.silos, k=2):
             image = node.get_image().copy()
             if not node.is_coordinator or self.checker.is_complete(image):
-                # If the orchestrator loses its copy of a record that the helper failed to fsync, a
-                # backup that revives the record is a fork. Forks halt the run by design.
-                if node.server_index == 1:
-                    image.discard_failed_transactions()
                 node.backups.append(image.create_crash_image(self.random, is_power_loss=True))
         for node in world.coordinators:
             node.backups = [backup for backup in node.backups if not self._is_fork(backup)]
@@ -272,10 +268,6 @@ class FaultInjector:
             if (original := self._choose_redundant_server()) is None:
                 return
             image = self.random.choice([*original.backups, original.get_image()]).copy()
-            if original.server_index == 1:  # For the same reason as in inject_fault.
-                image.discard_failed_transactions()
-                original.image.discard_failed_transactions()
-                original.process.disk.image.discard_failed_transactions()
             name, server_index = original.name, original.server_index
             world.coordinators.append(Node(f"{name}-copy", name, server_index, image=image))
             world.start_node(world.coordinators[2])

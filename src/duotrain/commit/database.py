@@ -13,12 +13,11 @@ from typing import TypeVar
 import msgspec
 
 from duotrain.atomic_file import create_directory, sync_path
-from duotrain.commit import queries
+from duotrain.commit import parity, queries
 from duotrain.commit.chain import Entry, StoredChain
 from duotrain.commit.database_errors import translate_database_errors
 from duotrain.commit.errors import InvalidChainError
 from duotrain.commit.files import (
-    add_checksum,
     create_disk_full_error,
     quarantine_files,
     translate_os_errors,
@@ -197,6 +196,12 @@ class ChainDatabase:
                 return entries[:count]
         return entries[: stop_index - start_index]
 
+    def restore_entry(self, index: int) -> Entry | None:
+        """Return a corrupt record before `prune_index`, if its parity restores it."""
+        with self._read_lock, suppress(InvalidChainError), translate_database_errors(self._path):
+            return parity.restore_entry(self._read_connection, index)
+        return None
+
     def replace_chain(
         self, entries: Iterable[Entry], confirmed_count: int, prune_index: int
     ) -> StoredChain:
@@ -320,10 +325,6 @@ class ChainDatabase:
             if self.is_open:
                 self._check_inodes()
 
-    def _update_metadata(self, name: str, content: bytes) -> None:
-        row = name, add_checksum(content)
-        self._connection.execute("INSERT OR REPLACE INTO metadata VALUES (?, ?)", row)
-
     def _update_prune_index(self, prune_index: int) -> None:
         query = "UPDATE retention SET prune_index = :index WHERE prune_index != :index"
         if self._connection.execute(query, {"index": prune_index}).rowcount:
@@ -332,6 +333,9 @@ class ChainDatabase:
     def _update_retained_indexes(self, prune_index: int) -> queries.RetainedIndexes:
         indexes = queries.select_retained_indexes(self._connection)
         if indexes.prune_index != prune_index:
+            start_index = indexes.prune_index
             indexes = queries.advance_retained_indexes(self._connection, indexes, prune_index)
-            self._update_metadata(queries.RETAINED_INDEXES_NAME, msgspec.msgpack.encode(indexes))
+            content = msgspec.msgpack.encode(indexes)
+            queries.update_metadata(self._connection, queries.RETAINED_INDEXES_NAME, content)
+            parity.advance_parity(self._connection, start_index, prune_index)
         return indexes

@@ -3,7 +3,7 @@
     orchestrator                          helper
     stage payloads                        stage payloads
     write the record (the decision)
-                     -- ChainCommit ->    write the same record, which is now confirmed
+                     -- ChainCommit ->    write the same record, and then confirm it
     confirm          <- ChainAcknowledgement --
 
 The machine may be stopped at any await. The next session's synchronization completes a decided
@@ -106,7 +106,9 @@ class CommitMachine:
                     pass
                 case message:
                     raise SessionError(f"The peer sent an unexpected {type(message).__name__}.")
-        synchronization = Synchronization(self._host, self._store, self._receive_delivery)
+        synchronization = Synchronization(
+            self._host, self._store, self._receive_delivery, self._is_orchestrator
+        )
         await synchronization.merge_chains(own, peer)
         self._decision = None
         self.rewind_hash = own.rewind_hash if own.rewind_hash == peer.rewind_hash else None

@@ -1,4 +1,4 @@
-"""Verified reads from an open chain database. Corrupt content raises InvalidChainError."""
+"""Verified reads and metadata of an open database. Corrupt content raises InvalidChainError."""
 
 import sqlite3
 from collections.abc import Iterator
@@ -9,7 +9,7 @@ import msgspec
 
 from duotrain.commit.chain import Entry, StoredChain, create_entry, iterate_linked_entries
 from duotrain.commit.errors import InvalidChainError
-from duotrain.commit.files import remove_checksum
+from duotrain.commit.files import add_checksum, remove_checksum
 from duotrain.commit.retention import RetainedEntries
 
 RETAINED_INDEXES_NAME = "retained_indexes"
@@ -28,6 +28,11 @@ def select_metadata(connection: sqlite3.Connection, name: str) -> bytes:
     """Return the content, or nothing if it is missing or fails its checksum."""
     row = connection.execute("SELECT content FROM metadata WHERE name = ?", (name,)).fetchone()
     return bytes(remove_checksum(row[0])) if row and isinstance(row[0], bytes) else b""
+
+
+def update_metadata(connection: sqlite3.Connection, name: str, content: bytes) -> None:
+    row = name, add_checksum(content)
+    connection.execute("INSERT OR REPLACE INTO metadata VALUES (?, ?)", row)
 
 
 def select_unlinked_entries(

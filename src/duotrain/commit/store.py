@@ -74,7 +74,7 @@ class Store:
         return self.retained.head
 
     def get_pending(self) -> Entry | None:
-        """Return the entry that the orchestrator wrote and the helper has not acknowledged."""
+        """Return the entry that the orchestrator has decided, and the helper may not hold yet."""
         return self._pending
 
     def get_entry(self, index: int) -> Entry:
@@ -98,6 +98,12 @@ class Store:
             if entry := self.retained.find_entry(next_index):
                 entries.append(entry)
         return entries
+
+    def read_or_restore_entries(self, start_index: int) -> list[Entry]:
+        """Like `read_entries`, but restore a corrupt record at `start_index` from its parity."""
+        if (entries := self.read_entries(start_index)) or self.damage is None:
+            return entries
+        return list(filter(None, [self._disk.database.restore_entry(start_index)]))
 
     def check_next_entries(self) -> bool:
         """Verify the next batch of records and validation payloads. Return True after the last."""
@@ -168,7 +174,10 @@ class Store:
             return True
 
     def append_record(self, encoded: bytes, is_confirmed: bool) -> None:
-        """Durably append one record whose payloads are staged."""
+        """Durably append one record whose payloads are staged.
+
+        SQLite can recover a transaction whose fsync failed, so only a second one confirms it.
+        """
         entry = create_entry(encoded, time.time())
         if self.get_pending() is not None:
             raise SessionError("A record was proposed before the previous one was confirmed.")
@@ -177,7 +186,9 @@ class Store:
             raise SessionError("A retained payload was removed and must be copied.")
         if not self.payloads.are_intact(entry.header.payload_digests.values()):
             raise SessionError(f"A payload of record {entry.header.index} is not staged.")
-        self.write_entries([entry], is_confirmed, self.prune_index)
+        self.write_entries([entry], False, self.prune_index)
+        if is_confirmed:
+            self.confirm_pending()
         self.payloads.mark_appended(entry.header.payload_digests.values())
 
     def write_entries(self, entries: Iterable[Entry], is_confirmed: bool, prune_index: int) -> None:
@@ -196,7 +207,7 @@ class Store:
         self._update_retention()
 
     def confirm_pending(self) -> None:
-        """Note that the helper holds the pending record, if any. A full disk cannot undo that."""
+        """Note that both servers hold the pending record, if any. A full disk cannot undo that."""
         if self._pending is None:
             return
         entry = self._pending._replace(committed_at=time.time())

@@ -1,11 +1,11 @@
 """Makes the two servers' chains equal. Both run the same procedure, without I/O of its own.
 
-The agreed chain is the longer confirmed chain, of which the shorter must be a prefix, followed
-by the orchestrator's pending record if that extends it. Each server fetches what it lacks, stores
-the payloads first, and then writes all the records in one transaction. An interruption therefore
-leaves the old chain with all its payloads. A server that found its database corrupt first rewrites
-it, from its own intact records and the peer's copies of the others. A server accepts only a chain
-whose last record has its own tag, so the peer cannot make it confirm what it never built.
+The agreed chain is the longer confirmed chain, of which the shorter must be a prefix, followed by a
+pending record that extends it, preferably the orchestrator's. Each server fetches what it lacks,
+stores the payloads first, and then writes all the records in one transaction. An interruption
+therefore leaves the old chain with all its payloads. A server that found its database corrupt first
+rewrites it, from its own intact records and the peer's copies of the others. A server accepts only
+a chain whose last record has its own tag, so the peer cannot make it confirm what it never built.
 """
 
 from collections.abc import Awaitable, Callable
@@ -62,8 +62,13 @@ class Synchronization:
     """One synchronization, from the exchanged summaries to equal, confirmed chains."""
 
     def __init__(
-        self, host: Host, store: Store, receive_delivery: Callable[[], Awaitable[Delivery]]
+        self,
+        host: Host,
+        store: Store,
+        receive_delivery: Callable[[], Awaitable[Delivery]],
+        is_orchestrator: bool,
     ) -> None:
+        self._is_orchestrator = is_orchestrator
         self._host = host
         self._store = store
         self._receive_delivery = receive_delivery
@@ -73,6 +78,11 @@ class Synchronization:
         host, store = self._host, self._store
         if own.refuses_pending or peer.refuses_pending:
             own, peer = (msgspec.structs.replace(item, pending_record=None) for item in (own, peer))
+        if own.pending_record and peer.pending_record and _is_conflicting(own, peer):
+            if self._is_orchestrator:  # The helper never acknowledged its record.
+                peer = msgspec.structs.replace(peer, pending_record=None)
+            else:
+                own = msgspec.structs.replace(own, pending_record=None)
         if store.damage is not None:
             with closing(store.create_spool(None)) as spool:
                 await self._repair_chain(spool)
@@ -93,7 +103,7 @@ class Synchronization:
         """The hash of the head, which is in memory, authenticates every record before it."""
         host, store = self._host, self._store
         while (index := spool.next_index) < store.confirmed_count:
-            entries = await host.call_store(store.read_entries, index)
+            entries = await host.call_store(store.read_or_restore_entries, index)
             entries = entries or (await self._fetch_entries(index))[: store.confirmed_count - index]
             try:
                 await host.call_store(spool.append_entries, entries)
@@ -138,11 +148,16 @@ class Synchronization:
                 prune_index = own.prune_index
         await self._fetch_payloads(entries_by_digest, confirmed_count)
 
+        head_record = spool.head.encoded if spool.head else None
+        if spool.next_index <= confirmed_count or spool.entry_count > 1:
+            await self._write_chain(spool, True, prune_index)
+            return
+        await host.call_store(store.prune_payloads, prune_index)
+        if head_record != own.pending_record:  # As in `append_record`, it is confirmed separately.
+            await self._write_chain(spool, False, prune_index)
         # The sender of a pending record may confirm it only after the peer has stored it.
-        if own.pending_record is not None and spool.next_index > confirmed_count:
-            await host.call_store(store.prune_payloads, prune_index)
-        else:
-            await self._write_chain(spool, prune_index)
+        if head_record == peer.pending_record:
+            await host.call_store(store.confirm_pending)
 
     async def _fetch_chain(self, own: ChainSummary, peer: ChainSummary, spool: RecordSpool) -> None:
         while spool.next_index < peer.confirmed_count:
@@ -201,11 +216,11 @@ class Synchronization:
         if missing_digests:
             host.report_recovery("copy_payloads", f"copied {len(missing_digests)} payloads")
 
-    async def _write_chain(self, spool: RecordSpool, prune_index: int) -> None:
+    async def _write_chain(self, spool: RecordSpool, is_confirmed: bool, prune_index: int) -> None:
         host, store = self._host, self._store
         pending = store.get_pending()
         if spool.entry_count or pending is not None or prune_index > store.prune_index:
-            await host.call_store(store.write_entries, spool, True, prune_index)
+            await host.call_store(store.write_entries, spool, is_confirmed, prune_index)
         if pending is not None and pending.record_hash != spool.first_hash:
             host.report_recovery(
                 "discard_pending", f"discarded unconfirmed record {pending.header.index}"
@@ -245,13 +260,17 @@ class Synchronization:
         """Return the intact records from `start_index` on, up to RECORD_BATCH_SIZE_BYTES."""
         batch: list[Entry] = []
         size_bytes = 0
-        while entries := self._store.read_entries(start_index + len(batch)):
+        while entries := self._store.read_or_restore_entries(start_index + len(batch)):
             for entry in entries:
                 batch.append(entry)
                 size_bytes += len(entry.encoded)
                 if size_bytes >= RECORD_BATCH_SIZE_BYTES:
                     return encode_entries(batch)
         return encode_entries(batch)
+
+
+def _is_conflicting(own: ChainSummary, peer: ChainSummary) -> bool:
+    return own.confirmed_count == peer.confirmed_count and own.pending_record != peer.pending_record
 
 
 def _create_invalid_chain_error(cause: Exception) -> SessionError:
