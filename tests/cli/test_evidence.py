@@ -234,9 +234,10 @@ def write_file(directory):
     return path
 
 
-def store_head(directory, record):
+def store_head(directory, *records):
     with closing(SiloHeadStore(directory, JOB_HASH)) as heads, closing(FingerprintLog(directory)):
-        heads.accept_record(record)
+        for record in records:
+            heads.accept_record(record)
 
 
 @run_with_pair
@@ -245,7 +246,7 @@ async def test_a_silo_may_have_seen_records_since_the_servers_wrote_their_eviden
         list(map(write_file, pair.directories)),
         pair.directories[0].with_name("bank"),
     )
-    store_head(directory, *await pair.commit_kinds("export"))
+    store_head(directory, pair.ledgers[0].head, *await pair.commit_kinds("export"))
     result = audit_directories([*paths, write_file(directory)])
     assert (result.findings, result.silo_head_count) == ([], 0)
     assert "1 newer silo head(s)" in describe_audit_evidence(result)
@@ -256,7 +257,7 @@ async def test_a_silo_may_have_seen_records_since_the_servers_wrote_their_eviden
 async def test_restored_servers_fail_the_audit_while_they_run(pair, lost_count, expected):
     """The others write their evidence later, and the silo's directory is copied later still."""
     directory = pair.directories[0].with_name("bank")
-    store_head(directory, *await pair.commit_kinds("export"))
+    store_head(directory, pair.ledgers[0].head, *await pair.commit_kinds("export"))
     pair.close()
     for server_directory in pair.directories[:lost_count]:
         execute_sql(server_directory, "DELETE FROM records WHERE record_index = 1")
@@ -265,3 +266,18 @@ async def test_restored_servers_fail_the_audit_while_they_run(pair, lost_count, 
     (directory / "head.v1").touch()
     findings = audit_directories([*paths, write_file(directory)]).findings
     assert [finding.check for finding in findings] == [expected]
+
+
+@run_with_pair
+async def test_evidence_of_the_running_servers_of_an_earlier_run_fails_the_audit(pair):
+    paths, directory = (
+        list(map(write_file, pair.directories)),
+        pair.directories[0].with_name("bank"),
+    )
+    pair.close()
+    for server_directory in pair.directories:
+        shutil.rmtree(server_directory)
+    await pair.restart()
+    store_head(directory, *await pair.commit_kinds("setup", "export"))
+    findings = audit_directories([*paths, write_file(directory)]).findings
+    assert [finding.check for finding in findings] == ["silo_head"]

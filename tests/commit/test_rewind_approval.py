@@ -1,13 +1,13 @@
 """A silo's approval of a rewind covers one loss."""
 
 import shutil
-from contextlib import closing
+from contextlib import closing, nullcontext
 
 import pytest
 
 from duotrain.cli import records
 from duotrain.commit.rewind import approve_rewind, read_rewind_hash
-from duotrain.commit.silo_head import SiloHeadStore
+from duotrain.commit.silo_head import SiloHead, SiloHeadStore
 from duotrain.errors import ConfigError, HaltError
 from ledger_pair import JOB_HASH, run_with_pair
 
@@ -40,3 +40,19 @@ async def test_mistyped_hash_approves_in_no_directory(pair):
     with pytest.raises(ConfigError, match="has no record"):
         records.approve_rewind([silo_directory, *pair.directories], record_hash="ab" * 32)
     assert read_rewind_hash(silo_directory) is None
+
+
+@pytest.mark.parametrize("has_continued", [True, False])
+@run_with_pair
+async def test_emptied_servers_copy_only_the_approval_of_a_completed_rewind(pair, has_continued):
+    late_head = SiloHead(9, 9, b"x" * 32, pair.ledgers[0].head_hash)
+    for directory in pair.directories:
+        approve_rewind(directory, late_head.rewind_hash.hex())
+    await pair.commit_kinds(*["step"] * has_continued)
+    for directory in pair.directories:
+        pair.close()
+        shutil.rmtree(directory)
+        await pair.restart()
+        for ledger in pair.ledgers:
+            with nullcontext() if has_continued else pytest.raises(HaltError, match="lack record"):
+                await ledger.check_silo_head(late_head)

@@ -123,7 +123,9 @@ def _has_advanced_since(server: NodeEvidence, other: NodeEvidence) -> bool:
 def _has_newer_head(silo: NodeEvidence, servers: list[_Server]) -> bool:
     head_index = silo.silo_head.index if silo.silo_head else -1
     return bool(servers) and all(
-        len(chain.entries) <= head_index and _has_advanced_since(server, silo)
+        0 < len(chain.entries) <= head_index
+        and chain.entries[0].record_hash == silo.setup_hash
+        and _has_advanced_since(server, silo)
         for server, chain in servers
     )
 

@@ -44,6 +44,7 @@ class NodeEvidence:
         collected_at: The Unix time on that host, or 0 if unknown.
         is_running: The node is a server, and ran at that time.
         head_time: The Unix time of its newest confirmed record or its silo head, or 0 if unknown.
+        setup_hash: The hash of the first record of a silo's chain, or empty if unknown.
     """
 
     name: str
@@ -57,6 +58,7 @@ class NodeEvidence:
     collected_at: float = field(default_factory=time.time)
     is_running: bool = False
     head_time: float = 0.0
+    setup_hash: bytes = b""
 
 
 def remove_duplicate_paths(paths: Iterable[Path]) -> list[Path]:
@@ -130,6 +132,7 @@ def _read_silo_head(path: Path, node: NodeEvidence) -> None:
         content = path.read_bytes()
     if (slot := find_current_slot(content)) is not None:
         node.silo_head, node.head_time = slot.head, slot.written_at
+        node.setup_hash = slot.setup_hash
     elif content:
         node.findings.append(Finding("silo_head", f"{path} is corrupt"))
 

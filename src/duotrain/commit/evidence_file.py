@@ -34,9 +34,10 @@ class _Node(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=True):
     # Version 1 lacks these two.
     directory_id: str = ""
     collected_at: float = 0.0
-    # Version 2 lacks these two.
+    # Version 2 lacks these three.
     is_running: bool = False
     head_time: float = 0.0
+    setup_hash: bytes = b""
 
 
 class _Header(msgspec.Struct):
@@ -100,6 +101,7 @@ def _encode_node(node: NodeEvidence) -> _Node:
         node.collected_at,
         node.is_running,
         node.head_time,
+        node.setup_hash,
     )
 
 
@@ -114,6 +116,7 @@ def _decode_node(path: Path, stored: _Node) -> NodeEvidence:
         collected_at=stored.collected_at,
         is_running=stored.is_running,
         head_time=stored.head_time,
+        setup_hash=stored.setup_hash,
     )
     if stored.chain is not None:
         try:
