@@ -281,3 +281,13 @@ async def test_evidence_of_the_running_servers_of_an_earlier_run_fails_the_audit
     store_head(directory, *await pair.commit_kinds("setup", "export"))
     findings = audit_directories([*paths, write_file(directory)]).findings
     assert [finding.check for finding in findings] == ["silo_head"]
+
+
+@run_with_pair
+async def test_earlier_evidence_of_a_stopped_server_fails_the_audit(pair):
+    pair.close()
+    path = write_file(pair.directories[0])
+    await pair.restart()
+    await pair.commit_kinds("step")
+    findings = audit_directories([path, write_file(pair.directories[1])]).findings
+    assert [finding.check for finding in findings] == ["agreement"]

@@ -153,3 +153,4 @@ def test_restore_in_place_ignores_the_failed_check_of_another_run(
     )
     assert not get_check_failures(invoke, *list_arguments(workspace, name))
     assert workspace.run_cluster()["steps"] == 20
+    assert not (workspace.run_directory / name / FAILED_CHECK_FILE_NAME).exists()

@@ -26,10 +26,12 @@ async def test_audit_fails_if_both_servers_have_empty_fingerprint_logs(pair):
 async def test_one_reconnection_repairs_several_corrupt_validation_payloads(pair, monkeypatch):
     records = await pair.commit_kinds(*["step", "validation"] * 4, "step", "checkpoint")
     await asyncio.gather(*(ledger.prune(records[-1].index) for ledger in pair.ledgers))
+    pair.close()
     for record in records:
         if record.kind == "validation":
             digest = record.payload_digests["released"]
             get_payload_path(pair.directories[1], digest).write_bytes(b"x")
+    monkeypatch.setattr(session, "CHECK_BATCH_INTERVAL_SECONDS", 3600)
     await pair.restart()
     monkeypatch.setattr(session, "CHECK_BATCH_INTERVAL_SECONDS", 0)
     await pair.connect()

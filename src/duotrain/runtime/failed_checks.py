@@ -75,6 +75,11 @@ class FailedCheckFile:
         self._monitor = monitor
         if stored := read_failed_check(state_directory, monitor.party_name, get_run_id()):
             self.failure, self._reporter_name = stored
+        elif get_run_id().setup_hash and self._path.exists():
+            # Another run's file would count again if this node lost its chain or head.
+            with translate_os_errors(self._path):
+                self._path.unlink()
+                sync_path(state_directory)
 
     def record_failure(self, failure: FailedCheck, reporter_name: str) -> bool:
         """Store and log the failure and return True, unless it or an earlier one is known."""
