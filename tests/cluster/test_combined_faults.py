@@ -84,7 +84,7 @@ def test_empty_server_checks_the_head_of_a_silo_with_an_older_setup_version(tmp_
     async def admit_silo():
         pair = LedgerPair(tmp_path)
         await pair.restart()
-        hello = mock.Mock(replica_index=0, setup_version=2, head=SiloHead(5, 5, b"h" * 32))
+        hello = mock.Mock(setup_version=2, head=SiloHead(5, 5, b"h" * 32))
         connection = mock.Mock(hello=hello, wait_closed=mock.AsyncMock())
         try:
             await Coordinator._admit_silo(mock.Mock(_ledger=pair.ledgers[0]), None, connection)
@@ -114,28 +114,10 @@ def test_finished_silo_restores_an_earlier_line_of_its_validation_log(tmp_path):
     assert list(map(json.loads, path.read_text().splitlines())) == expected
 
 
-@pytest.mark.parametrize("has_failed_check", [False, True])
-def test_replica_of_an_earlier_run_does_not_halt_the_setup(workspace, has_failed_check):
-    """The data and the identities are the same. After the setup, any replica index is refused."""
-    earlier_directory = workspace.run_directory / "earlier"
-
-    def expect_refusal(replica_index):
-        name = run.start_copy("bank-000", replica=replica_index, **{"state-dir": earlier_directory})
-        assert "has the state directory of another run" in run.wait_for_failure(name)
-
-    with start_run(workspace) as run:
-        run.advance_to(3)
-        names = list(run.nodes)
-        run.stop_nodes(*names)
-        run.get_state_directory("bank-000").rename(earlier_directory)
-        if has_failed_check:
-            file = FailedCheckFile(earlier_directory, mock.Mock())
-            file.record_failure(FailedCheck(4, "old"), "bank-000")
-        remove_directories(workspace, *SERVER_NAMES, "bank-001")
-        run.control.set_step_limit(0)
-        run.start_nodes(*(name for name in names if name != "bank-001"))
-        expect_refusal(replica_index=1)
-        run.start_nodes("bank-001")
-        run.advance_to(2)
-        expect_refusal(replica_index=0)
-        run.finish_and_verify(checks_history=False)
+@pytest.mark.xfail(
+    strict=True, raises=NodeFailedError, reason="it looks like a loss at both servers"
+)
+def test_replica_of_an_earlier_run_does_not_halt_the_setup(workspace):
+    workspace.run_cluster(replica_count=2)
+    remove_directories(workspace, *SERVER_NAMES, "bank-000", "bank-001", "bank-001.1")
+    assert workspace.run_cluster(replica_count=2)["steps"] == 6

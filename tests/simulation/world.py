@@ -209,9 +209,6 @@ class World:
             self.record_event("halt for rewind", node.name)
             if node.is_coordinator:
                 self._approve_rewind(bytes.fromhex(rewind_command[1]))
-            elif "of another run" in str(error) and not self.checker.required_approvers:
-                self.crash_node(node)  # Every party has started again, except this replica.
-                node.image = DiskImage()
         elif isinstance(error, StorageError) and node.has_wrong_key:
             self.record_event("wrong key refused", node.name)
         else:

@@ -279,10 +279,6 @@ class Ledger:
                 "every silo."
             )
 
-    def get_rewind_hash(self) -> bytes | None:
-        """Return the record hash that both servers have approved, as of the newest session."""
-        return None if self._session is None else self._session.machine.rewind_hash
-
     def _is_consistent(self, head: SiloHead, session: Session) -> bool:
         # The helper may release a record that is still pending on the orchestrator.
         pending = self._store.get_pending()

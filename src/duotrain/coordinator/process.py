@@ -27,7 +27,6 @@ from duotrain.coordinator.helper import Helper
 from duotrain.coordinator.orchestrator import Orchestrator
 from duotrain.coordinator.range_checks import RangeChecks
 from duotrain.coordinator.record_stream import ReleaseSource
-from duotrain.coordinator.replica_heads import check_replica_head, is_from_earlier_run
 from duotrain.coordinator.shutdown import Shutdown
 from duotrain.coordinator.silo_registry import SiloRegistry
 from duotrain.coordinator.worker_pool import WorkerPool
@@ -122,7 +121,7 @@ class Coordinator:
         self._full_disk_deadline = 0.0
         self._full_disk_head_hash: bytes | None = None
         self._silo_connections: set[Connection] = set()
-        self._failure_reports: dict[tuple[str, int, bytes], Connection] = {}
+        self._failure_reports: dict[tuple[str, bytes], Connection] = {}
         self._fatal_error: asyncio.Future[None] = asyncio.get_running_loop().create_future()
 
     async def run(self) -> None:
@@ -212,9 +211,8 @@ class Coordinator:
     async def _serve_silo(self, connection: Connection) -> None:
         self._silo_connections.add(connection)
         self._shutdown.add_replica(connection)
-        if (hello := connection.hello).failed_check:
-            key = connection.peer_name, hello.replica_index, hello.table_digest
-            self._failure_reports[key] = connection
+        if connection.hello.failed_check:
+            self._failure_reports[connection.peer_name, connection.hello.table_digest] = connection
             if self._ledger.record_count or self._silos is not None:
                 self._handle_failure_reports()
         try:
@@ -235,9 +233,8 @@ class Coordinator:
     def _handle_failure_reports(self) -> None:
         """An empty chain must be synchronized first. A replica with other data is another run's."""
         setup = self._ledger.get_latest("setup") if self._failure_reports else None
-        for (name, _, table_digest), connection in self._failure_reports.items():
-            has_same_data = not setup or is_in_roster(setup, name, table_digest)
-            if has_same_data and not is_from_earlier_run(self._ledger, connection.hello):
+        for (name, table_digest), connection in self._failure_reports.items():
+            if not setup or is_in_roster(setup, name, table_digest):
                 self._range_checks.handle_result(connection, connection.hello.failed_check)
         self._failure_reports.clear()
 
@@ -246,7 +243,7 @@ class Coordinator:
             await silos.serve_silo(connection)
         else:
             if not self._ledger.record_count:  # Both servers may have lost an older version's run.
-                await check_replica_head(self._ledger, connection)
+                await self._ledger.check_silo_head(connection.hello.head, connection.peer_name)
             connection.send(messages.SetupVersion(self._options.job.setup_version))
             await connection.wait_closed()
 

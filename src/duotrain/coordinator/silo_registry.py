@@ -11,7 +11,6 @@ from duotrain.commit.record import RosterEntry, bind_table_digest, compute_recor
 from duotrain.concurrency import Notifier, run_first
 from duotrain.config.consortium import MAX_REPLICA_COUNT
 from duotrain.coordinator.record_stream import ReleaseSource, SiloLink
-from duotrain.coordinator.replica_heads import check_replica_head, stop_replica
 from duotrain.coordinator.standby_delay import delay_standby
 from duotrain.coordinator.warm_start_tags import WarmStartTags
 from duotrain.data.validation_split import resolve_split
@@ -161,10 +160,9 @@ class SiloRegistry:
                 f"the data of {link.name} differs from the data that this run began with; "
                 "restore its data files, warm-start file and identity, or start a new run"
             )
-            stop_replica(connection, reason)
+            _stop_replica(link, reason)
             return
-        if not await check_replica_head(self._ledger, connection):
-            return
+        await self._check_head(link)
         if self._has_changed_data(link):
             await self._resolve_changed_data(link)
             return
@@ -194,6 +192,15 @@ class SiloRegistry:
             node_count = 1 + sum(max(1, len(links)) for links in self.links)
             check_file_limit(node_count, len(self._options.consortium.helper.workers))
 
+    async def _check_head(self, link: SiloLink) -> None:
+        try:
+            await self._ledger.check_silo_head(link.hello.head, link.name)
+        except HaltError as error:
+            raise HaltError(
+                f"{error} If replica {link.hello.replica_index} of {link.name} has the state "
+                "directory of an earlier run, give it an empty one instead."
+            ) from None
+
     async def _resolve_changed_data(self, link: SiloLink) -> None:
         """No record pins the data yet, so no replica exits. Both servers prefer the same one."""
         others = self.links[link.silo_index]
@@ -217,7 +224,7 @@ class SiloRegistry:
             tags.check_committed_tag(link)
         elif not tags.get_missing_names():
             for other, reason in tags.remove_minority_links():
-                stop_replica(other.connection, reason)
+                _stop_replica(other, reason)
 
     def _has_changed_data(self, link: SiloLink) -> bool:
         index, digest = link.silo_index, link.hello.table_digest
@@ -316,3 +323,8 @@ class SiloRegistry:
         self._changes.notify()
         await self._changes.wait_with_timeout(lambda: self._may_feed, MAX_FEED_DELAY_SECONDS)
         await link.feed_records(subscription)
+
+
+def _stop_replica(link: SiloLink, reason: str) -> None:
+    link.connection.send(messages.Finish(reason))  # After a refusal alone, it would retry.
+    link.connection.refuse(reason)

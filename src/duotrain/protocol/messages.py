@@ -136,8 +136,6 @@ class SiloHello(BaseMessage, frozen=True):
     setup_version: int = SETUP_VERSION
     """The version with whose rules the silo computed table_digest."""
     failed_check: FailedCheck | None = None
-    setup_hash: bytes = b""
-    """The hash of the first record of the head's chain, or empty if unknown."""
     deferred_plans: PlanReport = None
     validation_attempt: bytes = b""
     """The attempt ID of the newest entry of validation.jsonl, or empty."""

@@ -188,7 +188,6 @@ class Silo:
                     allows_gradient_sharing=self._options.allows_gradient_sharing,
                     failed_check=self._checks.file.failure,
                     release=follower.releases.release,
-                    setup_hash=follower.heads.setup_hash,
                     validation_attempt=follower.validations.get_extent()[1],
                     deferred_plans=self._plans.get_report() if follower.heads.head else None,
                 )
