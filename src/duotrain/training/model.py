@@ -5,7 +5,7 @@ import functools
 from collections.abc import Sequence
 from typing import NamedTuple
 
-from duotrain.config.job import Job, SgdSpec
+from duotrain.config.job import BceSpec, Job, MseSpec, SgdSpec
 from duotrain.nn.fused_layers import fuse_layers
 from duotrain.nn.metrics import get_limb_layout, get_summary_size
 from duotrain.nn.optimizers.clipping import GradientClipper
@@ -73,6 +73,12 @@ class SplitModel:
         self.silo_optimizer = SiloOptimizer(job, self.silo.gradient_fraction_bits)
         self.server = ServerModel(job, self.silo.output_width, self.silo.layout.size > 0)
         self.has_server_layers = bool(job.model.server)
+        self.hides_logits = (
+            self.has_server_layers
+            and not self.silo.layout.size
+            and isinstance(job.model.loss, BceSpec | MseSpec)
+        )
+        """Whether the servers can compute the loss on shares, so that no silo receives a logit."""
         self.server_state_shape = (self.server.optimizer.slot_count, self.server.layout.size)
         uses_fusing = self.server.plan.requires_fusing or (prefers_fusing and job.mode == "secure")
         self.fused = fuse_layers(self.server.plan) if uses_fusing else None
