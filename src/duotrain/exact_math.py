@@ -16,12 +16,12 @@ _Floats = NDArray[np.float64]
 
 # Each constant is split into parts of at most 30 bits and a remainder, so that the product of a
 # part and an integer below 2**23 is exact.
-_LN2_PARTS = (0.6931471796706319, 8.893134238886677e-10)
+LN2_PARTS = (0.6931471796706319, 8.893134238886677e-10)
 _HALF_PI_PARTS = (1.570796325802803, 9.920935791635221e-10, 5.170182981794105e-19)
 _SQRT_HALF = math.sqrt(0.5)
 
 # Taylor coefficients. A quotient of Python integers is correctly rounded.
-_EXP_SERIES = np.array([1 / math.factorial(n) for n in range(14)])
+EXP_SERIES = np.array([1 / math.factorial(n) for n in range(14)])
 _ATANH_SERIES = np.array([2 / (2 * n + 3) for n in range(10)])
 _COS_SERIES = np.array([(-1) ** n / math.factorial(2 * n) for n in range(10)])
 _SIN_SERIES = np.array([(-1) ** n / math.factorial(2 * n + 1) for n in range(10)])
@@ -30,9 +30,9 @@ _SIN_SERIES = np.array([(-1) ** n / math.factorial(2 * n + 1) for n in range(10)
 def exp(x: ArrayLike) -> _Floats:
     """Return e**x. It is 0 below -745.2 and infinite above 709.8."""
     values = np.minimum(np.maximum(np.asarray(x, dtype=np.float64), -750.0), 710.0)
-    exponent, remainder = _reduce_argument(values, _LN2_PARTS)
+    exponent, remainder = _reduce_argument(values, LN2_PARTS)
     with np.errstate(over="ignore", under="ignore", invalid="ignore"):
-        series = evaluate_polynomial(_EXP_SERIES, remainder)
+        series = evaluate_polynomial(EXP_SERIES, remainder)
         return np.asarray(np.ldexp(series, exponent.astype(np.int32)))
 
 
@@ -48,7 +48,7 @@ def log(x: ArrayLike) -> _Floats:
         ratio = offset / (2.0 + offset)
         square = ratio * ratio
         tail = square * evaluate_polynomial(_ATANH_SERIES, square)
-        result = power * _LN2_PARTS[0] + (offset - ratio * (offset - tail) + power * _LN2_PARTS[1])
+        result = power * LN2_PARTS[0] + (offset - ratio * (offset - tail) + power * LN2_PARTS[1])
     limits = np.where(values == 0, -np.inf, np.where(values > 0, np.inf, np.nan))
     return np.where((values > 0) & (values < np.inf), result, limits)
 

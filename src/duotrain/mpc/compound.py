@@ -11,6 +11,7 @@ class CompoundOperations:
     look_up = lookup.look_up
     multiply_signed = lookup.multiply_signed
     multiply_extended = extension.multiply_extended
+    estimate_shift = rounding.estimate_shift
     truncate_each = rounding.truncate_each
     square_truncations = rounding.square_truncations
     truncate_twice = rounding.truncate_twice

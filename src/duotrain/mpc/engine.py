@@ -101,6 +101,12 @@ class Engine(Protocol[T]):
         With has_slack it takes up to five rounds and fewer bytes, for use beside a longer branch.
         """
 
+    async def estimate_shift(self, value: T, shift: int) -> T:
+        """Return value >> shift or one less, in one round, for abs(value) < 2**62.
+
+        This result alone depends on the masks, so the caller must cancel its error.
+        """
+
     async def is_positive(self, value: T, bit_count: int) -> T:
         """Return 1 where value > 0 and 0 elsewhere, for abs(value) < 2**bit_count <= 2**63."""
 

@@ -71,6 +71,9 @@ class PlainEngine:
     async def truncate(self, value: Words, shift: int, has_slack: bool = False) -> Words:
         return kernels.round_shift(value, shift)
 
+    async def estimate_shift(self, value: Words, shift: int) -> Words:
+        return value >> shift
+
     async def is_positive(self, value: Words, bit_count: int) -> Words:
         return (value > 0).astype(np.int64)
 

@@ -18,6 +18,10 @@ from duotrain.ring.kernels import get_bit_plane
 from duotrain.ring.types import Words
 
 
+async def estimate_shift(party: Party, value: Secret, shift: int) -> Secret:
+    return (await party.shift_shares(await party.absorb_offset(value), [shift]))[0]
+
+
 async def truncate_each(
     party: Party, value: Secret, roundings: Sequence[Rounding], parities: Sequence[Secret] = ()
 ) -> list[Secret]:

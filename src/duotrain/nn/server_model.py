@@ -278,12 +278,17 @@ class ServerModel:
     def decode_logits(self, outputs: Words, unit: Words) -> Floats:
         return decode_fixed(outputs, self.plan.output_bits) / unit
 
+    def round_loss_gradient(self, gradient: Floats, unit: Words, dither: Floats) -> Floats:
+        """Round without bias, by dither in [0, 1). shared_loss.py repeats these operations."""
+        scaled: Floats = np.floor(np.ldexp(gradient, self.plan.loss_gradient_bits) / unit + dither)
+        return scaled
+
     def encode_loss_gradient(
         self, gradient: Floats, unit: Words, dither: Floats
     ) -> tuple[Words, Words]:
-        """Round without bias, by dither in [0, 1). Also return the first backward check's term."""
+        """Return the rounded gradient, and the term of the check on the batch's loss gradients."""
         limit = self.plan.row_gradient_limit
-        scaled = np.floor(np.ldexp(gradient, self.plan.loss_gradient_bits) / unit + dither)
+        scaled = self.round_loss_gradient(gradient, unit, dither)
         words = np.clip(scaled, -2 * limit, 2 * limit).astype(np.int64)
         norms = get_row_norms(words)
         if norms.max() > limit:
