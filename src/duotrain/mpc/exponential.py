@@ -2,6 +2,7 @@
 
 import functools
 import math
+from itertools import pairwise
 from typing import NamedTuple
 
 import numpy as np
@@ -112,7 +113,7 @@ async def compute_negative_exp(engine: Engine[T], magnitude: SharedFloat[T]) -> 
 async def _evaluate_series(engine: Engine[T], remainder: SharedFloat[T]) -> SharedFloat[T]:
     """Run Horner's method, which rounds each product and each sum."""
     levels = _plan_levels()
-    changes = [above.exponent - level.exponent for above, level in zip(levels, levels[1:])]
+    changes = [above.exponent - level.exponent for above, level in pairwise(levels)]
     distinct_changes = sorted(set(changes))
     # The power of two that aligns a product with its coefficient, for the largest change.
     shift = engine.add_constant(remainder.exponent, _SUM_SHIFT + FRACTION_BITS + max(changes))
@@ -127,8 +128,8 @@ async def _evaluate_series(engine: Engine[T], remainder: SharedFloat[T]) -> Shar
     operands = engine.concatenate([magnitude.reshape((1, -1)), signed_powers])
     limbs = (await split_limbs(engine, operands.reshape((-1,)))).reshape((2, len(rows) + 1, -1))
 
-    value, shift_index = engine.add_constant(magnitude * 0, levels[0].coefficient), None
-    for above, level, change in zip(levels, levels[1:], changes):
+    value = engine.add_constant(magnitude * 0, levels[0].coefficient)
+    for (above, level), change in zip(pairwise(levels), changes, strict=True):
         product = await multiply_limbs(engine, limbs[:, 0], await split_limbs(engine, value))
         value, _ = await round_wide(engine, product, range(FRACTION_BITS, above.bit_count + 1))
         power = limbs[:, 1 + distinct_changes.index(change)]
@@ -164,7 +165,7 @@ def _plan_levels() -> list[_Level]:
 def _plan_reduction() -> _Reduction:
     high_part, low_part = exact_math.LN2_PARTS
     period = high_part + low_part
-    multiples = np.arange(round(MAX_MAGNITUDE / period) + 1)
+    multiples = np.arange(round(MAX_MAGNITUDE / period) + 1, dtype=np.float64)
     # Each threshold is within a few doubles of its real value.
     candidates = ((multiples[1:] - 0.5) * period).view(np.int64)[:, None] + np.arange(-4, 5)
     is_reached = np.rint(candidates.view(np.float64) / period) == multiples[1:, None]

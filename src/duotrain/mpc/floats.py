@@ -143,7 +143,7 @@ async def divide_float(engine: Engine[T], value: SharedFloat[T], divisor: T) -> 
 
 
 async def invert_mantissa(engine: Engine[T], mantissa: T) -> T:
-    """Return 2**105 / mantissa, rounded to the nearest integer, for a mantissa in [2**52, 2**53]."""
+    """Return 2**105 / mantissa, rounded to nearest, for a mantissa in [2**52, 2**53]."""
     one, shift = 2**LIMB_BITS, FRACTION_BITS - LIMB_BITS
     coarse = await engine.estimate_shift(mantissa, shift)
     # Newton's method in units of 1 / one. The relative error starts at 1/17, and ends below 2**-26.

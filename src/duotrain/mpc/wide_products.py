@@ -80,12 +80,12 @@ async def multiply_limbs(engine: Engine[T], left: T, right: T) -> WideInteger[T]
 
 async def round_wide(
     engine: Engine[T], value: WideInteger[T], shifts: Sequence[int], is_normalized: bool = False
-) -> tuple[T, T | None]:
+) -> tuple[T, T]:
     """Round a value that is 0 or positive to 53 bits, with ties to even.
 
     shifts are consecutive and below WIDE_SHIFT, and the rounding must drop one of these numbers of
     bits. The result is in units of 2**shifts[0], or if is_normalized, of the dropped bits. Also
-    return the index into shifts, unless there is only one.
+    return the index into shifts.
     """
     largest, count = shifts[-1], len(shifts)
     factors = create_column([2 ** (largest - shift) for shift in shifts])
@@ -113,7 +113,7 @@ async def round_wide(
         return candidates[0], await engine.mask(candidates[1:] - candidates[:-1])
 
     if count == 1:
-        return (await compute_candidates())[0], None
+        return (await compute_candidates())[0], value.high * 0
     (first, differences), bits = await engine.gather(mask_differences(), find_shift())
     return first + (await engine.select(bits, differences)).sum(0), bits.sum(0)
 

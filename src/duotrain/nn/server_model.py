@@ -144,6 +144,10 @@ class ServerModel:
             )
             for layer in plan.activation_checks
         ]
+        self.row_gradient_guard = RangeCheck(
+            0, f"a row's loss gradient exceeds the server layers' limit; {self._remedy}"
+        )
+        """The owner checks this itself, unless the loss runs on shares."""
         self.backward_guards = [
             RangeCheck(
                 math.floor(plan.gradient_sum_limit),
@@ -292,9 +296,7 @@ class ServerModel:
         words = np.clip(scaled, -2 * limit, 2 * limit).astype(np.int64)
         norms = get_row_norms(words)
         if norms.max() > limit:
-            raise RangeError(
-                f"a row's loss gradient exceeds the server layers' limit; {self._remedy}"
-            )
+            raise RangeError(self.row_gradient_guard.message)
         return words, norms.sum(keepdims=True)
 
     def decode_cut_gradient(

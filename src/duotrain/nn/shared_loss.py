@@ -3,6 +3,8 @@
 It repeats each float64 operation of `step.encode_loss_gradient`, so its integers are the same.
 """
 
+import math
+
 import numpy as np
 
 from duotrain.config.job import BceSpec, LossSpec, MseSpec
@@ -20,7 +22,7 @@ from duotrain.mpc.floats import (
     scale_float,
     split_sign,
 )
-from duotrain.mpc.wide_products import MANTISSA_BITS, multiply_shared
+from duotrain.mpc.wide_products import MANTISSA_BITS, compare_thresholds, multiply_shared
 from duotrain.nn.losses import compute_loss_gradient, standardize_targets
 from duotrain.nn.server_model import ServerModel
 from duotrain.ring.types import Floats, Words
@@ -70,6 +72,13 @@ class SharedLoss:
         total = await add_floats(engine, signed, SharedFloat(dither[0], dither[1]))
         gradient: T = await floor_float(engine, total) + addend
         return gradient
+
+    async def measure_gradient(self, engine: Engine[T], gradient: T) -> list[T]:
+        """Return the number of rows above the row limit, and the sum of the magnitudes."""
+        magnitudes, _ = await split_sign(engine, gradient, MANTISSA_BITS + 1)
+        threshold = math.floor(self._server.plan.row_gradient_limit) + 1
+        is_excessive = await compare_thresholds(engine, magnitudes, threshold, MANTISSA_BITS + 1)
+        return [is_excessive.sum(1), magnitudes.reshape((1, -1)).sum(1)]
 
     async def _compute_bce(
         self, engine: Engine[T], outputs: T, divisor: T, weights: T, constants: T

@@ -21,7 +21,7 @@ def trains_silo_weights(model: SplitModel) -> bool:
 
 def sends_logits(model: SplitModel) -> bool:
     """Return whether a bank gets its rows' logits, from which it can compute the updates."""
-    return model.has_server_layers
+    return model.has_server_layers and not model.hides_logits
 
 
 def check_plaintext(job: Job, is_allowed: bool) -> None:
@@ -55,8 +55,8 @@ def check_gradient_sharing(model: SplitModel, is_allowed: bool) -> None:
     if disclosures and not is_allowed:
         raise ConfigError(
             f"this job gives the other banks {' and '.join(disclosures)}, from which they can "
-            "recover this bank's rare rows, such as its fraud rows; no job of this release avoids "
-            f"that, so pass {SHARING_OPTION} if this bank accepts it"
+            "recover this bank's rare rows, such as its fraud rows; use model.silo = [], the loss "
+            f"bce or mse and no export_interval, or pass {SHARING_OPTION} if this bank accepts it"
         )
 
 

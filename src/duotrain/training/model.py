@@ -11,6 +11,7 @@ from duotrain.nn.metrics import get_limb_layout, get_summary_size
 from duotrain.nn.optimizers.clipping import GradientClipper
 from duotrain.nn.optimizers.silo import SiloOptimizer
 from duotrain.nn.server_model import RangeCheck, ServerModel
+from duotrain.nn.shared_loss import SharedLoss
 from duotrain.nn.silo_model import create_silo_model
 from duotrain.ring.types import Words
 from duotrain.ring.wire import FULL_RING, Ring
@@ -64,9 +65,12 @@ class SplitModel:
 
     worker_count sets the division into shards and parts; 0 means no division. Without
     prefers_fusing, the server layers run one by one if their plan allows it, as in the reference.
+    With is_central, the loss gradient is computed in float64 even if the job hides its logits.
     """
 
-    def __init__(self, job: Job, worker_count: int = 1, prefers_fusing: bool = True) -> None:
+    def __init__(
+        self, job: Job, worker_count: int = 1, prefers_fusing: bool = True, is_central: bool = False
+    ) -> None:
         self.worker_count = worker_count
         self.job = job
         self.silo = create_silo_model(job)
@@ -79,6 +83,9 @@ class SplitModel:
             and isinstance(job.model.loss, BceSpec | MseSpec)
         )
         """Whether the servers can compute the loss on shares, so that no silo receives a logit."""
+        self.shared_loss = None
+        if self.hides_logits and not is_central:
+            self.shared_loss = SharedLoss(job.model.loss, self.server)
         self.server_state_shape = (self.server.optimizer.slot_count, self.server.layout.size)
         uses_fusing = self.server.plan.requires_fusing or (prefers_fusing and job.mode == "secure")
         self.fused = fuse_layers(self.server.plan) if uses_fusing else None
@@ -112,9 +119,13 @@ class SplitModel:
 
     def get_row_guards(self, kind: str) -> list[RangeCheck]:
         """Return the range checks whose values are Sum.ROW_CHECKS."""
-        if not self.server.layout.size:
+        server = self.server
+        if not server.layout.size:
             return []
-        return self.server.forward_guards + (self.server.backward_guards if kind == "step" else [])
+        if kind != "step":
+            return server.forward_guards
+        loss_guards = [] if self.shared_loss is None else [server.row_gradient_guard]
+        return server.forward_guards + loss_guards + server.backward_guards
 
     def get_sum_guards(self, kind: str) -> list[RangeCheck]:
         """Return the range checks whose values are Sum.GRADIENT_SQUARES."""

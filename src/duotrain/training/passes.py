@@ -8,6 +8,7 @@ from duotrain.mpc.engine import Engine, Owner
 from duotrain.ring.types import Words
 from duotrain.training.fused_step import own_fused_rows, train_fused_rows
 from duotrain.training.model import SplitModel
+from duotrain.training.private_step import own_private_rows, train_private_rows
 from duotrain.training.silo_data import Chunk
 from duotrain.training.step import RowPort, own_training_rows, train_rows
 from duotrain.training.validation import own_validation_rows, validate_rows
@@ -27,6 +28,9 @@ class RowPass(NamedTuple):
 def get_row_pass(model: SplitModel, kind: str) -> RowPass:
     if kind == "validation":
         return RowPass(own_validation_rows, validate_rows, 1, 1)
+    if (loss := model.shared_loss) is not None:
+        own_rows = functools.partial(own_private_rows, loss)
+        return RowPass(own_rows, functools.partial(train_private_rows, loss), 1, 1)
     if model.fused is not None:
         return RowPass(own_fused_rows, functools.partial(train_fused_rows, model.fused), 2, 1)
     return RowPass(own_training_rows, train_rows, 2, 1 + model.server.needs_cut_gradient)

@@ -9,7 +9,8 @@
    programs.py decides whether they may be committed.
 4. Every silo applies the silo sum: `SiloState.apply_step`.
 
-fused_step.py replaces item 2 with a cheaper equivalent for one shape of server layers.
+fused_step.py replaces item 2 with a cheaper equivalent for one shape of server layers, and
+private_step.py with one that reveals nothing, for jobs without silo weights.
 """
 
 from collections.abc import Sequence
@@ -21,7 +22,7 @@ from duotrain.nn.losses import compute_loss_gradient
 from duotrain.nn.silo_limits import ACTIVATION_FRACTION_BITS
 from duotrain.ring.fixed import decode_fixed
 from duotrain.ring.keyed import derive_key, draw_row_uniforms
-from duotrain.ring.types import Words
+from duotrain.ring.types import Floats, Words
 from duotrain.training.model import SplitModel, Sum
 from duotrain.training.silo_data import Chunk
 
@@ -61,9 +62,12 @@ def encode_loss_gradient(
     """Return the owner's second inputs. The labels go no further than this."""
     logits = model.server.decode_logits(outputs, unit)
     gradient = compute_loss_gradient(model.job.model.loss, logits, chunk.rows.labels)
+    return model.server.encode_loss_gradient(gradient, unit, draw_dither(model, chunk, step))
+
+
+def draw_dither(model: SplitModel, chunk: Chunk, step: int) -> Floats:
     key = derive_key(model.job.seed, "dither", step)
-    dither = draw_row_uniforms(key, chunk.indexes, logits.shape[1])
-    return model.server.encode_loss_gradient(gradient, unit, dither)
+    return draw_row_uniforms(key, chunk.indexes, model.server.plan.output_width)
 
 
 async def forward_rows(
@@ -81,10 +85,17 @@ async def train_rows(
     engine: Engine[T], model: SplitModel, port: RowPort[T], row_count: int
 ) -> None:
     """The side on shares."""
-    server = model.server
     tape = await forward_rows(engine, model, port, row_count)
-    shapes = (row_count, server.plan.output_width), (1,)
+    shapes = (row_count, model.server.plan.output_width), (1,)
     loss_gradient, gradient_norm = await engine.receive_inputs(*shapes)
+    await backward_rows(model, port, tape, loss_gradient, [gradient_norm])
+
+
+async def backward_rows(
+    model: SplitModel, port: RowPort[T], tape: Tape[T], loss_gradient: T, check_terms: Sequence[T]
+) -> None:
+    """Add the rows' terms to the sums. check_terms are those of the checks on loss_gradient."""
+    server, engine = model.server, tape.engine
     cut_gradient = await backward_layers(server.plan.layers, tape, loss_gradient)
     if server.needs_cut_gradient:
         await engine.reveal(cut_gradient)
@@ -95,4 +106,4 @@ async def train_rows(
         parts += layer.compute_gradients(tape, inputs, output_gradient)
     port.add_term(Sum.SERVER, parts)
     guards = await engine.gather(server.measure_activations(tape), server.measure_gradients(tape))
-    port.add_term(Sum.ROW_CHECKS, [*guards[0], gradient_norm, *guards[1]])
+    port.add_term(Sum.ROW_CHECKS, [*guards[0], *check_terms, *guards[1]])
