@@ -37,7 +37,6 @@ def test_job_is_refused_before_any_connection(
     assert calls == []
 
 
-@pytest.mark.xfail(reason="the loss runs at the banks", strict=True, raises=AssertionError)
 def test_job_without_silo_weights_needs_no_option(invoke, create_consortium, tmp_path):
     create_workspace(tmp_path, job=NO_SILO_LAYERS)
     create_consortium()

@@ -81,8 +81,10 @@ class SplitModel:
             self.has_server_layers
             and not self.silo.layout.size
             and isinstance(job.model.loss, BceSpec | MseSpec)
+            and job.training.export_interval is None
         )
-        """Whether the servers can compute the loss on shares, so that no silo receives a logit."""
+        """Whether the loss runs on shares, so that no silo receives a logit. It is slower, so a job
+        that needs every bank's consent for another reason does without it."""
         self.shared_loss = None
         if self.hides_logits and not is_central:
             self.shared_loss = SharedLoss(job.model.loss, self.server)
