@@ -57,7 +57,7 @@ class RecordingRowPort:
 
     def __init__(self, *weight_rows):
         self._weight_rows = weight_rows
-        self._terms = {Sum.SERVER: [], Sum.ROW_CHECKS: []}
+        self._terms = {name: [] for name in Sum}
 
     async def load_weights(self, row_index=0):
         return self._weight_rows[row_index]

@@ -25,7 +25,7 @@ from duotrain.data.table import scan_table
 from duotrain.data.validation_split import resolve_split
 from duotrain.errors import ConfigError
 from duotrain.inspection.status import RunStatus
-from duotrain.inspection.step_log import read_plans, read_setup_version
+from duotrain.inspection.step_log import list_full_summary_steps, read_plans, read_setup_version
 from duotrain.launcher.local import Launcher, LocalOptions
 from duotrain.launcher.run_directory import ORCHESTRATOR, RunDirectory
 from duotrain.launcher.status import get_run_status
@@ -119,10 +119,11 @@ def train_reference(
 
     _check_output_directory(Path(output_directory))
     job = _load_run_job(job_path, replay_directory, steps)
-    data_path, plans = Path(data_directory), None
+    data_path, plans, full_summary_steps = Path(data_directory), None, set()
     if replay_directory is not None:
         plans = _read_run_plans(Path(replay_directory), job, data_path, steps)
         steps = len(plans)
+        full_summary_steps = list_full_summary_steps(Path(replay_directory), job)
     run_type = {"fixed": CentralRun, "float64": FloatRun}.get(arithmetic)
     if run_type is None:
         raise ConfigError(f"arithmetic is {arithmetic!r}; use 'fixed' or 'float64'")
@@ -136,6 +137,7 @@ def train_reference(
         run_type,
         on_start,
         on_warnings,
+        full_summary_steps,
     )
 
 

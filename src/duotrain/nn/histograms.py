@@ -10,13 +10,13 @@ import numpy as np
 
 from duotrain.ring.types import Floats, Words
 
-# Bins are the leading bits of the float64 `abs(logit) + _FIRST_OCTAVE_WIDTH`. Each octave is twice
+# Bins are the leading bits of the float64 `abs(logit) + FIRST_OCTAVE_WIDTH`. Each octave is twice
 # as wide as the previous one and has 2**resolution_bits bins. The last one ends at 1,020 and
 # also receives every larger logit.
-_FIRST_OCTAVE_WIDTH = 4.0
-_OCTAVE_COUNT = 8
+FIRST_OCTAVE_WIDTH = 4.0
+OCTAVE_COUNT = 8
 _MANTISSA_BITS = 52
-_FIRST_BIT_PATTERN = int(np.array(_FIRST_OCTAVE_WIDTH).view(np.int64))
+_FIRST_BIT_PATTERN = int(np.array(FIRST_OCTAVE_WIDTH).view(np.int64))
 
 
 class RankingCurve(NamedTuple):
@@ -65,13 +65,13 @@ class RankingCurve(NamedTuple):
 
 def get_histogram_size(resolution_bits: int) -> int:
     """Return the word count of one histogram: two labels, two signs and all octaves."""
-    return 4 * (_OCTAVE_COUNT << resolution_bits)
+    return 4 * (OCTAVE_COUNT << resolution_bits)
 
 
 def count_logits(logits: Floats, is_positive: Words, resolution_bits: int) -> Words:
     """Return the histogram of the negative rows followed by that of the positive rows."""
-    bins_per_sign = _OCTAVE_COUNT << resolution_bits
-    bit_patterns = (np.abs(logits) + _FIRST_OCTAVE_WIDTH).view(np.int64) - _FIRST_BIT_PATTERN
+    bins_per_sign = OCTAVE_COUNT << resolution_bits
+    bit_patterns = (np.abs(logits) + FIRST_OCTAVE_WIDTH).view(np.int64) - _FIRST_BIT_PATTERN
     magnitudes = np.minimum(bit_patterns >> (_MANTISSA_BITS - resolution_bits), bins_per_sign - 1)
     bins = np.where(logits < 0, bins_per_sign - 1 - magnitudes, bins_per_sign + magnitudes)
     return np.bincount(bins + is_positive * (2 * bins_per_sign), minlength=4 * bins_per_sign)

@@ -20,8 +20,8 @@ from duotrain.nn.losses import compute_class_log_odds, compute_losses, standardi
 from duotrain.ring.types import Floats, Words
 
 # Each sum has 7 limbs of 30 bits: terms from 2**-60 to 2**150, over at most 2**31 rows.
-_LIMB_BITS = 30
-_LIMB_COUNT = 7
+LIMB_BITS = 30
+LIMB_COUNT = 7
 _SUM_FRACTION_BITS = 60
 # Bins are 2**-7 wide near logit 0. Coarser ones miss the stated tolerance, so the class limit keeps
 # a summary within 2**21 words. Setup versions 1 and 2 divided a budget of bits among the classes.
@@ -29,29 +29,52 @@ _MAX_RESOLUTION_BITS = 9
 _MAX_RANKED_CLASS_COUNT = 128
 _RESOLUTION_BITS_BUDGET = 12
 _CURVE_POINT_COUNT = 200
+COARSE_HISTOGRAM_SIZE = get_histogram_size(3)
+"""A reduced summary's bins are 0.5 wide up to a logit of 4, and 1 up to 12."""
+NUMERATOR_COUNT = 3
+RATIO_BITS = 30
 
 
 def get_limb_layout(job: Job) -> tuple[int, int, int]:
     """Return the number of sums at the start of a summary, their limb count and a limb's bits."""
-    return len(_get_sum_names(job)), _LIMB_COUNT, _LIMB_BITS
+    return len(get_sum_names(job)), LIMB_COUNT, LIMB_BITS
 
 
 def get_summary_size(job: Job) -> int:
     """Return the number of words in a summary."""
     histogram_size = get_histogram_size(_get_resolution_bits(job))
-    return len(_get_sum_names(job)) * _LIMB_COUNT + _get_histogram_count(job) * histogram_size
+    return get_sums_size(job) + _get_histogram_count(job) * histogram_size
+
+
+def get_sums_size(job: Job) -> int:
+    """Return the number of words before a summary's histograms."""
+    return len(get_sum_names(job)) * LIMB_COUNT
+
+
+def get_reduced_size(job: Job) -> int:
+    """A reduced summary has the sums, a coarse histogram and each ranking metric's numerator."""
+    ranking_size = COARSE_HISTOGRAM_SIZE + NUMERATOR_COUNT
+    return get_sums_size(job) + ranking_size * _has_ranking_metrics(job)
+
+
+def is_reduced(job: Job, summary: Words) -> bool:
+    """Return whether summary lacks its fine bins. The log of an upgraded run has both forms."""
+    return len(summary) == get_reduced_size(job) != get_summary_size(job)
+
+
+def summarize_labels(job: Job, labels: Floats) -> Words:
+    """Return a summary's sums, with zeros for those that depend on the logits."""
+    terms = _compute_label_terms(job, labels)
+    return np.concatenate([_sum_limbs(terms.get(name, labels[:0])) for name in get_sum_names(job)])
 
 
 def summarize_scores(job: Job, logits: Floats, labels: Floats) -> Words:
     """Return the summary of the rows with these [n, k] `logits` and [n] `labels`."""
     loss = job.model.loss
-    terms = {"row_count": np.ones(len(labels)), "loss": compute_losses(loss, logits, labels)}
+    terms = _compute_label_terms(job, labels) | {"loss": compute_losses(loss, logits, labels)}
     ranked_columns: list[tuple[Floats, Words]] = []
     if isinstance(loss, MseSpec):
-        targets = standardize_targets(loss, labels)
-        terms["absolute_error"] = np.abs(logits[:, 0] - targets)
-        terms["label"] = targets
-        terms["squared_label"] = np.square(targets)
+        terms["absolute_error"] = np.abs(logits[:, 0] - terms["label"])
     elif isinstance(loss, CrossEntropySpec):
         terms["correct"] = (logits.argmax(axis=1) == labels).astype(np.float64)
         log_odds = compute_class_log_odds(logits)[:, : _get_histogram_count(job)]
@@ -61,7 +84,7 @@ def summarize_scores(job: Job, logits: Floats, labels: Floats) -> Words:
         ranked_columns.append((logits[:, 0], (labels > 0).astype(np.int64)))
     resolution_bits = _get_resolution_bits(job)
     return np.concatenate(
-        [_sum_limbs(terms[name]) for name in _get_sum_names(job)]
+        [_sum_limbs(terms[name]) for name in get_sum_names(job)]
         + [count_logits(*column, resolution_bits) for column in ranked_columns]
     )
 
@@ -77,7 +100,7 @@ def compute_metrics(job: Job, summary: Words) -> dict[str, float]:
     metrics: dict[str, float] = {"row_count": int(row_count)}
     if not row_count:
         return metrics
-    metrics["loss"] = float(sums["loss"] / row_count)
+    metrics["loss"] = max(0.0, float(sums["loss"] / row_count))  # On shares, a term may be -2**-30.
     if isinstance(job.model.loss, MseSpec):
         standardized_error = float(sums["absolute_error"] / row_count)
         metrics["mean_absolute_error"] = standardized_error * job.model.loss.target_std
@@ -92,6 +115,15 @@ def compute_metrics(job: Job, summary: Words) -> dict[str, float]:
     else:
         metrics["positive_count"] = int(curves[0].true_positives[-1:].sum())
     if curves := [curve for curve in curves if curve.has_both_classes]:
+        if is_reduced(job, summary):
+            precision_sum, doubled_pair_count, found_count = summary[-NUMERATOR_COUNT:].tolist()
+            positive_count = metrics["positive_count"]
+            pair_count = positive_count * (metrics["row_count"] - positive_count)
+            return metrics | {
+                "average_precision": precision_sum / (positive_count * 2**RATIO_BITS),
+                "roc_auc": doubled_pair_count / (2 * pair_count),
+                "recall": found_count / positive_count,
+            }
         rate = job.validation.false_positive_rate
         values_by_name = {
             "average_precision": [curve.compute_average_precision() for curve in curves],
@@ -122,7 +154,7 @@ def get_curve(job: Job, summary: Words) -> dict[str, list[float]]:
     return {"recall": [], "precision": []}
 
 
-def _get_sum_names(job: Job) -> tuple[str, ...]:
+def get_sum_names(job: Job) -> tuple[str, ...]:
     if isinstance(job.model.loss, MseSpec):
         return ("row_count", "loss", "absolute_error", "label", "squared_label")
     if isinstance(job.model.loss, CrossEntropySpec):
@@ -147,7 +179,8 @@ def _get_resolution_bits(job: Job) -> int:
 
 
 def _get_histograms(job: Job, summary: Words) -> Words:
-    return summary[len(_get_sum_names(job)) * _LIMB_COUNT :].reshape(_get_histogram_count(job), -1)
+    stop = -NUMERATOR_COUNT if is_reduced(job, summary) else None
+    return summary[get_sums_size(job) : stop].reshape(_get_histogram_count(job), -1)
 
 
 def _build_curves(job: Job, summary: Words) -> list[RankingCurve]:
@@ -155,21 +188,34 @@ def _build_curves(job: Job, summary: Words) -> list[RankingCurve]:
     return [build_ranking_curve(histogram) for histogram in histograms]
 
 
+def _compute_label_terms(job: Job, labels: Floats) -> dict[str, Floats]:
+    terms: dict[str, Floats] = {"row_count": np.ones(len(labels))}
+    if isinstance(job.model.loss, MseSpec):
+        targets = standardize_targets(job.model.loss, labels)
+        terms |= {"label": targets, "squared_label": np.square(targets)}
+    return terms
+
+
 def _sum_limbs(values: Floats) -> Words:
-    """Split each value into signed limbs and sum each limb. Every operation here is exact."""
-    sums = np.empty(_LIMB_COUNT, dtype=np.int64)
-    remaining = np.trunc(values * 2.0**_SUM_FRACTION_BITS)
-    for index in range(_LIMB_COUNT):
-        quotients = np.trunc(remaining * 2.0**-_LIMB_BITS)
-        sums[index] = (remaining - quotients * 2.0**_LIMB_BITS).astype(np.int64).sum()
-        remaining = quotients
+    sums: Words = split_limbs(values).sum(axis=1)
     return sums
+
+
+def split_limbs(values: Floats) -> Words:
+    """Return a column of signed limbs for each value. Every operation here is exact."""
+    limbs = np.empty((LIMB_COUNT, len(values)), dtype=np.int64)
+    remaining = np.trunc(values * 2.0**_SUM_FRACTION_BITS)
+    for index in range(LIMB_COUNT):
+        quotients = np.trunc(remaining * 2.0**-LIMB_BITS)
+        limbs[index] = remaining - quotients * 2.0**LIMB_BITS
+        remaining = quotients
+    return limbs
 
 
 def _decode_sums(job: Job, summary: Words) -> dict[str, Fraction]:
     sums = {}
-    for sum_index, name in enumerate(_get_sum_names(job)):
-        limbs = summary[sum_index * _LIMB_COUNT : (sum_index + 1) * _LIMB_COUNT].tolist()
-        total = sum(limb << (_LIMB_BITS * index) for index, limb in enumerate(limbs))
+    for sum_index, name in enumerate(get_sum_names(job)):
+        limbs = summary[sum_index * LIMB_COUNT : (sum_index + 1) * LIMB_COUNT].tolist()
+        total = sum(limb << (LIMB_BITS * index) for index, limb in enumerate(limbs))
         sums[name] = Fraction(total, 1 << _SUM_FRACTION_BITS)
     return sums

@@ -13,6 +13,7 @@ from duotrain.commit.record import EMPTY_CHAIN_HASH, compute_record_hash
 from duotrain.concurrency import Notifier
 from duotrain.errors import HaltError
 from duotrain.net.connection import Connection
+from duotrain.nn.metrics import compute_metrics
 from duotrain.protocol import messages
 from duotrain.protocol.attempts import (
     AttemptRules,
@@ -303,7 +304,10 @@ class SiloAttempt:
         for term in others:
             total += term
         if kind == "validation" and name is Sum.SILO:
-            context.follower.validations.store_own_metrics(self.attempt.id, total)
+            metrics: dict[str, float] = {"row_count": self.attempt.row_counts[context.silo_index]}
+            if not context.model.hides_logits:  # Otherwise, total holds offsets instead of scores.
+                metrics = compute_metrics(context.model.job, total)
+            context.follower.validations.store_own_metrics(self.attempt.id, metrics)
         return total
 
     def _compute_state_digest(self, weights: Words) -> bytes:

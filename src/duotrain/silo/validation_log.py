@@ -54,9 +54,9 @@ class ValidationLog:
     def count_entries(self, last_step: int) -> int:
         return sum(step <= last_step for step in self._steps.values())
 
-    def store_own_metrics(self, attempt_id: bytes, summary: Words) -> None:
+    def store_own_metrics(self, attempt_id: bytes, own: dict[str, float]) -> None:
         """Call before the silo sends its term, because the record may commit after its exit."""
-        metrics = {attempt_id.hex(): compute_metrics(self._job, summary)}
+        metrics = {attempt_id.hex(): own}
         self._own_metrics |= metrics
         with contextlib.suppress(DiskFullError):
             self.write_entries()  # One of them may hold the metrics that are replaced next.

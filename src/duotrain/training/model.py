@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 from duotrain.config.job import BceSpec, Job, MseSpec, SgdSpec
 from duotrain.nn.fused_layers import fuse_layers
-from duotrain.nn.metrics import get_limb_layout, get_summary_size
+from duotrain.nn.metrics import get_reduced_size, get_summary_size, get_sums_size
 from duotrain.nn.optimizers.clipping import GradientClipper
 from duotrain.nn.optimizers.silo import SiloOptimizer
 from duotrain.nn.server_model import RangeCheck, ServerModel
@@ -174,8 +174,7 @@ class SplitModel:
             elif name is Sum.SILO and kind != "setup":
                 count = self._count_silo_parts(size)
                 if kind == "validation":  # One task needs all limbs, so the first part has them.
-                    sum_count, limb_count, _ = get_limb_layout(self.job)
-                    count = min(count, size // (sum_count * limb_count))
+                    count = 1 if self.hides_logits else min(count, size // get_sums_size(self.job))
                 spans = split_evenly(size, count)
                 owners = list(map(self.get_owner_index, range(len(spans))))
             else:
@@ -189,6 +188,8 @@ class SplitModel:
     def list_released_parts(self, kind: str) -> list[SumPart]:
         """Return the parts of the payload "released": those of Sum.SILO, then any clip factor."""
         parts = self.list_parts(kind, Sum.SILO)
+        if kind == "validation" and self.hides_logits:
+            return [parts[0]._replace(span=slice(0, get_reduced_size(self.job)))]
         if kind != "step" or not self.releases_clip_factor:
             return parts
         span = slice(self.silo.layout.size, self.silo.layout.size + 1)

@@ -11,7 +11,12 @@ from duotrain.training.model import SplitModel
 from duotrain.training.private_step import own_private_rows, train_private_rows
 from duotrain.training.silo_data import Chunk
 from duotrain.training.step import RowPort, own_training_rows, train_rows
-from duotrain.training.validation import own_validation_rows, validate_rows
+from duotrain.training.validation import (
+    own_private_validation_rows,
+    own_validation_rows,
+    validate_private_rows,
+    validate_rows,
+)
 
 ROW_KINDS = ("step", "validation")
 
@@ -26,6 +31,8 @@ class RowPass(NamedTuple):
 
 
 def get_row_pass(model: SplitModel, kind: str) -> RowPass:
+    if kind == "validation" and model.hides_logits:
+        return RowPass(own_private_validation_rows, validate_private_rows, 1, 1)
     if kind == "validation":
         return RowPass(own_validation_rows, validate_rows, 1, 1)
     if (loss := model.shared_loss) is not None:

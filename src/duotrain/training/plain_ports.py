@@ -55,6 +55,8 @@ class PlainPort:
         return self._outputs | {"gradient": self._sums[Sum.SERVER]}
 
     def get_released(self) -> Words:
+        if self._kind == "validation":
+            return self._outputs["moments"]
         factor = self._outputs.get("clip_factor") if self._model.releases_clip_factor else None
         return self._sums[Sum.SILO] if factor is None else np.append(self._sums[Sum.SILO], factor)
 

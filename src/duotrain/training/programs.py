@@ -15,6 +15,7 @@ from duotrain.errors import RangeError
 from duotrain.mpc.engine import Engine, Shape, T
 from duotrain.nn.metrics import get_limb_layout
 from duotrain.nn.optimizers.clipping import GradientClipper
+from duotrain.nn.reduced_summary import reduce_histogram
 from duotrain.ring.types import Words
 from duotrain.training.model import SplitModel, Sum
 from duotrain.training.setup_results import reduce_setup_sum
@@ -218,11 +219,15 @@ async def finish_moments(context: TaskContext, engine: Engine[T], port: Paramete
 
 async def finish_summary(context: TaskContext, engine: Engine[T], port: ParameterPort[T]) -> None:
     """Propagate the carries of a validation's sums, whose separate limbs say more than totals."""
-    sum_count, limb_count, limb_bits = get_limb_layout(context.model.job)
-    part = await port.get_sum(Sum.SILO, context.model.list_parts("validation", Sum.SILO)[0].size)
+    model = context.model
+    sum_count, limb_count, limb_bits = get_limb_layout(model.job)
+    part = await port.get_sum(Sum.SILO, model.list_parts("validation", Sum.SILO)[0].size)
     limbs = part[: sum_count * limb_count].reshape((sum_count, limb_count))
     limbs = (await propagate_carries(engine, limbs.T, limb_bits)).T.reshape((-1,))
-    port.store("moments", engine.concatenate([limbs, part[sum_count * limb_count :]]))
+    counts = part[sum_count * limb_count :]
+    if model.hides_logits and counts.shape[0]:
+        counts = await engine.absorb_offset(await reduce_histogram(engine, model.job, counts))
+    port.store("moments", engine.concatenate([limbs, counts]))
 
 
 @functools.lru_cache(maxsize=16)

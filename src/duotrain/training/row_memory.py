@@ -4,6 +4,7 @@ from typing import NamedTuple
 
 from duotrain.config.job import LinearSpec
 from duotrain.nn.module_fingerprint import list_factories
+from duotrain.nn.shared_metrics import WORDS_PER_ROW
 from duotrain.ring.types import WORD_BYTES
 from duotrain.training.model import SplitModel
 from duotrain.training.topology import CHUNK_WINDOW
@@ -29,7 +30,8 @@ def estimate_row_bytes(model: SplitModel, kind: str = "validation") -> int:
     if kind == "step" and model.fused is None:
         words_per_unit *= 2  # For the backward pass.
     input_words = WORDS_PER_INPUT * model.silo.output_width * model.has_server_layers
-    return WORD_BYTES * (input_words + words_per_unit * unit_count)
+    metric_words = WORDS_PER_ROW * (kind == "validation" and model.hides_logits)
+    return WORD_BYTES * (input_words + words_per_unit * unit_count + metric_words)
 
 
 def plan_chunks(model: SplitModel, kind: str, max_row_count: int, route_count: int) -> ChunkPlan:

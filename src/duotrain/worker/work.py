@@ -47,10 +47,13 @@ class Work:
         if attempt.kind in ROW_KINDS and self.model.has_server_layers:
             self._assign_rows()
         chunk_count = sum(len(self.split_route(row_count)) for *_, row_count in self.routes)
-        self.term_counts = Counter({Sum.SERVER: chunk_count, Sum.ROW_CHECKS: chunk_count})
+        row_sums = [Sum.SERVER, Sum.ROW_CHECKS]
+        if attempt.kind == "validation" and self.model.hides_logits:
+            row_sums.append(Sum.SILO)
+        self.term_counts = Counter(dict.fromkeys(row_sums, chunk_count))
         """The number of terms that this worker's tasks add to each sum."""
         self._term_workers: dict[Sum, set[int]] = {name: set() for name in Sum}
-        self._term_workers[Sum.SERVER] = self._term_workers[Sum.ROW_CHECKS] = self.row_workers
+        self._term_workers |= dict.fromkeys(row_sums, self.row_workers)
         for task in list_parameter_tasks(self.model, attempt.kind):
             for name in list_task_sums(self.model, attempt.kind, task):
                 self._term_workers[name].add(self.owner_workers[task.owner_index])
