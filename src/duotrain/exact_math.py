@@ -18,11 +18,11 @@ _Floats = NDArray[np.float64]
 # part and an integer below 2**23 is exact.
 LN2_PARTS = (0.6931471796706319, 8.893134238886677e-10)
 _HALF_PI_PARTS = (1.570796325802803, 9.920935791635221e-10, 5.170182981794105e-19)
-_SQRT_HALF = math.sqrt(0.5)
+SQRT_HALF = math.sqrt(0.5)
 
 # Taylor coefficients. A quotient of Python integers is correctly rounded.
 EXP_SERIES = np.array([1 / math.factorial(n) for n in range(14)])
-_ATANH_SERIES = np.array([2 / (2 * n + 3) for n in range(10)])
+ATANH_SERIES = np.array([2 / (2 * n + 3) for n in range(10)])
 _COS_SERIES = np.array([(-1) ** n / math.factorial(2 * n) for n in range(10)])
 _SIN_SERIES = np.array([(-1) ** n / math.factorial(2 * n + 1) for n in range(10)])
 
@@ -41,13 +41,13 @@ def log(x: ArrayLike) -> _Floats:
     values = np.asarray(x, dtype=np.float64)
     with np.errstate(all="ignore"):
         mantissa, exponent = np.frexp(values)
-        is_small = mantissa < _SQRT_HALF
+        is_small = mantissa < SQRT_HALF
         offset = np.where(is_small, mantissa + mantissa, mantissa) - 1.0
         power = (exponent - is_small).astype(np.float64)
         # log(1 + offset) = 2 atanh(ratio), and 2 ratio = offset - ratio * offset.
         ratio = offset / (2.0 + offset)
         square = ratio * ratio
-        tail = square * evaluate_polynomial(_ATANH_SERIES, square)
+        tail = square * evaluate_polynomial(ATANH_SERIES, square)
         result = power * LN2_PARTS[0] + (offset - ratio * (offset - tail) + power * LN2_PARTS[1])
     limits = np.where(values == 0, -np.inf, np.where(values > 0, np.inf, np.nan))
     return np.where((values > 0) & (values < np.inf), result, limits)

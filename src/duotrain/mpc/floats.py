@@ -16,7 +16,6 @@ from duotrain.mpc.wide_products import (
     WIDE_SHIFT,
     WideInteger,
     compare_thresholds,
-    compute_power,
     evaluate_steps,
     multiply_limbs,
     multiply_shared,
@@ -28,11 +27,12 @@ from duotrain.mpc.wide_products import (
 from duotrain.ring.types import Floats, Words
 
 FRACTION_BITS = MANTISSA_BITS - 1
-EXPONENT_BITS = 15
+EXPONENT_BITS = 16
 """Every exponent and every difference of two is below 2**EXPONENT_BITS in magnitude."""
 ZERO_EXPONENT = -4096
 MAX_DIVISOR = 2**16
 _INTEGER_BITS = 62
+_INVERSE_BITS = FRACTION_BITS + MANTISSA_BITS
 _SUM_GUARD_BITS = 4
 
 
@@ -68,6 +68,33 @@ def encode_divisors(divisors: Words) -> Words:
 def scale_float(engine: Engine[T], value: SharedFloat[T], exponent: int) -> SharedFloat[T]:
     """Return value * 2**exponent."""
     return SharedFloat(value.mantissa, engine.add_constant(value.exponent, exponent))
+
+
+def negate_float(value: SharedFloat[T]) -> SharedFloat[T]:
+    return SharedFloat(-value.mantissa, value.exponent)
+
+
+def create_constant(engine: Engine[T], template: T, value: float) -> SharedFloat[T]:
+    """Return a public value in the shape of template, which has no offset."""
+    parts = encode_floats(np.array(value, np.float64))
+    return SharedFloat(*(engine.add_constant(template * 0, int(part)) for part in parts))
+
+
+async def select_float(
+    engine: Engine[T], bits: T, chosen: SharedFloat[T], other: SharedFloat[T]
+) -> SharedFloat[T]:
+    """Return chosen where bits, a result of `is_positive`, is 1, and other elsewhere."""
+    mantissa, exponent = await engine.gather(
+        engine.select(bits, chosen.mantissa - other.mantissa),
+        engine.select(bits, chosen.exponent - other.exponent),
+    )
+    return SharedFloat(other.mantissa + mantissa, other.exponent + exponent)
+
+
+async def split_float_sign(engine: Engine[T], value: SharedFloat[T]) -> tuple[SharedFloat[T], T]:
+    """Return abs(value), and 1 or -1."""
+    mantissa, is_negative = await split_sign(engine, value.mantissa, MANTISSA_BITS + 1)
+    return SharedFloat(mantissa, value.exponent), engine.add_constant(is_negative * -2, 1)
 
 
 async def split_sign(engine: Engine[T], value: T, bit_count: int) -> tuple[T, T]:
@@ -107,7 +134,7 @@ async def add_floats(
     larger = SharedFloat(right.mantissa + mantissa_change, right.exponent + exponent_change)
     # An operand that is shifted out is below a quarter of the last bit, and changes nothing.
     shift = engine.add_constant(difference - exponent_change * 2, WIDE_SHIFT)
-    smaller = await _multiply_by_power(engine, left.mantissa - mantissa_change, shift)
+    smaller = await multiply_by_power(engine, left.mantissa - mantissa_change, shift)
     # The sum of a floor and a ceiling is odd if it is inexact, which keeps the last rounding exact.
     dropped_bits = WIDE_SHIFT - _SUM_GUARD_BITS
     operands = stack_rows(
@@ -130,7 +157,7 @@ async def multiply_floats(
     return await _round_product(engine, product, left.exponent + right.exponent)
 
 
-async def divide_float(engine: Engine[T], value: SharedFloat[T], divisor: T) -> SharedFloat[T]:
+async def divide_by_integer(engine: Engine[T], value: SharedFloat[T], divisor: T) -> SharedFloat[T]:
     """Divide a positive value by the owned result of `encode_divisors`.
 
     The product with the reciprocal is within 2**-22 of the quotient, in units of its last bit. The
@@ -142,9 +169,33 @@ async def divide_float(engine: Engine[T], value: SharedFloat[T], divisor: T) -> 
     return await _round_product(engine, WideInteger(high, low), value.exponent + divisor[3])
 
 
-async def invert_mantissa(engine: Engine[T], mantissa: T) -> T:
-    """Return 2**105 / mantissa, rounded to nearest, for a mantissa in [2**52, 2**53]."""
-    one, shift = 2**LIMB_BITS, FRACTION_BITS - LIMB_BITS
+async def divide_floats(
+    engine: Engine[T], numerator: SharedFloat[T], denominator: SharedFloat[T]
+) -> SharedFloat[T]:
+    """Divide a positive value by one above 0."""
+    quotient_bits = MANTISSA_BITS + 2
+    inverse = await invert_float(engine, denominator)
+    limbs = await engine.gather(*(split_limbs(engine, v.mantissa) for v in (numerator, inverse)))
+    high, low = await multiply_limbs(engine, *limbs)
+    shift = _INVERSE_BITS - quotient_bits
+    estimate = await engine.estimate_shift(low, shift) + high * 2 ** (WIDE_SHIFT - shift)
+    # The quotient is between 4 below the estimate and 6 above it.
+    residual = numerator.mantissa * 2**quotient_bits
+    residual = residual - await multiply_shared(engine, estimate, denominator.mantissa)
+    steps = np.arange(-5, 8)[:, None]
+    residuals = residual.reshape((1, -1)) - denominator.mantissa.reshape((1, -1)) * steps
+    bits = await compare_thresholds(engine, residuals, [0, 1], 58)
+    # As in `add_floats`, this is the sum of the quotient's floor and its ceiling.
+    total = engine.add_constant(estimate * 2, 2 * steps.min() - 1)
+    total = total + bits.reshape((2 * len(steps), -1)).sum(0)
+    mantissa, exponent = await convert_integer(engine, total)
+    exponent = exponent + numerator.exponent - denominator.exponent
+    return scale_float(engine, SharedFloat(mantissa, exponent), -quotient_bits - 1)
+
+
+async def invert_float(engine: Engine[T], value: SharedFloat[T]) -> SharedFloat[T]:
+    """Return 1 / value, for a value above 0."""
+    mantissa, one, shift = value.mantissa, 2**LIMB_BITS, FRACTION_BITS - LIMB_BITS
     coarse = await engine.estimate_shift(mantissa, shift)
     # Newton's method in units of 1 / one. The relative error starts at 1/17, and ends below 2**-26.
     inverse = await engine.estimate_shift(coarse * -(8 * one // 17), LIMB_BITS)
@@ -164,8 +215,8 @@ async def invert_mantissa(engine: Engine[T], mantissa: T) -> T:
     # The estimate is less than 4 too low, and not too high. No quotient is a tie.
     multiples = mantissa.reshape((1, -1)) * np.arange(1, 9, 2)[:, None]
     is_too_low = await engine.is_positive(-multiples - excess.reshape((1, -1)), 58)
-    result: T = estimate + is_too_low.sum(0)
-    return result
+    result = SharedFloat(estimate + is_too_low.sum(0), -value.exponent)
+    return scale_float(engine, result, -_INVERSE_BITS)
 
 
 async def floor_float(engine: Engine[T], value: SharedFloat[T]) -> T:
@@ -181,10 +232,13 @@ async def floor_float(engine: Engine[T], value: SharedFloat[T]) -> T:
     return result
 
 
-async def _multiply_by_power(engine: Engine[T], value: T, exponent: T) -> WideInteger[T]:
+async def multiply_by_power(engine: Engine[T], value: T, exponent: T) -> WideInteger[T]:
+    """Return value * 2**min(exponent, WIDE_SHIFT), or 0 if exponent is negative."""
+
     async def split_power() -> T:
-        power = await compute_power(engine, exponent, WIDE_SHIFT, EXPONENT_BITS)
-        return await split_limbs(engine, power)
+        bits = await compare_thresholds(engine, exponent, range(WIDE_SHIFT + 1), EXPONENT_BITS)
+        powers = np.r_[0, 1 << np.arange(WIDE_SHIFT + 1)]
+        return await split_limbs(engine, evaluate_steps(engine, bits, powers))
 
     limbs = await engine.gather(split_limbs(engine, value), split_power())
     return await multiply_limbs(engine, *limbs)

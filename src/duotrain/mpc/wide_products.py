@@ -47,12 +47,6 @@ def evaluate_steps(engine: Engine[T], bits: T, table: ArrayLike) -> T:
     return engine.add_constant((bits * np.diff(column, axis=0)).sum(0), int(column[0, 0]))
 
 
-async def compute_power(engine: Engine[T], exponent: T, limit: int, bit_count: int) -> T:
-    """Return 2**min(exponent, limit), or 0 if exponent is negative."""
-    bits = await compare_thresholds(engine, exponent, range(limit + 1), bit_count)
-    return evaluate_steps(engine, bits, [0, *(2**index for index in range(limit + 1))])
-
-
 async def multiply_shared(engine: Engine[T], left: T, right: T) -> T:
     """Return the product without an offset, in one round."""
     left, right = await engine.gather(engine.mask(left), engine.mask(right))

@@ -55,8 +55,9 @@ def check_gradient_sharing(model: SplitModel, is_allowed: bool) -> None:
     if disclosures and not is_allowed:
         raise ConfigError(
             f"this job gives the other banks {' and '.join(disclosures)}, from which they can "
-            "recover this bank's rare rows, such as its fraud rows; use model.silo = [], the loss "
-            f"bce or mse and no export_interval, or pass {SHARING_OPTION} if this bank accepts it"
+            "recover this bank's rare rows, such as its fraud rows; use a job with model.silo = [] "
+            f"and without export_interval or cross_entropy, or pass {SHARING_OPTION} if this bank "
+            "accepts it"
         )
 
 

@@ -5,13 +5,13 @@ import functools
 from collections.abc import Sequence
 from typing import NamedTuple
 
-from duotrain.config.job import BceSpec, Job, MseSpec, SgdSpec
+from duotrain.config.job import Job, SgdSpec
 from duotrain.nn.fused_layers import fuse_layers
 from duotrain.nn.metrics import get_reduced_size, get_summary_size, get_sums_size
 from duotrain.nn.optimizers.clipping import GradientClipper
 from duotrain.nn.optimizers.silo import SiloOptimizer
 from duotrain.nn.server_model import RangeCheck, ServerModel
-from duotrain.nn.shared_loss import SharedLoss
+from duotrain.nn.shared_loss import SharedLoss, SharedLossSpec
 from duotrain.nn.silo_model import create_silo_model
 from duotrain.ring.types import Words
 from duotrain.ring.wire import FULL_RING, Ring
@@ -80,7 +80,7 @@ class SplitModel:
         self.hides_logits = (
             self.has_server_layers
             and not self.silo.layout.size
-            and isinstance(job.model.loss, BceSpec | MseSpec)
+            and isinstance(job.model.loss, SharedLossSpec)
             and job.training.export_interval is None
         )
         """Whether the loss runs on shares, so that no silo receives a logit. It is slower, so a job
