@@ -15,6 +15,9 @@ bound, and at 64 times (8 MiB per bank and validation) most rows have a bin of t
 row's logit and label. Interpolation is wrong for scores that really tie. Exact metrics need a ranking on shares. A
 bank's own metrics could be exact without that.
 
+The [reduction on shares](validation-logits.md) could hide finer bins from the banks, but its material grows with the bin
+count: 3.9 MB today, and so 250 MB per validation at 64 times, which still missed the bound above. It was not built.
+
 **Cost.** None.
 
 **Test.** `tests/nn/test_metrics.py::test_metrics_of_a_small_holdout_are_within_the_tolerance`, expected to fail

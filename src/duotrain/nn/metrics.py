@@ -1,7 +1,8 @@
 """Validation metrics, computed from a summary that adds exactly over any cut of the rows.
 
 A summary is a few multi-word sums, followed by one logit histogram per ranked class. The servers
-add the silos' summaries on shares, and every silo derives identical metrics from the total.
+add the silos' summaries on shares, and every silo derives identical metrics from the total. If
+the job hides its logits, the silos get a *reduced* summary instead; see reduced_summary.py.
 """
 
 import math

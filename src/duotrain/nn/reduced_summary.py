@@ -1,4 +1,4 @@
-"""The ranking metrics of a summed histogram, for any engine. See `is_reduced` in metrics.py.
+"""The ranking metrics of a summed histogram, for any engine. See `get_reduced_size`.
 
 The histogram lists nearly every positive row's logit, so with the released model it shows whether a
 given row is among the validation rows. The silos get only coarse bins and three numerators.

@@ -10,14 +10,17 @@ from msgspec.structs import replace
 from duotrain import exact_math
 from duotrain.config.job import BceSpec, FocalSpec, Job, MseSpec
 from duotrain.mpc.engine import Engine, T
+from duotrain.mpc.wide_products import compare_thresholds, shift_right, stack_rows
 from duotrain.nn.histograms import FIRST_OCTAVE_WIDTH, OCTAVE_COUNT
 from duotrain.nn.losses import compute_losses, standardize_targets
 from duotrain.nn.metrics import LIMB_BITS, LIMB_COUNT, get_sum_names, split_limbs
-from duotrain.nn.wide_numbers import multiply_wide, normalize_limbs, shift_right
+from duotrain.nn.wide_numbers import multiply_wide, normalize_limbs
 from duotrain.ring.fixed import encode_fixed
 from duotrain.ring.types import Floats, Words
 
 CONSTANT_COUNT = 11
+"""Five limbs of the row's inverse scale. Then six of its `mse` target, or else three of its class
+weight, its label, its unit and 2**_DIVISION_BITS // unit."""
 WORDS_PER_ROW = 1300
 """A worker's memory for the material and tensors of one row."""
 
@@ -110,10 +113,11 @@ class SharedMetrics:
     async def _divide_by_unit(self, engine: Engine[T], magnitudes: T, unit: T, reciprocals: T) -> T:
         """Return abs(logit), rounded down to _MAGNITUDE_BITS and clamped to the last bin."""
         shift = self._output_bits - _MAGNITUDE_BITS
-        magnitudes = await shift_right(engine, magnitudes, max(shift, 0))
+        if shift > 0:
+            magnitudes = await shift_right(engine, magnitudes, shift)
         limits = unit * (int(_OCTAVE_ENDS[-1] - 1) << _MAGNITUDE_BITS + min(shift, 0))
         magnitudes = magnitudes - await _rectify_values(engine, magnitudes - limits, 63)
-        remainders = await shift_right(engine, magnitudes, min(shift, 0))
+        remainders = magnitudes * 2 ** max(-shift, 0)
         quotients = remainders * 0
         for _ in range(self._division_count):  # Every estimate is a lower bound.
             remainders = await engine.mask(remainders)
@@ -171,7 +175,7 @@ async def _rectify_values(engine: Engine[T], values: T, bit_count: int) -> T:
 async def _compute_positions(engine: Engine[T], magnitudes: T) -> T:
     """Return the number of segments up to each magnitude. Its slope halves with each octave."""
     slopes = 2 ** np.arange(OCTAVE_COUNT)[::-1, None]
-    repeated = engine.concatenate([magnitudes.reshape((1, -1))] * (OCTAVE_COUNT - 1))
+    repeated = stack_rows(engine, *[magnitudes] * (OCTAVE_COUNT - 1))
     excesses = engine.add_constant(repeated, -(_OCTAVE_ENDS[:-1, None] << _MAGNITUDE_BITS))
     excesses = await _rectify_values(engine, excesses, _DIVISION_BITS)
     positions = magnitudes * int(slopes[0, 0]) - (excesses * slopes[1:]).sum(0)
@@ -182,10 +186,8 @@ async def _encode_one_hot(engine: Engine[T], indexes: T) -> T:
     """Return a masked [128, row] matrix, as the outer product of the codes of two digits."""
 
     async def encode_digit(digits: T, bit_count: int) -> T:
-        thresholds = np.arange(2**bit_count - 1)[:, None]
         zeros = digits.reshape((1, -1)) * 0
-        repeated = engine.concatenate([digits.reshape((1, -1))] * len(thresholds))
-        is_above = await engine.is_positive(engine.add_constant(repeated, -thresholds), bit_count)
+        is_above = await compare_thresholds(engine, digits, range(1, 2**bit_count), bit_count)
         steps = engine.concatenate([engine.add_constant(zeros, 1), is_above, zeros])
         return await engine.mask(steps[:-1] - steps[1:])
 

@@ -8,14 +8,6 @@ from duotrain.mpc.engine import Engine, T
 from duotrain.nn.metrics import LIMB_BITS
 
 
-async def shift_right(engine: Engine[T], value: T, shift: int) -> T:
-    """Return floor(value / 2**shift), whereas `truncate` rounds to nearest."""
-    if shift > 0:
-        return await engine.truncate(engine.add_constant(value, -(2 ** (shift - 1))), shift)
-    product: T = value * 2**-shift
-    return product
-
-
 async def normalize_limbs(engine: Engine[T], limbs: T) -> T:
     """Return two more limbs. Each one's magnitude is at most 2**(LIMB_BITS - 1) + 8."""
     for _ in range(2):
