@@ -60,7 +60,7 @@ def iterate_values(value: Any) -> Iterator[Any]:
 
 @dataclass(frozen=True)
 class Message:
-    """A message that a server's coordinator or worker received."""
+    """A message that a node received. A silo's are recorded only on request."""
 
     node: str
     sender: str
@@ -92,7 +92,7 @@ class Capture:
         for event in self.find_events("receive"):
             *fields, payload = event.fields
             message = Message(event.node, *fields, np.frombuffer(payload, np.int64))
-            self.messages[event.party].append(message)
+            self.messages.setdefault(event.party, []).append(message)
 
     def find_events(self, kind: str, party: str | None = None) -> list[Event]:
         return [e for e in self.events if e.kind == kind and party in (None, e.party)]

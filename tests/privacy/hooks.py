@@ -112,13 +112,22 @@ def _vary_placement() -> None:
         return sorted(row_counts) * next(direct_cycle)
 
 
-def _record_server(recorder: Recorder) -> None:
+def _record_messages(recorder: Recorder) -> None:
     @wrap_function(Connection, "deliver_message")
     def deliver_message(original, connection, message, payload):
         sender = getattr(connection, "peer_name", "")  # A greeting can precede the name.
         names = sender, type(message).__name__, isinstance(message, LEDGER_MESSAGE_TYPES)
         recorder.record_event("receive", *names, msgspec.msgpack.encode(message), payload.tobytes())
         original(connection, message, payload)
+
+
+def _record_silo_messages(recorder: Recorder) -> None:
+    if recorder.party not in SERVER_NAMES:
+        _record_messages(recorder)
+
+
+def _record_server(recorder: Recorder) -> None:
+    _record_messages(recorder)
 
     @wrap_function(Ledger, "stage")
     def stage(original, ledger, payload, *arguments):
@@ -256,4 +265,5 @@ MODIFICATIONS = {
     "share_mask_seed": _share_mask_seed,
     "repeat_root_seed": _repeat_root_seed,
     "raise_exceptions": _raise_exceptions,
+    "record_silo_messages": _record_silo_messages,
 }

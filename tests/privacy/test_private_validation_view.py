@@ -24,7 +24,7 @@ def create_model(directory, loss_type):
 
 
 @pytest.mark.parametrize("is_direct", [False, True])
-@pytest.mark.parametrize("loss_type", ["bce", "mse"])
+@pytest.mark.parametrize("loss_type", ["bce", "focal", "mse"])
 def test_bank_receives_one_empty_reply_per_chunk(tmp_path, loss_type, is_direct):
     """Without the reply, a bank would send all of its rows at once, and a worker queue them."""
     model, replies = create_model(tmp_path, loss_type), []

@@ -1,0 +1,88 @@
+"""Every message that the banks receive in a job that hides its logits, on real processes."""
+
+from collections import Counter, defaultdict
+
+import msgspec
+import pytest
+
+from duotrain.commit.history import read_history
+from duotrain.commit.payload_files import read_payload_file
+from duotrain.commit.record import SERVER_NAMES
+from duotrain.config.job_file import load_job
+from duotrain.training.model import STOPPING_WORDS
+from duotrain.training.setup_results import count_setup_words
+from privacy.capture import Capture, create_cluster_options
+from privacy.jobs import CHILD_BATCH_SIZE, JOBS, create_job_workspace
+from privacy.plaintext import Plaintext
+from scale_harness import list_layers
+
+pytestmark = pytest.mark.cluster
+
+OVERRIDES = {
+    "bce": {"training": {"batch_size": CHILD_BATCH_SIZE}},
+    "focal": {
+        "model": {"server": list_layers(5, 3, 1), "loss": {"type": "focal"}},
+        "training": {"straggler_policy": "defer", "min_contributing_silos": 1},
+    },
+    "mse": JOBS["linear_server"],
+}
+PARAMETER_COUNTS = {"bce": 25, "focal": 47, "mse": 4}
+
+
+def record_silo_messages(workspace):
+    workspace.run_cluster(**create_cluster_options(workspace, "record_silo_messages"))
+    messages = Capture(workspace).messages
+    silo_names = messages.keys() - set(SERVER_NAMES)
+    assert len(silo_names) == 3
+    return [message for name in silo_names for message in messages[name]]
+
+
+def count_words(messages):
+    counts = Counter()
+    for message in messages:
+        counts[message.type_name] += message.payload.size
+    return counts
+
+
+@pytest.mark.parametrize("loss_type", OVERRIDES)
+def test_banks_receive_only_check_bits_and_the_released_payloads(tmp_path, loss_type):
+    overrides = {"training": {}} | OVERRIDES[loss_type]
+    overrides["training"] = overrides["training"] | {"checkpoint_interval": 3}  # Prunes nothing.
+    workspace = create_job_workspace(tmp_path, "no_silo_layers_adam", **overrides)
+    messages = record_silo_messages(workspace)
+    word_counts = count_words(messages)
+    assert "TaskWords" in word_counts
+    assert set(+word_counts) <= {"CheckShare", "Release", "ReleasedHalf"}
+
+    shares = defaultdict(dict)
+    for message in (message for message in messages if message.type_name == "CheckShare"):
+        attempt_id = msgspec.msgpack.decode(message.encoded_header)["attempt_id"]
+        shares[attempt_id][message.sender] = message.payload
+    opened = [sum(pair.values()) for pair in shares.values() if len(pair) == 2]
+    assert len(opened) >= 3 + 2
+    assert not any(bits.any() for bits in opened)
+
+    directory, payloads = workspace.run_directory / "helper", defaultdict(list)
+    for record, *_ in read_history(directory).entries:
+        payload = read_payload_file(directory, record.payload_digests["released"])
+        payloads[record.kind] += [] if payload is None else [payload]
+    assert {kind: set(map(len, items)) for kind, items in payloads.items()} == {
+        "setup": {count_setup_words(load_job(workspace.job_path))},
+        "step": {0},
+        "checkpoint": {STOPPING_WORDS},
+        "validation": {5 * 7 if loss_type == "mse" else 2 * 7 + 256 + 3},
+        "export": {2 * PARAMETER_COUNTS[loss_type]},
+    }
+    assert len(payloads["export"]) == 1
+    logged_words = {word for items in payloads.values() for item in items for word in item}
+    plaintext = Plaintext(workspace)
+    for message in messages:
+        assert message.type_name == "CheckShare" or logged_words.issuperset(message.payload)
+        numbers = [value for value in message.header_values if isinstance(value, int | float)]
+        assert not plaintext.search_numbers(numbers), message.type_name
+
+
+def test_recording_shows_the_logits_of_a_job_that_reveals_them(tmp_path):
+    training = {"export_interval": 3}
+    workspace = create_job_workspace(tmp_path, "no_silo_layers_adam", training=training)
+    assert count_words(record_silo_messages(workspace))["TaskWords"] >= 3 * 192 + 2 * 200
