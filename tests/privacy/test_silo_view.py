@@ -3,11 +3,12 @@
 from collections import Counter, defaultdict
 
 import msgspec
+import numpy as np
 import pytest
 
 from duotrain.commit.history import read_history
 from duotrain.commit.payload_files import read_payload_file
-from duotrain.commit.record import SERVER_NAMES
+from duotrain.commit.record import SERVER_NAMES, compute_payload_digest
 from duotrain.config.job_file import load_job
 from duotrain.training.model import STOPPING_WORDS
 from duotrain.training.setup_results import count_setup_words
@@ -47,7 +48,7 @@ def count_words(messages):
 @pytest.mark.parametrize("loss_type", OVERRIDES)
 def test_banks_receive_only_check_bits_and_the_released_payloads(tmp_path, loss_type):
     overrides = {"training": {}} | OVERRIDES[loss_type]
-    overrides["training"] = overrides["training"] | {"checkpoint_interval": 3}  # Prunes nothing.
+    overrides["training"] = overrides["training"] | {"checkpoint_interval": 3}  # Only one.
     workspace = create_job_workspace(tmp_path, "no_silo_layers_adam", **overrides)
     messages = record_silo_messages(workspace)
     word_counts = count_words(messages)
@@ -64,8 +65,9 @@ def test_banks_receive_only_check_bits_and_the_released_payloads(tmp_path, loss_
 
     directory, payloads = workspace.run_directory / "helper", defaultdict(list)
     for record, *_ in read_history(directory).entries:
-        payload = read_payload_file(directory, record.payload_digests["released"])
-        payloads[record.kind] += [] if payload is None else [payload]
+        digest = record.payload_digests["released"]
+        is_empty = digest == compute_payload_digest(np.empty(0, np.int64))  # It may be pruned.
+        payloads[record.kind].append([] if is_empty else read_payload_file(directory, digest))
     assert {kind: set(map(len, items)) for kind, items in payloads.items()} == {
         "setup": {count_setup_words(load_job(workspace.job_path))},
         "step": {0},
