@@ -4,7 +4,7 @@ import json
 
 import pytest
 
-from cluster_harness import create_workspace
+from cluster_harness import create_workspace, run_cli
 from duotrain.commit.history import read_history
 from duotrain.commit.payload_files import read_payload_file
 from scale_harness import list_layers
@@ -72,3 +72,7 @@ def test_validation_on_shares_keeps_the_metrics_and_the_model(tmp_path, metric, 
     ]
     assert {name for metrics in own_metrics for name in metrics} == {"row_count"}
     assert sum(metrics.get("row_count", 0) for metrics in own_metrics) == 776
+    report_path = tmp_path / "report.html"
+    run_cli("report", workspace.run_directory / "bank-000", "--output", report_path)
+    assert "Whole consortium" in report_path.read_text()
+    assert "Rows of bank-000" not in report_path.read_text()

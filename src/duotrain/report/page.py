@@ -131,6 +131,8 @@ def _create_validation(state_directory: Path, party_name: str) -> list[Element]:
         return [create_note("No validation has run. Only silos see metrics.")]
     last = entries[max(entries)]
     labels = {"consortium": "Whole consortium", "own": f"Rows of {party_name}"}
+    if last["own"].get("row_count") and "loss" not in last["own"]:
+        del labels["own"]  # The job hides its logits, so the silo has no metrics of its own.
 
     def get_series(metric: str) -> dict[str, Points]:
         return {
