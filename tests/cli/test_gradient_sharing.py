@@ -7,6 +7,10 @@ from duotrain.net.endpoint import Endpoint
 
 ARGUMENTS = ["--identity", "alpha", "--state-dir", "state", "--data", "data/bank-000.parquet"]
 NO_SILO_LAYERS = {"model": {"silo": []}}
+CROSS_ENTROPY = {
+    "server": [{"type": "linear", "out_features": 2}],
+    "loss": {"type": "cross_entropy"},
+}
 
 
 @pytest.mark.parametrize("command", ["silo", "check"])
@@ -15,8 +19,8 @@ NO_SILO_LAYERS = {"model": {"silo": []}}
     [
         ({}, "summed gradient"),
         (NO_SILO_LAYERS | {"training": {"export_interval": 5}}, "every 5 step"),
-        (NO_SILO_LAYERS, "logits"),
-        ({"model": {"silo": [{"type": "relu"}]}}, "logits"),
+        ({"model": {"silo": []} | CROSS_ENTROPY}, "logits"),
+        ({"model": {"silo": [{"type": "relu"}]} | CROSS_ENTROPY}, "logits"),
     ],
     ids=["silo-weights", "export-interval", "logits", "logits-after-relu"],
 )
@@ -31,13 +35,14 @@ def test_job_is_refused_before_any_connection(
     outcome = invoke(command, *ARGUMENTS)
     text = outcome.stdout + outcome.get_error()
     assert disclosure in text
-    assert "no job of this release avoids that, so pass --allow-gradient-sharing" in text
-    # Either change of the job leads to another of these refusals, so it is no remedy.
-    assert not any(setting in text for setting in ("model.silo", "export_interval"))
+    assert "model.silo = [] and without export_interval or cross_entropy" in text
+    assert "pass --allow-gradient-sharing" in text
     assert calls == []
 
 
-def test_job_without_silo_weights_needs_no_option(invoke, create_consortium, tmp_path):
-    create_workspace(tmp_path, job=NO_SILO_LAYERS)
+@pytest.mark.parametrize("silo", [[], [{"type": "relu"}]], ids=["no-layers", "relu"])
+@pytest.mark.parametrize("loss", ["bce", "focal", "mse"])
+def test_job_without_silo_weights_needs_no_option(invoke, create_consortium, tmp_path, silo, loss):
+    create_workspace(tmp_path, job={"model": {"silo": silo, "loss": {"type": loss}}})
     create_consortium()
     assert invoke("check", *ARGUMENTS, "--offline").exit_status == 0

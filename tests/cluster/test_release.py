@@ -38,7 +38,6 @@ def list_kinds(run, step):
 def test_early_end_needs_both_operators_and_no_rows_follow_without_every_consent(tmp_path):
     workspace = create_workspace(tmp_path, (200, 100), PRIVATE_JOB)
     with create_run(workspace) as run:
-        run.control.hidden_logits_flag_path.touch()
         set_flags(run, ["bank-001"], allow_gradient_sharing=None)
         set_flags(run, ["orchestrator"], steps=5)
         set_flags(run, ["helper"], steps=6)
@@ -70,7 +69,6 @@ def test_early_end_needs_both_operators_and_no_rows_follow_without_every_consent
 @pytest.mark.parametrize("bug", ["ignore_consent_at_orchestrator", "ignore_consent_at_servers"])
 def test_helper_and_silo_each_refuse_rows_after_a_release(tmp_path, bug):
     with create_run(create_workspace(tmp_path, (200, 100), PRIVATE_JOB), planted_bug=bug) as run:
-        run.control.hidden_logits_flag_path.touch()
         set_flags(run, ["bank-001"], allow_gradient_sharing=None)
         set_flags(run, SERVERS, steps=2)
         run.start_nodes(*run.nodes)
@@ -109,7 +107,6 @@ def test_early_stopping_needs_no_option(tmp_path):
     validation = {"interval": 2, "early_stopping": {"patience": 1, "min_delta": 10.0}}
     workspace = create_workspace(tmp_path, (200, 100), PRIVATE_JOB | {"validation": validation})
     with create_run(workspace) as run:
-        run.control.hidden_logits_flag_path.touch()
         set_flags(run, run.silo_names, allow_gradient_sharing=None)
         run.start_nodes(*run.nodes)
         assert run.finish_and_verify()["steps"] == 4

@@ -30,7 +30,6 @@ class Control:
         """While this file exists, the orchestrator does not begin to commit a checkpoint."""
         self.straggler_flag_path = directory / "straggler_hooks"
         """A node that starts while this file exists installs the hooks of stragglers.py."""
-        self.hidden_logits_flag_path = directory / "hidden_logits"
         """A node that starts while this file exists needs no consent to logits. No real job runs
         without consent, so only this reaches the checks that protect a bank without it."""
         self._history_path = directory / "history.jsonl"

@@ -30,10 +30,6 @@ def run_node(control_directory: str, run_directory: str, bug_name: str, *argumen
 
         party_name = Path(arguments[arguments.index("--identity") + 1]).name
         install_straggler_hooks(control.directory, arguments[0], party_name)
-    if control.hidden_logits_flag_path.exists():
-        from duotrain.protocol import release_policy
-
-        release_policy.sends_logits = lambda model: False
     Hooks(control, node_name).install(role=arguments[0])
     if bug_name:
         from fault_injection.planted_bugs import PLANTED_BUGS

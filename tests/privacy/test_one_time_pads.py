@@ -247,6 +247,11 @@ async def compare_product(engine, value):
     return [await engine.is_positive(engine.multiply(masked, masked), 36)]
 
 
+async def estimate_shift(engine, value):
+    masked = await engine.mask(value)
+    return [await engine.estimate_shift(engine.multiply(masked, masked), 29)]
+
+
 OPERATIONS = {
     "sign of a product": compare_product,
     "with sign": lambda engine, x: engine.truncate_with_sign(x, 16, 19),
@@ -256,6 +261,7 @@ OPERATIONS = {
     "squares": lambda engine, x: engine.square_truncations(x, [18, 34]),
     "twice, opened at once": lambda engine, x: engine.truncate_twice(x, 22, x * 3, -1001, 38),
     "twice, opened in turn": lambda engine, x: engine.truncate_twice(x, 22, x * 3, -1001, 48),
+    "estimate": estimate_shift,
     "extension": multiply_by_extension,
     "lookup": look_up_inverse_root,
     "signed lookup and parities": multiply_by_inverse_root,

@@ -220,7 +220,7 @@ async def invert_float(engine: Engine[T], value: SharedFloat[T]) -> SharedFloat[
 
 
 async def floor_float(engine: Engine[T], value: SharedFloat[T]) -> T:
-    """Return the floor if abs(value) < 2**52, or else the mantissa."""
+    """Return the floor if the exponent is negative, or else the mantissa."""
     # Below 2**-5, only the sign matters.
     bits = await compare_thresholds(engine, value.exponent, range(1 - WIDE_SHIFT, 1), EXPONENT_BITS)
     power = evaluate_steps(engine, bits, 1 << np.arange(WIDE_SHIFT + 1))

@@ -44,6 +44,7 @@ from duotrain.ring.types import Floats, Words
 SharedLossSpec = BceSpec | FocalSpec | MseSpec
 
 _MAX_OUTPUT = 2**62 - 1
+_MATERIAL_BYTES = {BceSpec: 24_000, FocalSpec: 77_000, MseSpec: 8_000}
 
 
 class SharedLoss:
@@ -54,6 +55,10 @@ class SharedLoss:
             raise TypeError(f"{type(spec).__name__} cannot run on shares")
         self._spec = spec
         self._server = server
+
+    def get_material_bytes(self) -> int:
+        """Return about how much the owner deals for one row."""
+        return _MATERIAL_BYTES[type(self._spec)]
 
     def list_input_shapes(self, row_count: int) -> list[Shape]:
         sizes = (4, 2, 2) if isinstance(self._spec, MseSpec) else (4, 2, 2, 3)
