@@ -119,7 +119,13 @@ def apply_settings(job_path, settings):
     job_path.write_text(tomli_w.dumps(job))
 
 
-def assign_nodes(options, silo_names):
+def needs_consent(job):
+    is_cross_entropy = job["model"].get("loss", {}).get("type") == "cross_entropy"
+    has_exports = "export_interval" in job["training"]
+    return count_silo_parameters(job) > 0 or is_cross_entropy or has_exports
+
+
+def assign_nodes(options, silo_names, job):
     """Returns the nodes and each server's addresses. Node i uses ports base + 2i and the next."""
     nodes, addresses = [], {server: [] for server in SERVERS}
 
@@ -141,7 +147,7 @@ def assign_nodes(options, silo_names):
         for replica in range(options.replicas):
             host = options.silo_hosts[(index + replica) % len(options.silo_hosts)]
             arguments = ["--data", f"data/{silo}.parquet", "--replica", str(replica)]
-            arguments += [product.CONSENT_OPTION]
+            arguments += [product.CONSENT_OPTION] * needs_consent(job)
             add_node(f"{silo}.{replica}" if replica else silo, silo, "silo", host, arguments)
     return nodes, addresses
 
@@ -168,7 +174,7 @@ def prepare_deployment(directory, options):
     (directory / "identities").mkdir()
     with ThreadPoolExecutor(4) as pool:
         list(pool.map(lambda p: run_step("keygen", p, "--identity", f"identities/{p}"), parties))
-    nodes, addresses = assign_nodes(options, list(table_sizes))
+    nodes, addresses = assign_nodes(options, list(table_sizes), job)
     run_step(
         "consortium",
         *(f"identities/{party}/certificate.pem" for party in parties),

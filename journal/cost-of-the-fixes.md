@@ -33,7 +33,8 @@ before each commit.
 
 ## Availability
 
-- Every job needs each bank's `--allow-gradient-sharing`.
+- A job with `cross_entropy` needs each bank's `--allow-gradient-sharing`. Other jobs without silo weights are
+  [much slower](loss-on-shares.md#cost).
 - A failed range check stops training until every party clears it.
 - A node with another consortium or warm-start file is refused, and so are some new jobs and data directories. The
   [changelog](../CHANGELOG.md#upgrading) lists them.

@@ -31,7 +31,7 @@ class CheckingEngine(PlainEngine):
 
 
 def assert_below(value, bound):
-    assert -bound < int(value.min()) and int(value.max()) < bound
+    assert max(-int(value.min()), int(value.max())) < bound
 
 
 def draw_mantissas(generator, count):

@@ -1,5 +1,7 @@
 """P6 on real processes: all that a bank receives before the release, if it need not consent."""
 
+from collections import defaultdict
+
 import msgspec
 import numpy as np
 import pytest
@@ -63,15 +65,13 @@ def list_byte_strings(messages):
 )
 def test_bank_receives_only_passed_checks_and_validation_summaries(tmp_path, model):
     job, messages = record_bank_view(tmp_path, model)
-    check_shares = {}
+    check_shares = defaultdict(list)
     for message in messages:
         kind = get_record_kind(message)
         if message.type_name == "CheckShare":
-            check_shares.setdefault(decode_header(message)["attempt_id"], []).append(
-                message.payload
-            )
-        elif kind == "validation":  # The helper's payload has one more word.
-            assert message.payload.size - get_reduced_size(job) in (0, 1)
+            check_shares[decode_header(message)["attempt_id"]].append(message.payload)
+        elif kind == "validation":  # Each server sends half of the reduced summary.
+            assert abs(2 * message.payload.size - get_reduced_size(job)) <= 1
         elif kind != "setup":  # That has the features' moments, and precedes every step.
             assert message.type_name in {*CONTROL_TYPES, "Release", "TaskWords"}
             assert message.payload.size == 0, message.type_name
@@ -85,6 +85,8 @@ def test_no_header_is_a_fingerprint_of_the_weights(tmp_path):
     """Two runs have the same weights in every step, so a function of the weights would repeat."""
     (job, first), (_, second) = (record_bank_view(tmp_path / name, {}) for name in "ab")
     constants = {b"", EMPTY_CHAIN_HASH, get_job_hash(job), compute_payload_digest(np.zeros(0, int))}
+    greeting = decode_header(next(m for m in first if m.type_name == "Greeting"))
+    constants.add(greeting["consortium"]["party_digest"])
     assert list_byte_strings(first) & list_byte_strings(second) <= constants
 
 
