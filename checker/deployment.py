@@ -174,6 +174,7 @@ def prepare_deployment(directory, options):
     (directory / "identities").mkdir()
     with ThreadPoolExecutor(4) as pool:
         list(pool.map(lambda p: run_step("keygen", p, "--identity", f"identities/{p}"), parties))
+    job = tomllib.loads((directory / "job.toml").read_text())
     nodes, addresses = assign_nodes(options, list(table_sizes), job)
     run_step(
         "consortium",

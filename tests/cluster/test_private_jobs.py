@@ -1,8 +1,10 @@
 """Jobs whose loss runs on shares, with banks that give no consent."""
 
+import numpy as np
+import pyarrow as pa
 import pytest
 
-from cluster_harness import create_workspace
+from cluster_harness import create_table, create_workspace
 from duotrain.errors import RangeError
 from fault_injection.runner import create_run
 from scale_harness import list_layers
@@ -42,12 +44,15 @@ def test_run_survives_restarts_and_equals_the_reference(tmp_path, mode, model, t
 
 
 def test_row_above_the_gradient_limit_ends_the_run_as_in_the_reference(tmp_path):
+    table = create_table(300)
+    table = table.append_column("target", pa.array(np.r_[np.full(200, 0.0), np.full(100, 8000.0)]))
     job = {
-        "data": {"label": "amount", "numeric": ["f0"], "log1p": []},
-        "model": {"silo": [], "loss": {"type": "mse", "target_std": 0.001}},
-        "precision": {"gradient_scale": 16},  # This skips the trial that would refuse the targets.
+        "data": {"label": "target"},
+        "model": {"silo": [], "loss": {"type": "mse"}},
+        "precision": {"gradient_scale": 1},  # This skips the trial that would refuse the targets.
     }
-    workspace, message = create_workspace(tmp_path, (200, 100), job), "a row's loss gradient"
+    workspace = create_workspace(tmp_path, (200, 100), job, table)
+    message = "a row's loss gradient exceeds"
     with pytest.raises(RangeError, match=message):
         workspace.run_reference()
     with create_run(workspace) as run:
