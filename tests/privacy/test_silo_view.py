@@ -8,7 +8,7 @@ import pytest
 
 from duotrain.commit.history import read_history
 from duotrain.commit.payload_files import read_payload_file
-from duotrain.commit.record import SERVER_NAMES, compute_payload_digest
+from duotrain.commit.record import EMPTY_CHAIN_HASH, SERVER_NAMES, compute_payload_digest
 from duotrain.config.job_file import load_job
 from duotrain.training.model import STOPPING_WORDS
 from duotrain.training.setup_results import count_setup_words
@@ -82,6 +82,20 @@ def test_banks_receive_only_check_bits_and_the_released_payloads(tmp_path, loss_
         assert message.type_name == "CheckShare" or logged_words.issuperset(message.payload)
         numbers = [value for value in message.header_values if isinstance(value, int | float)]
         assert not plaintext.search_numbers(numbers), message.type_name
+
+
+def test_no_header_is_a_fingerprint_of_the_weights(tmp_path):
+    """Both runs have the same weights in every step, so a function of the weights would repeat."""
+    views = []
+    for name in "first", "second":
+        workspace = create_job_workspace(tmp_path / name, "no_silo_layers_adam")
+        messages = record_silo_messages(workspace)
+        views.append({v for m in messages for v in m.header_values if isinstance(v, bytes)})
+    greeting = next(message for message in messages if message.type_name == "Greeting")
+    constants = {b"", EMPTY_CHAIN_HASH, compute_payload_digest(np.empty(0, np.int64))}
+    assert views[0] & views[1] <= constants.union(
+        value for value in greeting.header_values if isinstance(value, bytes)
+    )
 
 
 def test_recording_shows_the_logits_of_a_job_that_reveals_them(tmp_path):
