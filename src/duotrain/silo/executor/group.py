@@ -60,8 +60,9 @@ class ExecutorGroup:
         """Whether material that is sent ahead competes with rows for a link."""
         self._start_times: deque[float] = deque(maxlen=TIMED_START_COUNT)
         share = layout.table_sizes[settings.silo_index] / sum(layout.table_sizes)
-        parameter_count = model.silo.layout.size + model.server.layout.size
-        product_count = share * model.job.training.batch_size * parameter_count
+        row_products = model.silo.layout.size + model.server.layout.size
+        row_products += model.count_loss_products()
+        product_count = share * model.job.training.batch_size * row_products
         useful_count = min(math.ceil(product_count / PRODUCTS_PER_EXECUTOR), get_core_count())
         count = min(self.route_count, process_count or useful_count)
         self.count = limit_process_count(model, count, is_requested=bool(process_count))
