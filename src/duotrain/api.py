@@ -137,7 +137,7 @@ def train_reference(
         run_type,
         on_start,
         on_warnings,
-        full_summary_steps,
+        full_summary_steps=full_summary_steps,
     )
 
 
