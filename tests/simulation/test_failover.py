@@ -225,11 +225,24 @@ def test_long_attempt_that_advances_is_not_aborted(monkeypatch):
 
 @pytest.mark.parametrize("model", ["linear", "fused", "server-only", "silo-only"])
 def test_replica_with_slow_links_to_the_workers_is_replaced(monkeypatch, model):
-    with start_run(model=model, checkpoint_interval=100, replica_counts=(2, 1, 1)) as run:
+    options = {"export_interval": 1000} if model == "server-only" else {}  # The loss is at a bank.
+    with start_run(
+        model=model, checkpoint_interval=100, replica_counts=(2, 1, 1), **options
+    ) as run:
         run.advance_by(4)
         delay_links(monkeypatch, run, 0.2, lambda bank, peer: bank == "bank-000.0" and "/" in peer)
         run.advance_by(14, 20)
         run.advance_by(5, 0.6)
+        assert run.list_aborts() == []
+
+
+def test_slow_replica_is_replaced_if_the_loss_runs_on_shares(monkeypatch):
+    """A step takes 1 s without the delay, and 2.5 s with it."""
+    with start_run(model="server-only", checkpoint_interval=100, replica_counts=(2, 1, 1)) as run:
+        run.advance_by(2)
+        delay_links(monkeypatch, run, 0.8, lambda bank, peer: bank == "bank-000.0" and "/" in peer)
+        run.advance_by(14, 40)
+        run.advance_by(3, 4)
         assert run.list_aborts() == []
 
 
