@@ -219,8 +219,16 @@ def verify_run(
     job = _load_run_job(job_path, run_path / ORCHESTRATOR, model.step)
     plans = _read_run_plans(run_path / ORCHESTRATOR, job, data_path, model.step)
     with tempfile.TemporaryDirectory(prefix="duotrain-") as output_directory:
-        paths = data_path, Path(output_directory)
-        result = run_reference(job, *paths, model.step, plans, on_step, on_digests=digests.update)
+        result = run_reference(
+            job,
+            data_path,
+            Path(output_directory),
+            model.step,
+            plans,
+            on_step,
+            on_digests=digests.update,
+            full_summary_steps=list_full_summary_steps(run_path / ORCHESTRATOR, job),
+        )
         expected = read_model(Path(output_directory, MODEL_FILE_NAME)).statistics
     differs = model.statistics.std != expected.std
     if model.job.setup_version == 1:  # Model format 1 stores 1 for an all-null column.
