@@ -1,21 +1,21 @@
 # A bank's logits revealed other banks' rows in jobs that needed no consent
 
-**Status.** The leak by default is fixed. Open: no job trains without consent.
+**Status.** Fixed for `bce`, `focal` and `mse`. Open: `cross_entropy` is refused without consent.
 
 **Found by.** A review of 6bd944d, with honest parties.
 
 **Symptom.** With `model.silo = []`, the largest of 14 banks fitted each update to its own logits. That
 identified other banks' fraud rows with an AUC of 0.73 to 1.00, in some jobs before any release.
 
-**Cause.** A bank computes the loss, so it gets its rows' logits, and those follow the weights from step to
+**Cause.** A bank computed the loss, so it got its rows' logits, and those follow the weights from step to
 step. The consent rule counted only silo weights and `export_interval`.
 
-**Fix.** Any job that sends logits needs `--allow-gradient-sharing`, and that is every job. A job without
-consent needs the loss and the validation [on shares](../unreleased/loss-on-shares.md), which was not ported,
-because there was no time to test it independently. The checks that protect a bank without consent stay, and
-their tests reach them through a hook that makes `sends_logits` false.
+**Fix.** At first, every job needed `--allow-gradient-sharing`. Now the servers compute the [loss](../loss-on-shares.md) and the
+[validation](validation-logits.md) on shares, with the same integers, and a bank receives no word for its rows. A job that still
+sends logits needs the option.
 
-**Cost.** Every bank must pass the option, also to resume a run that began without it.
+**Cost.** Such jobs take 1.6 to 15 times as long per step on one machine, and 100 to 1,000 more rounds between the servers, even if every
+bank consents. A run that an earlier release began has already given the banks the logits of its earlier steps.
 
-**Test.** `tests/cli/test_gradient_sharing.py::test_job_is_refused_before_any_connection`; expected to fail:
-`test_job_without_silo_weights_needs_no_option`
+**Test.** `tests/cli/test_gradient_sharing.py::test_job_without_silo_weights_needs_no_option`, `tests/privacy/test_silo_view.py`,
+`tests/cluster/test_private_jobs.py`, `tests/nn/test_shared_loss.py` and `tests/mpc/test_floats.py`
