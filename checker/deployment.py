@@ -122,7 +122,8 @@ def apply_settings(job_path, settings):
 def needs_consent(job):
     is_cross_entropy = job["model"].get("loss", {}).get("type") == "cross_entropy"
     has_exports = "export_interval" in job["training"]
-    return count_silo_parameters(job) > 0 or is_cross_entropy or has_exports
+    has_validations = "interval" in job.get("validation", {})
+    return count_silo_parameters(job) > 0 or is_cross_entropy or has_exports or has_validations
 
 
 def assign_nodes(options, silo_names, job):

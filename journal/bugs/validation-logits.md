@@ -27,15 +27,14 @@ What needed a second attempt:
 - A task without a reply would let a bank send all its rows at once, and undo [validation-memory.md](validation-memory.md). Each
   chunk ends with a message of no words.
 - The float64 sum for ROC AUC can rank two equal values. In 5 of 300 seeds of a job with 40 validation rows and `patience` 1, an
-  earlier release therefore trained on where this one stops, and `verify` failed on the stored run. A replay now computes a validation
-  from logits if its logged payload has the whole histograms. New runs keep the exact value: reproducing that rounding would take
-  thousands of float64 additions in sequence on shares.
+  earlier release therefore trained on where the shares stopped, and `verify` failed on the stored run. A replay that took such validations
+  from logits fixed that. It was removed when jobs with `validation.interval` [stopped hiding their logits](validation-reveals-weights.md),
+  because early stopping then never reads a metric from shares.
 
 **Cost.** For server layers 128-1 and `bce`: 9.6 KB of material per row instead of 5.0 KB, and 110 rounds per chunk instead
 of 8. A local run with 150,000 validation rows and one worker per server took 18.6 s instead of 6.5 s (one run each, on a
 shared machine), and its `verify` 3.9 s instead of 2.3 s. A worker's peak memory did not rise. The report's curve is coarser.
 `loss` differs by up to 1e-6 times the class weight, and `average_precision` by 1e-9.
 
-**Test.** `tests/privacy/test_private_validation_view.py`, `tests/cluster/test_private_validation.py`,
-`tests/nn/test_shared_metrics.py`, and
-`tests/compatibility/test_released_formats.py::test_run_whose_early_stopping_depends_on_a_rounding_verifies`.
+**Test.** `tests/privacy/test_private_validation_view.py`, `tests/cluster/test_private_validation.py` and
+`tests/nn/test_shared_metrics.py`.

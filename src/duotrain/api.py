@@ -25,7 +25,7 @@ from duotrain.data.table import scan_table
 from duotrain.data.validation_split import resolve_split
 from duotrain.errors import ConfigError
 from duotrain.inspection.status import RunStatus
-from duotrain.inspection.step_log import list_full_summary_steps, read_plans, read_setup_version
+from duotrain.inspection.step_log import read_plans, read_setup_version
 from duotrain.launcher.local import Launcher, LocalOptions
 from duotrain.launcher.run_directory import ORCHESTRATOR, RunDirectory
 from duotrain.launcher.status import get_run_status
@@ -119,11 +119,10 @@ def train_reference(
 
     _check_output_directory(Path(output_directory))
     job = _load_run_job(job_path, replay_directory, steps)
-    data_path, plans, full_summary_steps = Path(data_directory), None, set()
+    data_path, plans = Path(data_directory), None
     if replay_directory is not None:
         plans = _read_run_plans(Path(replay_directory), job, data_path, steps)
         steps = len(plans)
-        full_summary_steps = list_full_summary_steps(Path(replay_directory), job)
     run_type = {"fixed": CentralRun, "float64": FloatRun}.get(arithmetic)
     if run_type is None:
         raise ConfigError(f"arithmetic is {arithmetic!r}; use 'fixed' or 'float64'")
@@ -137,7 +136,6 @@ def train_reference(
         run_type,
         on_start,
         on_warnings,
-        full_summary_steps=full_summary_steps,
     )
 
 
@@ -219,16 +217,8 @@ def verify_run(
     job = _load_run_job(job_path, run_path / ORCHESTRATOR, model.step)
     plans = _read_run_plans(run_path / ORCHESTRATOR, job, data_path, model.step)
     with tempfile.TemporaryDirectory(prefix="duotrain-") as output_directory:
-        result = run_reference(
-            job,
-            data_path,
-            Path(output_directory),
-            model.step,
-            plans,
-            on_step,
-            on_digests=digests.update,
-            full_summary_steps=list_full_summary_steps(run_path / ORCHESTRATOR, job),
-        )
+        paths = data_path, Path(output_directory)
+        result = run_reference(job, *paths, model.step, plans, on_step, on_digests=digests.update)
         expected = read_model(Path(output_directory, MODEL_FILE_NAME)).statistics
     differs = model.statistics.std != expected.std
     if model.job.setup_version == 1:  # Model format 1 stores 1 for an all-null column.

@@ -4,7 +4,7 @@ import contextlib
 import functools
 import logging
 import tempfile
-from collections.abc import Callable, Container, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from itertools import accumulate, pairwise
 from pathlib import Path
@@ -22,7 +22,7 @@ from duotrain.nn.module_fingerprint import list_factories
 from duotrain.resources import get_core_count
 from duotrain.ring.allocator import tune_allocator
 from duotrain.ring.types import Words
-from duotrain.training.model import SILO_TERM_SUMS, SplitModel, Sum
+from duotrain.training.model import SILO_TERM_SUMS, Sum
 from duotrain.training.plain_ports import PlainPort
 from duotrain.training.plain_rows import (
     CHUNK_ROW_COUNT,
@@ -64,11 +64,6 @@ class CentralRun:
         self.model = create_central_model(job)
         self.row_pool: RowPool | None = None
         """If set, it runs the chunks of rows instead of the executor's threads."""
-        self.full_summary_steps: Container[int] = ()
-        """A replay computes these steps' metrics from logits, as an earlier release's silos did.
-
-        The last bits differ from those on shares, and early stopping may depend on them.
-        """
         self.silo_state = SiloState(self.model, self.is_fixed_point)
         self._stored: dict[str, Words] = {"state": self.silo_state.create_server_state()}
         self._step = 0
@@ -125,21 +120,14 @@ class CentralRun:
     async def validate(self, step: int) -> None:
         stream = self.layout.stream
         indexes = [silo.get_validation_indexes(stream, i) for i, silo in enumerate(self._silos)]
-        model = self.model
-        if model.hides_logits and step in self.full_summary_steps:
-            model = create_central_model(model.job)
-            model.hides_logits = False
-        port = await self._run_pass("validation", step, indexes, model)
+        port = await self._run_pass("validation", step, indexes)
         self.silo_state.apply_validation(port.get_released(), step)
 
     def write_outputs(self, directory: Path, step: int) -> dict[str, object]:
         exported = self.model.server.get_exported_rows(run_immediately(self.compute_server_state()))
         return self.silo_state.write_outputs(directory, exported.ravel(), step)
 
-    async def _run_pass(
-        self, kind: Kind, step: int, local_indexes: Sequence[Words], model: SplitModel | None = None
-    ) -> PlainPort:
-        model = model or self.model
+    async def _run_pass(self, kind: Kind, step: int, local_indexes: Sequence[Words]) -> PlainPort:
         silo_weights, offsets = self.silo_state.encode_weights(), self.layout.stream.offsets
         silo_indexes = np.repeat(np.arange(len(self._silos)), list(map(len, local_indexes)))
         row_indexes = np.concatenate(local_indexes)
@@ -151,14 +139,14 @@ class CentralRun:
             return self._read_chunk(silos, rows)
 
         def run_chunk(inputs: RowInputs, span: slice) -> dict[Sum, Words]:
-            sizes = model.get_sum_sizes(kind)
+            sizes = self.model.get_sum_sizes(kind)
             terms = {name: np.zeros(sizes.get(name, 0), np.int64) for name in SILO_TERM_SUMS}
-            add_chunk_terms(model, inputs, read_span(span), terms)
+            add_chunk_terms(self.model, inputs, read_span(span), terms)
             return terms
 
         def sum_rows(server_weights: Sequence[Words]) -> Iterator[dict[Sum, Words]]:
             inputs = RowInputs(kind, step, silo_weights, server_weights)
-            if self.row_pool is None or model is not self.model:
+            if self.row_pool is None:
                 spans = self._split_rows(list(map(len, local_indexes)))
                 yield from self._executor.map(functools.partial(run_chunk, inputs), spans)
                 return
@@ -168,7 +156,7 @@ class CentralRun:
                     self._next_batch = self._read_wait_batch(step + 1)  # While the children work.
                 yield self.row_pool.finish_rows(kind)
 
-        port = PlainPort(model, kind, self._stored, sum_rows)
+        port = PlainPort(self.model, kind, self._stored, sum_rows)
         await port.run_tasks(step)
         return port
 
@@ -213,7 +201,6 @@ def run_reference(
     on_start: Callable[[dict[str, int]], None] | None = None,
     on_warnings: Callable[[list[str]], None] | None = None,
     on_digests: Callable[[InputDigests], None] | None = None,
-    full_summary_steps: Container[int] = (),
 ) -> dict[str, object]:
     """Train, write the model and the result file, and return the result.
 
@@ -247,7 +234,6 @@ def run_reference(
             for name, path in silo_files.items()
         }
         run = run_type(job, silos, executor)
-        run.full_summary_steps = full_summary_steps
         if plans is None and run.silo_state.split.refusal:
             raise ConfigError(run.silo_state.split.refusal)
         if on_digests is not None:

@@ -19,10 +19,11 @@ CROSS_ENTROPY = {
     [
         ({}, "summed gradient"),
         (NO_SILO_LAYERS | {"training": {"export_interval": 5}}, "every 5 step"),
+        (NO_SILO_LAYERS | {"validation": {"interval": 5}}, "logits"),
         ({"model": {"silo": []} | CROSS_ENTROPY}, "logits"),
         ({"model": {"silo": [{"type": "relu"}]} | CROSS_ENTROPY}, "logits"),
     ],
-    ids=["silo-weights", "export-interval", "logits", "logits-after-relu"],
+    ids=["silo-weights", "export-interval", "validation-interval", "logits", "logits-after-relu"],
 )
 def test_job_is_refused_before_any_connection(
     invoke, create_consortium, tmp_path, monkeypatch, command, job, disclosure
@@ -35,7 +36,7 @@ def test_job_is_refused_before_any_connection(
     outcome = invoke(command, *ARGUMENTS)
     text = outcome.stdout + outcome.get_error()
     assert disclosure in text
-    assert "model.silo = [] and without export_interval or cross_entropy" in text
+    assert "model.silo = [] and without export_interval, validation.interval or" in text
     assert "pass --allow-gradient-sharing" in text
     assert calls == []
 
@@ -44,5 +45,19 @@ def test_job_is_refused_before_any_connection(
 @pytest.mark.parametrize("loss", ["bce", "focal", "mse"])
 def test_job_without_silo_weights_needs_no_option(invoke, create_consortium, tmp_path, silo, loss):
     create_workspace(tmp_path, job={"model": {"silo": silo, "loss": {"type": loss}}})
+    create_consortium()
+    assert invoke("check", *ARGUMENTS, "--offline").exit_status == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="these jobs give banks their logits")
+@pytest.mark.parametrize(
+    "job",
+    [{"model": {"silo": []} | CROSS_ENTROPY}, NO_SILO_LAYERS | {"validation": {"interval": 5}}],
+    ids=["cross-entropy", "validation-interval"],
+)
+def test_every_job_without_silo_weights_or_exports_needs_no_option(
+    invoke, create_consortium, tmp_path, job
+):
+    create_workspace(tmp_path, job=job)
     create_consortium()
     assert invoke("check", *ARGUMENTS, "--offline").exit_status == 0

@@ -81,6 +81,30 @@ def test_helper_and_silo_each_refuse_rows_after_a_release(tmp_path, bug):
         assert list_kinds(run, 3) == []
 
 
+def test_no_step_follows_the_validation_of_an_interrupted_release(tmp_path):
+    workspace = create_workspace(tmp_path, (200, 100), PRIVATE_JOB)
+    with create_run(workspace) as run:
+        set_flags(run, ["bank-001"], allow_gradient_sharing=None)
+        set_flags(run, SERVERS, steps=2)
+        run.control.set_step_limit(None)
+        run.control.add_kill("orchestrator", "before store record export")
+        run.start_nodes(*run.nodes)
+        run.nodes["orchestrator"].is_supervised = False
+        run.wait_until(lambda: run.nodes["orchestrator"].process.poll(), "kill")
+        run.stop_nodes(*run.nodes)
+        set_flags(run, SERVERS, steps=None)
+        run.start_nodes(*run.nodes)
+        for node in run.nodes.values():
+            node.is_supervised = False
+        assert "validation for a release at step 2" in run.wait_for_failure("orchestrator")
+        run.stop_nodes(*run.nodes)
+        assert (list_kinds(run, 2), list_kinds(run, 3)) == (["step", "validation"], [])
+
+        set_flags(run, SERVERS, steps=2)
+        run.start_nodes(*run.nodes)
+        assert run.finish() == workspace.run_reference(2)
+
+
 def test_helper_and_silos_refuse_an_end_without_a_release(tmp_path):
     workspace = create_workspace(tmp_path, (200, 100))
     with start_run(workspace, planted_bug="end_run_without_export") as run:
@@ -103,11 +127,10 @@ def test_banks_without_silo_weights_get_no_clip_factor(tmp_path):
     assert digests == {compute_payload_digest(np.empty(0, np.int64))}
 
 
-def test_early_stopping_needs_no_option(tmp_path):
+def test_early_stopping_needs_no_steps_option(tmp_path):
     validation = {"interval": 2, "early_stopping": {"patience": 1, "min_delta": 10.0}}
     workspace = create_workspace(tmp_path, (200, 100), PRIVATE_JOB | {"validation": validation})
     with create_run(workspace) as run:
-        set_flags(run, run.silo_names, allow_gradient_sharing=None)
         run.start_nodes(*run.nodes)
         assert run.finish_and_verify()["steps"] == 4
 

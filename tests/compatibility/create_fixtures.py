@@ -282,21 +282,6 @@ def create_continued_fixture(directory, output_directory):
     write_archive(directory, output_directory / "continued.tar.xz")
 
 
-def create_tied_metric_fixture(directory, output_directory):
-    """The second ROC AUC exceeds the first only by its float64 rounding, so the run continues."""
-    job = {
-        "seed": 53,
-        "data": {"validation_fraction": 0.2},
-        "model": {"silo": []},
-        "training": {"steps": 3},
-        "validation": {"interval": 1, "early_stopping": {"metric": "roc_auc", "patience": 1}},
-    }
-    create_workspace(directory, ROW_COUNTS, job).run_cluster()
-    for path in list(directory.rglob("node.log")):
-        path.unlink()
-    write_archive(directory, output_directory / "tied_metric.tar.xz")
-
-
 def create_job_fixtures(directory, output_directory):
     table = create_table(sum(ROW_COUNTS))
     risk_classes = [(value > -0.3) + (value > 1) for value in table["f0"].to_pylist()]
@@ -345,7 +330,6 @@ def create_fixtures(output_directory, run_names):
             write_json(output_directory / "jobs.json", jobs)
             create_cache_fixture(Path(directory, "cache"), output_directory)
             create_continued_fixture(Path(directory, "continued"), output_directory)
-            create_tied_metric_fixture(Path(directory, "tied"), output_directory)
         for name in run_names or RUNS:
             runs[name] = create_run_fixture(Path(directory, name), output_directory, name)
         write_json(runs_path, runs)

@@ -166,13 +166,3 @@ def test_stored_row_cache_gives_the_same_rows_and_leaves_no_stale_copy(tmp_path)
     for name, expected in json.loads((tmp_path / "rows.json").read_text()).items():
         assert getattr(rows, name).tolist() == expected
     assert sorted(cache_directory.iterdir()) == stored_paths
-
-
-def test_run_whose_early_stopping_depends_on_a_rounding_verifies(tmp_path):
-    """On shares, the first two validations have the same ROC AUC, which ends a new run."""
-    workspace = extract_run("6bd944d/tied_metric", tmp_path)
-    verification = api.verify_run(
-        workspace.job_path, workspace.data_directory, workspace.run_directory
-    )
-    assert (verification.step, verification.is_equal) == (3, True)
-    assert workspace.run_reference()["steps"] == 2

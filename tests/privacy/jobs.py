@@ -36,6 +36,7 @@ JOBS: dict[str, dict[str, Any]] = {
     },
     "no_silo_layers_adam": {
         "model": {"silo": []},
+        "validation": None,  # With an interval, the job would not hide its logits.
         "training": {"optimizer": ADAM, "max_grad_norm": 0.1},
     },
     "two_hidden_layers_weighted_adam": {
@@ -61,6 +62,7 @@ def create_job_workspace(directory: Path, job_name: str, **overrides: Any) -> Wo
     for source in _DEFAULTS, JOBS[job_name], overrides:
         for key, value in source.items():
             job[key] = job.get(key, {}) | value if isinstance(value, dict) else value
+    job = {key: value for key, value in job.items() if value is not None}
     table = create_table(sum(ROW_COUNTS))
     if job_name == "zero_input":
         table = pa.table({name: np.zeros(len(table), np.int64) for name in table.column_names})

@@ -60,7 +60,7 @@ def test_banks_receive_only_check_bits_and_the_released_payloads(tmp_path, loss_
         attempt_id = msgspec.msgpack.decode(message.encoded_header)["attempt_id"]
         shares[attempt_id][message.sender] = message.payload
     opened = [sum(pair.values()) for pair in shares.values() if len(pair) == 2]
-    assert len(opened) >= 3 + 2
+    assert len(opened) >= 3 + 1
     assert not any(bits.any() for bits in opened)
 
     directory, payloads = workspace.run_directory / "helper", defaultdict(list)
@@ -101,4 +101,4 @@ def test_no_header_is_a_fingerprint_of_the_weights(tmp_path):
 def test_recording_shows_the_logits_of_a_job_that_reveals_them(tmp_path):
     training = {"export_interval": 3}
     workspace = create_job_workspace(tmp_path, "no_silo_layers_adam", training=training)
-    assert count_words(record_silo_messages(workspace))["TaskWords"] >= 3 * 192 + 2 * 200
+    assert count_words(record_silo_messages(workspace))["TaskWords"] >= 3 * 192 + 200

@@ -8,6 +8,7 @@ from duotrain.protocol.attempts import get_chain_head
 from duotrain.protocol.messages import ModelRelease, SiloHello
 from duotrain.protocol.release_policy import (
     check_rows_after_release,
+    check_step_after_validation,
     refuse_second_release,
     repeats_release,
     requires_consent,
@@ -53,6 +54,8 @@ class ReleaseGate:
         if kind in ROW_KINDS and self.refuses_rows():
             names = self._list_refusing_names()
             check_rows_after_release(self._released_step, self.get_head().step, names)
+        if (kind, parent.kind) == ("step", "validation") and not self._has_every_consent:
+            check_step_after_validation(parent.step, self._list_refusing_names())
         self._check_rewound_releases(kind, parent.step + (kind == "step"), parent.record_index)
 
     def check_stop_step(self, stop_step: int) -> None:

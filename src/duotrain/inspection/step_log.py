@@ -5,14 +5,12 @@ from pathlib import Path
 from typing import Any
 
 from duotrain.commit.history import History, read_history, read_history_ends
-from duotrain.commit.payload_files import read_payload_file
 from duotrain.commit.record import get_setup_version
 from duotrain.config.job import Job
 from duotrain.config.job_file import get_job_hash
 from duotrain.config.run_rules import SETUP_VERSION
 from duotrain.errors import ConfigError
 from duotrain.inspection.formatting import format_names
-from duotrain.nn.metrics import get_reduced_size
 
 
 def iterate_steps(state_directory: Path) -> Iterator[dict[str, Any]]:
@@ -67,17 +65,6 @@ def read_plans(
             f"cannot be replayed; pass --steps {len(plans)} or less"
         )
     return plans[:step_count]
-
-
-def list_full_summary_steps(state_directory: Path, job: Job) -> set[int]:
-    """Return the steps whose logged validation has the histograms that silos compute."""
-    steps = set()
-    for record, *_ in read_history(state_directory).entries:
-        if record.kind == "validation":
-            summary = read_payload_file(state_directory, record.payload_digests["released"])
-            if summary is not None and len(summary) > get_reduced_size(job):
-                steps.add(record.step)
-    return steps
 
 
 def check_same_run(history: History, source: Path, job: Job, silo_names: Sequence[str]) -> None:

@@ -56,8 +56,8 @@ def check_gradient_sharing(model: SplitModel, is_allowed: bool) -> None:
         raise ConfigError(
             f"this job gives the other banks {' and '.join(disclosures)}, from which they can "
             "recover this bank's rare rows, such as its fraud rows; use a job with model.silo = [] "
-            f"and without export_interval or cross_entropy, or pass {SHARING_OPTION} if this bank "
-            "accepts it"
+            "and without export_interval, validation.interval or cross_entropy, or pass "
+            f"{SHARING_OPTION} if this bank accepts it"
         )
 
 
@@ -103,6 +103,20 @@ def check_rows_after_release(
             f"the model of step {released_step} has been released, so further rows of "
             f"{', '.join(refusing_names[:5])} would be exposed to the other banks; end the run "
             f"with --steps {committed_step}, or have every bank pass {SHARING_OPTION}"
+        )
+
+
+def check_step_after_validation(step: int, refusing_names: Sequence[str]) -> None:
+    """Raise RunHalted if some banks do not allow gradient sharing, and step is not 0.
+
+    Their job validates only before a release. A bank that chooses its validation rows can compute
+    the weights from the metrics, so no other model may follow, even if the release was interrupted.
+    """
+    if step and refusing_names:
+        raise RunHalted(
+            f"the validation for a release at step {step} has committed, so further rows of "
+            f"{', '.join(refusing_names[:5])} would be exposed to the other banks; end the run "
+            f"with --steps {step}, or have every bank pass {SHARING_OPTION}"
         )
 
 

@@ -82,9 +82,11 @@ class SplitModel:
             and not self.silo.layout.size
             and isinstance(job.model.loss, SharedLossSpec)
             and job.training.export_interval is None
+            and job.validation.interval is None
         )
         """Whether the loss runs on shares, so that no silo receives a logit. It is slower, so a job
-        that needs every bank's consent for another reason does without it."""
+        that needs every bank's consent for another reason does without it. An
+        intermediate validation is one: a bank that chooses its rows gets the weights from it."""
         self.shared_loss = None
         if self.hides_logits and not is_central:
             self.shared_loss = SharedLoss(job.model.loss, self.server)
