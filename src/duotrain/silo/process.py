@@ -14,9 +14,8 @@ from typing import Any
 
 import msgspec
 
-from duotrain.atomic_file import sync_path
 from duotrain.commit.fingerprints import FingerprintLog
-from duotrain.commit.silo_head import HEAD_FILE_NAME, SiloDisk, SiloHeadStore
+from duotrain.commit.silo_head import SiloDisk, SiloHeadStore
 from duotrain.concurrency import (
     Notifier,
     create_thread_pool,
@@ -27,7 +26,6 @@ from duotrain.concurrency import (
 from duotrain.config.job_file import get_job_hash
 from duotrain.config.run_rules import SETUP_VERSION
 from duotrain.errors import (
-    ConfigError,
     DataError,
     HaltError,
     RangeError,
@@ -66,10 +64,12 @@ from duotrain.silo.executor.messages import (
     UploadReceived,
 )
 from duotrain.silo.follower import SiloFollower
+from duotrain.silo.head_sync import sync_heads
 from duotrain.silo.profile_log import ProfileLog
 from duotrain.silo.range_checks import CheckOpener
 from duotrain.silo.release_reader import ReleaseReader
 from duotrain.silo.released_sums import ReleasedSums
+from duotrain.silo.session_configs import check_session_configs
 from duotrain.silo.setup_version import (
     OtherSetupVersion,
     run_with_setup_version,
@@ -79,8 +79,6 @@ from duotrain.silo.table_digest import TableDigestFile, compute_table_digest
 from duotrain.training.plan_history import PlanHistory
 from duotrain.training.silo_data import DataSummary
 from duotrain.training.warm_start import check_output_directories
-
-HEAD_SYNC_INTERVAL_SECONDS = 0.1
 
 
 async def run_silo(
@@ -198,7 +196,9 @@ class Silo:
             roles = [connection.peer_role for connection in self._connections]
             return "orchestrator" in roles or not self._follower.export_hash
 
-        loops = [run_sessions(), self._run_executors(), self._sync_heads()]
+        heads, directory = self._follower.heads, self._options.state_directory
+        head_sync = sync_heads(heads, directory, self._changes, self._sync_pool)
+        loops = [run_sessions(), self._run_executors(), head_sync]
         if is_fallback and self._follower.heads.head is None:
             loops.append(self._limit_fallback())
         if is_finished:  # An earlier process stored the final model, for the same data.
@@ -237,18 +237,6 @@ class Silo:
             self._monitor.record_event("refusal", reason=reason)
             raise OtherSetupVersion(SETUP_VERSION)
         await asyncio.Event().wait()
-
-    async def _sync_heads(self) -> None:
-        """Make the steps' heads durable, without delaying a step. The others are already."""
-        heads, path = self._follower.heads, self._options.state_directory / HEAD_FILE_NAME
-        synced_head, pool = heads.head, self._sync_pool
-        while True:
-            while heads.head == synced_head:
-                await self._changes.wait_for_change()
-            synced_head = heads.head
-            with contextlib.suppress(OSError):
-                await asyncio.get_running_loop().run_in_executor(pool, sync_path, path)
-            await asyncio.sleep(HEAD_SYNC_INTERVAL_SECONDS)
 
     async def _run_executors(self) -> None:
         async def open_tables(executors: ExecutorGroup) -> None:
@@ -328,7 +316,10 @@ class Silo:
             reason = "the servers' table_sizes differ; give all replicas of a silo the same data"
             self._monitor.record_event("refusal", reason=reason)
             await asyncio.Event().wait()
-        self._check_configs(configs)
+        pinned_sizes = (
+            self._context.layout.table_sizes if self._context and follower.record else None
+        )
+        check_session_configs(configs, self._settings, self._row_count, pinned_sizes)
         if self._context is None or self._context.layout.table_sizes != configs[0].table_sizes:
             self._context = self._create_context(configs[0].table_sizes)
             self._changes.notify()
@@ -360,31 +351,6 @@ class Silo:
             return b""
         digest = self._follower.state.warm_start_digest
         return first_key.derive("warm start", second_key.key, digest).get_fingerprint()
-
-    def _check_configs(self, configs: list[messages.SessionConfig]) -> None:
-        """Routes and row indexes follow from these values, so all parties must agree on them."""
-        for config in configs:
-            self._check_config(config)
-        table_sizes, own_index = configs[0].table_sizes, self._settings.silo_index
-        if table_sizes != configs[1].table_sizes or table_sizes[own_index] != self._row_count:
-            raise ProtocolViolation(
-                "the servers' table_sizes differ from each other or this silo's"
-            )
-
-    def _check_config(self, config: messages.SessionConfig) -> None:
-        consortium = self._options.consortium
-        own_counts = len(consortium.silos), len(consortium.helper.workers)
-        if own_counts != (len(config.table_sizes), config.worker_count):
-            raise ConfigError(
-                f"the consortium file lists {own_counts[0]} silos and {own_counts[1]} workers per "
-                f"server, but a server's lists {len(config.table_sizes)} and "
-                f"{config.worker_count}; restart this silo with the current file"
-            )
-        context = self._context
-        if context and self._follower.record and context.layout.table_sizes != config.table_sizes:
-            raise ConfigError(
-                "another silo's row count has changed since this silo connected; restart this silo"
-            )
 
     def _create_context(self, table_sizes: list[int]) -> SiloContext:
         options, silo_index = self._options, self._settings.silo_index
