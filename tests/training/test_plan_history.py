@@ -109,3 +109,12 @@ def test_silo_with_a_full_disk_takes_part_and_reports_no_outdated_plans(tmp_path
     assert PlanHistory(tmp_path).get_report() is None
     history.write_file()
     assert PlanHistory(tmp_path).get_report() == history.get_report()
+
+
+def test_plan_of_a_run_with_another_bank_count_is_ignored(tmp_path):
+    """A restore in place can leave such a file."""
+    other_layout = RunLayout(LAYOUT.job, LAYOUT.table_sizes[:-1], 1)
+    counts = PlanHistory().choose_plan(other_layout, 1, [], {0})
+    assert counts[0] == 0
+    assert PlanHistory(tmp_path).admit_plan(other_layout, 1, [], counts)
+    assert admit_plan(PlanHistory(tmp_path), 5)

@@ -141,7 +141,7 @@ class PlanHistory:
         counts: list[int],
         reported_plans: Iterable[list[int]] = (),
     ) -> bool:
-        plans = self._list_plans(step, debts)
+        plans = [plan for plan in self._list_plans(step, debts) if len(plan) == len(counts)]
         for plan in reported_plans:  # A silo's claim that counts was admitted does not admit it.
             if plan != counts and plan not in plans:
                 plans.append(plan)
