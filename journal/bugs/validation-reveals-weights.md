@@ -15,10 +15,14 @@ differences another bank's fraud row (cosine 0.999, control 0.4).
 banks. The remaining validation precedes a release of the same weights. If that release is interrupted, each coordinator refuses a
 further step unless every bank consents. A coarser curve is no fix, because the loss alone is a logit if one bank's rows dominate.
 Releasing only the decision of early stopping was not tried: it needs that state on shares across attempts, and the decision also
-depends on the chosen rows. Not covered: no silo remembers that validation, so a rewind of both servers past it allows further steps.
+depends on the chosen rows.
+
+The first fix missed a rewind of both servers past that validation, which the independent `hidden` test showed: training went on to a
+second model. Each silo now stores the validation in `release.v1` like a release, so the rules for a rewound release apply.
 
 **Cost.** Early stopping and learning curves need consent.
 
 **Test.** `tests/cli/test_gradient_sharing.py::test_job_is_refused_before_any_connection[validation-interval-silo]` and
 `tests/cluster/test_release.py::test_no_step_follows_the_validation_of_an_interrupted_release`.
+`tests/cluster/test_second_release.py::test_rewind_past_the_validation_of_an_interrupted_release` covers the rewind.
 `test_every_job_without_silo_weights_or_exports_needs_no_option` is expected to fail.

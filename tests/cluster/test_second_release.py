@@ -95,6 +95,39 @@ def test_retraining_that_could_differ_needs_every_consent(tmp_path, policy, bug)
         assert release_model(run, 5)["steps"] == 5
 
 
+@pytest.mark.parametrize(
+    ("bug", "node_name"), [("", "orchestrator"), ("ignore_consent_at_servers", REFUSING_NAME)]
+)
+def test_rewind_past_the_validation_of_an_interrupted_release(tmp_path, bug, node_name):
+    """A bank that chooses its validation rows has the weights of step 4 from the metrics."""
+    with create_private_run(tmp_path, bug) as run:
+        train_until_step(run, 2)
+        back_up_servers(run)
+        run.control.add_kill("orchestrator", "before store record export")
+        start_until_step(run, 4)
+        run.nodes["orchestrator"].is_supervised = False
+        run.wait_until(lambda: run.nodes["orchestrator"].process.poll(), "kill")
+        run.stop_nodes(*run.nodes)
+        assert (list_steps(run, "validation"), list_steps(run, "export")) == ([4], [])
+        rewind_run(run)
+        assert "end the run with --steps 4" in expect_halt(run, 6, node_name)
+        assert max(list_steps(run, "step")) <= 4
+        assert release_model(run, 4) == run.workspace.run_reference(4)
+
+
+def test_consent_may_be_withdrawn_after_steps_followed_an_interrupted_release(tmp_path):
+    with create_private_run(tmp_path) as run:
+        run.control.add_kill("orchestrator", "before store record export")
+        start_until_step(run, 2)
+        run.nodes["orchestrator"].is_supervised = False
+        run.wait_until(lambda: run.nodes["orchestrator"].process.poll(), "kill")
+        run.stop_nodes(*run.nodes)
+        run.nodes[REFUSING_NAME].flags[CONSENT_FLAG] = True
+        train_until_step(run, 6)
+        run.nodes[REFUSING_NAME].flags[CONSENT_FLAG] = None
+        assert release_model(run, 8) == run.workspace.run_reference(8)
+
+
 def test_absent_bank_has_not_consented_to_a_second_model(tmp_path):
     with create_private_run(tmp_path) as run:
         release_and_rewind(run)

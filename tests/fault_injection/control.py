@@ -30,8 +30,6 @@ class Control:
         """While this file exists, the orchestrator does not begin to commit a checkpoint."""
         self.straggler_flag_path = directory / "straggler_hooks"
         """A node that starts while this file exists installs the hooks of stragglers.py."""
-        """A node that starts while this file exists needs no consent to logits. No real job runs
-        without consent, so only this reaches the checks that protect a bank without it."""
         self._history_path = directory / "history.jsonl"
         self._kills_path = directory / "kills.jsonl"
         self._limit_path = directory / "step_limit"

@@ -185,6 +185,16 @@ def test_row_programs_pad_every_word(tmp_path, job_name, kind, indexes):
 
 
 @pytest.mark.parametrize("indexes", RECEIVER_AND_PRIMARY_INDEXES, ids=str)
+def test_step_with_the_loss_on_shares_pads_every_word(tmp_path, indexes):
+    """bce and focal use no further operation of the engine, and would take minutes."""
+    job = load_job(create_job_workspace(tmp_path, "linear_server", model={"silo": []}).job_path)
+    validation = msgspec.structs.replace(job.validation, interval=None)
+    model = SplitModel(msgspec.structs.replace(job, validation=validation))
+    assert model.shared_loss is not None
+    assert Experiment(create_row_run(model, "step"), *indexes).count_unpadded_words() == 0
+
+
+@pytest.mark.parametrize("indexes", RECEIVER_AND_PRIMARY_INDEXES, ids=str)
 @pytest.mark.parametrize(
     ("job_name", "straggler_policy"),
     [

@@ -35,6 +35,18 @@ def test_estimate_covers_a_silo_with_child_processes(tmp_path):
     assert memory.estimate_silo_bytes(SplitModel(run.job), len(usages)) >= used_bytes
 
 
+def test_estimate_of_a_silo_includes_the_material_of_a_loss_on_shares(monkeypatch):
+    """A silo with 5,000 rows of such a batch was measured at 360 MB in one process."""
+    monkeypatch.setattr(memory, "read_memory_limits", lambda: MemoryLimits(*[300 * 10**6] * 2))
+    options = {"has_silo_layers": False, "loss": {"type": "focal"}, "batch_size": 16384}
+    model = SplitModel(create_job(8, list_layers(1), **options))
+    with pytest.raises(ConfigError, match=r"silo process needs about 0\.36 GB"):
+        memory.check_process_memory(model, "silo", silo_count=4)
+    memory.check_process_memory(model, "silo", silo_count=14)
+    assert memory.limit_process_count(model, 4, is_requested=False, row_count=100) == 4
+    assert memory.limit_process_count(model, 4, is_requested=False, row_count=2000) == 1
+
+
 def test_silo_starts_only_the_child_processes_that_fit(monkeypatch):
     monkeypatch.setattr(memory, "read_memory_limits", lambda: MemoryLimits(*[500 * 10**6] * 2))
     model = SplitModel(create_job(64, list_layers(1024, 1024, 1), batch_size=8192))

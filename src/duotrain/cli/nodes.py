@@ -276,7 +276,7 @@ def _run_node(options: NodeOptions, role: str, run: Callable[[Monitor], Awaitabl
         async with monitor:
             try:
                 get_stop_step(options.job, options.stop_step)  # The status shows a refusal.
-                check_process_memory(options.create_model(), role)
+                check_process_memory(options.create_model(), role, len(options.consortium.silos))
                 if role != "silo":
                     consortium = options.consortium
                     check_file_limit(len(consortium.silos), len(consortium.helper.workers))

@@ -276,7 +276,8 @@ class Preflight:
         model = SplitModel(self._job, len(self._consortium.helper.workers))
         for role in ["silo"] if self._role == "silo" else [self._role, "worker"]:
             try:
-                yield CheckResult("memory", "ok", check_process_memory(model, role))
+                text = check_process_memory(model, role, len(self._consortium.silos))
+                yield CheckResult("memory", "ok", text)
             except ConfigError as error:
                 yield CheckResult(
                     "memory", "warning" if error.is_transient else "failed", str(error)

@@ -85,7 +85,8 @@ class FailedCheck(BaseMessage, frozen=True):
 class ModelRelease(msgspec.Struct, frozen=True):
     """The export record of a trained model. If only its step is known, the rest are defaults.
 
-    setup_attempt is the attempt of that chain's first record, or empty if it is not known.
+    setup_attempt is the attempt of that chain's first record, or empty if it is not known. If
+    record_hash equals parent_hash, the record is the validation that the export will follow.
     """
 
     step: int

@@ -177,12 +177,15 @@ class SiloFollower:
                 self.state.apply_setup(released)
             case "step":
                 self.state.check_step(record.step - 1)
+                self.releases.discard_validation(record)
                 self._save_snapshot_if_due()
                 self.state.apply_step(released, record.step)
             case "checkpoint":
                 self.state.load_checkpoint(released, record.step)
             case "validation":
                 if self._is_next_record(record):
+                    if self._model.hides_logits:
+                        self.releases.store_validation(record, self.setup_attempt)
                     self.state.apply_validation(released, record.step)
                 # A replayed one must not displace that of the current record, which is not resent.
                 kept = {

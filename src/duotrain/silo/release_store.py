@@ -9,6 +9,7 @@ import msgspec
 
 from duotrain.atomic_file import sync_path
 from duotrain.commit.files import add_checksum, read_checked_file, translate_os_errors
+from duotrain.commit.record import Record, compute_record_hash
 from duotrain.errors import ConfigError
 from duotrain.model_file import (
     MODEL_FILE_NAME,
@@ -53,6 +54,25 @@ class ReleaseStore:
 
     def store_release(self, release: ModelRelease | None, validation_count: int = 0) -> None:
         self._store_fields(release=release, validation_count=validation_count)
+
+    def store_validation(self, record: Record, setup_attempt: bytes) -> None:
+        """Remember a validation as a release, until its export replaces it.
+
+        A bank that chooses its rows can compute the weights from the metrics. The export must have
+        this record as its parent.
+        """
+        if self.release is None and record.step:
+            record_hash = compute_record_hash(record)
+            release = ModelRelease(
+                record.step, record.index, record_hash, record_hash, setup_attempt
+            )
+            self._store_fields(release=release)
+
+    def discard_validation(self, step_record: Record) -> None:
+        """A step follows a remembered validation only with every bank's consent."""
+        release = self.release
+        if release and release.record_hash == release.parent_hash == step_record.parent_hash:
+            self._store_fields(release=None)
 
     def has_outputs(self, export_hash: bytes) -> bool:
         """Return whether the output files are intact, and were written from that record."""

@@ -121,11 +121,15 @@ class SplitModel:
         """Row tasks get the server weights and, in a step with fused layers, the folded weights."""
         return 1 + (kind == "step" and self.fused is not None)
 
-    def count_loss_products(self) -> int:
-        """Return the multiplications that take about as long as one row's loss on shares."""
+    def get_loss_material_bytes(self) -> int:
+        """Return about how much a silo deals for one row's loss."""
         if self.shared_loss is None or self.job.mode != "secure":
             return 0
-        return 2 * self.shared_loss.get_material_bytes()
+        return self.shared_loss.get_material_bytes()
+
+    def count_loss_products(self) -> int:
+        """Return the multiplications that take about as long as one row's loss on shares."""
+        return 2 * self.get_loss_material_bytes()
 
     def get_row_guards(self, kind: str) -> list[RangeCheck]:
         """Return the range checks whose values are Sum.ROW_CHECKS."""

@@ -32,9 +32,7 @@ def estimate_row_bytes(model: SplitModel, kind: str = "validation") -> int:
     input_words = WORDS_PER_INPUT * model.silo.output_width * model.has_server_layers
     metric_words = WORDS_PER_ROW * (kind == "validation" and model.hides_logits)
     row_bytes = WORD_BYTES * (input_words + words_per_unit * unit_count + metric_words)
-    if kind == "step" and model.shared_loss is not None and model.job.mode == "secure":
-        row_bytes += model.shared_loss.get_material_bytes()
-    return row_bytes
+    return row_bytes + model.get_loss_material_bytes() * (kind == "step")
 
 
 def plan_chunks(model: SplitModel, kind: str, max_row_count: int, route_count: int) -> ChunkPlan:

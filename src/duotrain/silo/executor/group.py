@@ -62,10 +62,11 @@ class ExecutorGroup:
         share = layout.table_sizes[settings.silo_index] / sum(layout.table_sizes)
         row_products = model.silo.layout.size + model.server.layout.size
         row_products += model.count_loss_products()
-        product_count = share * model.job.training.batch_size * row_products
+        row_count = share * model.job.training.batch_size
+        product_count = row_count * row_products
         useful_count = min(math.ceil(product_count / PRODUCTS_PER_EXECUTOR), get_core_count())
         count = min(self.route_count, process_count or useful_count)
-        self.count = limit_process_count(model, count, is_requested=bool(process_count))
+        self.count = limit_process_count(model, count, bool(process_count), round(row_count))
         descriptor = create_memory_file("duotrain-executors")
         os.ftruncate(descriptor, get_memory_bytes(model, self.count))
         self.memory = ExecutorMemory(model, self.count, descriptor)
