@@ -13,7 +13,7 @@ depend on the element's index, presumably because PyTorch's vector and scalar ke
 **Fix.** That comparison allows 2e-6. Alone, this would accept a weak coupling behind a gate that starts at zero. So the probe also replaces
 the other rows while the tested ones keep their indexes, and still requires 1e-9 there.
 
-**Cost.** Twelve more calls of 16 rows per probe. A module that routes rows by their values into a float32 function can still be refused.
+**Cost.** Twelve more calls of 16 rows per probe. A module that routes rows by their values into a float32 function was [still refused](masked-float32-module-refused.md).
 
 **Test.** `tests/nn/test_torch_modules.py::test_module_with_a_float32_function_is_accepted_with_any_seed`, and the `WeakRowCoupling` case of
 `test_problem_that_the_initial_outputs_hide_is_refused`.

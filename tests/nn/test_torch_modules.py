@@ -3,6 +3,7 @@
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
+import onnx
 import onnxruntime
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -64,6 +65,25 @@ class Float32Gate(nn.Linear):
         return hidden * hidden.float().sigmoid().type_as(hidden)
 
 
+class Float32Expert(nn.Linear):
+    """The mask moves a row in the float32 kernel when other rows change."""
+
+    def forward(self, inputs):
+        hidden, mask = super().forward(inputs), inputs[:, 0] > 0
+        hidden[mask] = nn.functional.silu(hidden[mask].float()).type_as(hidden)
+        return hidden
+
+
+class WeakFloat32Coupling(WeakRowCoupling):
+    def compute_branch(self, hidden):
+        return super().compute_branch(hidden.float())
+
+
+class WeakDetachedCoupling(WeakRowCoupling):
+    def compute_branch(self, hidden):
+        return super().compute_branch(hidden.detach())
+
+
 class GradientCoupling(GatedBranch):
     def compute_branch(self, hidden):
         return hidden.mean(0) - hidden.mean(0).detach()
@@ -110,6 +130,51 @@ class TensorCounter(WarmupCounter):
     def __init__(self, in_features, out_features):
         super().__init__(in_features, out_features)
         self.call_count = torch.zeros((), dtype=torch.int64)
+
+
+class IndexedLog(nn.Linear):
+    def __init__(self, in_features, out_features):
+        super().__init__(in_features, out_features)
+        self.call_count, self.row_counts = 0, []
+
+    def forward(self, inputs):
+        self.row_counts.append(None)
+        self.row_counts[self.call_count] = len(inputs)
+        self.call_count += 1
+        return super().forward(inputs)
+
+
+class WarmupWithLog(IndexedLog):
+    def forward(self, inputs):
+        return super().forward(inputs) * (1 if self.call_count > 1000 else 0.5)
+
+
+class FusablePatterns(nn.Linear):
+    """ONNX Runtime fuses these products into QuickGelu and FusedMatMul."""
+
+    def forward(self, inputs):
+        tokens = nn.functional.silu(super().forward(inputs)).reshape(-1, 2, 4)
+        return ((tokens @ tokens.transpose(1, 2) / 3) @ tokens).flatten(1).tanh()
+
+
+class Trigonometry(nn.Linear):
+    def forward(self, inputs):
+        hidden = super().forward(inputs)
+        return (9 * hidden).cos() + hidden.tanh().tan()
+
+
+class ScriptedCosine(nn.Linear):
+    """The cosine is in the subgraph of a `Loop` node."""
+
+    def forward(self, inputs):
+        hidden = nn.functional.linear(inputs, self.weight, self.bias)
+        for _ in range(inputs.size(1)):
+            hidden = hidden.cos()
+        return hidden
+
+
+def create_scripted_cosine(in_features, out_features):
+    return torch.jit.script(ScriptedCosine(in_features, out_features))
 
 
 class PeriodicFeatures(nn.Linear):
@@ -200,6 +265,16 @@ class BareSqueeze(nn.Linear):
 
     def forward(self, inputs):
         return super().forward(inputs[:, None].squeeze())
+
+
+class SqueezedOutputs(nn.Linear):
+    def forward(self, inputs):
+        return super().forward(inputs)[..., None].squeeze()
+
+
+class SqueezedRowAxis(nn.Linear):
+    def forward(self, inputs):
+        return super().forward(inputs).squeeze(0)
 
 
 class StepFunction(nn.Linear):
@@ -304,6 +379,8 @@ def predict_scores(directory, factory, output_name="scores"):
     [
         (RowCoupling, "couples the rows"),
         (WeakRowCoupling, "couples the rows"),
+        (WeakFloat32Coupling, "couples the rows"),
+        (WeakDetachedCoupling, "couples the rows"),
         (GradientCoupling, "couples the rows"),
         (HiddenDropout, "is random"),
         (StochasticDepth, "is random"),
@@ -311,6 +388,7 @@ def predict_scores(directory, factory, output_name="scores"):
         (OwnGeneratorDepth, "is random"),
         (WarmupCounter, "depends on its call count"),
         (TensorCounter, "depends on its call count"),
+        (WarmupWithLog, "depends on its call count"),
         (UnseededConstant, "default generator only"),
         (PermanentCache, "keeps values of earlier weights"),
     ],
@@ -402,14 +480,27 @@ def test_single_row_may_lose_its_row_axis(out_features):
         np.testing.assert_allclose(actual, expected, atol=1e-12, strict=True)
 
 
-def test_module_with_a_float32_function_is_accepted_with_any_seed():
-    spec = TorchSpec(get_factory_name(Float32Gate), 6)
+@pytest.mark.parametrize("factory", [BareSqueeze, SqueezedOutputs, SqueezedRowAxis, RowTransformer])
+def test_onnx_export_scores_any_row_count(tmp_path, factory):
+    train_model(tmp_path, factory)
+    for row_count in 0, 1, 2, 100:
+        check_exported_scores(tmp_path, factory, row_count)
+
+
+@pytest.mark.parametrize("factory", [Float32Gate, Float32Expert])
+def test_module_with_a_float32_function_is_accepted_with_any_seed(factory):
+    spec = TorchSpec(get_factory_name(factory), 6)
     for seed in range(30):
         assert TorchModule("silo.0", spec, 4, seed, ParameterLayout()).has_gradient
 
 
 def test_counter_that_does_not_affect_the_outputs_is_accepted():
     assert create_module(UnusedCounter).module.call_count < 1000
+
+
+def test_counter_that_indexes_a_log_is_accepted():
+    module = create_module(IndexedLog).module
+    assert module.call_count == len(module.row_counts)
 
 
 def test_onnx_scores_of_large_inputs_are_within_the_tolerance(tmp_path):
@@ -514,12 +605,33 @@ def test_onnx_scores_of_a_regression_with_a_convolution_are_within_the_tolerance
     check_exported_scores(tmp_path, Convolution)
 
 
-def check_exported_scores(tmp_path, factory):
+@pytest.mark.parametrize("factory", [FusablePatterns, RowTransformer, Trigonometry])
+def test_optimized_float64_graph_has_no_operator_that_needs_a_new_runtime(tmp_path, factory):
+    train_model(tmp_path, factory, loss={"type": "mse", "target_std": 1e4})
+    check_exported_scores(tmp_path, factory)
+    options = onnxruntime.SessionOptions()
+    options.graph_optimization_level = onnxruntime.GraphOptimizationLevel.ORT_ENABLE_EXTENDED
+    options.optimized_model_filepath = str(tmp_path / "optimized.onnx")
+    onnxruntime.InferenceSession(tmp_path / "model.onnx", options)
+    nodes = onnx.load(tmp_path / "optimized.onnx").graph.node
+    assert not [node.op_type for node in nodes if node.domain or node.op_type in ("Cos", "Tan")]
+
+
+@pytest.mark.filterwarnings("ignore:.*torch.jit.script")
+def test_operator_without_a_float64_kernel_in_old_runtimes_is_exported_in_float32(tmp_path):
+    train_model(tmp_path, create_scripted_cosine)
+    check_exported_scores(tmp_path, create_scripted_cosine)
+    tensors = {each.name: each for each in onnx.load(tmp_path / "model.onnx").graph.initializer}
+    assert tensors["silo.0/weight"].data_type == onnx.TensorProto.FLOAT
+
+
+def check_exported_scores(tmp_path, factory, row_count=None):
     api.export_model(tmp_path, tmp_path / "model.onnx", factories=[get_factory_name(factory)])
     numeric = np.column_stack(pq.read_table(tmp_path / "data/bank-000.parquet").columns[:4])
     session = onnxruntime.InferenceSession(tmp_path / "model.onnx")
-    (scores,) = session.run(["scores"], {"numeric": numeric})
-    np.testing.assert_allclose(scores[:, 0], predict_scores(tmp_path, factory), rtol=0, atol=1e-5)
+    (scores,) = session.run(["scores"], {"numeric": numeric[:row_count]})
+    expected = predict_scores(tmp_path, factory)[:row_count]
+    np.testing.assert_allclose(scores[:, 0], expected, rtol=0, atol=1e-5, strict=True)
 
 
 @pytest.mark.parametrize("factory", [PythonBranch, PythonRowCount, MistranslatedOperator])

@@ -1,4 +1,4 @@
-"""Rewrites the activation functions that ONNX Runtime has no float64 kernel for."""
+"""Rewrites the activation functions that ONNX Runtime 1.20 has no float64 kernel for."""
 
 import copy
 import math
@@ -17,10 +17,12 @@ _ERF_DEGREE = 20
 _SELU_ALPHA, _SELU_SCALE = 1.6732632423543772, 1.0507009873554805
 
 
-def expand_activations(builder: GraphBuilder, graph: onnx.GraphProto) -> None:
-    """Replace those nodes of the float64 `graph` in place. `builder` must be empty."""
+def expand_activations(
+    builder: GraphBuilder, graph: onnx.GraphProto, float64_names: set[str]
+) -> None:
+    """Replace those nodes in place if an input is in `float64_names`. `builder` must be empty."""
     for node in graph.node:
-        if outputs := _add_activation(builder, node):
+        if float64_names.intersection(node.input) and (outputs := _add_activation(builder, node)):
             builder.add_node("Identity", outputs, output=node.output[0])
         else:
             builder.nodes.append(copy.deepcopy(node))
@@ -31,8 +33,12 @@ def expand_activations(builder: GraphBuilder, graph: onnx.GraphProto) -> None:
 
 def _add_activation(builder: GraphBuilder, node: onnx.NodeProto) -> str | None:
     """Return None for any other operator."""
-    add, x = _create_node_adder(builder), node.input[0] if node.input else ""
+    add, x = _create_node_adder(builder), node.input[0]
     match node.op_type:
+        case "Cos" | "Tan":
+            sine_of_half = add("Sin", add("Mul", x, 0.5))  # x + pi / 2 would round a large x.
+            cosine = add("Sub", 1.0, add("Mul", add("Mul", sine_of_half, sine_of_half), 2.0))
+            return add("Div", add("Sin", x), cosine) if node.op_type == "Tan" else cosine
         case "Erf":
             return _add_erf(builder, x)
         case "Gelu":

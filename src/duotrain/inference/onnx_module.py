@@ -8,12 +8,13 @@ from typing import Any
 import numpy as np
 import onnx
 from numpy.typing import DTypeLike, NDArray
+from onnx import helper, numpy_helper
 
 from duotrain.config.job import TorchSpec
 from duotrain.data.rows import FEATURE_LIMIT
 from duotrain.errors import ConfigError
-from duotrain.inference.onnx_activations import expand_activations
 from duotrain.inference.onnx_builder import GraphBuilder
+from duotrain.inference.onnx_float64 import iterate_graphs, rewrite_float64_nodes
 from duotrain.model_file import Model
 from duotrain.nn.parameters import ParameterLayout
 from duotrain.nn.torch_calls import apply_torch_settings
@@ -62,7 +63,8 @@ def _trace_with_dtype(
             raise ValueError("a Python branch or number depends on the inputs or their row count")
         trace = onnx.load_from_string(content)
         if dtype == np.float64:
-            expand_activations(GraphBuilder(model), trace.graph)
+            rewrite_float64_nodes(GraphBuilder(model), trace)
+        _add_padding_rows(trace.graph, _draw_inputs(2, width, 0.5).astype(dtype))
         content = trace.SerializeToString()
         session = onnxruntime.InferenceSession(content, options, ["CPUExecutionProvider"])
         for inputs, outputs in zip(probes, expected, strict=True):
@@ -76,6 +78,23 @@ def _trace_with_dtype(
             "export the model as .safetensors"
         ) from error
     return trace.graph
+
+
+def _add_padding_rows(graph: onnx.GraphProto, padding: NDArray[Any]) -> None:
+    """Append `padding` to the inputs and drop its outputs.
+
+    `squeeze()` removes the row axis of one row, and ONNX Runtime's LSTM aborts on zero rows.
+    """
+    for each in iterate_graphs(graph):
+        for node in each.node:
+            for names in node.input, node.output:
+                names[:] = [f"padded/{n}" if n in ("inputs", "outputs") else n for n in names]
+    constants = {"padding/rows": padding, "padding/start": [0], "padding/end": [-len(padding)]}
+    for name, values in constants.items():
+        graph.initializer.append(numpy_helper.from_array(np.asarray(values), name))
+    rows, *bounds = constants
+    graph.node.insert(0, helper.make_node("Concat", ["inputs", rows], ["padded/inputs"], axis=0))
+    graph.node.append(helper.make_node("Slice", ["padded/outputs", *bounds], ["outputs"]))
 
 
 def _draw_inputs(row_count: int, width: int, bound: float) -> Floats:

@@ -66,8 +66,21 @@ def find_output_problem(
 ) -> str | None:
     """`second_module` is from another call of the factory, and `weights` are the initial ones."""
     noisy_weights = weights + _WEIGHT_NOISE_BOUND * draw_probe_values("noise", 1, weights.size)[0]
-    if _depends_on_counter(function, noisy_weights, inputs):
-        return _COUNTER_PROBLEM
+    reference = _InPlaceFunction(second_module, function.default_dtype)
+    problem = _find_call_problem(function, reference, weights, noisy_weights, inputs, out_features)
+    # This comes last, because it leaves the counters of `reference` advanced.
+    has_counter = _depends_on_counter(function, reference, noisy_weights, inputs)
+    return _COUNTER_PROBLEM if has_counter else problem
+
+
+def _find_call_problem(
+    function: ModuleFunction,
+    reference: ModuleFunction,
+    weights: Floats,
+    noisy_weights: Floats,
+    inputs: Floats,
+    out_features: int,
+) -> str | None:
     for is_training in (True, False):
         outputs, _ = function.forward(weights, inputs, is_training)
         if outputs.shape != (len(inputs), out_features):
@@ -80,7 +93,6 @@ def find_output_problem(
         for probed_weights in (weights, noisy_weights):
             if problem := _find_forward_problem(function, probed_weights, inputs, is_training):
                 return problem
-    reference = _InPlaceFunction(second_module, function.default_dtype)
     gradient = draw_probe_values("gradient", len(inputs), out_features)
     if problem := _find_backward_problem(function, reference, noisy_weights, inputs, gradient):
         return problem
@@ -106,16 +118,18 @@ def are_values_close(actual: Floats, expected: Floats, tolerance: float) -> bool
     )
 
 
-def _depends_on_counter(function: ModuleFunction, weights: Floats, inputs: Floats) -> bool:
-    """Advance each scalar attribute that changes between equal calls, and compare the outputs."""
+def _depends_on_counter(
+    function: ModuleFunction, reference: ModuleFunction, weights: Floats, inputs: Floats
+) -> bool:
+    """Advance each scalar of `reference` that changes between equal calls, and compare outputs."""
     import torch
 
-    def compute_outputs() -> list[Floats]:
-        return [function.forward(weights, inputs, mode)[0] for mode in (True, False)]
+    def compute_outputs(each: ModuleFunction) -> list[Floats]:
+        return [each.forward(weights, inputs, mode)[0] for mode in (True, False)]
 
     def read_scalars() -> dict[tuple[torch.nn.Module, str], Any]:
         scalars: dict[tuple[torch.nn.Module, str], Any] = {}
-        for submodule in function.module.modules():
+        for submodule in reference.module.modules():
             for name, value in vars(submodule).items():
                 if isinstance(value, torch.Tensor) and value.numel() == 1:
                     if value.dtype != torch.bool:
@@ -124,8 +138,8 @@ def _depends_on_counter(function: ModuleFunction, weights: Floats, inputs: Float
                     scalars[submodule, name] = value
         return scalars
 
-    expected, previous = compute_outputs(), read_scalars()
-    compute_outputs()
+    expected, previous = compute_outputs(reference), read_scalars()
+    compute_outputs(reference)
     counters = {
         key: value
         for key, value in read_scalars().items()
@@ -135,9 +149,13 @@ def _depends_on_counter(function: ModuleFunction, weights: Floats, inputs: Float
         return False
     for key, value in counters.items():
         setattr(*key, value + (value - previous[key]) * _SKIPPED_CALL_COUNT)
-    pairs = zip(compute_outputs(), expected, strict=True)
-    for key, value in counters.items():
-        setattr(*key, value)
+    try:
+        actual = compute_outputs(reference)
+    except Exception:  # A counter may be the index into a log, so only real calls can advance it.
+        actual = expected = compute_outputs(function)
+        for _ in range(_RANDOM_CALL_COUNT):
+            actual = compute_outputs(function)
+    pairs = zip(actual, expected, strict=True)
     return not all(are_values_close(*pair, _OUTPUT_TOLERANCE) for pair in pairs)
 
 
@@ -154,11 +172,19 @@ def _find_forward_problem(
         return are_values_close(actual, outputs[rows], tolerance)
 
     def ignores_other_rows(rows: slice) -> bool:
-        """The rows keep their indexes, so this comparison needs no slack for float32."""
+        """The rows keep their indexes, so only a mask can move them in a float32 kernel."""
         changed_inputs = np.resize(inputs[rows], inputs.shape)
         changed_inputs[rows] = inputs[rows]
-        actual, _ = function.forward(weights, changed_inputs, is_training)
-        return are_values_close(actual[rows], outputs[rows], _OUTPUT_TOLERANCE)
+        actual, backward = function.forward(weights, changed_inputs, is_training)
+        if are_values_close(actual[rows], outputs[rows], _OUTPUT_TOLERANCE):
+            return True
+        gradient = np.zeros(actual.shape)
+        gradient[rows] = draw_probe_values("gradient", *actual.shape)[rows]
+        return (
+            are_values_close(actual[rows], outputs[rows], _SPAN_TOLERANCE)
+            and not (np.abs(np.delete(backward(gradient)[0], rows, axis=0)) > 0).any()
+            and _computes_in_float32(function, weights, inputs, is_training)
+        )
 
     if not all(map(has_same_outputs, [slice(None)] * call_count)):
         return (
@@ -169,6 +195,27 @@ def _find_forward_problem(
         has_same_outputs(rows, _SPAN_TOLERANCE) and ignores_other_rows(rows) for rows in _ROW_SPANS
     )
     return None if is_per_row else _COUPLING_PROBLEM
+
+
+def _computes_in_float32(
+    function: ModuleFunction, weights: Floats, inputs: Floats, is_training: bool
+) -> bool:
+    import torch
+    from torch.utils._python_dispatch import TorchDispatchMode
+
+    result_dtypes = set()
+
+    class DtypeRecorder(TorchDispatchMode):  # type: ignore[no-untyped-call]
+        def __torch_dispatch__(
+            self, operator: Any, types: Any, args: Any = (), kwargs: Any = None
+        ) -> Any:
+            result = operator(*args, **(kwargs or {}))
+            result_dtypes.add(getattr(result, "dtype", None))
+            return result
+
+    with DtypeRecorder():  # type: ignore[no-untyped-call]
+        function.forward(weights, inputs, is_training)
+    return torch.float32 in result_dtypes
 
 
 def _find_backward_problem(
