@@ -1,7 +1,7 @@
 """A silo's approval of a rewind covers one loss."""
 
 import shutil
-from contextlib import closing, nullcontext
+from contextlib import closing
 
 import pytest
 
@@ -42,17 +42,43 @@ async def test_mistyped_hash_approves_in_no_directory(pair):
     assert read_rewind_hash(silo_directory) is None
 
 
-@pytest.mark.parametrize("has_continued", [True, False])
-@run_with_pair
-async def test_emptied_servers_copy_only_the_approval_of_a_completed_rewind(pair, has_continued):
+async def empty_helper_after_rewind(pair):
+    """Return the head of a replica that approved the rewind and has been down since."""
     late_head = SiloHead(9, 9, b"x" * 32, pair.ledgers[0].head_hash)
     for directory in pair.directories:
         approve_rewind(directory, late_head.rewind_hash.hex())
-    await pair.commit_kinds(*["step"] * has_continued)
-    for directory in pair.directories:
-        pair.close()
-        shutil.rmtree(directory)
-        await pair.restart()
-        for ledger in pair.ledgers:
-            with nullcontext() if has_continued else pytest.raises(HaltError, match="lack record"):
-                await ledger.check_silo_head(late_head)
+    await pair.commit_kinds("step")
+    pair.close()
+    shutil.rmtree(pair.directories[1])
+    await pair.restart()
+    return late_head
+
+
+@pytest.mark.xfail(strict=True, raises=HaltError, reason="rewind.v1 is not copied")
+@run_with_pair
+async def test_completed_rewind_survives_the_loss_of_one_servers_disk(pair):
+    late_head = await empty_helper_after_rewind(pair)
+    for ledger in pair.ledgers:
+        await ledger.check_silo_head(late_head)
+
+
+@run_with_pair
+async def test_emptied_server_can_approve_a_completed_rewind_again(pair):
+    late_head = await empty_helper_after_rewind(pair)
+    approve_rewind(pair.directories[1], late_head.rewind_hash.hex())
+    await pair.restart()
+    for ledger in pair.ledgers:
+        await ledger.check_silo_head(late_head)
+
+
+@run_with_pair
+async def test_server_that_is_behind_does_not_adopt_the_others_approval(pair):
+    lost_head = SiloHead(9, 9, b"x" * 32, pair.ledgers[0].head_hash)
+    await pair.commit_kinds("step")
+    pair.close()
+    approve_rewind(pair.directories[0], lost_head.rewind_hash.hex())
+    shutil.rmtree(pair.directories[1])
+    await pair.restart()
+    for ledger in pair.ledgers:
+        with pytest.raises(HaltError, match="lack record"):
+            await ledger.check_silo_head(lost_head)

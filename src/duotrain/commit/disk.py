@@ -5,7 +5,7 @@ from pathlib import Path
 from duotrain.commit.database import ChainDatabase
 from duotrain.commit.files import DirectoryLock, quarantine_files, translate_os_errors
 from duotrain.commit.payload_files import PayloadFiles
-from duotrain.commit.rewind import read_rewind_hash, write_rewind_hash
+from duotrain.commit.rewind import read_rewind_hash
 
 
 class ServerDisk:
@@ -19,9 +19,6 @@ class ServerDisk:
 
     def read_rewind_hash(self) -> bytes | None:
         return read_rewind_hash(self.state_directory)
-
-    def write_rewind_hash(self, approved_hash: bytes) -> None:
-        write_rewind_hash(self.state_directory, approved_hash)
 
     def quarantine_chain(self) -> None:
         """Move the closed database and its payloads to damaged/, leaving an empty directory."""

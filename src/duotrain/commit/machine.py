@@ -16,7 +16,7 @@ from duotrain.commit.errors import SessionError
 from duotrain.commit.host import Delivery, Host, Proposal, SynchronizationRequest
 from duotrain.commit.messages import ChainAcknowledgement, ChainCommit, ChainSummary
 from duotrain.commit.store import Store
-from duotrain.commit.synchronization import Synchronization, create_summary, find_copied_rewind_hash
+from duotrain.commit.synchronization import Synchronization, create_summary
 from duotrain.errors import HaltError
 
 
@@ -109,13 +109,9 @@ class CommitMachine:
         synchronization = Synchronization(
             self._host, self._store, self._receive_delivery, self._is_orchestrator
         )
-        copied_hash = find_copied_rewind_hash(own, peer)
-        if copied_hash is not None:  # Before the records, after which this server is not behind.
-            await self._host.call_store(self._store.write_rewind_hash, copied_hash)
         await synchronization.merge_chains(own, peer)
         self._decision = None
-        agreed_hash = own.rewind_hash if own.rewind_hash == peer.rewind_hash else None
-        self.rewind_hash = agreed_hash or copied_hash or find_copied_rewind_hash(peer, own)
+        self.rewind_hash = own.rewind_hash if own.rewind_hash == peer.rewind_hash else None
         self.is_synchronized = True
 
     async def _receive_delivery(self) -> Delivery:

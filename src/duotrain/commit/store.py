@@ -238,9 +238,6 @@ class Store:
             self.needs_full_check = False
         return self._disk.read_rewind_hash()
 
-    def write_rewind_hash(self, approved_hash: bytes) -> None:
-        self._disk.write_rewind_hash(approved_hash)
-
     def finish_synchronization(self) -> None:
         """Note that the peer holds every record of this store."""
         self.confirm_pending()

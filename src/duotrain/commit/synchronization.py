@@ -27,7 +27,6 @@ from duotrain.commit.messages import (
     ChainSummary,
     ChainSynchronized,
 )
-from duotrain.commit.record import HASH_SIZE_BYTES
 from duotrain.commit.spool import RecordSpool, decode_entries, encode_entries
 from duotrain.commit.store import Store
 from duotrain.errors import HaltError
@@ -57,15 +56,6 @@ async def create_summary(host: Host, store: Store, peer: ChainSummary | None) ->
         rewind_hash=rewind_hash,
         refuses_pending=bool(peer and peer.pending_record and store.is_forged(peer.pending_record)),
     )
-
-
-def find_copied_rewind_hash(receiver: ChainSummary, sender: ChainSummary) -> bytes | None:
-    """A server that is behind also copies an approval from which the chain has continued."""
-    approved_hash = sender.rewind_hash
-    if receiver.confirmed_count >= sender.confirmed_count or approved_hash is None:
-        return None
-    is_needed = approved_hash not in (receiver.rewind_hash, sender.head_hash)
-    return approved_hash if is_needed and len(approved_hash) == HASH_SIZE_BYTES else None
 
 
 class Synchronization:
