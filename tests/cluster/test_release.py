@@ -105,6 +105,20 @@ def test_no_step_follows_the_validation_of_an_interrupted_release(tmp_path):
         assert run.finish() == workspace.run_reference(2)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no bank approves an early end")
+def test_model_of_step_1_is_not_released_without_consent(tmp_path):
+    """Its difference from the public initial weights is the first step's gradient."""
+    with create_run(create_workspace(tmp_path, (200, 100), {"model": {"silo": []}})) as run:
+        set_flags(run, ["bank-001"], allow_gradient_sharing=None)
+        set_flags(run, SERVERS, steps=1)
+        run.control.set_step_limit(None)
+        run.start_nodes(*run.nodes)
+        for node in run.nodes.values():
+            node.is_supervised = False
+        run.wait_until(lambda: run.nodes["orchestrator"].process.poll() is not None, "exit")
+        assert "export" not in list_kinds(run, 1)
+
+
 def test_helper_and_silos_refuse_an_end_without_a_release(tmp_path):
     workspace = create_workspace(tmp_path, (200, 100))
     with start_run(workspace, planted_bug="end_run_without_export") as run:
