@@ -44,7 +44,7 @@ A double is a shared mantissa and exponent. Every function uses only the engine'
 The exponent is unbounded, so there are no subnormal numbers. With a dither of exactly 0, which one row in 2^53 has, a
 subnormal `mse` target or focal `alpha` could round differently.
 
-The bank's check of the row limit became a range check on shares, with the same message. The reference still uses the
+The bank's check of the row limit became a range check on shares, so nobody learns which bank has the row. The reference still uses the
 processor's float64, so it is an independent oracle for every cluster test.
 
 `cross_entropy` was not built. Its sum of exponentials keeps the effect of terms beyond the clamp, and its validation has a

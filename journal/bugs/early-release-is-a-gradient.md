@@ -14,6 +14,7 @@ no model, and only the two servers approve an early end.
 **Fix.** None; these options were considered and not built. Requiring every bank's consent for any early end would close it, but
 `--steps N` without consent is documented since 6bd944d, and is how a private run keeps its model after a range error or a bank's exit.
 A minimum step has no safe value without differential privacy. A bank's approval of one step needs a new option, and a rule for an absent bank.
+Below step 100, the range error now cautions against the release.
 
 **Cost.** None.
 

@@ -6,6 +6,7 @@ import pytest
 
 from cluster_harness import create_table, create_workspace
 from duotrain.errors import RangeError
+from duotrain.training.schedule import describe_last_model
 from fault_injection.runner import create_run
 from scale_harness import list_layers
 
@@ -60,5 +61,12 @@ def test_row_above_the_gradient_limit_ends_the_run_as_in_the_reference(tmp_path)
         start_without_consent(run)
         for node in run.nodes.values():
             node.is_supervised = False
-        assert message in run.wait_for_failure("orchestrator")
+        line = run.wait_for_failure("orchestrator")
+        assert message in line
+        assert "in any bank's part of the batch" in line  # The reporter only opened the check.
         assert [entry.record.kind for entry in run.read_chain("helper").entries] == ["setup"]
+
+
+def test_remedy_cautions_against_releasing_a_model_of_few_steps():
+    has_caution = ["so few steps" in describe_last_model(step) for step in (0, 1, 99, 100)]
+    assert has_caution == [False, True, True, False]

@@ -41,6 +41,8 @@ from duotrain.ring.types import Floats, Words
 
 _MEAN_GRADIENT_LIMITS = (2.0**20, 2.0**18, 2.0**16)
 
+_ROW_GRADIENT_EXCESS = "a row's loss gradient exceeds the server layers' limit"
+
 
 class RangeCheck(NamedTuple):
     """A sum over the batch that must not exceed limit, and the error message if it does."""
@@ -145,7 +147,7 @@ class ServerModel:
             for layer in plan.activation_checks
         ]
         self.row_gradient_guard = RangeCheck(
-            0, f"a row's loss gradient exceeds the server layers' limit; {self._remedy}"
+            0, f"{_ROW_GRADIENT_EXCESS}, in any bank's part of the batch; {self._remedy}"
         )
         """The owner checks this itself, unless the loss runs on shares."""
         self.backward_guards = [
@@ -296,7 +298,7 @@ class ServerModel:
         words = np.clip(scaled, -2 * limit, 2 * limit).astype(np.int64)
         norms = get_row_norms(words)
         if norms.max() > limit:
-            raise RangeError(self.row_gradient_guard.message)
+            raise RangeError(f"{_ROW_GRADIENT_EXCESS}; {self._remedy}")
         return words, norms.sum(keepdims=True)
 
     def decode_cut_gradient(
