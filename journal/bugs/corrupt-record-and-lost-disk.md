@@ -1,6 +1,6 @@
 # A corrupt old record and the loss of the other disk halted the run
 
-**Status.** Fixed.
+**Status.** Fixed, except for records that an earlier release pruned or whose parity is corrupt.
 
 **Found by.** The design review of long chains.
 
@@ -14,6 +14,10 @@ restore any 16 adjacent records, and so a whole page. A repair or copy uses it f
 with a recorded gap was rejected, because `verify` and `audit` could never pass again. Restoring on every read was tried
 first: no session ended, so the database stayed corrupt. Two lost records of one stripe, or blocks that an earlier
 release pruned, still need the other server or a backup.
+
+The independent `parity` test showed that a database under 1 MiB was still set aside for one corrupt page, because
+SQLite's integrity check also ran when it was opened as damaged. Nothing adds missing parity later: doing so at start-up
+would make the restart time grow with the chain. `test_records_that_an_earlier_release_pruned_get_parity` is expected to fail.
 
 **Cost.** About 4% more `chain.sqlite`, and one row of about 7 KB in each pruning's transaction.
 

@@ -15,6 +15,10 @@ before it acknowledges. So does a server that copies only the other's unconfirme
 if it extends the chain, and otherwise discarded. If both servers offer one, the orchestrator's wins. Discarding a
 conflicting confirmed record was rejected: after a rollback, it could be a reported one.
 
+At first a full disk in the second transaction was ignored, as it is at the orchestrator. The simulation's seed 14 then
+showed the helper reporting a step that neither disk had confirmed. That failure now ends the session, as
+`test_helper_acknowledges_no_record_that_a_full_disk_left_unconfirmed` checks.
+
 **Cost.** One more fsync per record at the helper, before its acknowledgement. On a loaded machine, `commit_latency.py` gave medians of
 8.0, 7.2 and 4.9 ms before, and 8.4, 7.2 and 4.8 ms after, in alternating runs. A disk with a slower fsync pays more.
 

@@ -229,6 +229,39 @@ async def test_parity_restores_adjacent_records_that_the_peer_lacks(pair, monkey
 
 
 @run_with_pair
+async def test_parity_restores_a_page_of_a_small_database(pair, monkeypatch):
+    monkeypatch.setattr(database, "MAX_INTEGRITY_CHECK_SIZE_BYTES", 2**20)
+    records = await commit_and_prune(pair, 60)
+    encoded = read_chain(pair.directories[0]).entries[25].encoded
+    pair.close()
+    path = pair.directories[0] / "chain.sqlite"
+    offset = path.read_bytes().index(encoded) // 4096 * 4096
+    with path.open("r+b") as file:
+        file.seek(offset)
+        file.write(bytes(4096))
+    shutil.rmtree(pair.directories[1])
+    await pair.restart()
+    await pair.connect()
+    for directory in pair.directories:
+        assert [entry.record for entry in read_history(directory).entries[1:]] == records
+
+
+@pytest.mark.xfail(strict=True, raises=HaltError, reason="only a pruning adds parity")
+@run_with_pair
+async def test_records_that_an_earlier_release_pruned_get_parity(pair, monkeypatch):
+    monkeypatch.setattr(parity, "BLOCK_RECORD_COUNT", parity.STRIPE_COUNT)
+    await commit_and_prune(pair)
+    pair.close()
+    execute_sql(pair.directories[0], "DELETE FROM metadata WHERE name LIKE 'parity%'")
+    await pair.restart()
+    await commit_and_prune(pair)
+    pair.close()
+    corrupt_record(pair.directories[0], 5)
+    shutil.rmtree(pair.directories[1])
+    await pair.restart()
+
+
+@run_with_pair
 async def test_two_lost_records_of_one_stripe_halt(pair):
     await commit_and_prune(pair, 30)
     pair.close()

@@ -175,6 +175,24 @@ async def test_an_impossible_commit_time_is_repaired(pair, committed_at):
 
 
 @run_with_pair
+async def test_helper_acknowledges_no_record_that_a_full_disk_left_unconfirmed(pair, monkeypatch):
+    mark_confirmed = database.ChainDatabase.mark_confirmed
+
+    def mark_unless_helper(self, *arguments):
+        if self.paths[0].parent == pair.directories[1]:
+            raise DiskFullError("full")
+        mark_confirmed(self, *arguments)
+
+    with monkeypatch.context() as patches:
+        patches.setattr(database.ChainDatabase, "mark_confirmed", mark_unless_helper)
+        with pytest.raises((DiskFullError, SessionError)):
+            await pair.commit_kinds("step")
+        assert [ledger.record_count for ledger in pair.ledgers] == [1, 1]
+    await pair.restart()
+    assert [ledger.head.step for ledger in pair.ledgers] == [1, 1]
+
+
+@run_with_pair
 async def test_a_full_disk_at_the_end_of_a_repair_loses_no_record(pair, monkeypatch):
     records = await commit_and_prune(pair, *["step"] * 6)
     await find_corrupt_record(pair, 1, 2)

@@ -294,7 +294,8 @@ class ChainDatabase:
         has_schema = _has_schema(connection, self._path)
         # Damage in a larger file appears in the background check, or when a read or write fails.
         is_small = self._path.stat().st_size <= MAX_INTEGRITY_CHECK_SIZE_BYTES
-        if is_small and connection.execute("PRAGMA quick_check(1)").fetchone() != ("ok",):
+        needs_check = is_small and not is_damaged
+        if needs_check and connection.execute("PRAGMA quick_check(1)").fetchone() != ("ok",):
             raise InvalidChainError(f"{self._path} fails SQLite's integrity check")
         connection.execute("PRAGMA synchronous = FULL")
         # SQLite reports a refused change only by its result. In another mode, FULL is not durable.

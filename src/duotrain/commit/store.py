@@ -9,7 +9,7 @@ A corrupt database sets `damage` and ends the session. The next synchronization 
 
 import time
 from collections.abc import Iterable, Iterator
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import ExitStack, contextmanager, nullcontext, suppress
 from itertools import chain
 
 import msgspec
@@ -187,9 +187,9 @@ class Store:
         if not self.payloads.are_intact(entry.header.payload_digests.values()):
             raise SessionError(f"A payload of record {entry.header.index} is not staged.")
         self.write_entries([entry], False, self.prune_index)
-        if is_confirmed:
-            self.confirm_pending()
         self.payloads.mark_appended(entry.header.payload_digests.values())
+        if is_confirmed:
+            self.confirm_pending(True)
 
     def write_entries(self, entries: Iterable[Entry], is_confirmed: bool, prune_index: int) -> None:
         """Atomically replace what follows the confirmed head with `entries`, read twice."""
@@ -206,12 +206,15 @@ class Store:
         self._pending = None if is_confirmed else retained.head
         self._update_retention()
 
-    def confirm_pending(self) -> None:
-        """Note that both servers hold the pending record, if any. A full disk cannot undo that."""
+    def confirm_pending(self, is_first: bool = False) -> None:
+        """Note that both servers hold the pending record, if any.
+
+        A full disk fails only the first server's confirmation, which is what commits the record.
+        """
         if self._pending is None:
             return
         entry = self._pending._replace(committed_at=time.time())
-        with suppress(DiskFullError), self._guard_write():
+        with nullcontext() if is_first else suppress(DiskFullError), self._guard_write():
             self._disk.database.mark_confirmed(entry.header.index, entry.committed_at)
         self.retained = self.retained.add_entries([entry], self.prune_index)
         self._pending = None

@@ -157,7 +157,7 @@ class Synchronization:
             await self._write_chain(spool, False, prune_index)
         # The sender of a pending record may confirm it only after the peer has stored it.
         if head_record == peer.pending_record:
-            await host.call_store(store.confirm_pending)
+            await host.call_store(store.confirm_pending, True)
 
     async def _fetch_chain(self, own: ChainSummary, peer: ChainSummary, spool: RecordSpool) -> None:
         while spool.next_index < peer.confirmed_count:
