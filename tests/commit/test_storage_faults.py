@@ -11,7 +11,7 @@ from pathlib import Path
 import pytest
 
 from duotrain.atomic_file import sync_path
-from duotrain.commit import database
+from duotrain.commit import database, session
 from duotrain.commit.audit import audit_directories
 from duotrain.commit.errors import DiskFullError, SessionError
 from duotrain.commit.history import read_history
@@ -287,7 +287,10 @@ async def test_the_orchestrator_fsyncs_each_transaction_before_it_reports_a_step
 
 
 @run_with_pair
-async def test_training_survives_a_corrupt_old_record_and_the_loss_of_the_other_disk(pair):
+async def test_training_survives_a_corrupt_old_record_and_the_loss_of_the_other_disk(
+    pair, monkeypatch
+):
+    monkeypatch.setattr(session, "CHECK_BATCH_INTERVAL_SECONDS", 3600)
     records = await commit_and_prune(pair, *["step"] * 6)
     pair.close()
     execute_sql(pair.directories[1], CORRUPT_RECORD, 2)
