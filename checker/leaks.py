@@ -20,6 +20,7 @@ BLOCK_SIZE_BYTES = 2048
 MIN_BLOCK_SIZE_BYTES = 512
 # Uniform bytes give a chi-square statistic of 255 with a standard deviation of 23.
 MAX_CHI_SQUARE = 600
+METRICS_SLOT_BYTES = 288
 FRACTION_BIT_COUNTS = (16, 24, 32, 36, 40)
 PAIR_MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
 DECIMAL = r"-?\d+\.\d+(?:e[-+]?\d+)?"
@@ -105,6 +106,9 @@ class LeakScanner:
         if is_payload:
             if block_count := count_nonuniform_blocks(content):
                 findings.append(f"{block_count} blocks are not uniform")
+        elif path.parent.name == "encrypted-metrics" and path.name.isdecimal():
+            if count_readable_slots(content):
+                findings.append("has a slot that is neither empty nor a ciphertext")
         elif TEXT_FILE.fullmatch(path.name):
             text = content.decode(errors="replace")
             if ARRAY_TEXT.search(text):
@@ -120,6 +124,16 @@ class LeakScanner:
         if match_count := self.count_binary_matches(content, range(1 if is_payload else 8)):
             findings.append(f"holds {match_count} pairs of weights or statistics")
         return [f"{path.name[:24]}: {finding}" for finding in findings]
+
+
+def count_readable_slots(content):
+    """A ciphertext has 173 distinct bytes on average, with a standard deviation of 5.
+
+    Leading or trailing zeros are those of an absent slot or of a power loss.
+    """
+    offsets = range(0, len(content), METRICS_SLOT_BYTES)
+    slots = (content[offset : offset + METRICS_SLOT_BYTES].strip(b"\0") for offset in offsets)
+    return sum(len(set(slot)) < len(slot) // 3 for slot in slots)
 
 
 def count_nonuniform_blocks(content):

@@ -449,6 +449,8 @@ FILE_CASES = {
     "unaligned": ("chain.sqlite", b"abc" + WEIGHTS[10:14].tobytes(), "pairs"),
     "text-values": ("events.jsonl", "a={} b={} c={}".format(*WEIGHTS[5:8]).encode(), "as text"),
     "text-array": ("output.log", json.dumps(ACTIVATIONS[:9].tolist()).encode(), "an array"),
+    "ciphertext": ("encrypted-metrics/3", bytes(288) + bytes(range(144)) * 2, None),
+    "metrics": ("encrypted-metrics/3", b'{"loss":0.25}'.ljust(288), "nor a ciphertext"),
     "unknown": ("dump.npy", b"", "not a documented file"),
 }
 
@@ -456,7 +458,7 @@ FILE_CASES = {
 @pytest.mark.parametrize("case", FILE_CASES)
 def test_scanner_finds_planted_plaintext(tmp_path, case):
     name, content, expected_text = FILE_CASES[case]
-    (tmp_path / "payloads").mkdir()
+    (tmp_path / name).parent.mkdir(exist_ok=True)
     (tmp_path / name).write_bytes(content)
     findings = leaks.LeakScanner([WEIGHTS], [STORAGE_KEY]).scan_file(tmp_path / name)
     assert expected_text in " ".join(findings) if expected_text else findings == []

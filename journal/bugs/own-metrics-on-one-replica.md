@@ -1,20 +1,30 @@
 # A bank's own validation metrics exist on one replica only
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** A reading of the journal.
 
-**Symptom.** A standby's `validation.jsonl` has empty `own` metrics, so they are lost with the serving replica's disk.
+**Symptom.** A standby's `validation.jsonl` had empty `own` metrics, so they were lost with the serving replica's disk.
 
 **Cause.** Only the serving replica computes the bank's term. The chain stores the consortium's sum, and replicas have
 no connection to each other.
 
-**Fix.** Three designs were examined, and none was built. A standby could compute them from a released model, but it has
-the server weights only at an export. The orchestrator could relay them encrypted, but a replica that is down or late
-would still lack them. Each bank could add them, under its own pad, to its own words of the validation sum. That would
-be complete, but the sizes of all sums depend only on the job and not on the number of banks, so it needs a new payload
-and setup version.
+**Fix.** Before its term, the serving replica sends the metrics to both coordinators, padded and encrypted under the
+bank's storage key, which its replicas share. Each coordinator stores them by record index, and attaches them to that
+bank's `Release`. The orchestrator gets them before `Done` on the same connection, so it has them before the commit.
+A coordinator accepts one message per silo for a validation that it has opened, so a late message of an aborted attempt
+cannot replace the retry's. Records, payloads and the setup version are unchanged.
 
-**Cost.** None.
+Three other designs were rejected. A standby has the server weights only at an export, so it cannot compute the metrics.
+A relay without storage misses a replica that is down or late. Padded words in the validation sum would make its size
+depend on the number of banks, and need a new setup version.
 
-**Test.** `tests/cluster/test_single_copies.py::test_each_replica_has_the_banks_own_metrics`, expected to fail.
+The copies are neither fsynced nor copied between the servers. A replica that applies a validation after both servers have
+lost their copies, or one that an earlier release committed, has no own metrics for it.
+
+**Cost.** Per validation, one message of 288 bytes from each bank to each coordinator, and one file at each server.
+A coordinator has one more thread.
+
+**Test.** `tests/cluster/test_own_metrics.py` and `tests/coordinator/test_metrics_store.py`. The earlier form of
+`test_each_replica_has_the_banks_own_metrics` could end its two steps before the standby had connected, so it now holds the
+run until then, and compares the values.

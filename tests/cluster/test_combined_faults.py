@@ -1,7 +1,6 @@
 """Repairs, rewinds and rebuilt outputs at the start and the end of a run."""
 
 import asyncio
-import json
 import shutil
 from unittest import mock
 
@@ -110,8 +109,7 @@ def test_finished_silo_restores_an_earlier_line_of_its_validation_log(tmp_path):
     lines = path.read_text().splitlines(keepends=True)
     path.write_text("".join(lines[1:]))
     workspace.run_cluster()
-    expected = [json.loads(lines[0]) | {"own": {}}, *map(json.loads, lines[1:])]
-    assert list(map(json.loads, path.read_text().splitlines())) == expected
+    assert path.read_text().splitlines(keepends=True) == lines
 
 
 @pytest.mark.xfail(

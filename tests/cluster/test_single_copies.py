@@ -1,6 +1,5 @@
-"""Evidence and metrics that only one node holds."""
+"""Evidence that only one node holds."""
 
-import json
 import shutil
 
 import pytest
@@ -32,12 +31,3 @@ def test_release_notices_a_rollback_that_only_an_absent_bank_remembers(tmp_path)
         result_path = run.get_state_directory("bank-001") / "result.json"
         run.wait_until(lambda: result_path.exists() or orchestrator.process.poll(), "outcome")
         assert list_steps(run, "export") == []
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a standby receives no own metrics")
-def test_each_replica_has_the_banks_own_metrics(tmp_path):
-    job = {"data": {"validation_fraction": 0.2}, "training": {"steps": 2}}
-    workspace = create_workspace(tmp_path, (200,), job)
-    workspace.run_cluster(replica_count=2)
-    paths = workspace.run_directory.glob("bank-000*/validation.jsonl")
-    assert [bool(json.loads(path.read_bytes())["own"]) for path in paths] == [True, True]

@@ -69,7 +69,7 @@ def test_cache_of_released_payloads_is_bounded_by_bytes():
         return payload
 
     async def read_halves():
-        source = ReleaseSource(mock.Mock(read_payload=read_payload), b"", 0, True)
+        source = ReleaseSource(mock.Mock(read_payload=read_payload), b"", 0, True, mock.Mock())
         for index in range(ATTEMPT_COUNT):
             await asyncio.gather(*(source.read_half(mock.Mock(index=index)) for _ in range(3)))
         return sum(reference() is not None for reference in references)

@@ -103,7 +103,9 @@ def measure_welcome_times(options, arrivals, on_second_1=lambda ledger, connecti
     async def connect_replicas():
         loop, ledger = asyncio.get_running_loop(), mock.Mock(record_count=0)
         ledger.check_silo_head, ledger.get_latest = mock.AsyncMock(), lambda kind: None
-        registry = SiloRegistry(options, ReleaseSource(ledger, b"", 0, True), mock.Mock())
+        registry = SiloRegistry(
+            options, ReleaseSource(ledger, b"", 0, True, mock.Mock()), mock.Mock()
+        )
         ledger.record_count, times = RECORD_COUNT, {}
         connections = [create_replica(*arrival[1:]) for arrival in arrivals]
 
@@ -159,7 +161,10 @@ def test_replay_starts_once_an_attempt_opens_or_after_a_timeout(tmp_path, openin
     async def measure_feed_time():
         loop, ledger = asyncio.get_running_loop(), mock.Mock(record_count=0)
         ledger.check_silo_head, ledger.get_latest = mock.AsyncMock(), lambda kind: None
-        options, source = create_options(tmp_path, "helper"), ReleaseSource(ledger, b"", 1, True)
+        options, source = (
+            create_options(tmp_path, "helper"),
+            ReleaseSource(ledger, b"", 1, True, mock.Mock()),
+        )
         registry, connection = SiloRegistry(options, source, Notifier()), create_replica(0)
         subscription = messages.Subscribe(messages.Applied(-1, 0, False), 0)
         connection.receive = mock.AsyncMock(return_value=(subscription, None))

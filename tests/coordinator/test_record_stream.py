@@ -14,7 +14,8 @@ from node_harness import RecordingConnection, wait_until
 
 
 def create_source(ledger, workers_send_sums=True):
-    return ReleaseSource(ledger, STORAGE_KEYS[0], 0, workers_send_sums)
+    metrics = mock.Mock(read_metrics=mock.AsyncMock(return_value=b""))
+    return ReleaseSource(ledger, STORAGE_KEYS[0], 0, workers_send_sums, metrics)
 
 
 @contextlib.asynccontextmanager

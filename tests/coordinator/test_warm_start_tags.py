@@ -8,6 +8,7 @@ import msgspec
 import pytest
 
 from duotrain.concurrency import Notifier
+from duotrain.coordinator.metrics_store import MetricsStore
 from duotrain.coordinator.record_stream import ReleaseSource, SiloLink
 from duotrain.coordinator.silo_registry import SiloRegistry
 from duotrain.errors import HaltError
@@ -23,7 +24,9 @@ def test_different_tag_after_the_setup_halts_before_any_record_is_sent(tmp_path)
     async def subscribe_with_tags(tags):
         ledger = mock.Mock(record_count=0, check_silo_head=mock.AsyncMock())
         ledger.get_latest.return_value = None
-        registry = SiloRegistry(options, ReleaseSource(ledger, b"", 1, True), Notifier())
+        registry = SiloRegistry(
+            options, ReleaseSource(ledger, b"", 1, True, MetricsStore(tmp_path)), Notifier()
+        )
         registry.allow_feeds()
         ledger.record_count = 1
         for tag in tags:

@@ -13,6 +13,7 @@ import tomli_w
 from cluster_harness import SMALL_JOB
 from duotrain.commit.rewind import write_rewind_hash
 from duotrain.config.job_file import parse_job
+from duotrain.coordinator.metrics_store import MetricsStore
 from duotrain.coordinator.record_stream import ReleaseSource, SiloLink
 from duotrain.nn.metrics import get_summary_size
 from duotrain.protocol import messages
@@ -91,9 +92,9 @@ def test_entry_is_written_once_the_disk_has_space(chain, monkeypatch):
 @run_with_pair
 async def test_replay_omits_the_logged_validations(pair, logged_count, expected_indexes):
     records = await pair.commit_kinds(*["step", "validation"] * 3, "step", "checkpoint")
-    link = SiloLink(
-        RecordingConnection(), 0, ReleaseSource(pair.ledgers[0], STORAGE_KEYS[0], 0, True)
-    )
+    metrics = MetricsStore(pair.directories[0])
+    source = ReleaseSource(pair.ledgers[0], STORAGE_KEYS[0], 0, True, metrics)
+    link = SiloLink(RecordingConnection(), 0, source)
     applied = messages.Applied(-1, 0, False)
     subscription = messages.Subscribe(applied, 8, 0, logged_count, records[3].attempt)
     feed = asyncio.create_task(link.feed_records(subscription))

@@ -105,6 +105,8 @@ class CoordinatorAttempt:
         context, attempt, model = self._context, self.attempt, self._context.model
         context.fingerprints.append_seed(self._release_seed)
         context.silos.allow_feeds()
+        if attempt.kind == "validation":
+            context.silos.metrics.expect_metrics(attempt)
         parts: list[Callable[[], Awaitable[None]]] = []
         if self._is_computing:
             weight_seed = derive_weight_seed(context.silos.silo_key, attempt.id)

@@ -24,6 +24,7 @@ from duotrain.coordinator.attempt import ServerContext
 from duotrain.coordinator.attempt_failures import AttemptFailures
 from duotrain.coordinator.copy_router import CopyRouter
 from duotrain.coordinator.helper import Helper
+from duotrain.coordinator.metrics_store import MetricsStore
 from duotrain.coordinator.orchestrator import Orchestrator
 from duotrain.coordinator.range_checks import RangeChecks
 from duotrain.coordinator.record_stream import ReleaseSource
@@ -104,6 +105,7 @@ class Coordinator:
         self._changes = Notifier()
         self._mailboxes = Mailboxes()
         self._fingerprints = FingerprintLog(options.state_directory)
+        self._metrics = MetricsStore(options.state_directory)
         self._peer = ExclusiveLink(self._other_server.name)
         self._range_checks = RangeChecks(
             self._peer, self._mailboxes, self._changes, monitor, self._get_run_id
@@ -372,7 +374,9 @@ class Coordinator:
             self._monitor.record_head(head.index)
         storage_key = self._options.identity.storage_key
         has_silo_weights = self._model.silo.layout.size > 0
-        source = ReleaseSource(self._ledger, storage_key, self._server_index, has_silo_weights)
+        source = ReleaseSource(
+            self._ledger, storage_key, self._server_index, has_silo_weights, self._metrics
+        )
         self._silos = silos = SiloRegistry(self._options, source, self._changes)
         silos.on_check_result = self._range_checks.handle_result
         if head and head.kind == "export":

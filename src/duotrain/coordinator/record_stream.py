@@ -11,6 +11,7 @@ from duotrain.commit.errors import PrunedPayloadError
 from duotrain.commit.ledger import Ledger
 from duotrain.commit.record import Record, find_release_seed
 from duotrain.concurrency import run_first
+from duotrain.coordinator.metrics_store import MetricsStore
 from duotrain.net.connection import Connection
 from duotrain.protocol import messages
 from duotrain.protocol.failures import ProtocolViolation
@@ -28,9 +29,15 @@ class ReleaseSource:
     """Reads confirmed records for the silos, once for all that are at the same record."""
 
     def __init__(
-        self, ledger: Ledger, storage_key: bytes, server_index: int, workers_send_sums: bool
+        self,
+        ledger: Ledger,
+        storage_key: bytes,
+        server_index: int,
+        workers_send_sums: bool,
+        metrics: MetricsStore,
     ) -> None:
         self.ledger = ledger
+        self.metrics = metrics
         self.workers_send_sums = workers_send_sums
         self._storage_key = storage_key
         self._server_index = server_index
@@ -143,6 +150,9 @@ class SiloLink:
             self._wakeup.clear()
             await self._wakeup.wait()
         release = source.get_release(index)
+        if release.record.kind == "validation":
+            ciphertext = await source.metrics.read_metrics(index, self.silo_index)
+            release = msgspec.structs.replace(release, encrypted_metrics=ciphertext)
         is_live = index >= max(self._first_live_index, ledger.record_count - MAX_LIVE_LAG_COUNT)
         has_sum = release.record.kind == "step" and is_live and source.workers_send_sums
         if has_sum or (release.record.kind == "checkpoint" and not is_skipping):

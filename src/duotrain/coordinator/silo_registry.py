@@ -47,6 +47,7 @@ class SiloRegistry:
         self.on_disconnection: Callable[[SiloLink], None] = lambda link: None
         self.on_check_result: Callable[[Connection, Any], None] = lambda connection, result: None
         self._indexes = {name: index for index, name in enumerate(names)}
+        self.metrics = source.metrics
         self._source = source
         self._ledger = source.ledger
         self._changes = changes
@@ -280,6 +281,9 @@ class SiloRegistry:
                 return
             elif type(message) is messages.PayloadRequest:
                 link.request_half(message.index)
+                return
+            elif type(message) is messages.OwnMetrics:
+                self.metrics.store_metrics(link.silo_index, message)
                 return
             elif isinstance(message, messages.ChecksPassed | messages.FailedCheck):
                 self.on_check_result(connection, message)

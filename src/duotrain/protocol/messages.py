@@ -20,6 +20,7 @@ from duotrain.training.topology import CHUNK_ROW_COUNT
 
 NONCE_BYTES = 16
 """An attempt ID starts with the orchestrator's nonce. attempts.py derives the rest."""
+ENCRYPTED_METRICS_BYTES = 288
 
 OpeningName = Literal["released", "state", "gradient"]
 
@@ -381,11 +382,23 @@ class Release(BaseMessage, frozen=True):
     """Coordinator to silo, after the commit: the seed that unmasks the released payload.
 
     Payload: this server's half of that, unless the silo can compute it or gets it from the workers.
+    encrypted_metrics is this server's copy, if any, of the bank's OwnMetrics for a validation.
     """
 
     record: Record
     mask_seed: SeedKey
     has_payload: bool
+    encrypted_metrics: bytes = b""
+
+
+class OwnMetrics(BaseMessage, frozen=True):
+    """Silo to both coordinators, before its term of a validation: the bank's own metrics, for its
+    other replicas. No server has the key of ciphertext."""
+
+    attempt_id: bytes
+    ciphertext: Annotated[
+        bytes, msgspec.Meta(min_length=ENCRYPTED_METRICS_BYTES, max_length=ENCRYPTED_METRICS_BYTES)
+    ]
 
 
 class PayloadRequest(BaseMessage, frozen=True):
@@ -425,6 +438,6 @@ ControlMessage = (
     | KnownReplicas | Propose | Accept | Begin | Opening | Waiting | DiskFault | LedgerMessage
     | WorkerWeights | Echo | RoundTrip | WorkerState | Progress | Traffic
     | SessionConfig | Subscribe | Release | PayloadRequest | ReleasedHalf | Applied | Done
-    | SetupVersion
+    | SetupVersion | OwnMetrics
     | CheckShare | ChecksPassed | FailedCheck
 )  # fmt: skip

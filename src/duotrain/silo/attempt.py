@@ -1,7 +1,7 @@
 """A silo's part of one attempt: it selects rows, directs its executors and shares their sums."""
 
 import asyncio
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import NamedTuple
 
@@ -35,6 +35,7 @@ from duotrain.runtime.options import NodeOptions
 from duotrain.silo.executor.group import ExecutorGroup
 from duotrain.silo.executor.messages import Prepare, TaskInput
 from duotrain.silo.follower import SiloFollower
+from duotrain.silo.metrics_encryption import encrypt_metrics
 from duotrain.silo.released_sums import ReleasedSums
 from duotrain.silo.term_sharing import TermSharing
 from duotrain.training.model import SILO_TERM_SUMS, SplitModel, Sum
@@ -65,6 +66,7 @@ class SiloContext(NamedTuple):
     plans: PlanHistory
     sums: ReleasedSums
     sync_pool: ThreadPoolExecutor
+    broadcast: Callable[[messages.BaseMessage], None]
 
 
 class SiloAttempt:
@@ -308,6 +310,9 @@ class SiloAttempt:
             if not context.model.hides_logits:  # Otherwise, total holds offsets instead of scores.
                 metrics = compute_metrics(context.model.job, total)
             context.follower.validations.store_own_metrics(self.attempt.id, metrics)
+            storage_key = context.options.identity.storage_key
+            ciphertext = encrypt_metrics(storage_key, self.attempt.id, metrics)
+            context.broadcast(messages.OwnMetrics(self.attempt.id, ciphertext))
         return total
 
     def _compute_state_digest(self, weights: Words) -> bytes:

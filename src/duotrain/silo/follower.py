@@ -26,6 +26,7 @@ from duotrain.ring.prg import Seed
 from duotrain.ring.types import WORD_BYTES, Words
 from duotrain.runtime.options import NodeOptions
 from duotrain.runtime.run_end import RunEndFile
+from duotrain.silo.metrics_encryption import decrypt_metrics
 from duotrain.silo.release_store import ReleaseStore, read_verified_result
 from duotrain.silo.released_sums import MaskedSum
 from duotrain.silo.snapshots import Snapshot, SnapshotStore
@@ -54,6 +55,7 @@ class SiloFollower:
         """The hash of the newest export that both servers are known to hold."""
         self.setup_attempt = b""
         self._model = model
+        self._storage_key = options.identity.storage_key
         self._is_consenting = options.allows_gradient_sharing
         self._newest_export_index = 0
         self._has_lost_validation = False
@@ -146,6 +148,10 @@ class SiloFollower:
         else:
             released = self._get_released(record, masked, seeds)
             self.heads.accept_record(record)
+            if record.kind == "validation":
+                ciphertexts = [release.encrypted_metrics for release in releases]
+                own = decrypt_metrics(self._storage_key, record.attempt, ciphertexts)
+                self.validations.restore_own_metrics(record.attempt, own)
             self._apply_payload(record, released)
         if self._is_next_record(record):
             self.record = record

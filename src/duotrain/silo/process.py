@@ -384,6 +384,7 @@ class Silo:
             self._plans,
             self._sums,
             self._sync_pool,
+            self._broadcast,
         )
 
     def _broadcast(self, message: messages.BaseMessage) -> None:

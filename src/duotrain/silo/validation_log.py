@@ -29,7 +29,7 @@ class _Entry(msgspec.Struct, frozen=True):
 
 
 class ValidationLog:
-    """The servers keep every validation, so only a silo's own metrics cannot be restored."""
+    """The servers keep every validation, and an encrypted copy of the bank's own metrics."""
 
     def __init__(self, job: Job, state_directory: Path) -> None:
         self._job = job
@@ -61,6 +61,11 @@ class ValidationLog:
         with contextlib.suppress(DiskFullError):
             self.write_entries()  # One of them may hold the metrics that are replaced next.
             replace_file(self._own_path, add_checksum(msgspec.json.encode(metrics)))
+
+    def restore_own_metrics(self, attempt_id: bytes, own: dict[str, float]) -> None:
+        """Call before `add_entry` with the servers' copy, which is empty if they have none."""
+        if own and attempt_id.hex() not in self._steps:
+            self._own_metrics[attempt_id.hex()] = own
 
     def add_entry(self, attempt_id: bytes, step: int, summary: Words) -> None:
         """Keep the entry, unless it is known already, for the next `write_entries`."""
