@@ -4,7 +4,7 @@ Each file in [bugs/](bugs) has the cost of its own fix. This one has the total.
 
 ## Speed
 
-Commit 3d0e8dc alternated with 6bd944d on an otherwise idle 32-core AMD EPYC virtual machine. These are all the runs, in steps per
+Commits 3d0e8dc and 378ce42 each alternated with 6bd944d on an otherwise idle 32-core AMD EPYC virtual machine. These are all the runs, in steps per
 minute, and each digest equaled its reference's.
 
 ```bash
@@ -17,7 +17,14 @@ python benchmarks/main_job.py local WORK --runs 1 --seed 29 --rows 500000 --step
 | The benchmark job | 781, 784, 802 | 755, 770, 778 | 0.98 |
 | `fraud-team` | 512, 558, 574 | 549, 558, 546 | 0.98, within the noise |
 
-The benchmark job's commit takes about 4 ms longer after its last payload is stored. That is where the exchange of record tags and the
+| Job | 6bd944d | 378ce42 | Ratio of the medians |
+|---|---|---|---|
+| The benchmark job | 630, 708, 762 | 687, 757, 748 | 1.06, within the noise |
+| `fraud-team` | 409, 547, 529 | 492, 532, 547 | 1.01, within the noise |
+
+The host was busy during the first pair of that series. A job without silo weights or consent is [much slower](loss-on-shares.md#cost).
+
+At 3d0e8dc, the benchmark job's commit takes about 4 ms longer after its last payload is stored. That is where the exchange of record tags and the
 third fsync are. No fix was timed alone. Separate machines were not measured, and there the range checks add a round trip to a bank
 before each commit.
 
@@ -25,16 +32,17 @@ before each commit.
 
 | Item | Version | For |
 |---|---|---|
-| Protocol | 6 | Range checks at banks, compared inputs, record tags and stall reports |
+| Protocol | 8 | Range checks at banks, compared inputs, record tags, stall reports, the loss on shares, plan reports and own metrics |
 | Records, setup | 3 | Both servers' tags, the run's rules, untrained columns, and silo weights in an export |
 | Model file | 3 | The run's rules and untrained columns |
-| Evidence | 2 | The directory's ID and the collection time |
-| New files | | `release.v1`, `own-metrics.v1` and `failed-check.v1` |
+| Evidence | 3 | The directory's ID, the run's setup hash, and the times of the collection and the head |
+| Row cache | 6 | The input fixes. It is rebuilt once |
+| New files | | `release.v1`, `own-metrics.v1`, `failed-check.v1` and `encrypted-metrics/`. `chain.sqlite` has parity rows |
 
 ## Availability
 
-- A job with `cross_entropy` needs each bank's `--allow-gradient-sharing`. Other jobs without silo weights are
-  [much slower](loss-on-shares.md#cost).
+- A job with `cross_entropy` or `validation.interval` needs each bank's `--allow-gradient-sharing`.
+- Under `defer`, the first step after the servers reconnect waits if the absent banks could fill a batch.
 - A failed range check stops training until every party clears it.
 - A node with another consortium or warm-start file is refused, and so are some new jobs and data directories. The
   [changelog](../CHANGELOG.md#upgrading) lists them.
