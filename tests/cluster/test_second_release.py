@@ -103,11 +103,7 @@ def test_rewind_past_the_validation_of_an_interrupted_release(tmp_path, bug, nod
     with create_private_run(tmp_path, bug) as run:
         train_until_step(run, 2)
         back_up_servers(run)
-        run.control.add_kill("orchestrator", "before store record export")
-        start_until_step(run, 4)
-        run.nodes["orchestrator"].is_supervised = False
-        run.wait_until(lambda: run.nodes["orchestrator"].process.poll(), "kill")
-        run.stop_nodes(*run.nodes)
+        interrupt_release(run, 4)
         assert (list_steps(run, "validation"), list_steps(run, "export")) == ([4], [])
         rewind_run(run)
         assert "end the run with --steps 4" in expect_halt(run, 6, node_name)
@@ -117,15 +113,61 @@ def test_rewind_past_the_validation_of_an_interrupted_release(tmp_path, bug, nod
 
 def test_consent_may_be_withdrawn_after_steps_followed_an_interrupted_release(tmp_path):
     with create_private_run(tmp_path) as run:
-        run.control.add_kill("orchestrator", "before store record export")
-        start_until_step(run, 2)
-        run.nodes["orchestrator"].is_supervised = False
-        run.wait_until(lambda: run.nodes["orchestrator"].process.poll(), "kill")
-        run.stop_nodes(*run.nodes)
+        interrupt_release(run, 2)
         run.nodes[REFUSING_NAME].flags[CONSENT_FLAG] = True
         train_until_step(run, 6)
         run.nodes[REFUSING_NAME].flags[CONSENT_FLAG] = None
         assert release_model(run, 8) == run.workspace.run_reference(8)
+
+
+def interrupt_release(run, step):
+    """Stop every node between the validation and the export."""
+    run.control.add_kill("orchestrator", "before store record export")
+    start_until_step(run, step)
+    run.nodes["orchestrator"].is_supervised = False
+    run.wait_until(lambda: run.nodes["orchestrator"].process.poll(), "kill")
+    run.stop_nodes(*run.nodes)
+
+
+def test_restored_silo_forgets_an_interrupted_release_that_steps_have_followed(tmp_path):
+    with create_private_run(tmp_path, checkpoint_interval=4) as run:
+        interrupt_release(run, 2)
+        directory = run.get_state_directory(REFUSING_NAME)
+        shutil.copytree(directory, tmp_path / "silo-backup")
+        run.nodes[REFUSING_NAME].flags[CONSENT_FLAG] = True
+        train_until_step(run, 10)
+        run.nodes[REFUSING_NAME].flags[CONSENT_FLAG] = None
+        shutil.rmtree(directory)
+        shutil.copytree(tmp_path / "silo-backup", directory)
+        assert release_model(run, 12) == run.workspace.run_reference(12)
+
+
+@contextlib.contextmanager
+def rewind_deferring_run_to_its_validated_step(directory):
+    with create_private_run(directory, straggler_policy="defer", min_contributing_silos=2) as run:
+        train_until_step(run, 2)
+        back_up_servers(run)
+        interrupt_release(run, 2)
+        rewind_run(run)
+        yield run
+
+
+def test_refusal_after_an_interrupted_release_does_not_claim_a_model(tmp_path):
+    with rewind_deferring_run_to_its_validated_step(tmp_path) as run:
+        message = expect_halt(run, 4, "orchestrator")
+        assert "the validation of step 2" in message
+        assert "start a new run" in message
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no silo remembers its step record")
+def test_interrupted_release_is_repeated_after_a_rewind_to_its_step(tmp_path):
+    with rewind_deferring_run_to_its_validated_step(tmp_path) as run:
+        start_until_step(run, 2)
+        orchestrator = run.nodes["orchestrator"]
+        for node in run.nodes.values():
+            node.is_supervised = False
+        run.wait_until(lambda: orchestrator.process.poll() is not None, "the orchestrator's exit")
+        assert list_steps(run, "export") == [2]
 
 
 def test_absent_bank_has_not_consented_to_a_second_model(tmp_path):

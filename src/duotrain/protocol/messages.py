@@ -96,6 +96,10 @@ class ModelRelease(msgspec.Struct, frozen=True):
     parent_hash: bytes = b""
     setup_attempt: bytes = b""
 
+    @property
+    def is_validation(self) -> bool:
+        return bool(self.record_hash) and self.record_hash == self.parent_hash
+
 
 # The first message of each connection
 

@@ -143,9 +143,13 @@ def refuse_second_release(
     job: Job, release: ModelRelease, setup_attempt: bytes, refusing_names: Sequence[str]
 ) -> NoReturn:
     can_repeat = repeats_release(job, release, "step", release.step, setup_attempt, b"")
-    remedy = f"end the run with --steps {release.step}" if can_repeat else "keep that model"
+    subject, remedy = "model", "keep that model"
+    if release.is_validation:
+        subject, remedy = "validation", "start a new run"
+    if can_repeat:
+        remedy = f"end the run with --steps {release.step}"
     raise RunHalted(
-        f"the model of step {release.step} was released before the rewind, and a second model "
+        f"the {subject} of step {release.step} was released before the rewind, and a second model "
         f"would expose rows of {', '.join(refusing_names[:5])} to the other banks; {remedy}, or "
         f"have every bank connect with {SHARING_OPTION}"
     )
