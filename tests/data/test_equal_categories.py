@@ -52,7 +52,7 @@ def describe_period(frequency):
     return {"ARROW:extension:name": "pandas.period", "ARROW:extension:metadata": metadata}
 
 
-@pytest.mark.parametrize("unit", ["ms", "us", "ns"])
+@pytest.mark.parametrize("unit", ["s", "ms", "us", "ns"])
 def test_dictionary_encoded_duration_equals_the_plain_one(read_parquet, unit):
     durations = pa.array([timedelta(days=30), None, timedelta(seconds=90)], pa.duration(unit))
     assert read_parquet(durations.dictionary_encode()) == read_parquet(durations)

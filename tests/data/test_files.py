@@ -43,7 +43,7 @@ def test_silo_names_and_ignored_entries(tmp_path):
 
 
 def test_parts_may_have_a_silo_name_that_extends_another(tmp_path):
-    create_entries(tmp_path, "bank.csv", "bank.de/bank.de.0.parquet", "bank.de/bank.de-1.parquet")
+    create_entries(tmp_path, "bank.csv", *(f"bank.de/bank.de{x}.parquet" for x in ("", ".0", "-1")))
     assert list(find_silo_files(tmp_path)) == ["bank", "bank.de"]
     create_entries(tmp_path, "bank.de/bank.0.parquet")
     with pytest.raises(DataError, match="holds files of other silos"):
