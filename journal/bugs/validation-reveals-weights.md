@@ -2,7 +2,7 @@
 
 **Status.** The leak is fixed, before any release. Open: such a job needs consent.
 
-**Found by.** The independent `secrecy2` test.
+**Found by.** The independent `secrecy` test.
 
 **Symptom.** In a job without consent and with `validation.interval = 1`, a bank passed a validation file of 10 directions at 2,000
 scales. From the curve in its `validation.jsonl` it computed each step's weights of a linear model to 6e-5, and from their
