@@ -1,6 +1,6 @@
-# A silo kept an interrupted release that training had passed
+# A silo keeps an interrupted release that training has passed
 
-**Status.** Fixed.
+**Status.** Open.
 
 **Found by.** The independent `final` test.
 
@@ -8,11 +8,14 @@
 that caught up through a checkpoint and had no consent exited with "released before the rewind", although no rewind had
 happened.
 
-**Cause.** Only the validation's child record removed it from `release.v1`, and a replay can skip that record.
+**Cause.** Only the validation's child record removes it from `release.v1`, and a replay can skip that record.
 
-**Fix.** Any committed step or checkpoint of a later step removes it.
+**Fix.** Commit c58fe2e removed it at any committed step or checkpoint of a later step. The same test then got a second
+model without consent: a restored newer backup has later steps that committed before the validation. That leak is worse
+than the halt, so the change was reverted. A fix needs proof that the validation is in the current chain.
 
 **Cost.** None.
 
 **Test.**
-`tests/cluster/test_second_release.py::test_restored_silo_forgets_an_interrupted_release_that_steps_have_followed`
+`tests/cluster/test_second_release.py::test_restored_silo_forgets_an_interrupted_release_that_steps_have_followed`,
+expected to fail

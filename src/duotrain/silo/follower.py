@@ -183,11 +183,10 @@ class SiloFollower:
                 self.state.apply_setup(released)
             case "step":
                 self.state.check_step(record.step - 1)
-                self.releases.discard_validation(record.step)
+                self.releases.discard_validation(record)
                 self._save_snapshot_if_due()
                 self.state.apply_step(released, record.step)
             case "checkpoint":
-                self.releases.discard_validation(record.step)
                 self.state.load_checkpoint(released, record.step)
             case "validation":
                 if self._is_next_record(record):

@@ -68,10 +68,10 @@ class ReleaseStore:
             )
             self._store_fields(release=release)
 
-    def discard_validation(self, committed_step: int) -> None:
-        """A step after that of a remembered validation commits only with every bank's consent."""
+    def discard_validation(self, step_record: Record) -> None:
+        """A step follows a remembered validation only with every bank's consent."""
         release = self.release
-        if release and release.is_validation and committed_step > release.step:
+        if release and release.is_validation and release.record_hash == step_record.parent_hash:
             self._store_fields(release=None)
 
     def has_outputs(self, export_hash: bytes) -> bool:
