@@ -36,8 +36,8 @@ class ChainEntry(NamedTuple):
 class FakeChain:
     """`state` is that of a silo that has applied every record."""
 
-    def __init__(self, directory, *kinds):
-        self.model = SplitModel(parse_job(tomli_w.dumps(JOB), "job"))
+    def __init__(self, directory, *kinds, job=JOB):
+        self.model = SplitModel(parse_job(tomli_w.dumps(job), "job"))
         self.state = SiloState(self.model)
         self.state_directory = directory / "bank"
         self.entries = []

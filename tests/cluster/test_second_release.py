@@ -129,7 +129,6 @@ def interrupt_release(run, step):
     run.stop_nodes(*run.nodes)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a replay skips the child record")
 def test_restored_silo_forgets_an_interrupted_release_that_steps_have_followed(tmp_path):
     with create_private_run(tmp_path, checkpoint_interval=4) as run:
         interrupt_release(run, 2)

@@ -204,6 +204,9 @@ class Ledger:
     def get_record_hash(self, index: int) -> bytes:
         return self._get_entry(index).record_hash
 
+    def has_record(self, index: int, record_hash: bytes) -> bool:
+        return 0 <= index < self.record_count and self.get_record_hash(index) == record_hash
+
     def get_latest(self, *kinds: RecordKind) -> Record | None:
         """Return the newest record of any of `kinds`; ("setup", "step") has the newest state."""
         retained = self._store.retained
@@ -284,10 +287,7 @@ class Ledger:
         pending = self._store.get_pending()
         if pending is not None and pending.record_hash == head.record_hash:
             return True
-        if (
-            0 <= head.index < self.record_count
-            and self.get_record_hash(head.index) == head.record_hash
-        ):
+        if self.has_record(head.index, head.record_hash):
             return True
         if head.rewind_hash is None or head.rewind_hash != session.machine.rewind_hash:
             return False

@@ -88,8 +88,7 @@ class ReleaseGate:
         def is_logged(release: ModelRelease) -> bool:
             if release.index < 0:
                 return release.step <= self._released_step
-            is_stored = release.index < ledger.record_count
-            return is_stored and ledger.get_record_hash(release.index) == release.record_hash
+            return ledger.has_record(release.index, release.record_hash)
 
         if self._has_every_consent:
             return []

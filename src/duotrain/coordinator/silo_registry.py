@@ -305,7 +305,11 @@ class SiloRegistry:
         export_fields = (export.index, compute_record_hash(export)) if export else (0, b"")
         attempt = link.hello.validation_attempt
         lacks_validation = bool(attempt) and attempt not in self._ledger.list_validation_attempts()
-        connection.send(messages.SessionConfig(*settings, *export_fields, lacks_validation))
+        release = link.hello.release
+        has_release = bool(release and self._ledger.has_record(release.index, release.record_hash))
+        connection.send(
+            messages.SessionConfig(*settings, *export_fields, lacks_validation, has_release)
+        )
         subscription, _ = await connection.receive()
         if not isinstance(subscription, messages.Subscribe):
             refuse_message(connection, subscription)

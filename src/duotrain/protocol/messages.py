@@ -356,6 +356,8 @@ class SessionConfig(BaseMessage, frozen=True):
     export_hash: bytes = b""
     lacks_validation: bool = False
     """The validation_attempt of the silo's hello is not in the chain."""
+    has_release: bool = False
+    """The record of the release in the silo's hello is in the chain."""
 
 
 class Applied(BaseMessage, frozen=True):

@@ -58,6 +58,7 @@ class SiloFollower:
         self._storage_key = options.identity.storage_key
         self._is_consenting = options.allows_gradient_sharing
         self._newest_export_index = 0
+        self._logged_release_hash = b""
         self._has_lost_validation = False
         self._last_summary: dict[int, Words] = {}  # By record index.
         self._job = model.job
@@ -106,6 +107,9 @@ class SiloFollower:
         self.logged_export_hash = None
         if config.export_hash and config.export_hash == configs[1].export_hash:
             self.logged_export_hash = config.export_hash
+        self._logged_release_hash = b""
+        if (release := self.releases.release) and all(item.has_release for item in configs):
+            self._logged_release_hash = release.record_hash
         if config.export_index and not self.releases.has_outputs(config.export_hash):
             missing_export_index = config.export_index
         indexes = config.checkpoint_index, missing_export_index
@@ -183,10 +187,11 @@ class SiloFollower:
                 self.state.apply_setup(released)
             case "step":
                 self.state.check_step(record.step - 1)
-                self.releases.discard_validation(record)
+                self.releases.discard_validation(record, self._logged_release_hash)
                 self._save_snapshot_if_due()
                 self.state.apply_step(released, record.step)
             case "checkpoint":
+                self.releases.discard_validation(record, self._logged_release_hash)
                 self.state.load_checkpoint(released, record.step)
             case "validation":
                 if self._is_next_record(record):

@@ -68,10 +68,16 @@ class ReleaseStore:
             )
             self._store_fields(release=release)
 
-    def discard_validation(self, step_record: Record) -> None:
-        """A step follows a remembered validation only with every bank's consent."""
+    def discard_validation(self, record: Record, logged_hash: bytes) -> None:
+        """A step follows a remembered validation in its own chain only with every bank's consent.
+
+        logged_hash is that of a record in the chain of `record`, or empty. A higher step alone
+        proves nothing: a restored backup can have steps that committed before the validation.
+        """
         release = self.release
-        if release and release.is_validation and release.record_hash == step_record.parent_hash:
+        if release is None or not release.is_validation or record.step <= release.step:
+            return
+        if release.record_hash in (record.parent_hash, logged_hash):
             self._store_fields(release=None)
 
     def has_outputs(self, export_hash: bytes) -> bool:
