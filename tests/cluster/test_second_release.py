@@ -21,6 +21,7 @@ pytestmark = pytest.mark.cluster
 
 REFUSING_NAME = "bank-001"
 CONSENT_FLAG = "allow-gradient-sharing"
+DEFER_SETTINGS = {"straggler_policy": "defer", "min_contributing_silos": 2}
 
 
 @pytest.fixture(autouse=True)
@@ -143,31 +144,60 @@ def test_restored_silo_forgets_an_interrupted_release_that_steps_have_followed(t
 
 
 @contextlib.contextmanager
-def rewind_deferring_run_to_its_validated_step(directory):
-    with create_private_run(directory, straggler_policy="defer", min_contributing_silos=2) as run:
+def rewind_deferring_run(directory, validated_step, bug="", **training):
+    """Interrupt the release of validated_step, and rewind to step 2."""
+    with create_private_run(directory, bug, **DEFER_SETTINGS, **training) as run:
         train_until_step(run, 2)
         back_up_servers(run)
-        interrupt_release(run, 2)
+        interrupt_release(run, validated_step)
         rewind_run(run)
         yield run
 
 
 def test_refusal_after_an_interrupted_release_does_not_claim_a_model(tmp_path):
-    with rewind_deferring_run_to_its_validated_step(tmp_path) as run:
-        message = expect_halt(run, 4, "orchestrator")
-        assert "the validation of step 2" in message
+    with rewind_deferring_run(tmp_path, 3) as run:
+        message = expect_halt(run, 3, "orchestrator")
+        assert "the validation of step 3" in message
         assert "start a new run" in message
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no silo remembers its step record")
-def test_interrupted_release_is_repeated_after_a_rewind_to_its_step(tmp_path):
-    with rewind_deferring_run_to_its_validated_step(tmp_path) as run:
-        start_until_step(run, 2)
-        orchestrator = run.nodes["orchestrator"]
-        for node in run.nodes.values():
-            node.is_supervised = False
-        run.wait_until(lambda: orchestrator.process.poll() is not None, "the orchestrator's exit")
-        assert list_steps(run, "export") == [2]
+@pytest.mark.parametrize(
+    ("bug", "node_name", "checkpoint_interval"),
+    [
+        ("", "orchestrator", 2),
+        ("", "orchestrator", 4),
+        ("ignore_consent_at_servers", REFUSING_NAME, 4),
+    ],
+)
+def test_interrupted_release_is_repeated_after_a_rewind_to_its_step(
+    tmp_path, bug, node_name, checkpoint_interval
+):
+    with rewind_deferring_run(tmp_path, 2, bug, checkpoint_interval=checkpoint_interval) as run:
+        assert "end the run with --steps 2" in expect_halt(run, 4, node_name)
+        assert release_model(run, 2) == run.workspace.run_reference(2)
+        assert list_steps(run, "validation") == list_steps(run, "export") == [2]
+
+
+@pytest.mark.parametrize(
+    ("bug", "node_name"), [("", "orchestrator"), ("ignore_consent_at_servers", REFUSING_NAME)]
+)
+def test_another_record_of_the_validated_step_is_not_released(tmp_path, bug, node_name):
+    """Two chains have the same first record, and each has its own step 3."""
+    with create_private_run(tmp_path, bug, **DEFER_SETTINGS) as run:
+        backup_directory = run.control.directory / "backup"
+        for step in (2, 3):
+            train_until_step(run, step)
+            back_up_servers(run)
+            backup_directory.rename(tmp_path / f"backup-{step}")
+        (tmp_path / "backup-2").rename(backup_directory)
+        rewind_run(run)
+        interrupt_release(run, 3)
+        shutil.rmtree(backup_directory)
+        (tmp_path / "backup-3").rename(backup_directory)
+        rewind_run(run)
+        assert "start a new run" in expect_halt(run, 3, node_name)
+        assert list_steps(run, "step") == [1, 2, 3]
+        assert list_steps(run, "validation") == list_steps(run, "export") == []
 
 
 def test_absent_bank_has_not_consented_to_a_second_model(tmp_path):

@@ -2,6 +2,7 @@
 
 import pytest
 
+from duotrain.commit.record import compute_record_hash
 from duotrain.protocol.messages import SessionConfig
 from follower_harness import JOB, FakeChain
 
@@ -32,3 +33,12 @@ def test_only_a_later_step_of_its_chain_discards_a_validation(
             follower.create_subscription(configs)
         chain.apply_records(follower, [0, checkpoint_index])
         assert (follower.releases.release is None) == is_discarded
+
+
+@pytest.mark.parametrize("indexes", [range(5), [0, 3, 4]])
+def test_validation_names_its_step_record_after_any_replay(tmp_path, indexes):
+    chain = FakeChain(tmp_path, "step", "step", "checkpoint", "validation", job=PRIVATE_JOB)
+    with chain.open_follower() as follower:
+        chain.apply_records(follower, indexes)
+    with chain.open_follower() as follower:
+        assert follower.releases.release.step_hash == compute_record_hash(chain.entries[2].record)

@@ -2,11 +2,12 @@
 
 import asyncio
 
-from duotrain.commit.record import EMPTY_CHAIN_HASH
+from duotrain.commit.record import EMPTY_CHAIN_HASH, compute_record_hash
 from duotrain.coordinator.attempt import ServerContext
 from duotrain.protocol.attempts import get_chain_head
 from duotrain.protocol.messages import ModelRelease, SiloHello
 from duotrain.protocol.release_policy import (
+    Ancestors,
     check_rows_after_release,
     check_step_after_validation,
     refuse_second_release,
@@ -78,8 +79,11 @@ class ReleaseGate:
             setup_attempt = ledger.get_record(0).attempt if ledger.record_count else b""
             is_head = parent_index == ledger.record_count - 1
             parent_hash = ledger.head_hash if is_head else EMPTY_CHAIN_HASH
-            if names and not repeats_release(job, release, kind, step, setup_attempt, parent_hash):
-                refuse_second_release(job, release, setup_attempt, names)
+            step_record = ledger.get_latest("step")
+            step_hash = compute_record_hash(step_record) if step_record else b""
+            ancestors = Ancestors(setup_attempt, step_hash, parent_hash)
+            if names and not repeats_release(job, release, kind, step, ancestors):
+                refuse_second_release(job, release, ancestors, names)
 
     def _list_rewound_releases(self) -> list[ModelRelease]:
         """Return the releases that a silo remembers and the chain lacks, if consent can matter."""

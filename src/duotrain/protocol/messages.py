@@ -88,6 +88,7 @@ class ModelRelease(msgspec.Struct, frozen=True):
 
     setup_attempt is the attempt of that chain's first record, or empty if it is not known. If
     record_hash equals parent_hash, the record is the validation that the export will follow.
+    Only then, step_hash is the hash of the step record whose weights it validated.
     """
 
     step: int
@@ -95,6 +96,7 @@ class ModelRelease(msgspec.Struct, frozen=True):
     record_hash: bytes = b""
     parent_hash: bytes = b""
     setup_attempt: bytes = b""
+    step_hash: bytes = b""
 
     @property
     def is_validation(self) -> bool:

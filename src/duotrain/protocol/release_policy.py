@@ -1,7 +1,7 @@
 """Promise P6: what a bank must allow, and at which steps the model may be released."""
 
 from collections.abc import Sequence
-from typing import NoReturn
+from typing import NamedTuple, NoReturn
 
 from duotrain.config.job import Job
 from duotrain.errors import ConfigError
@@ -120,17 +120,27 @@ def check_step_after_validation(step: int, refusing_names: Sequence[str]) -> Non
         )
 
 
+class Ancestors(NamedTuple):
+    """Identifies a new record's setup record, newest committed step record and parent."""
+
+    setup_attempt: bytes
+    step_hash: bytes
+    parent_hash: bytes
+
+
 def repeats_release(
-    job: Job, release: ModelRelease, kind: Kind, step: int, setup_attempt: bytes, parent_hash: bytes
+    job: Job, release: ModelRelease, kind: Kind, step: int, ancestors: Ancestors
 ) -> bool:
     """Return whether a record can lead to no other model than that of a rewound release.
 
-    setup_attempt identifies the chain's first record, and parent_hash the record's parent.
-    Retraining repeats the steps only if their plans are final and the first record, which pins
-    every bank's data, is the same.
+    The same step record gives the same weights. Retraining repeats the steps only if their plans
+    are final and the first record, which pins every bank's data, is the same.
     """
+    setup_attempt, step_hash, parent_hash = ancestors
     if kind == "checkpoint" or (kind == "export" and parent_hash == release.parent_hash):
         return True
+    if step_hash and (step, step_hash) == (release.step, release.step_hash):
+        return kind in ("validation", "export")
     has_same_setup = bool(setup_attempt) and setup_attempt == release.setup_attempt
     if job.training.straggler_policy != "wait" or not has_same_setup or step > release.step:
         return False
@@ -140,9 +150,9 @@ def repeats_release(
 
 
 def refuse_second_release(
-    job: Job, release: ModelRelease, setup_attempt: bytes, refusing_names: Sequence[str]
+    job: Job, release: ModelRelease, ancestors: Ancestors, refusing_names: Sequence[str]
 ) -> NoReturn:
-    can_repeat = repeats_release(job, release, "step", release.step, setup_attempt, b"")
+    can_repeat = repeats_release(job, release, "validation", release.step, ancestors)
     subject, remedy = "model", "keep that model"
     if release.is_validation:
         subject, remedy = "validation", "start a new run"

@@ -9,7 +9,6 @@ import numpy as np
 from blake3 import blake3
 
 from duotrain.commit.fingerprints import FingerprintLog
-from duotrain.commit.record import EMPTY_CHAIN_HASH, compute_record_hash
 from duotrain.concurrency import Notifier
 from duotrain.errors import HaltError
 from duotrain.net.connection import Connection
@@ -284,12 +283,9 @@ class SiloAttempt:
             if self._row_executors:  # Any later step of this chain had every bank's consent.
                 check_rows_after_release(release.step, follower.state.step, names)
             return
-        job, setup_attempt = options.job, follower.setup_attempt
-        parent_hash = compute_record_hash(follower.record) if follower.record else EMPTY_CHAIN_HASH
-        if not repeats_release(
-            job, release, attempt.kind, attempt.step, setup_attempt, parent_hash
-        ):
-            refuse_second_release(job, release, setup_attempt, names)
+        ancestors = follower.get_ancestors()
+        if not repeats_release(options.job, release, attempt.kind, attempt.step, ancestors):
+            refuse_second_release(options.job, release, ancestors, names)
 
     def _get_term(self, name: Sum) -> Words:
         context, kind = self._context, self.attempt.kind

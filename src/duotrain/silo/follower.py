@@ -8,6 +8,7 @@ import numpy as np
 
 from duotrain.commit.errors import DiskFullError
 from duotrain.commit.record import (
+    EMPTY_CHAIN_HASH,
     TAGGED_ATTEMPT_BYTES,
     Record,
     check_mask_seeds,
@@ -21,6 +22,7 @@ from duotrain.errors import HaltError
 from duotrain.nn.metrics import compute_metrics
 from duotrain.protocol import messages
 from duotrain.protocol.failures import ProtocolViolation
+from duotrain.protocol.release_policy import Ancestors
 from duotrain.protocol.sharing import draw_released_mask
 from duotrain.ring.prg import Seed
 from duotrain.ring.types import WORD_BYTES, Words
@@ -54,6 +56,7 @@ class SiloFollower:
         self.logged_export_hash: bytes | None = None
         """The hash of the newest export that both servers are known to hold."""
         self.setup_attempt = b""
+        self._weight_record: Record | None = None  # The newest applied step or checkpoint.
         self._model = model
         self._storage_key = options.identity.storage_key
         self._is_consenting = options.allows_gradient_sharing
@@ -76,6 +79,7 @@ class SiloFollower:
         if snapshot := self._snapshots.load_snapshot(heads.head, heads.setup_hash):
             heads.resume_after(snapshot.record)
             self.record, self.setup_sum = snapshot.record, snapshot.setup_sum
+            self._weight_record = snapshot.record
             self.state.apply_setup(np.frombuffer(snapshot.setup_sum, np.int64).copy())
             checkpoint = np.frombuffer(snapshot.checkpoint, np.int64)
             self.state.load_checkpoint(checkpoint, snapshot.record.step)
@@ -95,6 +99,14 @@ class SiloFollower:
     def get_complete_export_hash(self) -> bytes:
         """Return `export_hash`, or nothing if the servers must first restore validation.jsonl."""
         return b"" if self._lacks_validations else self.export_hash
+
+    def get_ancestors(self) -> Ancestors:
+        """Return those of the next record. A checkpoint's parent is its step record."""
+        step_hash = b""
+        if record := self._weight_record:
+            step_hash = compute_record_hash(record) if record.kind == "step" else record.parent_hash
+        parent_hash = compute_record_hash(self.record) if self.record else EMPTY_CHAIN_HASH
+        return Ancestors(self.setup_attempt, step_hash, parent_hash)
 
     def get_report(self) -> messages.Applied:
         return messages.Applied(self.index, self._verified_checkpoint_index, self.state.has_stopped)
@@ -159,6 +171,8 @@ class SiloFollower:
             self._apply_payload(record, released)
         if self._is_next_record(record):
             self.record = record
+            if record.kind in ("step", "checkpoint"):
+                self._weight_record = record
             with contextlib.suppress(DiskFullError):  # Training continues until the next export.
                 self.validations.write_entries()
 
@@ -196,7 +210,7 @@ class SiloFollower:
             case "validation":
                 if self._is_next_record(record):
                     if self._model.hides_logits:
-                        self.releases.store_validation(record, self.setup_attempt)
+                        self.releases.store_validation(record, self.get_ancestors())
                     self.state.apply_validation(released, record.step)
                 # A replayed one must not displace that of the current record, which is not resent.
                 kept = {

@@ -21,6 +21,7 @@ from duotrain.model_file import (
 )
 from duotrain.output_file import replace_file
 from duotrain.protocol.messages import ModelRelease
+from duotrain.protocol.release_policy import Ancestors
 
 RELEASE_FILE_NAME = "release.v1"
 
@@ -55,18 +56,16 @@ class ReleaseStore:
     def store_release(self, release: ModelRelease | None, validation_count: int = 0) -> None:
         self._store_fields(release=release, validation_count=validation_count)
 
-    def store_validation(self, record: Record, setup_attempt: bytes) -> None:
+    def store_validation(self, record: Record, ancestors: Ancestors) -> None:
         """Remember a validation as a release, until its export replaces it.
 
         A bank that chooses its rows can compute the weights from the metrics. The export must have
-        this record as its parent.
+        the same weights.
         """
         if self.release is None and record.step:
             record_hash = compute_record_hash(record)
-            release = ModelRelease(
-                record.step, record.index, record_hash, record_hash, setup_attempt
-            )
-            self._store_fields(release=release)
+            hashes = record_hash, record_hash, ancestors.setup_attempt, ancestors.step_hash
+            self._store_fields(release=ModelRelease(record.step, record.index, *hashes))
 
     def discard_validation(self, record: Record, logged_hash: bytes) -> None:
         """A step follows a remembered validation in its own chain only with every bank's consent.
