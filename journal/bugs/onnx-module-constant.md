@@ -9,6 +9,7 @@
 **Cause.** `Module.float` converts only parameters and buffers.
 
 **Fix.** The export also converts tensors in attributes, and in their lists, tuples and dictionaries.
+That conversion was removed when every module came to be traced in float64.
 
 **Cost.** None.
 

@@ -19,6 +19,7 @@ from duotrain.config.job import TorchSpec
 from duotrain.config.job_file import parse_job
 from duotrain.data.statistics import Statistics
 from duotrain.errors import ConfigError, RangeError
+from duotrain.inference.onnx_float64 import iterate_graphs
 from duotrain.model_file import (
     MODEL_FILE_NAME,
     Model,
@@ -594,14 +595,11 @@ def test_onnx_scores_of_a_regression_are_within_the_absolute_tolerance(tmp_path,
     check_exported_scores(tmp_path, factory)
 
 
-def test_regression_with_a_convolution_is_exported_in_float32(tmp_path):
-    train_model(tmp_path, Convolution, loss={"type": "mse"})
-    check_exported_scores(tmp_path, Convolution)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="ONNX Runtime has no float64 Conv")
-def test_onnx_scores_of_a_regression_with_a_convolution_are_within_the_tolerance(tmp_path):
-    train_model(tmp_path, Convolution, loss={"type": "mse", "target_std": 1e4})
+@pytest.mark.parametrize("target_std", [1.0, 1e4])
+def test_onnx_scores_of_a_regression_with_a_convolution_are_within_the_tolerance(
+    tmp_path, target_std
+):
+    train_model(tmp_path, Convolution, loss={"type": "mse", "target_std": target_std})
     check_exported_scores(tmp_path, Convolution)
 
 
@@ -618,11 +616,11 @@ def test_optimized_float64_graph_has_no_operator_that_needs_a_new_runtime(tmp_pa
 
 
 @pytest.mark.filterwarnings("ignore:.*torch.jit.script")
-def test_operator_without_a_float64_kernel_in_old_runtimes_is_exported_in_float32(tmp_path):
+def test_operator_without_a_float64_kernel_in_old_runtimes_is_rewritten_in_a_loop(tmp_path):
     train_model(tmp_path, create_scripted_cosine)
     check_exported_scores(tmp_path, create_scripted_cosine)
-    tensors = {each.name: each for each in onnx.load(tmp_path / "model.onnx").graph.initializer}
-    assert tensors["silo.0/weight"].data_type == onnx.TensorProto.FLOAT
+    graphs = iterate_graphs(onnx.load(tmp_path / "model.onnx").graph)
+    assert {node.op_type for graph in graphs for node in graph.node} & {"Cos", "Loop"} == {"Loop"}
 
 
 def check_exported_scores(tmp_path, factory, row_count=None):

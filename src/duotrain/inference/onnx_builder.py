@@ -15,8 +15,9 @@ STANDARD_DOMAIN, ML_DOMAIN, RUNTIME_DOMAIN = "", "ai.onnx.ml", "com.microsoft"
 class GraphBuilder:
     """Every method returns the name of the value that it adds."""
 
-    def __init__(self, model: Model) -> None:
-        self.model = model
+    def __init__(self, model: Model, prefix: str = "") -> None:
+        """`prefix` starts every generated name, so that a subgraph's names are unique."""
+        self.model, self.prefix = model, prefix
         self.inputs: list[onnx.ValueInfoProto] = []
         self.nodes: list[onnx.NodeProto] = []
         self.initializers: list[TensorProto] = []
@@ -26,7 +27,7 @@ class GraphBuilder:
         return name
 
     def add_constant(self, values: ArrayLike, name: str | None = None) -> str:
-        name = name or f"constant_{len(self.initializers)}"
+        name = name or f"{self.prefix}constant_{len(self.initializers)}"
         self.initializers.append(numpy_helper.from_array(np.asarray(values), name))
         return name
 
@@ -36,9 +37,17 @@ class GraphBuilder:
     def add_node(
         self, operator: str, *inputs: str, output: str | None = None, **attributes: Any
     ) -> str:
-        output = output or f"{operator}_{len(self.nodes)}"
+        output = output or f"{self.prefix}{operator}_{len(self.nodes)}"
         self.nodes.append(helper.make_node(operator, inputs, [output], **attributes))
         return output
+
+    def add_normalization(self, inputs: str, axes: ArrayLike, eps: float) -> str:
+        """LayerNormalization is not used: its `stash_type` and `epsilon` are at most float32."""
+        add_node, axes = self.add_node, self.add_constant(axes)
+        centered = add_node("Sub", inputs, add_node("ReduceMean", inputs, axes))
+        variance = add_node("ReduceMean", add_node("Mul", centered, centered), axes)
+        std = add_node("Sqrt", add_node("Add", variance, self.add_constant(eps)))
+        return add_node("Div", centered, std)
 
     def add_check(self, values: str, is_invalid: str, message: str, codes: ArrayLike = 1) -> str:
         """Return `values`, but fail the run if any element of `is_invalid` is true.

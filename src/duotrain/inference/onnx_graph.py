@@ -28,6 +28,7 @@ from duotrain.data.statistics import RAW_VALUE_LIMIT
 from duotrain.inference.onnx_builder import ML_DOMAIN, RUNTIME_DOMAIN, STANDARD_DOMAIN, GraphBuilder
 from duotrain.inference.onnx_categories import add_category_indexes
 from duotrain.inference.onnx_module import trace_module
+from duotrain.inference.onnx_tolerance import check_score_tolerance
 from duotrain.model_file import FORMAT_VERSION, Model, compute_model_digest
 from duotrain.nn.float_model import iterate_layers
 from duotrain.nn.inputs import get_embedding_name
@@ -43,8 +44,19 @@ def build_onnx_model(model: Model) -> onnx.ModelProto:
     values = builder.add_node(
         "Concat", *_add_numeric_inputs(builder), *_add_categorical_inputs(builder), axis=1
     )
+    features = helper.make_tensor_value_info(
+        values, TensorProto.DOUBLE, ["rows", job.data.input_width]
+    )
+    first_layer_index, float32_operators = len(builder.nodes), {}
     for name, spec, width in iterate_layers(job):
-        values = _add_layer(builder, name, spec, width, values)
+        if isinstance(spec, TorchSpec):
+            trace, operators = trace_module(
+                model, name, spec, width, _OPSET_VERSIONS[STANDARD_DOMAIN]
+            )
+            values = _add_torch_module(builder, name, trace, values)
+            float32_operators[name] = operators
+        else:
+            values = _add_layer(builder, name, spec, values)
     logits = builder.add_node("Identity", values, output="logits")
     if isinstance(loss := job.model.loss, MseSpec):
         scaled = builder.add_node("Mul", logits, builder.add_constant(loss.target_std))
@@ -57,13 +69,12 @@ def build_onnx_model(model: Model) -> onnx.ModelProto:
         helper.make_tensor_value_info(name, TensorProto.DOUBLE, ["rows", job.get_output_width()])
         for name in (scores, logits)
     ]
-    domains = sorted({node.domain for node in builder.nodes})
-    result = helper.make_model(
-        helper.make_graph(builder.nodes, job.name, builder.inputs, outputs, builder.initializers),
-        producer_name="duotrain",
-        model_version=FORMAT_VERSION,
-        ir_version=_IR_VERSION,
-        opset_imports=[helper.make_opsetid(domain, _OPSET_VERSIONS[domain]) for domain in domains],
+    if float32_operators:  # It has a key for each `torch` layer.
+        nodes = builder.nodes[first_layer_index:]
+        layers = helper.make_graph(nodes, job.name, [features], outputs, builder.initializers)
+        check_score_tolerance(model, _create_model(layers), float32_operators)
+    result = _create_model(
+        helper.make_graph(builder.nodes, job.name, builder.inputs, outputs, builder.initializers)
     )
     properties = {
         "numeric_columns": json.dumps(job.data.numeric),
@@ -73,6 +84,17 @@ def build_onnx_model(model: Model) -> onnx.ModelProto:
     }
     helper.set_model_props(result, properties)
     return result
+
+
+def _create_model(graph: onnx.GraphProto) -> onnx.ModelProto:
+    domains = sorted({node.domain for node in graph.node})
+    return helper.make_model(
+        graph,
+        producer_name="duotrain",
+        model_version=FORMAT_VERSION,
+        ir_version=_IR_VERSION,
+        opset_imports=[helper.make_opsetid(domain, _OPSET_VERSIONS[domain]) for domain in domains],
+    )
 
 
 def _add_numeric_inputs(builder: GraphBuilder) -> Sequence[str]:
@@ -134,7 +156,7 @@ def _add_categorical_inputs(builder: GraphBuilder) -> Sequence[str]:
     return parts
 
 
-def _add_layer(builder: GraphBuilder, name: str, spec: LayerSpec, width: int, inputs: str) -> str:
+def _add_layer(builder: GraphBuilder, name: str, spec: LayerSpec, inputs: str) -> str:
     match spec:
         case LinearSpec():
             suffixes = ("weight", "bias") if spec.bias else ("weight",)
@@ -144,29 +166,18 @@ def _add_layer(builder: GraphBuilder, name: str, spec: LayerSpec, width: int, in
             return builder.add_node("Relu", inputs)
         case LayerNormSpec():
             return _add_layer_norm(builder, name, spec, inputs)
-        case TorchSpec():
-            return _add_torch_module(builder, name, spec, width, inputs)
         case _:  # Dropout is the identity in evaluation.
             return inputs
 
 
 def _add_layer_norm(builder: GraphBuilder, name: str, spec: LayerNormSpec, inputs: str) -> str:
-    """LayerNormalization is not used: its `stash_type` and `epsilon` are at most float32."""
-    add_node, axes = builder.add_node, builder.add_constant([1])
-    centered = add_node("Sub", inputs, add_node("ReduceMean", inputs, axes))
-    variance = add_node("ReduceMean", add_node("Mul", centered, centered), axes)
-    std = add_node("Sqrt", add_node("Add", variance, builder.add_constant(spec.eps)))
+    normalized = builder.add_normalization(inputs, [1], spec.eps)
     weight, bias = (builder.add_parameter(f"{name}.{key}") for key in ("weight", "bias"))
-    return add_node("Add", add_node("Mul", add_node("Div", centered, std), weight), bias)
+    return builder.add_node("Add", builder.add_node("Mul", normalized, weight), bias)
 
 
-def _add_torch_module(
-    builder: GraphBuilder, name: str, spec: TorchSpec, width: int, inputs: str
-) -> str:
-    trace = trace_module(builder.model, name, spec, width, _OPSET_VERSIONS[STANDARD_DOMAIN])
-    graph = onnx.compose.add_prefix_graph(trace, f"{name}/")
-    input_type = graph.input[0].type.tensor_type.elem_type
-    builder.add_node("Cast", inputs, output=f"{name}/inputs", to=input_type)
+def _add_torch_module(builder: GraphBuilder, name: str, graph: onnx.GraphProto, inputs: str) -> str:
+    builder.add_node("Identity", inputs, output=f"{name}/inputs")
     builder.nodes += graph.node
     builder.initializers += graph.initializer
-    return builder.add_node("Cast", f"{name}/outputs", to=TensorProto.DOUBLE)
+    return f"{name}/outputs"

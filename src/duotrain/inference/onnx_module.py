@@ -1,13 +1,12 @@
 """Traces a PyTorch module to ONNX. ONNX Runtime lacks many operators in float64."""
 
-import contextlib
 import io
 import warnings
+from collections.abc import Callable
 from typing import Any
 
 import numpy as np
 import onnx
-from numpy.typing import DTypeLike, NDArray
 from onnx import helper, numpy_helper
 
 from duotrain.config.job import TorchSpec
@@ -28,23 +27,15 @@ _TOLERANCE = 1e-4  # Far above the rounding errors of float32.
 
 def trace_module(
     model: Model, name: str, spec: TorchSpec, width: int, opset_version: int
-) -> onnx.GraphProto:
-    """Return a graph from "inputs" to "outputs". Raise ConfigError unless it equals the module.
+) -> tuple[onnx.GraphProto, list[str]]:
+    """Return a float64 graph from "{name}/inputs" to "{name}/outputs", and its float32 operators.
 
-    Float32 is only the fallback, because large inputs and target_std multiply its rounding error.
+    Raise ConfigError unless the graph equals the module.
     """
-    with contextlib.suppress(ConfigError):
-        return _trace_with_dtype(model, name, spec, width, opset_version, np.float64)
-    return _trace_with_dtype(model, name, spec, width, opset_version, np.float32)
-
-
-def _trace_with_dtype(
-    model: Model, name: str, spec: TorchSpec, width: int, opset_version: int, dtype: DTypeLike
-) -> onnx.GraphProto:
     layout = ParameterLayout()
     module = TorchModule(name, spec, width, model.job.seed, layout)
     try:
-        import onnxruntime
+        import onnxruntime  # noqa: F401
     except ImportError as error:
         raise ConfigError(
             f"checking the export of {name} needs onnxruntime; install duotrain[torch]"
@@ -53,22 +44,18 @@ def _trace_with_dtype(
         _draw_inputs(count, width, bound) for bound, count in _PROBE_ROW_COUNTS_BY_BOUND.items()
     ]
     weights = layout.from_tensors(model.tensors)
-    options = onnxruntime.SessionOptions()
-    options.intra_op_num_threads, options.log_severity_level = 1, 4
     try:
         expected = [module.forward(weights, inputs, is_training=False)[0] for inputs in probes]
-        content = _export_trace(module, np.zeros((2, width), dtype), opset_version)
-        large_inputs = _draw_inputs(19, width, FEATURE_LIMIT).astype(dtype)
+        content = _export_trace(module, np.zeros((2, width)), opset_version)
+        large_inputs = _draw_inputs(19, width, FEATURE_LIMIT)
         if content != _export_trace(module, large_inputs, opset_version):
             raise ValueError("a Python branch or number depends on the inputs or their row count")
         trace = onnx.load_from_string(content)
-        if dtype == np.float64:
-            rewrite_float64_nodes(GraphBuilder(model), trace)
-        _add_padding_rows(trace.graph, _draw_inputs(2, width, 0.5).astype(dtype))
-        content = trace.SerializeToString()
-        session = onnxruntime.InferenceSession(content, options, ["CPUExecutionProvider"])
+        float32_operators = rewrite_float64_nodes(GraphBuilder(model), trace)
+        _add_padding_rows(trace.graph, _draw_inputs(2, width, 0.5))
+        session = create_session(trace)
         for inputs, outputs in zip(probes, expected, strict=True):
-            (actual,) = session.run(None, {"inputs": inputs.astype(dtype)})
+            (actual,) = session.run(None, {"inputs": inputs})
             if not are_values_close(actual, outputs, _TOLERANCE):
                 raise ValueError("the graph computes other values than the module")
     except Exception as error:  # The module is the user's code.
@@ -77,18 +64,38 @@ def _trace_with_dtype(
             f"{name}: PyTorch cannot convert {spec.factory} to ONNX ({reason}); "
             "export the model as .safetensors"
         ) from error
-    return trace.graph
+    _rename_values(trace.graph, lambda value_name: f"{name}/{value_name}")
+    return trace.graph, float32_operators
 
 
-def _add_padding_rows(graph: onnx.GraphProto, padding: NDArray[Any]) -> None:
+def create_session(model: onnx.ModelProto) -> Any:
+    """Return a single-threaded ONNX Runtime session that logs nothing."""
+    import onnxruntime
+
+    options = onnxruntime.SessionOptions()
+    options.intra_op_num_threads, options.log_severity_level = 1, 4
+    return onnxruntime.InferenceSession(
+        model.SerializeToString(), options, ["CPUExecutionProvider"]
+    )
+
+
+def _rename_values(main_graph: onnx.GraphProto, get_new_name: Callable[[str], str]) -> None:
+    """Rename values and nodes. `onnx.compose` renames only some of a subgraph's references."""
+    for graph in iterate_graphs(main_graph):
+        for node in graph.node:
+            for names in node.input, node.output:
+                names[:] = [name and get_new_name(name) for name in names]
+        for each in *graph.node, *graph.input, *graph.output, *graph.initializer, *graph.value_info:
+            each.name = each.name and get_new_name(each.name)
+
+
+def _add_padding_rows(graph: onnx.GraphProto, padding: Floats) -> None:
     """Append `padding` to the inputs and drop its outputs.
 
     `squeeze()` removes the row axis of one row, and ONNX Runtime's LSTM aborts on zero rows.
     """
-    for each in iterate_graphs(graph):
-        for node in each.node:
-            for names in node.input, node.output:
-                names[:] = [f"padded/{n}" if n in ("inputs", "outputs") else n for n in names]
+    _rename_values(graph, lambda name: f"padded/{name}" if name in ("inputs", "outputs") else name)
+    graph.input[0].name, graph.output[0].name = "inputs", "outputs"
     constants = {"padding/rows": padding, "padding/start": [0], "padding/end": [-len(padding)]}
     for name, values in constants.items():
         graph.initializer.append(numpy_helper.from_array(np.asarray(values), name))
@@ -103,17 +110,11 @@ def _draw_inputs(row_count: int, width: int, bound: float) -> Floats:
     return values.astype(np.float32).astype(np.float64)
 
 
-def _export_trace(module: TorchModule, inputs: NDArray[Any], opset_version: int) -> bytes:
-    """This converts the module to the dtype of `inputs` in place."""
+def _export_trace(module: TorchModule, inputs: Floats, opset_version: int) -> bytes:
     import torch
 
     buffer: Any = io.BytesIO()
-    is_float32 = inputs.dtype == np.float32
-    default_dtype = torch.float32 if is_float32 else module.default_dtype
-    with apply_torch_settings(default_dtype), warnings.catch_warnings(action="ignore"):
-        if is_float32:
-            for submodule in module.module.float().modules():
-                vars(submodule).update(_convert_constants(vars(submodule)))
+    with apply_torch_settings(module.default_dtype), warnings.catch_warnings(action="ignore"):
         torch.onnx.export(
             module.module.eval(),
             (torch.tensor(inputs),),
@@ -125,14 +126,3 @@ def _export_trace(module: TorchModule, inputs: NDArray[Any], opset_version: int)
             dynamo=False,
         )
     return bytes(buffer.getvalue())
-
-
-def _convert_constants(value: Any) -> Any:
-    """`Module.float` skips tensors in plain attributes."""
-    import torch
-
-    if isinstance(value, torch.Tensor) and value.dtype == torch.float64:
-        return value.float()
-    if type(value) is dict:
-        return {key: _convert_constants(item) for key, item in value.items()}
-    return type(value)(map(_convert_constants, value)) if type(value) in (list, tuple) else value

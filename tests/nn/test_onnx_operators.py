@@ -1,0 +1,196 @@
+"""A module's ONNX scores are within 1e-5 of `predict` with any operator, or it is refused."""
+
+import numpy as np
+import pytest
+import torch
+from torch import nn
+
+from duotrain.config.job_file import parse_job
+from duotrain.data.rows import FEATURE_FRACTION_BITS, Rows
+from duotrain.data.statistics import Statistics
+from duotrain.errors import ConfigError
+from duotrain.inference.onnx_float64 import iterate_graphs
+from duotrain.inference.onnx_graph import build_onnx_model
+from duotrain.inference.onnx_module import create_session
+from duotrain.model_file import Model
+from duotrain.nn.float_model import FloatModel
+from duotrain.nn.losses import compute_scores
+from duotrain.ring.fixed import encode_fixed
+from nn.test_torch_modules import Float32Gate, get_factory_name
+
+LARGE_TARGET_LOSS = 'type = "mse", target_std = 1e6'
+
+
+class ParallelLayers(nn.Module):
+    """Applies each of `layers` to 48 hidden units of the given `shape`."""
+
+    def __init__(self, in_features, out_features, shape, layers):
+        super().__init__()
+        self.shape, self.layers = shape, layers
+        self.submodules = nn.ModuleList(each for each in layers if isinstance(each, nn.Module))
+        self.first = nn.Linear(in_features, 48)
+        width = self.compute_features(torch.ones(2, in_features)).shape[1]
+        self.last = nn.Linear(width, out_features)
+
+    def compute_features(self, inputs):
+        hidden = self.first(inputs).view(inputs.size(0), *self.shape)
+        outputs = []
+        for layer in self.layers:
+            output = layer(hidden)
+            if isinstance(layer, nn.RNNBase):
+                output, states = output
+                outputs.append(
+                    (states[1] if isinstance(layer, nn.LSTM) else states).transpose(0, 1)
+                )
+            outputs.append(output)
+        return torch.cat([each.flatten(1) for each in outputs], dim=1)
+
+    def forward(self, inputs):
+        return self.last(self.compute_features(inputs)) / 16
+
+
+def create_1d_convolutions(*widths):
+    layers = [
+        nn.Conv1d(4, 6, 3, stride=2, padding=2, dilation=2, groups=2, bias=False),
+        nn.Conv1d(4, 4, 3, padding="same", dilation=2, groups=4),
+        nn.Conv1d(4, 1, 12, padding="valid"),
+        nn.ConvTranspose1d(4, 6, 3, stride=3, padding=5, output_padding=1, groups=2, dilation=2),
+    ]
+    return ParallelLayers(*widths, (4, 12), layers)
+
+
+def create_2d_layers(*widths):
+    layers = [
+        nn.Conv2d(2, 4, (2, 3), stride=(2, 1), padding=(1, 2)),
+        nn.ConvTranspose2d(2, 1, (2, 3), stride=(2, 3), padding=(1, 0), output_padding=(1, 2)),
+        nn.AvgPool2d((2, 3), stride=(1, 2), padding=1, ceil_mode=True),
+        nn.AdaptiveMaxPool2d(1),
+        nn.Upsample(scale_factor=1.5, mode="bilinear"),
+    ]
+    return ParallelLayers(*widths, (2, 4, 6), layers)
+
+
+def create_pooling_layers(*widths):
+    layers = [
+        nn.AvgPool1d(4, stride=3, padding=2, ceil_mode=True, count_include_pad=False),
+        nn.AvgPool1d(2, stride=5, padding=1, ceil_mode=True),
+        nn.AdaptiveAvgPool1d(1),
+        nn.LPPool1d(2, 3),
+        nn.Upsample(size=17),
+        nn.Upsample(size=7, mode="linear"),
+        nn.Upsample(size=17, mode="linear", align_corners=True),
+    ]
+    return ParallelLayers(*widths, (4, 12), layers)
+
+
+def create_normalization_layers(*widths):
+    layers = [nn.GroupNorm(2, 4), nn.InstanceNorm1d(4, affine=True), nn.LayerNorm([4, 12], eps=0.3)]
+    return ParallelLayers(*widths, (4, 12), layers)
+
+
+def create_recurrent_layers(*widths):
+    layers = [
+        nn.LSTM(12, 3, num_layers=2, batch_first=True, bidirectional=True),
+        nn.GRU(12, 3, batch_first=True, bidirectional=True),
+        nn.RNN(12, 3, nonlinearity="relu", bias=False, batch_first=True),
+    ]
+    return ParallelLayers(*widths, (4, 12), layers)
+
+
+def create_elementwise_layers(*widths):
+    layers = [nn.CELU(0.3), nn.Softsign(), torch.atan, lambda x: (x.sin() / 2).asin().acos()]
+    return ParallelLayers(*widths, (48,), layers)
+
+
+def create_inexactly_converted_layers(*widths):
+    layers = [
+        nn.LogSigmoid(),
+        lambda x: nn.functional.softplus(x.clamp(min=-100)).log(),
+        lambda x: (x.abs() + 1).log2() + (x.abs() + 2).log10(),
+        lambda x: torch.atan2(x, x.flip(1)),
+        lambda x: torch.cdist(x, x + 1),
+    ]
+    return ParallelLayers(*widths, (4, 12), layers)
+
+
+def create_determinant_layer(*widths):
+    return ParallelLayers(*widths, (12, 2, 2), [lambda x: x.tanh().det()])
+
+
+def create_bicubic_layer(*widths):
+    return ParallelLayers(*widths, (2, 4, 6), [nn.Upsample(scale_factor=2, mode="bicubic")])
+
+
+def create_softplus_with_threshold(*widths):
+    return ParallelLayers(*widths, (48,), [nn.Softplus(threshold=12)])
+
+
+def check_scores(factory, loss):
+    """Export the module with its initial weights, compare the scores, and return the graph."""
+    name = get_factory_name(factory)
+    job = parse_job(f"""
+        model.silo = [{{ type = "torch", factory = "{name}", out_features = 1 }}]
+        model.server = []
+        model.loss = {{ {loss} }}
+        training = {{ batch_size = 8, steps = 1 }}
+        data = {{ label = "y", numeric = ["a", "b", "c"] }}
+    """)
+    float_model, generator = FloatModel(job), np.random.default_rng(0)
+    weights = float_model.layout.create_initial_weights(0)
+    statistics = Statistics(np.zeros(3), np.ones(3))
+    exported = build_onnx_model(Model(job, float_model.layout.to_tensors(weights), statistics, 0))
+    values = generator.uniform(-1, 1, (100, 3)) * np.geomspace(1, 500, 100)[:, None]
+    words = encode_fixed(values, FEATURE_FRACTION_BITS)
+    rows = Rows(words, np.zeros((100, 0), np.int64), np.zeros(100))
+    expected = compute_scores(job.model.loss, float_model.compute_logits(weights, rows))
+    session = create_session(exported)
+    for row_count in 0, 1, 100:
+        (scores,) = session.run(["scores"], {"numeric": values[:row_count]})
+        np.testing.assert_allclose(scores, expected[:row_count], rtol=0, atol=1e-5, strict=True)
+    return exported.graph
+
+
+@pytest.mark.parametrize(
+    "factory",
+    [
+        create_1d_convolutions,
+        create_2d_layers,
+        create_pooling_layers,
+        create_normalization_layers,
+        create_elementwise_layers,
+        create_inexactly_converted_layers,
+    ],
+)
+def test_rewritten_operators_are_within_the_tolerance(factory):
+    check_scores(factory, LARGE_TARGET_LOSS)
+
+
+def test_recurrent_layers_are_within_the_tolerance_and_have_named_nodes():
+    """ONNX Runtime 1.20 rejects its own fusions of unnamed `Slice` nodes."""
+    *step_graphs, _ = iterate_graphs(check_scores(create_recurrent_layers, LARGE_TARGET_LOSS))
+    assert step_graphs
+    assert all(node.name for graph in step_graphs for node in graph.node)
+
+
+@pytest.mark.parametrize("loss_type", ["bce", "mse"])
+@pytest.mark.parametrize("factory", [create_determinant_layer, Float32Gate])
+def test_float32_operator_within_the_tolerance_is_exported(factory, loss_type):
+    check_scores(factory, f'type = "{loss_type}"')
+
+
+@pytest.mark.parametrize(
+    ("factory", "loss", "cause"),
+    [
+        (create_determinant_layer, LARGE_TARGET_LOSS, "silo.0 computes Det in float32"),
+        (Float32Gate, LARGE_TARGET_LOSS, "silo.0 computes Cast, Sigmoid in float32"),
+        (
+            create_bicubic_layer,
+            'type = "mse", target_std = 10',
+            "silo.0 computes Resize in float32",
+        ),
+        (create_softplus_with_threshold, LARGE_TARGET_LOSS, "a function of silo.0"),
+    ],
+)
+def test_export_outside_the_tolerance_is_refused(factory, loss, cause):
+    with pytest.raises(ConfigError, match=f"{cause}.*; score with `predict`"):
+        check_scores(factory, loss)
