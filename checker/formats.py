@@ -15,9 +15,10 @@ Digest = Annotated[bytes, msgspec.Meta(min_length=32, max_length=32)]
 Fingerprint = Annotated[bytes, msgspec.Meta(max_length=32)]
 AttemptId = Annotated[bytes, msgspec.Meta(max_length=40)]
 Name = Annotated[str, msgspec.Meta(pattern=r"^[\w./-]{1,80}$")]
+Approval = tuple[Digest, float, Fingerprint]
 # The checksum, the job hash, the record hash, the keys and a 64-bit step.
 MAX_RUN_END_BYTES = 160
-FIXED_SIZES_BYTES = {"rewind.v1": 32, "state.lock": 0}
+FIXED_SIZES_BYTES = {"rewind.v1": (32, 40), "state.lock": (0,)}
 DATABASE_COLUMNS = {
     "records": ["record_index", "record", "record_hash", "committed_at", "is_confirmed"],
     "retention": ["prune_index"],
@@ -30,6 +31,7 @@ METADATA_TYPES = {
 CHECKED_FILE_TYPES = {
     "deferred-plans.v1": list[tuple[int, list[int], list[int]]],
     "pending-nodes.v1": list[tuple[Name, int]],
+    "rewind-approvals.v1": tuple[Approval, Approval],
 }
 # A power loss can leave zeros, or a partial line to which the next one is appended.
 FINGERPRINT_LINE = re.compile(rb"[0-9a-f]{0,64}")
@@ -125,8 +127,8 @@ def find_format_errors(path, content):
             yield from find_database_errors(path.parent)
     except (msgspec.DecodeError, sqlite3.DatabaseError) as error:
         yield f"does not have the documented format: {error}"
-    if len(content) != (expected_size := FIXED_SIZES_BYTES.get(path.name, len(content))):
-        yield f"has {len(content)} bytes; expected {expected_size}"
+    if len(content) not in (expected_sizes := FIXED_SIZES_BYTES.get(path.name, [len(content)])):
+        yield f"has {len(content)} bytes; expected {' or '.join(map(str, expected_sizes))}"
     if path.name == "fingerprints.v1.log":
         lines = content.replace(b"\0", b"\n").split(b"\n")
         if not all(map(FINGERPRINT_LINE.fullmatch, lines)):

@@ -13,6 +13,15 @@ def start_until_step(run, step, *absent_names):
     run.start_nodes(*(name for name in run.nodes if name not in absent_names))
 
 
+def train_until_step(run, step):
+    run.control.set_step_limit(step)
+    for name in ("orchestrator", "helper"):
+        run.nodes[name].flags["steps"] = None
+    run.start_nodes(*run.nodes)
+    run.advance_to(step)
+    run.stop_nodes(*run.nodes)
+
+
 def release_model(run, step):
     start_until_step(run, step)
     return run.finish()

@@ -15,6 +15,7 @@ from release_harness import (
     release_model,
     rewind_run,
     start_until_step,
+    train_until_step,
 )
 
 pytestmark = pytest.mark.cluster
@@ -37,15 +38,6 @@ def create_private_run(directory, planted_bug="", row_counts=(200, 100), **train
     with runner.create_run(workspace, planted_bug=planted_bug) as run:
         run.nodes[REFUSING_NAME].flags[CONSENT_FLAG] = None
         yield run
-
-
-def train_until_step(run, step):
-    run.control.set_step_limit(step)
-    for name in ("orchestrator", "helper"):
-        run.nodes[name].flags["steps"] = None
-    run.start_nodes(*run.nodes)
-    run.advance_to(step)
-    run.stop_nodes(*run.nodes)
 
 
 def release_and_rewind(run):

@@ -1,12 +1,16 @@
-"""A silo's approval of a rewind covers one loss."""
+"""A silo's approval of a rewind covers one loss, and so does the copy of a server's."""
 
 import shutil
+import time
 from contextlib import closing
 
+import msgspec
 import pytest
 
 from duotrain.cli import records
-from duotrain.commit.rewind import approve_rewind, read_rewind_hash
+from duotrain.commit.approval_copies import APPROVALS_FILE_NAME
+from duotrain.commit.files import add_checksum, read_checked_file
+from duotrain.commit.rewind import REWIND_FILE_NAME, approve_rewind, read_rewind_hash
 from duotrain.commit.silo_head import SiloHead, SiloHeadStore
 from duotrain.errors import ConfigError, HaltError
 from ledger_pair import JOB_HASH, run_with_pair
@@ -54,12 +58,89 @@ async def empty_helper_after_rewind(pair):
     return late_head
 
 
-@pytest.mark.xfail(strict=True, raises=HaltError, reason="rewind.v1 is not copied")
+async def complete_rewind(pair):
+    """Return the arguments of check_silo_head for a replica that has been down since the loss."""
+    late_head, head_time = SiloHead(9, 9, b"x" * 32, pair.ledgers[0].head_hash), time.time() - 1
+    for directory in pair.directories:
+        approve_rewind(directory, late_head.rewind_hash.hex())
+    await pair.restart()
+    await pair.commit_kinds("step")
+    return {"head": late_head, "head_time": head_time}
+
+
+async def replace_disk(pair, server_index, backup_directory=None):
+    pair.close()
+    shutil.rmtree(pair.directories[server_index])
+    if backup_directory:
+        shutil.copytree(backup_directory, pair.directories[server_index])
+    await pair.restart()
+    await pair.restart()  # The result of the first synchronization must be durable.
+
+
+async def expect_halts(ledgers, **arguments):
+    for ledger in ledgers:
+        with pytest.raises(HaltError, match="lack record"):
+            await ledger.check_silo_head(**arguments)
+
+
+@pytest.mark.parametrize("server_indexes", [(0, 1), (1, 0)])
 @run_with_pair
-async def test_completed_rewind_survives_the_loss_of_one_servers_disk(pair):
-    late_head = await empty_helper_after_rewind(pair)
+async def test_completed_rewind_survives_the_loss_of_one_servers_disk(pair, server_indexes):
+    arguments = await complete_rewind(pair)
+    for server_index in server_indexes:
+        await replace_disk(pair, server_index)
+        for ledger in pair.ledgers:
+            await ledger.check_silo_head(**arguments)
+    await expect_halts(pair.ledgers, **arguments | {"head": SiloHead(9, 9, b"x" * 32)})
+
+
+@run_with_pair
+async def test_restored_server_recovers_its_newest_approval(pair):
+    earlier_arguments = await complete_rewind(pair)
+    backup = shutil.copytree(pair.directories[1], pair.directories[1].with_suffix(".backup"))
+    arguments = await complete_rewind(pair)
+    await replace_disk(pair, 1, backup)
     for ledger in pair.ledgers:
-        await ledger.check_silo_head(late_head)
+        await ledger.check_silo_head(**arguments)
+    await expect_halts(pair.ledgers, **earlier_arguments)
+
+
+@run_with_pair
+async def test_replayed_approval_does_not_cover_a_later_head(pair):
+    head = (await complete_rewind(pair))["head"]
+    later_time = time.time()
+    approve_rewind(pair.directories[0], head.rewind_hash.hex())
+    await replace_disk(pair, 1)
+    for head_time in later_time, 0.0:
+        await expect_halts(pair.ledgers, head=head, head_time=head_time)
+
+
+@pytest.mark.parametrize("forgery", ["hash", "time", "approver"])
+@run_with_pair
+async def test_emptied_server_ignores_a_forged_copy_of_its_approval(pair, forgery):
+    arguments = await complete_rewind(pair)
+    path = pair.directories[0] / APPROVALS_FILE_NAME
+    approvals = msgspec.msgpack.decode(read_checked_file(path))
+    if forgery == "hash":
+        approvals[0][0] = approvals[1][0] = pair.ledgers[0].head_hash
+        arguments["head"] = SiloHead(9, 9, b"x" * 32, pair.ledgers[0].head_hash)
+    elif forgery == "time":
+        approvals[1][1] += 3600
+    else:
+        approvals[1] = approvals[0]
+    path.write_bytes(add_checksum(msgspec.msgpack.encode(approvals)))
+    await replace_disk(pair, 1)
+    await expect_halts(pair.ledgers[1:], **arguments)
+
+
+@run_with_pair
+async def test_approval_of_an_earlier_release_stays_valid(pair):
+    head = SiloHead(9, 9, b"x" * 32, pair.ledgers[0].head_hash)
+    for directory in pair.directories:
+        (directory / REWIND_FILE_NAME).write_bytes(head.rewind_hash)
+    await pair.restart()
+    for ledger in pair.ledgers:
+        await ledger.check_silo_head(head)
 
 
 @run_with_pair
@@ -81,4 +162,4 @@ async def test_server_that_is_behind_does_not_adopt_the_others_approval(pair):
     await pair.restart()
     for ledger in pair.ledgers:
         with pytest.raises(HaltError, match="lack record"):
-            await ledger.check_silo_head(lost_head)
+            await ledger.check_silo_head(lost_head, head_time=1.0)

@@ -287,7 +287,7 @@ MUTANTS = {
     ),
     "rewind_without_server_approval": Mutant(
         "unapproved rewind",
-        [Edit(_IS_CONSISTENT, " or head.rewind_hash != session.machine.rewind_hash", "")],
+        [Edit(_IS_CONSISTENT, "head.rewind_hash != session.machine.rewind_hash", "False")],
         {"fault_names": ["restore_both_servers"]},
     ),
     "skip_storage_key_check": Mutant(

@@ -26,6 +26,7 @@ from typing import SupportsInt
 import msgspec
 import numpy as np
 
+from duotrain.commit.approval_copies import covers_head
 from duotrain.commit.chain import Entry, find_retained_payloads, get_head_hash
 from duotrain.commit.disk import ServerDisk
 from duotrain.commit.errors import PrunedPayloadError, SessionError
@@ -260,19 +261,22 @@ class Ledger:
             self._executor, partial(self._store.prune_payloads, checkpoint_index)
         )
 
-    async def check_silo_head(self, head: SiloHead | None, silo_name: str = "a silo") -> None:
+    async def check_silo_head(
+        self, head: SiloHead | None, silo_name: str = "a silo", head_time: float = 0.0
+    ) -> None:
         """Raise HaltError if the silo has seen a record that the servers no longer hold.
 
         Call it before serving the silo. It waits only for the session's first synchronization
-        and, on a contradiction, for one round trip to the peer.
+        and, on a contradiction, for one round trip to the peer. `head_time` is the Unix time at
+        which the silo accepted `head`, or 0 if unknown.
         """
         session = self._get_session()
         await session.wait_until_synchronized(should_settle_commit=False)
-        if head is None or self._is_consistent(head, session):
+        if head is None or self._is_consistent(head, head_time, session):
             return
         # The peer may have moved on with a second copy of this server, which is no data loss.
         await session.probe_peer()
-        if not self._is_consistent(head, session):
+        if not self._is_consistent(head, head_time, session):
             own_head = self._store.get_head()
             raise HaltError(
                 f"The servers lack record {head.index} (step {head.step}), which {silo_name} saw "
@@ -282,14 +286,17 @@ class Ledger:
                 "every silo."
             )
 
-    def _is_consistent(self, head: SiloHead, session: Session) -> bool:
+    def _is_consistent(self, head: SiloHead, head_time: float, session: Session) -> bool:
         # The helper may release a record that is still pending on the orchestrator.
         pending = self._store.get_pending()
         if pending is not None and pending.record_hash == head.record_hash:
             return True
         if self.has_record(head.index, head.record_hash):
             return True
-        if head.rewind_hash is None or head.rewind_hash != session.machine.rewind_hash:
+        if head.rewind_hash is None:
+            return False
+        has_copies = covers_head(session.machine.approvals, head.rewind_hash, head_time)
+        if not has_copies and head.rewind_hash != session.machine.rewind_hash:
             return False
         hashes = map(self.get_record_hash, reversed(range(self.record_count)))
         return head.rewind_hash == EMPTY_CHAIN_HASH or head.rewind_hash in hashes

@@ -14,7 +14,7 @@ from typing import NoReturn
 
 from duotrain.commit.errors import SessionError
 from duotrain.commit.host import Delivery, Host, Proposal, SynchronizationRequest
-from duotrain.commit.messages import ChainAcknowledgement, ChainCommit, ChainSummary
+from duotrain.commit.messages import ApprovalPair, ChainAcknowledgement, ChainCommit, ChainSummary
 from duotrain.commit.store import Store
 from duotrain.commit.synchronization import Synchronization, create_summary
 from duotrain.errors import HaltError
@@ -27,6 +27,7 @@ class CommitMachine:
         is_synchronized: The first synchronization of the session has finished.
         served_request_number: The newest SynchronizationRequest that has been completed.
         rewind_hash: The record hash that both servers' operators approved, if they agree.
+        approvals: Each server's newest approval, which only the other server may have kept.
     """
 
     def __init__(self, host: Host, store: Store, is_orchestrator: bool) -> None:
@@ -36,6 +37,7 @@ class CommitMachine:
         self.is_synchronized = False
         self.served_request_number = 0
         self.rewind_hash: bytes | None = None
+        self.approvals: ApprovalPair = None, None
         self._request_number = 0
         self._proposal: Proposal | None = None
         self._decision: ChainCommit | None = None
@@ -112,6 +114,10 @@ class CommitMachine:
         await synchronization.merge_chains(own, peer)
         self._decision = None
         self.rewind_hash = own.rewind_hash if own.rewind_hash == peer.rewind_hash else None
+        if any(own.approvals + peer.approvals):
+            self.approvals = await self._host.call_store(
+                self._store.approvals.merge_approvals, own.approvals, peer.approvals
+            )
         self.is_synchronized = True
 
     async def _receive_delivery(self) -> Delivery:

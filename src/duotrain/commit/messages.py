@@ -5,11 +5,12 @@ from typing import Annotated, Any, get_args
 
 import msgspec
 
-from duotrain.commit.record import RECORD_TAG_BYTES
+from duotrain.commit.record import HASH_SIZE_BYTES, RECORD_TAG_BYTES
 
 PrintableText = Annotated[str, msgspec.Meta(pattern=r"\A[^\x00-\x1f\x7f-\x9f]*\Z")]
 """Text that the receiver prints. A control character could forge a log line."""
 
+_Tag = Annotated[bytes, msgspec.Meta(min_length=RECORD_TAG_BYTES, max_length=RECORD_TAG_BYTES)]
 _UNPRINTABLE_PATTERN = re.compile(r"[\x00-\x1f\x7f-\x9f\ud800-\udfff]")
 
 
@@ -18,6 +19,18 @@ def escape_reason(message: Any) -> None:
     if message.reason is not None:
         reason = _UNPRINTABLE_PATTERN.sub(lambda match: ascii(match[0])[1:-1], message.reason)
         msgspec.structs.force_setattr(message, "reason", reason)
+
+
+class RewindApproval(msgspec.Struct, frozen=True, array_like=True):
+    """A server's operator approved rewind_hash at the Unix time approved_at. tag is its MAC."""
+
+    rewind_hash: Annotated[bytes, msgspec.Meta(max_length=HASH_SIZE_BYTES)]
+    approved_at: float
+    tag: _Tag
+
+
+ApprovalPair = tuple[RewindApproval | None, RewindApproval | None]
+"""The orchestrator's approval, then the helper's."""
 
 
 class _Message(msgspec.Struct, frozen=True, tag=True):
@@ -32,6 +45,7 @@ class ChainSummary(_Message, frozen=True):
         pending_record: The encoded record after those, if its payloads are intact.
         rewind_hash: The record from which this server's operator approved to continue.
         refuses_pending: The pending record in the peer's summary lacks this server's tag.
+        approvals: The newest approval of each server that the sender knows.
     """
 
     confirmed_count: int
@@ -41,13 +55,14 @@ class ChainSummary(_Message, frozen=True):
     prune_index: int
     rewind_hash: bytes | None
     refuses_pending: bool = False
+    approvals: ApprovalPair = (None, None)
 
 
 class ChainTag(_Message, frozen=True):
     """Either way, before the decision: the sender's tag of the record that it has built."""
 
     attempt: bytes
-    tag: Annotated[bytes, msgspec.Meta(min_length=RECORD_TAG_BYTES, max_length=RECORD_TAG_BYTES)]
+    tag: _Tag
 
 
 class ChainRecordsRequest(_Message, frozen=True):

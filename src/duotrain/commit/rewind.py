@@ -1,5 +1,7 @@
 """A party's approval to abandon committed records after both servers lost them."""
 
+import struct
+import time
 from contextlib import suppress
 from pathlib import Path
 
@@ -13,6 +15,8 @@ from duotrain.errors import ConfigError
 
 REWIND_FILE_NAME = "rewind.v1"
 HEAD_FILE_NAME = "head.v1"
+_SERVER_APPROVAL = struct.Struct(f"<{HASH_SIZE_BYTES}sd")
+"""The approved hash and the Unix time. Earlier releases wrote only the hash."""
 
 
 def approve_rewind(state_directory: Path, record_hash: str) -> None:
@@ -56,18 +60,32 @@ def write_rewind_hash(state_directory: Path, approved_hash: bytes) -> None:
     """A silo's approval abandons its current head, and no later one."""
     path = state_directory / REWIND_FILE_NAME
     with translate_os_errors(path):
-        path.write_bytes(approved_hash + _compute_head_digest(state_directory))
+        if head_digest := _compute_head_digest(state_directory):
+            path.write_bytes(approved_hash + head_digest)
+        else:
+            path.write_bytes(_SERVER_APPROVAL.pack(approved_hash, time.time()))
         sync_path(path)
         sync_path(state_directory)
 
 
 def read_rewind_hash(state_directory: Path) -> bytes | None:
     """Return the approved hash, if any. A torn file equals no record's hash."""
+    if approval := read_server_approval(state_directory):
+        return approval[0]
     path = state_directory / REWIND_FILE_NAME
     with translate_os_errors(path), suppress(FileNotFoundError):
         content = path.read_bytes()
         if content[HASH_SIZE_BYTES:] in (b"", _compute_head_digest(state_directory)):
             return content[:HASH_SIZE_BYTES]
+    return None
+
+
+def read_server_approval(state_directory: Path) -> tuple[bytes, float] | None:
+    """Return the approved hash and the Unix time of the approval, if the file has both."""
+    path = state_directory / REWIND_FILE_NAME
+    with translate_os_errors(path), suppress(FileNotFoundError, struct.error):
+        approved_hash, approved_at = _SERVER_APPROVAL.unpack(path.read_bytes())
+        return approved_hash, approved_at
     return None
 
 

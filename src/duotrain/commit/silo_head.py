@@ -131,6 +131,8 @@ class SiloHeadStore:
         self._head = None if slot is None else slot.head
         self.setup_hash = b"" if slot is None else slot.setup_hash
         """The hash of the first record of the head's chain, or empty if unknown."""
+        self.abandoned_head_time = slot.written_at if slot and self._rewind_hash else 0.0
+        """The Unix time at which the silo accepted the head that its approval abandons, or 0."""
         self._write_count = 0 if slot is None else slot.write_count
         # Writes never go to the slot that holds the newest durable head.
         self._slot_index = 0 if slot is None else 1 - slot.slot_index

@@ -14,10 +14,12 @@ from itertools import chain
 
 import msgspec
 
+from duotrain.commit.approval_copies import ApprovalCopies
 from duotrain.commit.chain import Entry, StoredChain, create_entry, iterate_linked_entries
 from duotrain.commit.database_errors import is_failed_fsync
 from duotrain.commit.disk import ServerDisk
 from duotrain.commit.errors import DiskFullError, InvalidChainError, SessionError
+from duotrain.commit.messages import ApprovalPair
 from duotrain.commit.payload_store import PayloadStore, RecoveryCallback
 from duotrain.commit.record import check_storage_key, decode_record, is_forged_record
 from duotrain.commit.retention import RetainedEntries
@@ -46,6 +48,7 @@ class Store:
         self._storage_key = storage_key
         self._server_index = server_index
         self._on_recovery = on_recovery
+        self.approvals = ApprovalCopies(disk.state_directory, job_hash, storage_key, server_index)
         self.damage: str | None = None
         self.needs_full_check = False
         with ExitStack() as cleanup:
@@ -228,8 +231,8 @@ class Store:
             self._update_retention()
             self.payloads.remove_unreferenced_payloads()
 
-    def begin_synchronization(self) -> bytes | None:
-        """Suspend the removal of payloads, and return the approved rewind hash, if any."""
+    def begin_synchronization(self) -> tuple[bytes | None, ApprovalPair]:
+        """Suspend the removal of payloads. Return the approved rewind hash and approval copies."""
         self._is_synchronized = False
         self._update_retention()
         if not self._disk.database.is_open:  # A full disk has interrupted `replace_chain`.
@@ -239,7 +242,7 @@ class Store:
         if self.needs_full_check:
             self._check_all_entries()
             self.needs_full_check = False
-        return self._disk.read_rewind_hash()
+        return self._disk.read_rewind_hash(), self.approvals.read_approvals()
 
     def finish_synchronization(self) -> None:
         """Note that the peer holds every record of this store."""

@@ -195,7 +195,9 @@ class SiloRegistry:
 
     async def _check_head(self, link: SiloLink) -> None:
         try:
-            await self._ledger.check_silo_head(link.hello.head, link.name)
+            await self._ledger.check_silo_head(
+                link.hello.head, link.name, link.hello.abandoned_head_time
+            )
         except HaltError as error:
             raise HaltError(
                 f"{error} If replica {link.hello.replica_index} of {link.name} has the state "

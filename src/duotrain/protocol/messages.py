@@ -147,6 +147,8 @@ class SiloHello(BaseMessage, frozen=True):
     deferred_plans: PlanReport = None
     validation_attempt: bytes = b""
     """The attempt ID of the newest entry of validation.jsonl, or empty."""
+    abandoned_head_time: float = 0.0
+    """If head has a rewind_hash, the Unix time at which the silo accepted head, or 0 if unknown."""
 
 
 class SetupVersion(BaseMessage, frozen=True):

@@ -188,6 +188,7 @@ class Silo:
                     release=follower.releases.release,
                     validation_attempt=follower.validations.get_extent()[1],
                     deferred_plans=self._plans.get_report() if follower.heads.head else None,
+                    abandoned_head_time=follower.heads.abandoned_head_time,
                 )
                 with self._delay_errors():
                     await self._run_session(hello)
