@@ -2,11 +2,15 @@
 
 import contextlib
 import shutil
+import time
 
 import pytest
 
 from cluster_harness import create_workspace
+from duotrain.commit.record import SERVER_NAMES
+from duotrain.commit.rewind import approve_rewind
 from duotrain.model_file import MODEL_FILE_NAME, RESULT_FILE_NAME, read_result
+from duotrain.monitoring.status_files import read_node_status
 from fault_injection import runner
 from release_harness import (
     back_up_servers,
@@ -198,6 +202,56 @@ def test_absent_bank_has_not_consented_to_a_second_model(tmp_path):
         run.nodes["orchestrator"].flags["absence-timeout"] = 1
         assert f"rows of {REFUSING_NAME}" in expect_halt(run, 2, "orchestrator", REFUSING_NAME)
         assert list_steps(run, "export") == []
+
+
+@pytest.mark.parametrize("bug", ["", "omit_absent_silos_after_rewind"])
+def test_release_after_a_rewind_waits_for_the_only_bank_with_a_model(tmp_path, bug):
+    with create_private_run(tmp_path, bug) as run:
+        result = release_and_rewind(run)
+        shutil.rmtree(run.get_state_directory("bank-000"))
+        run.nodes["orchestrator"].flags["absence-timeout"] = 1
+        start_until_step(run, 2, REFUSING_NAME)
+
+        def awaits_only_absent_bank():
+            status = read_node_status(run.get_state_directory("orchestrator"))
+            return status and set(status.waiting_since) == {REFUSING_NAME}
+
+        if bug:
+            run.wait_for_output("orchestrator", f"is released without {REFUSING_NAME}")
+        else:
+            run.wait_until(awaits_only_absent_bank, "the wait for the absent bank")
+        time.sleep(5)  # Longer than absence-timeout and an export.
+        run.stop_nodes(*run.nodes)
+        assert list_steps(run, "export") == []
+        assert release_model(run, 6) == result
+
+
+@pytest.mark.parametrize("bug", ["", "ignore_consent_at_orchestrator"])
+def test_bank_with_a_model_is_not_sent_one_that_committed_in_its_absence(tmp_path, bug):
+    """No party that is present at the second release has any evidence of the rollback."""
+    with create_private_run(tmp_path, bug) as run:
+        train_until_step(run, 2)
+        back_up_servers(run)
+        result = release_model(run, 6)
+        for name in (*SERVER_NAMES, "bank-000"):
+            shutil.rmtree(run.get_state_directory(name))
+        backup_directory = run.control.directory / "backup"
+        shutil.copytree(backup_directory, run.workspace.run_directory, dirs_exist_ok=True)
+        run.nodes["orchestrator"].flags["absence-timeout"] = 1
+        start_until_step(run, 2, REFUSING_NAME)
+        run.wait_until(lambda: read_result(run.get_state_directory("bank-000")), "the release")
+        run.stop_nodes(*run.nodes)
+        head_hash = run.read_chain("helper").entries[-1].record_hash
+        for name in (*SERVER_NAMES, REFUSING_NAME):
+            approve_rewind(run.get_state_directory(name), head_hash.hex())
+        assert "keep that model" in expect_halt(run, 2, REFUSING_NAME, "bank-000")
+        assert read_result(run.get_state_directory(REFUSING_NAME)) == result
+        run.nodes[REFUSING_NAME].flags[CONSENT_FLAG] = True
+        if not bug:
+            assert "rows of bank-000" in expect_halt(run, 2, REFUSING_NAME, "bank-000")
+        run.nodes["orchestrator"].flags["absence-timeout"] = 600
+        start_until_step(run, 2)
+        assert run.finish()["steps"] == 2
 
 
 def test_release_of_step_0_does_not_erase_the_memory_of_a_trained_model(tmp_path):

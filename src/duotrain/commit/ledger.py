@@ -198,6 +198,10 @@ class Ledger:
         """The index of the newest checkpoint record that was passed to `prune`, or 0."""
         return self._store.prune_index
 
+    @property
+    def has_rewind_approval(self) -> bool:
+        return self._get_session().machine.has_rewind_approval
+
     def get_record(self, index: int) -> Record:
         """Return a confirmed record. If it is corrupt on disk, end the session for a repair."""
         return decode_record(self._get_entry(index).encoded)

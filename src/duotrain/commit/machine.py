@@ -27,6 +27,7 @@ class CommitMachine:
         is_synchronized: The first synchronization of the session has finished.
         served_request_number: The newest SynchronizationRequest that has been completed.
         rewind_hash: The record hash that both servers' operators approved, if they agree.
+        has_rewind_approval: Either server has approved a rewind at some time.
         approvals: Each server's newest approval, which only the other server may have kept.
     """
 
@@ -37,6 +38,7 @@ class CommitMachine:
         self.is_synchronized = False
         self.served_request_number = 0
         self.rewind_hash: bytes | None = None
+        self.has_rewind_approval = False
         self.approvals: ApprovalPair = None, None
         self._request_number = 0
         self._proposal: Proposal | None = None
@@ -118,6 +120,7 @@ class CommitMachine:
             self.approvals = await self._host.call_store(
                 self._store.approvals.merge_approvals, own.approvals, peer.approvals
             )
+        self.has_rewind_approval = any((own.rewind_hash, peer.rewind_hash, *self.approvals))
         self.is_synchronized = True
 
     async def _receive_delivery(self) -> Delivery:

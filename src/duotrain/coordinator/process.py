@@ -28,6 +28,7 @@ from duotrain.coordinator.metrics_store import MetricsStore
 from duotrain.coordinator.orchestrator import Orchestrator
 from duotrain.coordinator.range_checks import RangeChecks
 from duotrain.coordinator.record_stream import ReleaseSource
+from duotrain.coordinator.release_gate import ReleaseGate
 from duotrain.coordinator.shutdown import Shutdown
 from duotrain.coordinator.silo_registry import SiloRegistry
 from duotrain.coordinator.worker_pool import WorkerPool
@@ -398,6 +399,10 @@ class Coordinator:
             self._changes,
             self._fingerprints,
             self._monitor,
+        )
+        source.check_delivery = functools.partial(
+            ReleaseGate(context).check_delivery,
+            timeout_seconds=self._options.absence_timeout_seconds,
         )
         if not self._shutdown.has_ended:
             has_ended = self._changes.wait_until(lambda: self._shutdown.has_ended)

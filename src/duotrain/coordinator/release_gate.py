@@ -1,8 +1,9 @@
 """Applies protocol/release_policy.py to one coordinator's chain and silos, for one session."""
 
 import asyncio
+from collections.abc import Iterable
 
-from duotrain.commit.record import EMPTY_CHAIN_HASH, compute_record_hash
+from duotrain.commit.record import EMPTY_CHAIN_HASH, Record, compute_record_hash
 from duotrain.coordinator.attempt import ServerContext
 from duotrain.protocol.attempts import get_chain_head
 from duotrain.protocol.messages import ModelRelease, SiloHello
@@ -45,7 +46,7 @@ class ReleaseGate:
             is_scheduled = kinds <= {"step", "checkpoint"} or (
                 is_interval_export and self._has_every_consent
             )
-            if not is_scheduled or self.needs_every_silo():
+            if not is_scheduled or self._list_rewound_releases():
                 silos.require_every_silo()
 
     def check_consent(self, kind: Kind, parent: ChainHead) -> None:
@@ -69,24 +70,67 @@ class ReleaseGate:
         return bool(self._released_step and self._list_refusing_names())
 
     def needs_every_silo(self) -> bool:
-        """Return whether even an export depends on each bank's consent."""
-        return bool(self._list_rewound_releases())
+        """Return whether even an export needs each bank's hello."""
+        return self._may_have_rewound_release() or bool(self._list_rewound_releases())
+
+    def _may_have_rewound_release(self) -> bool:
+        """After a rewind, any absent bank may have a model that no present bank remembers."""
+        return not self._has_every_consent and self._context.ledger.has_rewind_approval
+
+    async def check_delivery(self, silo_index: int, record: Record, timeout_seconds: float) -> None:
+        """Raise RunHalted if a committed record would give this bank a second model.
+
+        It may have committed while the bank, or its replica with the first model, was absent. A
+        release that a step follows has had every bank's consent. The orchestrator waits
+        timeout_seconds for the consent of absent banks, and the helper without a limit.
+        """
+        if record.kind not in ("validation", "export") or self._has_every_consent:
+            return
+        context, silos, job = self._context, self._context.silos, self._context.model.job
+        if not record.step or record.step < self.get_head().step:
+            return
+
+        def list_absent_names() -> list[str]:
+            return [name for index, name in enumerate(silos.names) if index not in silos.hellos]
+
+        def is_decided() -> bool:
+            return bool(self._list_refusing_names()) or not list_absent_names()
+
+        ancestors = self._get_ancestors(record.parent_hash)
+        for release in self._find_rewound_releases(link.hello for link in silos.links[silo_index]):
+            if repeats_release(job, release, record.kind, record.step, ancestors):
+                continue
+            if context.server_index:
+                await context.changes.wait_until(is_decided)
+            else:
+                await context.changes.wait_with_timeout(is_decided, timeout_seconds)
+            if names := self._list_refusing_names() + list_absent_names():
+                refuse_second_release(job, release, None, names)
+
+    def _get_ancestors(self, parent_hash: bytes) -> Ancestors:
+        ledger = self._context.ledger
+        setup_attempt = ledger.get_record(0).attempt if ledger.record_count else b""
+        step_record = ledger.get_latest("step")
+        step_hash = compute_record_hash(step_record) if step_record else b""
+        return Ancestors(setup_attempt, step_hash, parent_hash)
 
     def _check_rewound_releases(self, kind: Kind, step: int, parent_index: int | None) -> None:
         ledger, job = self._context.ledger, self._context.model.job
         for release in self._list_rewound_releases():
             names = self._list_refusing_names() + self._context.silos.get_unseen_names()
-            setup_attempt = ledger.get_record(0).attempt if ledger.record_count else b""
             is_head = parent_index == ledger.record_count - 1
-            parent_hash = ledger.head_hash if is_head else EMPTY_CHAIN_HASH
-            step_record = ledger.get_latest("step")
-            step_hash = compute_record_hash(step_record) if step_record else b""
-            ancestors = Ancestors(setup_attempt, step_hash, parent_hash)
+            ancestors = self._get_ancestors(ledger.head_hash if is_head else EMPTY_CHAIN_HASH)
             if names and not repeats_release(job, release, kind, step, ancestors):
                 refuse_second_release(job, release, ancestors, names)
 
     def _list_rewound_releases(self) -> list[ModelRelease]:
-        """Return the releases that a silo remembers and the chain lacks, if consent can matter."""
+        """Return none if consent cannot matter."""
+        if self._has_every_consent:
+            return []
+        return self._find_rewound_releases(hello for _, hello in self._list_hellos())
+
+    def _find_rewound_releases(self, hellos: Iterable[SiloHello]) -> list[ModelRelease]:
+        """Return the releases that a silo remembers and the chain lacks."""
         ledger = self._context.ledger
 
         def is_logged(release: ModelRelease) -> bool:
@@ -94,9 +138,7 @@ class ReleaseGate:
                 return release.step <= self._released_step
             return ledger.has_record(release.index, release.record_hash)
 
-        if self._has_every_consent:
-            return []
-        releases = dict.fromkeys(hello.release for _, hello in self._list_hellos())
+        releases = dict.fromkeys(hello.release for hello in hellos)
         return [release for release in releases if release and not is_logged(release)]
 
     def _list_refusing_names(self) -> list[str]:
@@ -124,6 +166,9 @@ class ReleaseGate:
             names = {link.name for link in silos.iterate_links()}
             has_arrival = not names <= seen_names
             seen_names.update(names)
+            may_be_second = self._may_have_rewound_release() and self.get_head().kind != "export"
+            if may_be_second and silos.get_unseen_names() and not self._list_rewound_releases():
+                return True  # With a known rewound release, check_consent decides instead.
             return has_arrival or len(names) in (0, len(silos.names))
 
         await wait_until_idle(is_waiting_useful, timeout_seconds)

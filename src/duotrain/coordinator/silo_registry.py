@@ -18,6 +18,7 @@ from duotrain.errors import ConfigError, HaltError
 from duotrain.net.connection import Connection
 from duotrain.protocol import messages
 from duotrain.protocol.attempts import AttemptRules, get_chain_head
+from duotrain.protocol.failures import RunHalted
 from duotrain.protocol.release_policy import requires_consent
 from duotrain.protocol.sharing import derive_silo_key
 from duotrain.ring.types import Words
@@ -332,7 +333,10 @@ class SiloRegistry:
         self.on_message(link, subscription)
         self._changes.notify()
         await self._changes.wait_with_timeout(lambda: self._may_feed, MAX_FEED_DELAY_SECONDS)
-        await link.feed_records(subscription)
+        try:
+            await link.feed_records(subscription)
+        except RunHalted as error:
+            _stop_replica(link, str(error))
 
 
 def _stop_replica(link: SiloLink, reason: str) -> None:

@@ -150,9 +150,10 @@ def repeats_release(
 
 
 def refuse_second_release(
-    job: Job, release: ModelRelease, ancestors: Ancestors, refusing_names: Sequence[str]
+    job: Job, release: ModelRelease, ancestors: Ancestors | None, refusing_names: Sequence[str]
 ) -> NoReturn:
-    can_repeat = repeats_release(job, release, "validation", release.step, ancestors)
+    """ancestors is None if the second release has already committed."""
+    can_repeat = ancestors and repeats_release(job, release, "validation", release.step, ancestors)
     subject, remedy = "model", "keep that model"
     if release.is_validation:
         subject, remedy = "validation", "start a new run"
