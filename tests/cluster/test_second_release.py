@@ -150,6 +150,27 @@ def rewind_deferring_run(directory, validated_step, bug="", **training):
         yield run
 
 
+def restore_newer_backup_after_validation(run, newer_step):
+    """Rewind from newer_step to step 2, validate a new step 3, and restore the first chain."""
+    backup_directory = run.control.directory / "backup"
+    for step, suffix in (2, ".older"), (newer_step, ".newer"):
+        train_until_step(run, step)
+        back_up_servers(run)
+        backup_directory.rename(backup_directory.with_suffix(suffix))
+    backup_directory.with_suffix(".older").rename(backup_directory)
+    rewind_run(run)
+    interrupt_release(run, 3)
+    shutil.rmtree(backup_directory)
+    backup_directory.with_suffix(".newer").rename(backup_directory)
+    rewind_run(run)
+
+
+def test_refusal_advises_no_step_below_the_committed_one(tmp_path):
+    with create_private_run(tmp_path) as run:
+        restore_newer_backup_after_validation(run, 4)
+        assert "start a new run" in expect_halt(run, None, "orchestrator")
+
+
 def test_refusal_after_an_interrupted_release_does_not_claim_a_model(tmp_path):
     with rewind_deferring_run(tmp_path, 3) as run:
         message = expect_halt(run, 3, "orchestrator")
@@ -180,17 +201,7 @@ def test_interrupted_release_is_repeated_after_a_rewind_to_its_step(
 def test_another_record_of_the_validated_step_is_not_released(tmp_path, bug, node_name):
     """Two chains have the same first record, and each has its own step 3."""
     with create_private_run(tmp_path, bug, **DEFER_SETTINGS) as run:
-        backup_directory = run.control.directory / "backup"
-        for step in (2, 3):
-            train_until_step(run, step)
-            back_up_servers(run)
-            backup_directory.rename(tmp_path / f"backup-{step}")
-        (tmp_path / "backup-2").rename(backup_directory)
-        rewind_run(run)
-        interrupt_release(run, 3)
-        shutil.rmtree(backup_directory)
-        (tmp_path / "backup-3").rename(backup_directory)
-        rewind_run(run)
+        restore_newer_backup_after_validation(run, 3)
         assert "start a new run" in expect_halt(run, 3, node_name)
         assert list_steps(run, "step") == [1, 2, 3]
         assert list_steps(run, "validation") == list_steps(run, "export") == []

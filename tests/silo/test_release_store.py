@@ -1,7 +1,8 @@
-"""The copies of the models that a rewind has abandoned."""
+"""The copies of the models that a rewind has abandoned, and the job of a remembered release."""
 
 import dataclasses
 import errno
+import shutil
 from unittest import mock
 
 import msgspec
@@ -9,7 +10,7 @@ import pytest
 
 from duotrain.model_file import MODEL_FILE_NAME, read_model, save_model, write_outputs
 from duotrain.silo.release_store import ReleaseStore
-from follower_harness import FakeChain
+from follower_harness import JOB, FakeChain
 
 
 @pytest.fixture
@@ -88,3 +89,16 @@ def test_rewrite_of_a_warm_started_model_leaves_no_copy(directory):
     with ReleaseStore(directory).replace_outputs(b"another record", model):
         save_model(directory / MODEL_FILE_NAME, model)
     assert read_copies(directory) == {}
+
+
+@pytest.mark.parametrize("is_same_job", [False, True])
+@pytest.mark.parametrize("has_release_file", [False, True])
+def test_release_counts_only_for_its_own_job(directory, has_release_file, is_same_job):
+    (directory / "head.v1").unlink()  # A restore in place replaces only this file.
+    if not has_release_file:
+        (directory / "release.v1").unlink()
+    job = JOB if is_same_job else JOB | {"training": JOB["training"] | {"steps": 777}}
+    chain = FakeChain(directory.parent / "restored", job=job)
+    shutil.copytree(directory, chain.state_directory, dirs_exist_ok=True)
+    with chain.open_follower() as follower:
+        assert (follower.releases.release is not None) == is_same_job

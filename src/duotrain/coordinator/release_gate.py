@@ -112,7 +112,7 @@ class ReleaseGate:
         setup_attempt = ledger.get_record(0).attempt if ledger.record_count else b""
         step_record = ledger.get_latest("step")
         step_hash = compute_record_hash(step_record) if step_record else b""
-        return Ancestors(setup_attempt, step_hash, parent_hash)
+        return Ancestors(setup_attempt, get_chain_head(ledger.head).step, step_hash, parent_hash)
 
     def _check_rewound_releases(self, kind: Kind, step: int, parent_index: int | None) -> None:
         ledger, job = self._context.ledger, self._context.model.job

@@ -124,6 +124,7 @@ class Ancestors(NamedTuple):
     """Identifies a new record's setup record, newest committed step record and parent."""
 
     setup_attempt: bytes
+    committed_step: int
     step_hash: bytes
     parent_hash: bytes
 
@@ -136,7 +137,7 @@ def repeats_release(
     The same step record gives the same weights. Retraining repeats the steps only if their plans
     are final and the first record, which pins every bank's data, is the same.
     """
-    setup_attempt, step_hash, parent_hash = ancestors
+    setup_attempt, _, step_hash, parent_hash = ancestors
     if kind == "checkpoint" or (kind == "export" and parent_hash == release.parent_hash):
         return True
     if step_hash and (step, step_hash) == (release.step, release.step_hash):
@@ -153,14 +154,24 @@ def refuse_second_release(
     job: Job, release: ModelRelease, ancestors: Ancestors | None, refusing_names: Sequence[str]
 ) -> NoReturn:
     """ancestors is None if the second release has already committed."""
-    can_repeat = ancestors and repeats_release(job, release, "validation", release.step, ancestors)
+    can_repeat = (
+        ancestors
+        and ancestors.committed_step <= release.step
+        and repeats_release(job, release, "validation", release.step, ancestors)
+    )
     subject, remedy = "model", "keep that model"
     if release.is_validation:
         subject, remedy = "validation", "start a new run"
     if can_repeat:
         remedy = f"end the run with --steps {release.step}"
+    other_run_remedy = ""
+    if ancestors and release.setup_attempt != ancestors.setup_attempt != b"":
+        other_run_remedy = (
+            "; if a silo's backup was restored over the files of another run, restore it into an "
+            "empty state directory instead"
+        )
     raise RunHalted(
         f"the {subject} of step {release.step} was released before the rewind, and a second model "
         f"would expose rows of {', '.join(refusing_names[:5])} to the other banks; {remedy}, or "
-        f"have every bank connect with {SHARING_OPTION}"
+        f"have every bank connect with {SHARING_OPTION}{other_run_remedy}"
     )

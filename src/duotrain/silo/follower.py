@@ -52,7 +52,7 @@ class SiloFollower:
         """The record that `state` follows. One that a replay sends out of order leaves both."""
         state_directory, consortium = options.state_directory, options.consortium
         self.validations = ValidationLog(model.job, state_directory)
-        self.releases = ReleaseStore(state_directory)
+        self.releases = ReleaseStore(state_directory, model.job)
         self.logged_export_hash: bytes | None = None
         """The hash of the newest export that both servers are known to hold."""
         self.setup_attempt = b""
@@ -106,7 +106,7 @@ class SiloFollower:
         if record := self._weight_record:
             step_hash = compute_record_hash(record) if record.kind == "step" else record.parent_hash
         parent_hash = compute_record_hash(self.record) if self.record else EMPTY_CHAIN_HASH
-        return Ancestors(self.setup_attempt, step_hash, parent_hash)
+        return Ancestors(self.setup_attempt, self.state.step, step_hash, parent_hash)
 
     def get_report(self) -> messages.Applied:
         return messages.Applied(self.index, self._verified_checkpoint_index, self.state.has_stopped)

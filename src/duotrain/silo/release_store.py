@@ -10,6 +10,8 @@ import msgspec
 from duotrain.atomic_file import sync_path
 from duotrain.commit.files import add_checksum, read_checked_file, translate_os_errors
 from duotrain.commit.record import Record, compute_record_hash
+from duotrain.config.job import Job
+from duotrain.config.job_file import get_job_hash
 from duotrain.errors import ConfigError
 from duotrain.model_file import (
     MODEL_FILE_NAME,
@@ -29,19 +31,24 @@ RELEASE_FILE_NAME = "release.v1"
 class _Content(msgspec.Struct, frozen=True):
     """The output files were written from the record export_hash, and result.json has result.
 
-    validation_count is the number of validations before the newest export.
+    validation_count is the number of validations before the newest export. Earlier releases
+    stored no job_hash.
     """
 
     release: ModelRelease | None = None
     export_hash: bytes = b""
     result: bytes = b""
     validation_count: int = 0
+    job_hash: bytes = b""
 
 
 class ReleaseStore:
-    def __init__(self, state_directory: Path) -> None:
+    def __init__(self, state_directory: Path, job: Job | None = None) -> None:
+        """With `job`, ignore another job's release, which a restore in place can leave."""
         self._state_directory = state_directory
-        self._content = _read_content(state_directory)
+        self._content = _read_content(state_directory, job)
+        if job:
+            self._content = msgspec.structs.replace(self._content, job_hash=get_job_hash(job))
 
     @property
     def release(self) -> ModelRelease | None:
@@ -151,10 +158,26 @@ def read_verified_result(state_directory: Path, export_hash: bytes) -> dict[str,
     return {}
 
 
-def _read_content(state_directory: Path) -> _Content:
-    """If the file is missing or corrupt, result.json still gives the released step."""
+def _read_content(state_directory: Path, job: Job | None = None) -> _Content:
+    """If the file is missing, corrupt or not of `job`, result.json gives the released step."""
     path = state_directory / RELEASE_FILE_NAME
     with translate_os_errors(path), contextlib.suppress(FileNotFoundError, msgspec.DecodeError):
-        return msgspec.msgpack.decode(read_checked_file(path), type=_Content)
-    step = read_result(state_directory).get("steps")
-    return _Content(ModelRelease(step) if isinstance(step, int) and step > 0 else None)
+        content = msgspec.msgpack.decode(read_checked_file(path), type=_Content)
+        if job is None or content.job_hash in (b"", get_job_hash(job)):
+            return content
+    result = read_result(state_directory)
+    if not isinstance(step := result.get("steps"), int) or step <= 0:
+        return _Content()
+    with contextlib.suppress(ConfigError):
+        if job and _is_result_of_other_job(
+            result, read_model(state_directory / MODEL_FILE_NAME), job
+        ):
+            return _Content()
+    return _Content(ModelRelease(step))
+
+
+def _is_result_of_other_job(result: dict[str, Any], model: Model, job: Job) -> bool:
+    has_other_job = get_job_hash(remove_warm_start(model.job)) != get_job_hash(
+        remove_warm_start(job)
+    )
+    return has_other_job and result.get("model_digest") == compute_model_digest(model.tensors)

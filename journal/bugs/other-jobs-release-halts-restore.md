@@ -1,0 +1,21 @@
+# A restore in place kept another job's release, which halted the run
+
+**Status.** Fixed for another job. For another run of the same job, the error names the remedy.
+
+**Found by.** The independent `upgrades` test.
+
+**Symptom.** A private run's backup was copied over the directories of a finished run of another job. Every node exited
+with "released before the rewind", and advised consent.
+
+**Cause.** The backup had no `release.v1` or `result.json`, so the other run's remained. Neither named its job.
+
+**Fix.** `release.v1` has the job hash, and a silo ignores another job's. It also ignores a `result.json` whose intact
+model is of another job. Nothing is deleted, and a silo with the wrong job file still exits at `head.v1`.
+
+Another run of the same job looks exactly like the chain before an all-zero rewind, whose release must count. That halt
+stays, and so does the one for an earlier release's `release.v1`, which has no job hash. If the first records differ,
+the error now advises restoring into an empty directory.
+
+**Cost.** `release.v1` has a new field.
+
+**Test.** `tests/silo/test_release_store.py::test_release_counts_only_for_its_own_job`
