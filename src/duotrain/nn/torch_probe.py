@@ -49,12 +49,27 @@ def select_default_dtype(module: torch.nn.Module, weights: Floats, inputs: Float
     """Return float64 only if the module needs it, because the setting affects other threads."""
     import torch
 
+    _create_lazy_constants(ModuleFunction(module, torch.float64), weights, inputs)
     try:
         for is_training in (True, False):
             ModuleFunction(module, torch.float32).forward(weights, inputs, is_training)
     except RuntimeError:
         return torch.float64
     return torch.float32
+
+
+def _create_lazy_constants(function: ModuleFunction, weights: Floats, inputs: Floats) -> bool:
+    """Make the module's first calls, and return whether the very first had other outputs.
+
+    A constant that the module caches in them gets the default dtype of `function`.
+    """
+    try:
+        first, second, _ = (
+            function.forward(weights, inputs, is_training)[0] for is_training in (True, True, False)
+        )
+    except RuntimeError:  # The module needs another default dtype.
+        return False
+    return not are_values_close(first, second, _GRADIENT_TOLERANCE)
 
 
 def find_output_problem(
@@ -65,12 +80,17 @@ def find_output_problem(
     out_features: int,
 ) -> str | None:
     """`second_module` is from another call of the factory, and `weights` are the initial ones."""
+    import torch
+
     noisy_weights = weights + _WEIGHT_NOISE_BOUND * draw_probe_values("noise", 1, weights.size)[0]
+    first_call_differs = _create_lazy_constants(
+        _InPlaceFunction(second_module, torch.float64), noisy_weights, inputs
+    )
     reference = _InPlaceFunction(second_module, function.default_dtype)
     problem = _find_call_problem(function, reference, weights, noisy_weights, inputs, out_features)
     # This comes last, because it leaves the counters of `reference` advanced.
     has_counter = _depends_on_counter(function, reference, noisy_weights, inputs)
-    return _COUNTER_PROBLEM if has_counter else problem
+    return _COUNTER_PROBLEM if has_counter or (first_call_differs and not problem) else problem
 
 
 def _find_call_problem(
