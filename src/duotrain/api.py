@@ -215,7 +215,12 @@ def verify_run(
     run_path, data_path, digests = Path(run_directory), Path(data_directory), InputDigests()
     model = read_runnable_model(find_model_file(run_path), list_factories(load_job(Path(job_path))))
     job = _load_run_job(job_path, run_path / ORCHESTRATOR, model.step)
-    plans = _read_run_plans(run_path / ORCHESTRATOR, job, data_path, model.step)
+    plans = _read_run_plans(run_path / ORCHESTRATOR, job, data_path, None)[: model.step]
+    if len(plans) < model.step:
+        raise ConfigError(
+            f"the model is of step {model.step}, but the log in {run_path / ORCHESTRATOR} ends at "
+            f"step {len(plans)}; run `duotrain local` again, or restore a newer backup"
+        )
     with tempfile.TemporaryDirectory(prefix="duotrain-") as output_directory:
         paths = data_path, Path(output_directory)
         result = run_reference(job, *paths, model.step, plans, on_step, on_digests=digests.update)

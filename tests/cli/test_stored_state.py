@@ -154,3 +154,18 @@ def test_restore_in_place_ignores_the_failed_check_of_another_run(
     assert not get_check_failures(invoke, *list_arguments(workspace, name))
     assert workspace.run_cluster()["steps"] == 20
     assert not (workspace.run_directory / name / FAILED_CHECK_FILE_NAME).exists()
+
+
+def test_verify_gives_a_remedy_for_a_log_that_is_older_than_the_model(invoke, tmp_path):
+    workspace = create_workspace(tmp_path, ROW_COUNTS, {"training": {"steps": 2}})
+    state_directory = workspace.run_directory / "orchestrator"
+    assert run_cli("local", *workspace.get_arguments(), "--steps", "1").returncode == 0
+    shutil.copytree(state_directory, tmp_path / "backup")
+    workspace.run_cluster()
+    shutil.rmtree(state_directory)
+    shutil.copytree(tmp_path / "backup", state_directory)
+    outcome = invoke("verify", *workspace.get_arguments())
+    assert outcome.exit_status == 2
+    assert "ends at step 1; run `duotrain local` again" in " ".join(outcome.stderr.split())
+    workspace.run_cluster()
+    assert invoke("verify", *workspace.get_arguments()).exit_status == 0
