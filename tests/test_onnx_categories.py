@@ -268,3 +268,17 @@ def test_unlisted_non_latin_text_fails_only_if_predict_refuses_it(values, unlist
         assert encoder.find_misspelled_value(text) is not None
         with pytest.raises(InvalidArgument, match="resembles a listed value"):
             compute_indexes([text])
+
+
+@pytest.mark.parametrize("value", [".", "..."])
+def test_null_does_not_resemble_a_listed_value_of_points(value):
+    compute_indexes, _ = create_index_function(f'values = ["web", "{value}"], embedding_dim = 1')
+    assert compute_indexes(["web", value, "", "other"]) == [0, 1, 2, 2]
+
+
+@pytest.mark.xfail(strict=True, raises=InvalidArgument, reason="the patterns match a few others")
+@pytest.mark.parametrize(("values", "text"), [([5411, 5812], "5999."), (["Grosshandel"], "Groß")])
+def test_unlisted_text_that_predict_scores_does_not_fail(values, text):
+    compute_indexes, encoder = create_index_function(f"values = {values}, embedding_dim = 1")
+    assert encoder.find_misspelled_value(text) is None
+    assert compute_indexes([text]) == [len(values)]

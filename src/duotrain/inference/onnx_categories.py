@@ -89,6 +89,7 @@ def _add_resemblance_matches(
     is_other_form = _add_match(builder, texts, f"{TYPED_TEXT_PATTERN}|{create_untrimmed_pattern()}")
     is_canonical = _add_match(builder, texts, CANONICAL_TYPED_PATTERN)
     is_checked = add_node("Or", is_canonical, add_node("Not", is_other_form))
+    is_checked = add_node("And", is_checked, _add_match(builder, texts, "(?s).+"))  # "" is null.
     texts = add_node("Compress", texts, is_checked, axis=0)
     flags = [_add_matches(builder, texts, create_resemblance_patterns(folded_texts))]
     if any(text.lstrip("-")[:1].isdigit() for text in folded_texts):
