@@ -177,6 +177,15 @@ def test_run_does_not_replace_its_warm_start_file(tmp_path, function, subdirecto
 CHANGED_ROWS = {
     "merger": {"a": np.r_[:300, 500:600], "b": BANK_ROWS["b"]},
     "merger_with_new_name": {"ac": np.r_[:300, 500:600], "b": BANK_ROWS["b"]},
+    "merger_beside_departure": {"ab": np.r_[:500]},
+    "merger_beside_new_bank": {"ab": np.r_[:500], "c": BANK_ROWS["c"], "d": np.r_[600:650]},
+    "split_beside_new_bank": {
+        "a1": np.r_[:170],
+        "a2": np.r_[170:300],
+        "b": BANK_ROWS["b"],
+        "c": BANK_ROWS["c"],
+        "d": np.r_[600:650],
+    },
     "moved_portfolio": BANK_ROWS | {"a": np.r_[:250], "b": np.r_[300:500, 250:300]},
     "reordered": BANK_ROWS | {"b": BANK_ROWS["b"][::-1]},
     "sliding_window": BANK_ROWS | {"c": np.r_[510:610]},

@@ -5,7 +5,7 @@
 **Found by.** A lead of the independent `scoring` test.
 
 **Symptom.** With `validation_fraction`, a warm start is refused if two new banks together have exactly a departed
-bank's row count.
+bank's row count, or the reverse.
 
 **Cause.** The row counts and the one fingerprint of all banks cannot tell new rows from the departed bank's rows in
 another order.

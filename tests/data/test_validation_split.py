@@ -80,3 +80,9 @@ def test_unknown_rows_are_refused_unless_none_is_held_out(row_counts, history, m
     split = resolve_split(create_split_job(0.0), row_counts, history)
     assert split.refusal is None
     assert resolve_split(create_split_job(), row_counts, split.history).refusal
+
+
+def test_unrelated_banks_may_replace_several_others():
+    row_counts = {"a": 400, "b": 100, "x": 71, "y": 211, "z": 90}
+    split = resolve_split(create_split_job(), row_counts, create_history(ROW_COUNTS))
+    assert (split.refusal, split.unconfirmed_refusal) == (None, None)

@@ -7,7 +7,7 @@ by their indexes in the run that they first took part in. Nothing here depends o
 
 from collections import Counter, defaultdict, deque
 from collections.abc import Collection, Iterator, Mapping, Sequence
-from itertools import accumulate
+from itertools import accumulate, combinations
 from typing import NamedTuple
 
 import msgspec
@@ -19,6 +19,7 @@ from duotrain.ring.types import Words
 
 _CHUNK_SIZE = 2**16
 _FILE_REMEDY = "set data.validation_fraction = 0 and give the silos validation files of new rows"
+_REGROUPING_REASON = "new and departed silos have row counts that suit a merger or a split"
 
 
 class Segment(msgspec.Struct, frozen=True, array_like=True):
@@ -100,9 +101,13 @@ def resolve_split(job: Job, row_counts: Mapping[str, int], earlier: SplitHistory
     split = Split(_join_rows(silos), history)
     if not fraction:
         return split
+    unmatched_counts = {name: n for name, n in new_counts.items() if name not in renamed}
+    departed_counts = [_count_rows(departed[name]) for name in departed.keys() - old_names.values()]
+    if _may_be_regrouped(unmatched_counts.values(), departed_counts):
+        return split._replace(refusal=_describe_refusal(_REGROUPING_REASON))
     if ambiguous_name := _find_ambiguous_name(row_counts, known):
         return _confirm_renaming(split, ambiguous_name, earlier, list(retained), old_names)
-    return _add_conditions(split, row_counts, earlier, list(retained), new_counts.keys() - renamed)
+    return _add_conditions(split, row_counts, earlier, list(retained), unmatched_counts)
 
 
 def describe_changed_rows() -> str:
@@ -181,6 +186,19 @@ def _match_renamed_silos(
     for name in sorted(departed):
         candidates[_count_rows(departed[name])].append(name)
     return {name: candidates[n].popleft() for name, n in new_counts.items() if candidates[n]}
+
+
+def _may_be_regrouped(new_counts: Collection[int], departed_counts: Collection[int]) -> bool:
+    """Return whether one or all silos of either list have the row count of a group of the other.
+
+    A group is two silos, all but one, or all. Among all subsets, many would match by chance.
+    """
+    for parts, wholes in (new_counts, departed_counts), (departed_counts, new_counts):
+        total = sum(parts)
+        group_counts = {total, *(total - n for n in parts), *map(sum, combinations(parts, 2))}
+        if (group_counts - {0}) & {sum(wholes), *wholes}:
+            return True
+    return False
 
 
 def _find_ambiguous_name(
