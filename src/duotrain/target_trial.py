@@ -16,6 +16,7 @@ from duotrain.commit.silo_head import HEAD_FILE_NAME
 from duotrain.config.job import Job, MseSpec
 from duotrain.data.table import scan_table
 from duotrain.errors import ConfigError, DataError, RangeError
+from duotrain.exit_status import is_transient_error
 from duotrain.model_file import resolve_run_rules
 from duotrain.reference import CentralRun
 from duotrain.runtime.options import CACHE_DIRECTORY_NAME
@@ -44,7 +45,12 @@ def check_target_range(job: Job, data_path: Path, state_directory: Path) -> None
         return
     job = resolve_run_rules(job, job.setup_version)
     cache_directory = state_directory / CACHE_DIRECTORY_NAME
-    labels = scan_table(job, data_path, cache_directory).profile.numeric[job.data.label]
+    try:
+        labels = scan_table(job, data_path, cache_directory).profile.numeric[job.data.label]
+    except DataError as error:
+        if is_transient_error(error):
+            raise
+        return  # No new run accepts this data. The silo's own scan tries earlier setup versions.
     if labels.mean is None or labels.std is None or labels.row_count < MIN_TRIAL_ROW_COUNT:
         return
     if math.hypot(labels.mean - loss.target_mean, labels.std) < MIN_TRIAL_TARGET * loss.target_std:

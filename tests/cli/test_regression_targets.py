@@ -6,8 +6,10 @@ import numpy as np
 import pytest
 
 from duotrain import api
-from duotrain.config.job_file import get_job_hash, load_job
+from duotrain.config.job_file import get_job_hash, load_job, parse_job
+from duotrain.data.table import scan_table
 from duotrain.errors import ConfigError, DataError, RangeError
+from duotrain.model_file import resolve_run_rules
 from duotrain.target_trial import check_target_range
 
 HIDDEN = '{ type = "linear", out_features = 16 }, { type = "relu" },'
@@ -117,3 +119,19 @@ def test_only_values_other_than_the_defaults_change_the_job_hash(tmp_path):
     ]
     assert hashes[0] == hashes[1]
     assert len(set(hashes)) == 3
+
+
+def test_trial_skips_data_that_only_an_earlier_setup_version_accepts(tmp_path):
+    job = parse_job("""
+        data = { label = "y", numeric = ["a"], categorical.shop = { values = ["EU", "NA"] } }
+        model.silo = []
+        model.server = [{ type = "linear", out_features = 1 }]
+        model.loss = { type = "mse" }
+        training = { batch_size = 8, steps = 2, optimizer = { type = "sgd", lr = 0.01 } }
+    """)
+    data_path = tmp_path / "bank.csv"
+    data_path.write_text("a,y,shop\n" + '1,0,"EU"\n2,1,"NA"\n3,0,NA\n' * 50)
+    with pytest.raises(DataError, match="is a listed value"):
+        scan_table(resolve_run_rules(job, job.setup_version), data_path, tmp_path / "cache")
+    scan_table(resolve_run_rules(job, 1), data_path, tmp_path / "cache")
+    check_target_range(job, data_path, tmp_path / "state")
