@@ -174,6 +174,7 @@ class SiloFollower:
             if record.kind in ("step", "checkpoint"):
                 self._weight_record = record
             with contextlib.suppress(DiskFullError):  # Training continues until the next export.
+                self.releases.write_changes()
                 self.validations.write_entries()
 
     def _is_next_record(self, record: Record) -> bool:

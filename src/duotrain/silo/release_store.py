@@ -49,6 +49,7 @@ class ReleaseStore:
         self._content = _read_content(state_directory, job)
         if job:
             self._content = msgspec.structs.replace(self._content, job_hash=get_job_hash(job))
+        self._is_dirty = False
 
     @property
     def release(self) -> ModelRelease | None:
@@ -67,24 +68,32 @@ class ReleaseStore:
         """Remember a validation as a release, until its export replaces it.
 
         A bank that chooses its rows can compute the weights from the metrics. The export must have
-        the same weights.
+        the same weights. The caller runs `write_changes` afterwards.
         """
         if self.release is None and record.step:
             record_hash = compute_record_hash(record)
             hashes = record_hash, record_hash, ancestors.setup_attempt, ancestors.step_hash
-            self._store_fields(release=ModelRelease(record.step, record.index, *hashes))
+            self._set_fields(release=ModelRelease(record.step, record.index, *hashes))
 
     def discard_validation(self, record: Record, logged_hash: bytes) -> None:
         """A step follows a remembered validation in its own chain only with every bank's consent.
 
         logged_hash is that of a record in the chain of `record`, or empty. A higher step alone
         proves nothing: a restored backup can have steps that committed before the validation.
+        The caller runs `write_changes` afterwards.
         """
         release = self.release
         if release is None or not release.is_validation or record.step <= release.step:
             return
         if release.record_hash in (record.parent_hash, logged_hash):
-            self._store_fields(release=None)
+            self._set_fields(release=None)
+
+    def write_changes(self) -> None:
+        """Make the content durable. After an error, the next call writes it again."""
+        if self._is_dirty:
+            encoded = add_checksum(msgspec.msgpack.encode(self._content))
+            replace_file(self._state_directory / RELEASE_FILE_NAME, encoded)
+            self._is_dirty = False
 
     def has_outputs(self, export_hash: bytes) -> bool:
         """Return whether the output files are intact, and were written from that record."""
@@ -103,13 +112,15 @@ class ReleaseStore:
         result = msgspec.json.encode(read_result(directory))
         self._store_fields(export_hash=export_hash, result=result)
 
-    def _store_fields(self, **fields: Any) -> None:
+    def _set_fields(self, **fields: Any) -> None:
         content = msgspec.structs.replace(self._content, **fields)
-        encoded = add_checksum(msgspec.msgpack.encode(content))
-        path = self._state_directory / RELEASE_FILE_NAME
-        if content != self._content or not path.exists():
-            replace_file(path, encoded)
-            self._content = content
+        self._is_dirty |= content != self._content
+        self._content = content
+
+    def _store_fields(self, **fields: Any) -> None:
+        self._set_fields(**fields)
+        self._is_dirty |= not (self._state_directory / RELEASE_FILE_NAME).exists()
+        self.write_changes()
 
 
 def _is_same_model(first_model: Model, second_model: Model) -> bool:
