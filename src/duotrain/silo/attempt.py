@@ -1,8 +1,6 @@
 """A silo's part of one attempt: it selects rows, directs its executors and shares their sums."""
 
-import asyncio
 from collections.abc import Callable, Sequence
-from concurrent.futures import ThreadPoolExecutor
 from typing import NamedTuple
 
 import numpy as np
@@ -35,6 +33,7 @@ from duotrain.silo.executor.group import ExecutorGroup
 from duotrain.silo.executor.messages import Prepare, TaskInput
 from duotrain.silo.follower import SiloFollower
 from duotrain.silo.metrics_encryption import encrypt_metrics
+from duotrain.silo.plan_writer import PlanWriter
 from duotrain.silo.released_sums import ReleasedSums
 from duotrain.silo.term_sharing import TermSharing
 from duotrain.training.model import SILO_TERM_SUMS, SplitModel, Sum
@@ -64,7 +63,7 @@ class SiloContext(NamedTuple):
     options: NodeOptions
     plans: PlanHistory
     sums: ReleasedSums
-    sync_pool: ThreadPoolExecutor
+    plan_writer: PlanWriter
     broadcast: Callable[[messages.BaseMessage], None]
 
 
@@ -99,8 +98,7 @@ class SiloAttempt:
             orchestrator.send(messages.Failure(attempt.id, PLAN_REFUSAL))
             return
         if context.plans.has_plan(attempt.step, attempt.debts, attempt.row_counts):
-            loop = asyncio.get_running_loop()
-            await loop.run_in_executor(context.sync_pool, context.plans.write_file)
+            await context.plan_writer.write_plans()
         if attempt.kind == "export":  # The dealt material alone completes some exports.
             await self._start_rows()
         topology = context.model.get_topology(context.layout.table_sizes, attempt.worker_weights)

@@ -65,6 +65,7 @@ from duotrain.silo.executor.messages import (
 )
 from duotrain.silo.follower import SiloFollower
 from duotrain.silo.head_sync import sync_heads
+from duotrain.silo.plan_writer import PlanWriter
 from duotrain.silo.profile_log import ProfileLog
 from duotrain.silo.range_checks import CheckOpener
 from duotrain.silo.release_reader import ReleaseReader
@@ -138,6 +139,7 @@ class Silo:
         if options.job.training.straggler_policy == "defer":
             self._plans.create_file()
         self._sync_pool = create_thread_pool(1, "heads")
+        self._plan_writer = PlanWriter(self._plans.write_file, self._sync_pool)
         self._changes = Notifier()
         self._attempts: dict[bytes, tuple[SiloAttempt, asyncio.Task[None]]] = {}
         self._sums = ReleasedSums(self._model, self._changes, self._attempts)
@@ -334,7 +336,7 @@ class Silo:
             releases, masked = await reader.read_release(follower.index)
             if releases[0].record.kind != "step":  # `check` compares it with the current inputs.
                 self._digest_file.store_digest(self._options.job.setup_version)
-            # Only an export needs disk space, and applying it again changes no state.
+            # Only an export and the start of a rewind need disk space. Both are idempotent.
             apply_release = functools.partial(follower.apply_release, releases, masked)
             await retry_while_disk_is_full(self._monitor, apply_release)
             self._broadcast(follower.get_report())
@@ -384,7 +386,7 @@ class Silo:
             options,
             self._plans,
             self._sums,
-            self._sync_pool,
+            self._plan_writer,
             self._broadcast,
         )
 
@@ -444,6 +446,7 @@ class Silo:
     def _send_pong(self, orchestrator: Connection, executor_pongs: list[messages.Pong]) -> None:
         has_tables = self._has_open_tables
         is_ready = has_tables and all(pong.is_ready for pong in executor_pongs)
+        is_ready &= not self._plan_writer.is_blocked()
         is_stalled = self._helper_detector.poll_peer() or any(
             pong.is_stalled for pong in executor_pongs
         )
