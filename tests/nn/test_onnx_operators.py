@@ -1,5 +1,7 @@
 """A module's ONNX scores are within 1e-5 of `predict` with any operator, or it is refused."""
 
+import itertools
+
 import numpy as np
 import pytest
 import torch
@@ -12,6 +14,7 @@ from duotrain.errors import ConfigError
 from duotrain.inference.onnx_float64 import iterate_graphs
 from duotrain.inference.onnx_graph import build_onnx_model
 from duotrain.inference.onnx_module import create_session
+from duotrain.inference.onnx_nodes import get_attribute
 from duotrain.model_file import Model
 from duotrain.nn.float_model import FloatModel
 from duotrain.nn.losses import compute_scores
@@ -77,6 +80,7 @@ def create_pooling_layers(*widths):
         nn.AdaptiveAvgPool1d(1),
         nn.LPPool1d(2, 3),
         nn.Upsample(size=17),
+        nn.Upsample(scale_factor=1.7, mode="linear"),
         nn.Upsample(size=7, mode="linear"),
         nn.Upsample(size=17, mode="linear", align_corners=True),
     ]
@@ -125,8 +129,66 @@ def create_softplus_with_threshold(*widths):
     return ParallelLayers(*widths, (48,), [nn.Softplus(threshold=12)])
 
 
-def check_scores(factory, loss):
-    """Export the module with its initial weights, compare the scores, and return the graph."""
+class MaskedAttention(nn.Module):
+    """Each feature is a token, and a null is masked, so a row of nulls has no key."""
+
+    def __init__(self, in_features, out_features):
+        super().__init__()
+        self.weight = nn.Parameter(torch.randn(in_features, 6))
+        self.encoder = nn.TransformerEncoderLayer(6, 2, 8, 0.0, batch_first=True)
+        self.last = nn.Linear(6, out_features)
+
+    def forward(self, inputs):
+        attend = nn.functional.scaled_dot_product_attention
+        x = self.encoder((inputs[..., None] + 1) * self.weight, src_key_padding_mask=inputs == 0)
+        x = x + attend(x, x, x, is_causal=True, scale=0.3)
+        x = x + attend(x, x, x, attn_mask=inputs[:, None] != 0)
+        return self.last(x.mean(1))
+
+
+class Float32Output(nn.Linear):
+    def forward(self, inputs):
+        return super().forward(inputs).tanh().float()
+
+
+class InputAngle(nn.Linear):
+    def forward(self, inputs):
+        return super().forward(inputs.atan2(inputs.roll(1, 1)) + torch.atan2(-inputs, inputs - 1))
+
+
+class TopInput(nn.Linear):
+    def forward(self, inputs):
+        return super().forward(inputs + inputs.repeat(1, 2)[:, :5].topk(1).indices % 3)
+
+
+def create_size_arithmetic(*widths):
+    layers = [
+        lambda x: x / x.size(1) ** 0.5,
+        lambda x: x * x.shape[-1] ** -0.5,
+        lambda x: x * (1 / x.size(1) + 0.1 * x.size(1)),
+    ]
+    return ParallelLayers(*widths, (48,), layers)
+
+
+def create_diagonal_layer(*widths):
+    return ParallelLayers(*widths, (4, 12), [lambda x: x.clamp(-3, 3).diagonal(0, 1, 2)])
+
+
+def create_float32_softmax(*widths):
+    layers = [lambda x: 64 * x * x.tanh().softmax(1, dtype=torch.float32)]
+    return ParallelLayers(*widths, (2, 24), layers)
+
+
+def create_ceil_mode_max_pool(*widths):
+    layers = [
+        nn.MaxPool2d(2, padding=1, ceil_mode=True),
+        nn.MaxPool2d(2, stride=3, dilation=2, ceil_mode=True),
+    ]
+    return ParallelLayers(*widths, (2, 3, 8), layers)
+
+
+def export_module(factory, loss):
+    """Export the module with its initial weights. Also return a function for `predict` scores."""
     name = get_factory_name(factory)
     job = parse_job(f"""
         model.silo = [{{ type = "torch", factory = "{name}", out_features = 1 }}]
@@ -135,16 +197,28 @@ def check_scores(factory, loss):
         training = {{ batch_size = 8, steps = 1 }}
         data = {{ label = "y", numeric = ["a", "b", "c"] }}
     """)
-    float_model, generator = FloatModel(job), np.random.default_rng(0)
+    float_model = FloatModel(job)
     weights = float_model.layout.create_initial_weights(0)
     statistics = Statistics(np.zeros(3), np.ones(3))
     exported = build_onnx_model(Model(job, float_model.layout.to_tensors(weights), statistics, 0))
-    values = generator.uniform(-1, 1, (100, 3)) * np.geomspace(1, 500, 100)[:, None]
-    words = encode_fixed(values, FEATURE_FRACTION_BITS)
-    rows = Rows(words, np.zeros((100, 0), np.int64), np.zeros(100))
-    expected = compute_scores(job.model.loss, float_model.compute_logits(weights, rows))
+
+    def predict_scores(values):
+        words, row_count = encode_fixed(values, FEATURE_FRACTION_BITS), len(values)
+        rows = Rows(words, np.zeros((row_count, 0), np.int64), np.zeros(row_count))
+        return compute_scores(job.model.loss, float_model.compute_logits(weights, rows))
+
+    return exported, predict_scores
+
+
+def check_scores(factory, loss, values=None):
+    """Compare the scores of the exported module with `predict`, and return the graph."""
+    exported, predict_scores = export_module(factory, loss)
+    if values is None:
+        generator = np.random.default_rng(0)
+        values = generator.uniform(-1, 1, (100, 3)) * np.geomspace(1, 500, 100)[:, None]
+    expected = predict_scores(values).astype(np.float64)
     session = create_session(exported)
-    for row_count in 0, 1, 100:
+    for row_count in 0, 1, len(values):
         (scores,) = session.run(["scores"], {"numeric": values[:row_count]})
         np.testing.assert_allclose(scores, expected[:row_count], rtol=0, atol=1e-5, strict=True)
     return exported.graph
@@ -159,6 +233,7 @@ def check_scores(factory, loss):
         create_normalization_layers,
         create_elementwise_layers,
         create_inexactly_converted_layers,
+        create_size_arithmetic,
     ],
 )
 def test_rewritten_operators_are_within_the_tolerance(factory):
@@ -172,8 +247,39 @@ def test_recurrent_layers_are_within_the_tolerance_and_have_named_nodes():
     assert all(node.name for graph in step_graphs for node in graph.node)
 
 
+@pytest.mark.parametrize("factory", [MaskedAttention, InputAngle])
+def test_rows_with_nulls_and_ties_are_within_the_tolerance(factory):
+    values = np.array(list(itertools.product([-1.0, 0.0, 2.0], repeat=3)))
+    check_scores(factory, LARGE_TARGET_LOSS, values)
+
+
+def test_module_that_differs_only_on_ties_is_refused():
+    with pytest.raises(ConfigError, match="`topk` of equal values"):
+        export_module(TopInput, 'type = "bce"')
+
+
+def test_max_pool_is_exported_without_ceil_mode():
+    """With `ceil_mode`, ONNX Runtime 1.20 returns a window more than PyTorch."""
+    graph = check_scores(create_ceil_mode_max_pool, LARGE_TARGET_LOSS)
+    assert not any(get_attribute(node, "ceil_mode") for node in graph.node)
+
+
+def test_classifier_whose_logits_differ_where_scores_saturate_is_exported():
+    check_scores(create_float32_softmax, 'type = "bce"')
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the export checks only a sample")
+def test_float32_classifier_with_large_features_near_the_decision_boundary():
+    _, predict_scores = export_module(create_float32_softmax, 'type = "bce"')
+    values = np.random.default_rng(0).uniform(-8000, 8000, (100_000, 3))
+    is_near_boundary = abs(predict_scores(values)[:, 0] - 0.5) < 0.3
+    check_scores(create_float32_softmax, 'type = "bce"', values[is_near_boundary])
+
+
 @pytest.mark.parametrize("loss_type", ["bce", "mse"])
-@pytest.mark.parametrize("factory", [create_determinant_layer, Float32Gate])
+@pytest.mark.parametrize(
+    "factory", [create_determinant_layer, Float32Gate, Float32Output, create_diagonal_layer]
+)
 def test_float32_operator_within_the_tolerance_is_exported(factory, loss_type):
     check_scores(factory, f'type = "{loss_type}"')
 

@@ -177,7 +177,8 @@ def _add_layer_norm(builder: GraphBuilder, name: str, spec: LayerNormSpec, input
 
 
 def _add_torch_module(builder: GraphBuilder, name: str, graph: onnx.GraphProto, inputs: str) -> str:
-    builder.add_node("Identity", inputs, output=f"{name}/inputs")
+    input_type = graph.input[0].type.tensor_type.elem_type
+    builder.add_node("Cast", inputs, output=f"{name}/inputs", to=input_type)
     builder.nodes += graph.node
     builder.initializers += graph.initializer
-    return f"{name}/outputs"
+    return builder.add_node("Cast", f"{name}/outputs", to=TensorProto.DOUBLE)

@@ -1,5 +1,6 @@
 """Traces a PyTorch module to ONNX. ONNX Runtime lacks many operators in float64."""
 
+import contextlib
 import io
 import warnings
 from collections.abc import Callable
@@ -7,6 +8,7 @@ from typing import Any
 
 import numpy as np
 import onnx
+from numpy.typing import DTypeLike, NDArray
 from onnx import helper, numpy_helper
 
 from duotrain.config.job import TorchSpec
@@ -28,9 +30,10 @@ _TOLERANCE = 1e-4  # Far above the rounding errors of float32.
 def trace_module(
     model: Model, name: str, spec: TorchSpec, width: int, opset_version: int
 ) -> tuple[onnx.GraphProto, list[str]]:
-    """Return a float64 graph from "{name}/inputs" to "{name}/outputs", and its float32 operators.
+    """Return a graph from "{name}/inputs" to "{name}/outputs", and its float32 operators.
 
-    Raise ConfigError unless the graph equals the module.
+    The graph is float64, or float32 if that conversion fails. Raise ConfigError unless it equals
+    the module.
     """
     layout = ParameterLayout()
     module = TorchModule(name, spec, width, model.job.seed, layout)
@@ -44,28 +47,37 @@ def trace_module(
         _draw_inputs(count, width, bound) for bound, count in _PROBE_ROW_COUNTS_BY_BOUND.items()
     ]
     weights = layout.from_tensors(model.tensors)
-    try:
-        expected = [module.forward(weights, inputs, is_training=False)[0] for inputs in probes]
-        content = _export_trace(module, np.zeros((2, width)), opset_version)
-        large_inputs = _draw_inputs(19, width, FEATURE_LIMIT)
+
+    def create_checked_trace(dtype: DTypeLike) -> tuple[onnx.GraphProto, list[str]]:
+        content = _export_trace(module, np.zeros((2, width), dtype), opset_version)
+        large_inputs = _draw_inputs(19, width, FEATURE_LIMIT).astype(dtype)
         if content != _export_trace(module, large_inputs, opset_version):
             raise ValueError("a Python branch or number depends on the inputs or their row count")
         trace = onnx.load_from_string(content)
         float32_operators = rewrite_float64_nodes(GraphBuilder(model), trace)
-        _add_padding_rows(trace.graph, _draw_inputs(2, width, 0.5))
+        _add_padding_rows(trace.graph, _draw_inputs(2, width, 0.5).astype(dtype))
         session = create_session(trace)
         for inputs, outputs in zip(probes, expected, strict=True):
-            (actual,) = session.run(None, {"inputs": inputs})
+            (actual,) = session.run(None, {"inputs": inputs.astype(dtype)})
             if not are_values_close(actual, outputs, _TOLERANCE):
                 raise ValueError("the graph computes other values than the module")
+        _rename_values(trace.graph, lambda value_name: f"{name}/{value_name}")
+        return trace.graph, float32_operators
+
+    try:
+        expected = [module.forward(weights, inputs, is_training=False)[0] for inputs in probes]
+        try:
+            return create_checked_trace(np.float64)
+        except Exception:  # The exporter assumes float32 for some functions, such as `diagonal`.
+            with contextlib.suppress(Exception):
+                return create_checked_trace(np.float32)
+            raise
     except Exception as error:  # The module is the user's code.
         reason = str(error).strip().partition("\n")[0]
         raise ConfigError(
             f"{name}: PyTorch cannot convert {spec.factory} to ONNX ({reason}); "
             "export the model as .safetensors"
         ) from error
-    _rename_values(trace.graph, lambda value_name: f"{name}/{value_name}")
-    return trace.graph, float32_operators
 
 
 def create_session(model: onnx.ModelProto) -> Any:
@@ -89,7 +101,7 @@ def _rename_values(main_graph: onnx.GraphProto, get_new_name: Callable[[str], st
             each.name = each.name and get_new_name(each.name)
 
 
-def _add_padding_rows(graph: onnx.GraphProto, padding: Floats) -> None:
+def _add_padding_rows(graph: onnx.GraphProto, padding: NDArray[Any]) -> None:
     """Append `padding` to the inputs and drop its outputs.
 
     `squeeze()` removes the row axis of one row, and ONNX Runtime's LSTM aborts on zero rows.
@@ -110,11 +122,22 @@ def _draw_inputs(row_count: int, width: int, bound: float) -> Floats:
     return values.astype(np.float32).astype(np.float64)
 
 
-def _export_trace(module: TorchModule, inputs: Floats, opset_version: int) -> bytes:
+def _export_trace(module: TorchModule, inputs: NDArray[Any], opset_version: int) -> bytes:
+    """Float32 `inputs` convert `module` to float32 in place."""
     import torch
 
+    from duotrain.inference.onnx_overrides import override_conversions
+
     buffer: Any = io.BytesIO()
-    with apply_torch_settings(module.default_dtype), warnings.catch_warnings(action="ignore"):
+    is_float32 = inputs.dtype == np.float32
+    with (
+        apply_torch_settings(torch.float32 if is_float32 else module.default_dtype),
+        warnings.catch_warnings(action="ignore"),
+        override_conversions(torch.float32 if is_float32 else torch.float64, opset_version),
+    ):
+        if is_float32:
+            for submodule in module.module.float().modules():
+                vars(submodule).update(_convert_constants(vars(submodule)))
         torch.onnx.export(
             module.module.eval(),
             (torch.tensor(inputs),),
@@ -126,3 +149,14 @@ def _export_trace(module: TorchModule, inputs: Floats, opset_version: int) -> by
             dynamo=False,
         )
     return bytes(buffer.getvalue())
+
+
+def _convert_constants(value: Any) -> Any:
+    """`Module.float` skips tensors in plain attributes."""
+    import torch
+
+    if isinstance(value, torch.Tensor) and value.dtype == torch.float64:
+        return value.float()
+    if type(value) is dict:
+        return {key: _convert_constants(item) for key, item in value.items()}
+    return type(value)(map(_convert_constants, value)) if type(value) in (list, tuple) else value

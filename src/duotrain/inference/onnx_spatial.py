@@ -17,6 +17,7 @@ from duotrain.inference.onnx_nodes import create_node_adder, get_attribute, get_
 Integers = NDArray[np.int64]
 
 _MAX_INDEX = np.iinfo(np.int64).max
+_SCALE_DIVISOR = 6000.0
 
 
 def add_spatial_operator(builder: GraphBuilder, node: onnx.NodeProto) -> str | None:
@@ -29,6 +30,10 @@ def add_spatial_operator(builder: GraphBuilder, node: onnx.NodeProto) -> str | N
             return _add_transposed_convolution(builder, node)
         case "AveragePool":
             return _add_average_pool(builder, node)
+        case "MaxPool" if get_attribute(node, "ceil_mode") and len(node.output) == 1:
+            # ONNX Runtime 1.20 keeps a last window that starts in the padding.
+            x = add("Pad", x, _get_pads(node) + _get_ceil_mode_pads(node), -np.inf)
+            return add("Max", *_add_windows(builder, node, x, _get_strides(node)))
         case "GlobalAveragePool" | "GlobalMaxPool":
             operator = "ReduceMax" if node.op_type == "GlobalMaxPool" else "ReduceMean"
             values = add(operator, add("Reshape", x, [0, 0, -1]), [2])
@@ -74,6 +79,11 @@ def _add_linear_resize(builder: GraphBuilder, node: onnx.NodeProto) -> str:
         return add("Cast", add("Gather", add_missing_axes(vector), axis), to=TensorProto.DOUBLE)
 
     shape, scales = add("Shape", x), get_input(node, 2)
+    if scales:  # They are float32, so restore a fraction such as 1.7 or 4 / 3.
+        rounded = add("Cast", scales, to=TensorProto.DOUBLE)
+        exact = add("Div", add("Round", add("Mul", rounded, _SCALE_DIVISOR)), _SCALE_DIVISOR)
+        is_fraction = add("Equal", add("Cast", exact, to=TensorProto.FLOAT), scales)
+        scales = add("Where", is_fraction, exact, rounded)
     output_shape = add(
         "Shape", _add_float32_resize(builder, node, add("Cast", x, to=TensorProto.FLOAT))
     )
@@ -107,7 +117,7 @@ def _add_normalization(
 def _add_convolution(builder: GraphBuilder, node: onnx.NodeProto) -> str:
     add, (x, weight) = create_node_adder(builder), node.input[:2]
     windows = _add_windows(builder, node, add("Pad", x, _get_pads(node)), _get_strides(node))
-    weight = add("Flatten", weight)
+    weight = add("Reshape", weight, [0, 0, -1])
     group_count = get_attribute(node, "group", 1)
     shape = add("Concat", [group_count, -1], add("Shape", weight, start=1), axis=0)
     return _add_window_product(builder, node, windows, add("Reshape", weight, shape))
@@ -130,18 +140,20 @@ def _add_transposed_convolution(builder: GraphBuilder, node: onnx.NodeProto) -> 
     )
     shape = add("Concat", [group_count, -1], output_count, [len(windows)], axis=0)
     weight = add("Transpose", add("Reshape", weight, shape), perm=[0, 2, 1, 3])
-    return _add_window_product(builder, node, windows, add("Reshape", weight, [0, 0, -1]))
+    return _add_window_product(builder, node, windows, weight)
 
 
 def _add_window_product(
     builder: GraphBuilder, node: onnx.NodeProto, windows: Sequence[str], weight: str
 ) -> str:
-    """`weight` is [groups, outputs per group, channels per group * len(windows)]."""
+    """`weight` is [groups, outputs per group, channels per group, len(windows)]."""
     add = create_node_adder(builder)
-    columns = add("Concat", *(add("Reshape", each, [0, 0, 1, -1]) for each in windows), axis=2)
     group_count = get_attribute(node, "group", 1)
-    shape = add("Concat", [0, group_count, -1], add("Shape", columns, start=3), axis=0)
-    values = add("MatMul", weight, add("Reshape", columns, shape))
+    shape = add("Concat", [0, group_count], add("Shape", weight, start=2, end=3), [-1], axis=0)
+    values = ""  # Concatenating the windows would double the memory.
+    for index, window in enumerate(windows):
+        product = add("MatMul", add("Gather", weight, index, axis=3), add("Reshape", window, shape))
+        values = add("Add", values, product) if values else product
     if bias := get_input(node, 2):
         values = add("Add", values, add("Reshape", bias, [group_count, -1, 1]))
     return add("Reshape", values, add("Concat", [0, -1], add("Shape", windows[0], start=2), axis=0))
@@ -149,10 +161,7 @@ def _add_window_product(
 
 def _add_average_pool(builder: GraphBuilder, node: onnx.NodeProto) -> str:
     add, x = create_node_adder(builder), node.input[0]
-    pads, strides = _get_pads(node), _get_strides(node)
-    # With `ceil_mode`, a window may end after the padding, but must start before it.
-    overhangs = np.minimum(strides - 1, _get_kernel_extents(node) - pads[-len(strides) :])
-    extra_pads = _join_pads(0 * overhangs, overhangs * get_attribute(node, "ceil_mode", 0))
+    pads, extra_pads, strides = _get_pads(node), _get_ceil_mode_pads(node), _get_strides(node)
 
     def add_window_sums(values: str, pad_value: float) -> str:
         values = add("Pad", add("Pad", values, pads, pad_value), extra_pads)
@@ -191,6 +200,13 @@ def _get_pads(node: onnx.NodeProto) -> Integers:
     if get_attribute(node, "auto_pad") == b"SAME_UPPER":  # PyTorch allows it only with stride 1.
         return _join_pads(extents // 2, extents - extents // 2)
     return _join_pads(*np.reshape(get_attribute(node, "pads", [0 * extents] * 2), (2, -1)))
+
+
+def _get_ceil_mode_pads(node: onnx.NodeProto) -> Integers:
+    """With `ceil_mode`, a window may end after the padding, but must start before it."""
+    pads, strides = _get_pads(node), _get_strides(node)
+    overhangs = np.minimum(strides - 1, _get_kernel_extents(node) - pads[-len(strides) :])
+    return _join_pads(0 * overhangs, overhangs * get_attribute(node, "ceil_mode", 0))
 
 
 def _join_pads(start_pads: Integers, end_pads: Integers) -> Integers:

@@ -5,7 +5,7 @@ from collections.abc import Mapping, Sequence
 import numpy as np
 import onnx
 
-from duotrain.config.job import CrossEntropySpec, Job, MseSpec
+from duotrain.config.job import Job
 from duotrain.data.rows import FEATURE_FRACTION_BITS, FEATURE_LIMIT, Rows
 from duotrain.errors import ConfigError
 from duotrain.exit_status import is_transient_error
@@ -13,27 +13,26 @@ from duotrain.inference.onnx_module import create_session
 from duotrain.model_file import Model
 from duotrain.nn.float_model import FloatModel
 from duotrain.nn.inputs import InputEncoder
+from duotrain.nn.losses import compute_scores
 from duotrain.nn.parameters import ParameterLayout
 from duotrain.nn.torch_probe import draw_probe_values
 from duotrain.ring.fixed import decode_fixed, encode_fixed
 from duotrain.ring.types import Floats
 
 _SCORE_TOLERANCE = 1e-5
-_SAFETY_FACTOR = 2  # For rows with a larger error than any probe row.
-_WEIGHT_PERTURBATION = 1e-13  # Its effect on the logits estimates the rounding errors of float64.
+_WEIGHT_PERTURBATION = 1e-13  # Its effect on the scores estimates the rounding errors of float64.
 _BATCH_COUNT, _BATCH_ROW_COUNT = 8, 128
 
 
 def check_score_tolerance(
     model: Model, layers: onnx.ModelProto, float32_operators: Mapping[str, Sequence[str]]
 ) -> None:
-    """Compare `layers`, a graph from encoded rows to logits, across the whole feature range.
+    """Compare `layers`, a graph from encoded rows to scores, across the whole feature range.
 
     `float32_operators` maps the names of `torch` layers to their operators, for the error message.
     """
     with np.errstate(all="ignore"):
-        logit_error = _measure_logit_error(model, layers)
-    score_error = _SAFETY_FACTOR * _get_score_slope(model.job) * logit_error
+        score_error = _measure_score_error(model, layers)
     if score_error <= _SCORE_TOLERANCE:
         return
     cause = " and ".join(
@@ -45,25 +44,27 @@ def check_score_tolerance(
         "values or Softplus with a `threshold` does"
     )
     raise ConfigError(
-        f"ONNX scores could differ from `predict` by {score_error:.1e}, above the tolerance of "
+        f"ONNX scores differ from `predict` by {score_error:.1e}, above the tolerance of "
         f"{_SCORE_TOLERANCE:g}, for features up to {FEATURE_LIMIT}, because "
         f"{cause}; score with `predict`, export the model as .safetensors, or "
         "train a module without those operations"
     )
 
 
-def _measure_logit_error(model: Model, layers: onnx.ModelProto) -> float:
-    """Return the largest difference from a finite logit of `predict`, less float64 rounding."""
+def _measure_score_error(model: Model, layers: onnx.ModelProto) -> float:
+    """Return the largest difference from a finite score of `predict`, less float64 rounding."""
     float_model, session = FloatModel(model.job), create_session(layers)
     encoder = InputEncoder(model.job.data, ParameterLayout())
-    weights, logit_error = float_model.layout.from_tensors(model.tensors), 0.0
+    weights, score_error = float_model.layout.from_tensors(model.tensors), 0.0
     noise = draw_probe_values("perturbation", 1, weights.size)[0]
     perturbed_weights = weights * (1 + _WEIGHT_PERTURBATION * noise)
     for bound in np.geomspace(1, FEATURE_LIMIT, _BATCH_COUNT):
         rows = _draw_rows(model.job, bound)
         try:
-            expected = float_model.compute_logits(weights, rows)
-            rounding_errors = np.abs(float_model.compute_logits(perturbed_weights, rows) - expected)
+            expected, perturbed = (
+                compute_scores(model.job.model.loss, float_model.compute_logits(each, rows))
+                for each in (weights, perturbed_weights)
+            )
         except Exception as error:  # The module is the user's code, and `predict` fails too.
             if is_transient_error(error):
                 raise
@@ -71,28 +72,27 @@ def _measure_logit_error(model: Model, layers: onnx.ModelProto) -> float:
         parts = [decode_fixed(rows.numeric, FEATURE_FRACTION_BITS)]
         if encoder.columns:
             parts.append(encoder.encode_categories(weights, rows.categories, 1))
-        (actual,) = session.run(["logits"], {layers.graph.input[0].name: np.hstack(parts)})
+        (actual,) = session.run(["scores"], {layers.graph.input[0].name: np.hstack(parts)})
         errors = np.where(np.isnan(actual), np.inf, np.abs(actual - expected))
+        rounding_errors = np.abs(perturbed - expected)
         errors -= rounding_errors.max(initial=0.0, where=np.isfinite(rounding_errors))
-        logit_error = errors.max(initial=logit_error, where=np.isfinite(expected))
-    return logit_error
-
-
-def _get_score_slope(job: Job) -> float:
-    """Return the largest change of a score if no logit changes by more than 1."""
-    if isinstance(loss := job.model.loss, MseSpec):
-        return loss.target_std
-    return 0.5 if isinstance(loss, CrossEntropySpec) else 0.25
+        score_error = errors.max(initial=score_error, where=np.isfinite(expected))
+    return score_error
 
 
 def _draw_rows(job: Job, bound: float) -> Rows:
-    """About half of the numeric features are within `bound`, and the others within 2."""
+    """About half of the numeric features are within `bound`, and the others within 2.
+
+    A quarter of the rows have integers, which tie, and a quarter have nulls, which are 0.
+    """
 
     def draw_values(label: str, width: int) -> Floats:
         return draw_probe_values(f"{label} {bound:.0f}", _BATCH_ROW_COUNT, width)
 
     width = len(job.data.numeric)
     numeric = draw_values("numeric", width) * np.where(draw_values("mask", width) < 0, bound, 2)
+    numeric[::4] = numeric[::4].round()
+    numeric[1::4] *= draw_values("nulls", width)[1::4] < 0
     counts = [spec.category_count for _, spec in sorted(job.data.categorical.items())]
     categories = (draw_values("categories", len(counts)) + 1) / 2 * counts
     words = encode_fixed(numeric, FEATURE_FRACTION_BITS)

@@ -11,15 +11,13 @@ from duotrain.inference.onnx_nodes import get_input
 # Maps an operator and the producer of its first input to the exported and the exact second input.
 _EXACT_CONSTANTS: dict[tuple[str, str], dict[float, float]] = {
     ("Div", "Log"): {float(np.float32(math.log(base))): math.log(base) for base in (2, 10)},
-    ("Add", "Atan"): {float(np.float32(math.pi)): math.pi},
-    ("Sub", "Atan"): {float(np.float32(math.pi)): math.pi},
     # The exporter adds `eps` to the order `p` of a distance.
     ("Pow", "ReduceSum"): {float(np.reciprocal(np.float32(p + 1e-6))): 1 / p for p in (1, 2, 3)},
 }
 
 
 def correct_translations(graph: onnx.GraphProto, float64_names: set[str]) -> None:
-    """Correct CELU, LogSigmoid, `log2`, `log10`, `atan2` and `cdist` in place.
+    """Correct CELU, LogSigmoid, `log2`, `log10` and `cdist` in place.
 
     This extends `float64_names`. LogSigmoid is no ONNX operator, so `add_activation` must follow.
     """
