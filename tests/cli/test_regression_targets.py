@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 from duotrain import api
+from duotrain.commit.audit import audit_directories
 from duotrain.config.job_file import get_job_hash, load_job, parse_job
 from duotrain.data.table import scan_table
 from duotrain.errors import ConfigError, DataError, RangeError
@@ -135,3 +136,13 @@ def test_trial_skips_data_that_only_an_earlier_setup_version_accepts(tmp_path):
         scan_table(resolve_run_rules(job, job.setup_version), data_path, tmp_path / "cache")
     scan_table(resolve_run_rules(job, 1), data_path, tmp_path / "cache")
     check_target_range(job, data_path, tmp_path / "state")
+
+
+def test_silo_that_ends_during_its_trial_passes_the_audit(invoke, tmp_path):
+    write_data(tmp_path, 1000, 100)
+    write_job(tmp_path, "linear")
+    message = invoke(
+        "local", "job.toml", "--data-dir=data", "--run-dir=run", "--workers=1"
+    ).get_error()
+    silo_name = re.search(r"a trial on \S*/(\w+)\.csv", message)[1]
+    assert audit_directories([tmp_path / "run" / silo_name]).findings == []
