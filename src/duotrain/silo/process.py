@@ -25,12 +25,7 @@ from duotrain.concurrency import (
 )
 from duotrain.config.job_file import get_job_hash
 from duotrain.config.run_rules import SETUP_VERSION
-from duotrain.errors import (
-    DataError,
-    HaltError,
-    RangeError,
-    quote_claim,
-)
+from duotrain.errors import DataError, HaltError, RangeError, StorageError, quote_claim
 from duotrain.exit_status import is_transient_error
 from duotrain.model_file import resolve_run_rules
 from duotrain.monitoring.monitor import Monitor
@@ -491,7 +486,10 @@ class Silo:
         except RangeError as error:
             self._checks.report_failure(messages.FailedCheck(spec.index, str(error)))
         except Exception as error:
-            orchestrator.send(describe_failure(spec.id, error))
+            if isinstance(error, StorageError) and not is_transient_error(error):
+                self._finish(error)  # As a Failure, it would halt every node.
+            else:
+                orchestrator.send(describe_failure(spec.id, error))
 
     def _handle_executor_event(self, event: Event) -> None:
         if isinstance(event, DataUnavailable):
