@@ -18,7 +18,9 @@ from duotrain.nn.losses import compute_loss_gradient
 from duotrain.nn.metrics import get_summary_size, summarize_scores
 from duotrain.nn.optimizers.clipping import NORM_EPSILON
 from duotrain.nn.optimizers.silo import SiloOptimizer
+from duotrain.nn.sub_bins import refine_summary
 from duotrain.reference import CentralRun
+from duotrain.ring.types import Words
 from duotrain.training.silo_data import SiloData
 from duotrain.training.warm_start import read_warm_start
 
@@ -69,13 +71,14 @@ class FloatRun(CentralRun):
 
     async def validate(self, step: int) -> None:
         summary = np.zeros(get_summary_size(self._job), dtype=np.int64)
+        key_arrays: list[Words] | None = [] if self.model.refined_class_count else None
         for silo_index, silo in enumerate(self._silos):
             indexes = silo.get_validation_indexes(self.layout.stream, silo_index)
             for start in range(0, len(indexes), _VALIDATION_CHUNK_SIZE):
                 rows = silo.read_chunk(indexes[start : start + _VALIDATION_CHUNK_SIZE], 0).rows
                 logits = self._float_model.compute_logits(self._state[0], rows)
-                summary += summarize_scores(self._job, logits, rows.labels)
-        self.silo_state.apply_validation(summary, step)
+                summary += summarize_scores(self._job, logits, rows.labels, key_arrays)
+        self.silo_state.apply_validation(refine_summary(self._job, summary, key_arrays or []), step)
 
     def write_outputs(self, directory: Path, step: int) -> dict[str, object]:
         tensors, state = self._float_model.layout.to_tensors(self._state[0]), self.silo_state

@@ -131,6 +131,7 @@ class CentralRun:
         silo_weights, offsets = self.silo_state.encode_weights(), self.layout.stream.offsets
         silo_indexes = np.repeat(np.arange(len(self._silos)), list(map(len, local_indexes)))
         row_indexes = np.concatenate(local_indexes)
+        key_arrays: list[Words] = []
 
         def read_span(span: slice) -> Chunk:
             silos, rows, batch = silo_indexes[span], row_indexes[span], self._next_batch
@@ -141,7 +142,7 @@ class CentralRun:
         def run_chunk(inputs: RowInputs, span: slice) -> dict[Sum, Words]:
             sizes = self.model.get_sum_sizes(kind)
             terms = {name: np.zeros(sizes.get(name, 0), np.int64) for name in SILO_TERM_SUMS}
-            add_chunk_terms(self.model, inputs, read_span(span), terms)
+            key_arrays.extend(add_chunk_terms(self.model, inputs, read_span(span), terms))
             return terms
 
         def sum_rows(server_weights: Sequence[Words]) -> Iterator[dict[Sum, Words]]:
@@ -155,8 +156,10 @@ class CentralRun:
                 if kind == "step":
                     self._next_batch = self._read_wait_batch(step + 1)  # While the children work.
                 yield self.row_pool.finish_rows(kind)
+                if kind == "validation" and self.model.refined_class_count:
+                    key_arrays.append(self.row_pool.copy_keys(span.stop - span.start))
 
-        port = PlainPort(self.model, kind, self._stored, sum_rows)
+        port = PlainPort(self.model, kind, self._stored, sum_rows, key_arrays)
         await port.run_tasks(step)
         return port
 

@@ -86,6 +86,7 @@ def test_released_parts_use_disjoint_words_of_the_mask(model, kind):
     parts = model.list_released_parts(kind)
     size = model.get_sum_sizes(kind).get(Sum.SILO, 0)
     size += kind == "step" and model.clipper is not None and model.silo.layout.size > 0
+    size += 3 * model.refined_class_count * (kind == "validation")
     indexes = [index for part in parts for index in range(part.span.start, part.span.stop)]
     assert indexes == list(range(size))
 

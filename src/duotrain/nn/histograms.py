@@ -16,6 +16,7 @@ from duotrain.ring.types import Floats, Words
 FIRST_OCTAVE_WIDTH = 4.0
 OCTAVE_COUNT = 8
 _MANTISSA_BITS = 52
+POSITION_BITS = _MANTISSA_BITS + (2 * OCTAVE_COUNT - 1).bit_length()
 _FIRST_BIT_PATTERN = int(np.array(FIRST_OCTAVE_WIDTH).view(np.int64))
 
 
@@ -68,13 +69,20 @@ def get_histogram_size(resolution_bits: int) -> int:
     return 4 * (OCTAVE_COUNT << resolution_bits)
 
 
+def encode_keys(logits: Floats, is_positive: Words) -> Words:
+    """Return the label, above a position of POSITION_BITS whose leading bits are the bin."""
+    middle = 2 ** (POSITION_BITS - 1)
+    bit_patterns = (np.abs(logits) + FIRST_OCTAVE_WIDTH).view(np.int64) - _FIRST_BIT_PATTERN
+    magnitudes = np.minimum(bit_patterns, middle - 1)
+    positions = np.where(logits < 0, middle - 1 - magnitudes, middle + magnitudes)
+    keys: Words = positions + (is_positive << POSITION_BITS)
+    return keys
+
+
 def count_logits(logits: Floats, is_positive: Words, resolution_bits: int) -> Words:
     """Return the histogram of the negative rows followed by that of the positive rows."""
-    bins_per_sign = OCTAVE_COUNT << resolution_bits
-    bit_patterns = (np.abs(logits) + FIRST_OCTAVE_WIDTH).view(np.int64) - _FIRST_BIT_PATTERN
-    magnitudes = np.minimum(bit_patterns >> (_MANTISSA_BITS - resolution_bits), bins_per_sign - 1)
-    bins = np.where(logits < 0, bins_per_sign - 1 - magnitudes, bins_per_sign + magnitudes)
-    return np.bincount(bins + is_positive * (2 * bins_per_sign), minlength=4 * bins_per_sign)
+    indexes = encode_keys(logits, is_positive) >> (_MANTISSA_BITS - resolution_bits)
+    return np.bincount(indexes, minlength=get_histogram_size(resolution_bits))
 
 
 def build_ranking_curve(histogram: Words) -> RankingCurve:

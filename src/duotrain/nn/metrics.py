@@ -3,10 +3,12 @@
 A summary is a few multi-word sums, followed by one logit histogram per ranked class. The servers
 add the silos' summaries on shares, and every silo derives identical metrics from the total. If
 the job hides its logits, the silos get a *reduced* summary instead; see reduced_summary.py.
+Otherwise they get a *refined* one, which ends with each class's numerators; see sub_bins.py.
 """
 
 import math
 from fractions import Fraction
+from itertools import zip_longest
 
 import numpy as np
 
@@ -15,6 +17,7 @@ from duotrain.nn.histograms import (
     RankingCurve,
     build_ranking_curve,
     count_logits,
+    encode_keys,
     get_histogram_size,
 )
 from duotrain.nn.losses import compute_class_log_odds, compute_losses, standardize_targets
@@ -29,6 +32,7 @@ _SUM_FRACTION_BITS = 60
 _MAX_RESOLUTION_BITS = 9
 _MAX_RANKED_CLASS_COUNT = 128
 _RESOLUTION_BITS_BUDGET = 12
+_MAX_REFINED_CLASS_COUNT = 8  # Bounds one task's material, and a silo's keys per row.
 _CURVE_POINT_COUNT = 200
 COARSE_HISTOGRAM_SIZE = get_histogram_size(3)
 """A reduced summary's bins are 0.5 wide up to a logit of 4, and 1 up to 12."""
@@ -58,9 +62,10 @@ def get_reduced_size(job: Job) -> int:
     return get_sums_size(job) + ranking_size * _has_ranking_metrics(job)
 
 
-def is_reduced(job: Job, summary: Words) -> bool:
-    """Return whether summary lacks its fine bins. The log of an upgraded run has both forms."""
-    return len(summary) == get_reduced_size(job) != get_summary_size(job)
+def count_refined_classes(job: Job) -> int:
+    """Return the number of histograms that a party with logits divides into sub-bins."""
+    count = _get_histogram_count(job)
+    return count if count <= _MAX_REFINED_CLASS_COUNT and job.setup_version >= 4 else 0
 
 
 def summarize_labels(job: Job, labels: Floats) -> Words:
@@ -69,8 +74,13 @@ def summarize_labels(job: Job, labels: Floats) -> Words:
     return np.concatenate([_sum_limbs(terms.get(name, labels[:0])) for name in get_sum_names(job)])
 
 
-def summarize_scores(job: Job, logits: Floats, labels: Floats) -> Words:
-    """Return the summary of the rows with these [n, k] `logits` and [n] `labels`."""
+def summarize_scores(
+    job: Job, logits: Floats, labels: Floats, key_arrays: list[Words] | None = None
+) -> Words:
+    """Return the summary of the rows with these [n, k] `logits` and [n] `labels`.
+
+    If the job has sub-bins, append the rows' [n, k] keys to `key_arrays`.
+    """
     loss = job.model.loss
     terms = _compute_label_terms(job, labels) | {"loss": compute_losses(loss, logits, labels)}
     ranked_columns: list[tuple[Floats, Words]] = []
@@ -83,6 +93,8 @@ def summarize_scores(job: Job, logits: Floats, labels: Floats) -> Words:
             ranked_columns.append((column, (labels == class_index).astype(np.int64)))
     else:
         ranked_columns.append((logits[:, 0], (labels > 0).astype(np.int64)))
+    if key_arrays is not None and count_refined_classes(job):
+        key_arrays.append(np.column_stack([encode_keys(*column) for column in ranked_columns]))
     resolution_bits = _get_resolution_bits(job)
     return np.concatenate(
         [_sum_limbs(terms[name]) for name in get_sum_names(job)]
@@ -115,25 +127,15 @@ def compute_metrics(job: Job, summary: Words) -> dict[str, float]:
         metrics["accuracy"] = float(sums["correct"] / row_count)
     else:
         metrics["positive_count"] = int(curves[0].true_positives[-1:].sum())
-    if curves := [curve for curve in curves if curve.has_both_classes]:
-        if is_reduced(job, summary):
-            precision_sum, doubled_pair_count, found_count = summary[-NUMERATOR_COUNT:].tolist()
-            positive_count = metrics["positive_count"]
-            pair_count = positive_count * (metrics["row_count"] - positive_count)
-            return metrics | {
-                "average_precision": precision_sum / (positive_count * 2**RATIO_BITS),
-                "roc_auc": doubled_pair_count / (2 * pair_count),
-                "recall": found_count / positive_count,
-            }
-        rate = job.validation.false_positive_rate
-        values_by_name = {
-            "average_precision": [curve.compute_average_precision() for curve in curves],
-            "roc_auc": [curve.compute_roc_auc() for curve in curves],
-            "recall": [curve.compute_recall(rate) for curve in curves],
-        }
-        metrics |= {
-            name: math.fsum(values) / len(curves) for name, values in values_by_name.items()
-        }
+    class_values = [
+        _compute_ranking_metrics(job, curve, numerators)
+        for curve, numerators in zip_longest(curves, _get_numerators(job, summary))
+        if curve.has_both_classes
+    ]
+    for index, name in enumerate(
+        ("average_precision", "roc_auc", "recall") if class_values else ()
+    ):
+        metrics[name] = math.fsum(values[index] for values in class_values) / len(class_values)
     return metrics
 
 
@@ -144,7 +146,7 @@ def get_curve(job: Job, summary: Words) -> dict[str, list[float]]:
     without ranking metrics, and unless there are positive and negative rows.
     """
     if _has_ranking_metrics(job):
-        curve = build_ranking_curve(_get_histograms(job, summary).sum(axis=0))
+        curve = build_ranking_curve(get_histograms(job, summary).sum(axis=0))
         if curve.has_both_classes:
             levels = np.arange(1, _CURVE_POINT_COUNT + 1) / _CURVE_POINT_COUNT
             indexes = np.unique(np.searchsorted(curve.recall, levels))
@@ -163,6 +165,11 @@ def get_sum_names(job: Job) -> tuple[str, ...]:
     return ("row_count", "loss")
 
 
+def get_histograms(job: Job, summary: Words) -> Words:
+    stop = len(summary) - _get_numerators(job, summary).size
+    return summary[get_sums_size(job) : stop].reshape(_get_histogram_count(job), -1)
+
+
 def _has_ranking_metrics(job: Job) -> bool:
     return 0 < _get_histogram_count(job) <= _MAX_RANKED_CLASS_COUNT
 
@@ -179,13 +186,34 @@ def _get_resolution_bits(job: Job) -> int:
     return min(_MAX_RESOLUTION_BITS, _RESOLUTION_BITS_BUDGET - class_bits)
 
 
-def _get_histograms(job: Job, summary: Words) -> Words:
-    stop = -NUMERATOR_COUNT if is_reduced(job, summary) else None
-    return summary[get_sums_size(job) : stop].reshape(_get_histogram_count(job), -1)
+def _get_numerators(job: Job, summary: Words) -> Words:
+    """Return a row per class, or no rows. The log of an upgraded run has several forms."""
+    summary_size, class_count = get_summary_size(job), 0
+    if len(summary) == get_reduced_size(job) != summary_size:
+        class_count = 1
+    elif len(summary) > summary_size:
+        class_count = count_refined_classes(job)
+    return summary[len(summary) - NUMERATOR_COUNT * class_count :].reshape(-1, NUMERATOR_COUNT)
+
+
+def _compute_ranking_metrics(
+    job: Job, curve: RankingCurve, numerators: Words | None
+) -> tuple[float, float, float]:
+    """Return one class's average precision, ROC AUC and recall."""
+    if numerators is None:
+        recall = curve.compute_recall(job.validation.false_positive_rate)
+        return curve.compute_average_precision(), curve.compute_roc_auc(), recall
+    precision_sum, doubled_pair_count, found_count = numerators.tolist()
+    positive_count, negative_count = int(curve.true_positives[-1]), int(curve.false_positives[-1])
+    return (
+        precision_sum / (positive_count * 2**RATIO_BITS),
+        doubled_pair_count / (2 * positive_count * negative_count),
+        found_count / positive_count,
+    )
 
 
 def _build_curves(job: Job, summary: Words) -> list[RankingCurve]:
-    histograms = _get_histograms(job, summary) if _has_ranking_metrics(job) else ()
+    histograms = get_histograms(job, summary) if _has_ranking_metrics(job) else ()
     return [build_ranking_curve(histogram) for histogram in histograms]
 
 

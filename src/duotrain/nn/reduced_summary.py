@@ -21,7 +21,13 @@ _MAX_ESTIMATE_ERROR = 3  # In units of 2**-RATIO_BITS.
 
 
 async def reduce_histogram(engine: Engine[T], job: Job, histogram: T) -> T:
-    """Return the coarse histogram and the numerators, for fewer than 2**31 rows."""
+    """Return the coarse histogram and the numerators."""
+    coarse = histogram.reshape((COARSE_HISTOGRAM_SIZE, -1)).sum(1)
+    return engine.concatenate([coarse, await compute_numerators(engine, job, histogram)])
+
+
+async def compute_numerators(engine: Engine[T], job: Job, histogram: T) -> T:
+    """Return those of average precision, ROC AUC and recall, for fewer than 2**31 rows."""
     counts = totals = histogram.reshape((2, -1))[:, ::-1]
     for bit_index in range(counts.shape[1].bit_length() - 1):
         width = 2**bit_index
@@ -41,8 +47,8 @@ async def reduce_histogram(engine: Engine[T], job: Job, histogram: T) -> T:
         engine.mask(engine.concatenate(factors)), engine.mask(counts * 1)
     )
     products = engine.matmul(masked.reshape((NUMERATOR_COUNT, -1)), counts.T)
-    coarse = histogram.reshape((COARSE_HISTOGRAM_SIZE, -1)).sum(1)
-    return engine.concatenate([coarse, products[[0, 1, 2], [1, 0, 1]]])
+    numerators: T = products[[0, 1, 2], [1, 0, 1]]
+    return numerators
 
 
 async def _divide_counts(engine: Engine[T], dividends: T, divisors: T) -> T:

@@ -168,21 +168,25 @@ class ReleasedPart(BaseMessage, frozen=True):
 
     With lacks_own_term, it goes to the last silo whose Contribution is missing. That silo adds
     those words itself, and so does not wait for a round trip.
+
+    With is_validation, it goes only to the participants, which derive their sub-bins from it.
     """
 
     attempt_id: bytes
     step: Index
     part_index: Index
     lacks_own_term: bool = False
+    is_validation: bool = False
 
 
 class ReleaseSeed(BaseMessage, frozen=True):
     """A collector of each server to its silos, only if no retry of the step can have other rows:
-    the seed that the server's Release will repeat."""
+    the seed that the server's Release will repeat. See ReleasedPart for is_validation."""
 
     attempt_id: bytes
     step: Index
     seed: SeedKey
+    is_validation: bool = False
 
 
 DataMessage = (

@@ -25,7 +25,7 @@ def get_half(size: int, server_index: int) -> slice:
 
 def list_contributors(job: Job, attempt: Attempt, name: Sum) -> list[int]:
     """Return the silos that send a term of a sum. Only the first shares the setup state."""
-    if name is Sum.SILO:
+    if name in (Sum.SILO, Sum.SUB_BINS):
         return attempt.participants
     if attempt.kind == "setup":
         return attempt.participants[:1]

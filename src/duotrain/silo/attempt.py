@@ -11,6 +11,7 @@ from duotrain.concurrency import Notifier
 from duotrain.errors import HaltError
 from duotrain.net.connection import Connection
 from duotrain.nn.metrics import compute_metrics
+from duotrain.nn.sub_bins import count_sub_bins, refine_summary
 from duotrain.protocol import messages
 from duotrain.protocol.attempts import (
     AttemptRules,
@@ -36,6 +37,7 @@ from duotrain.silo.metrics_encryption import encrypt_metrics
 from duotrain.silo.plan_writer import PlanWriter
 from duotrain.silo.released_sums import ReleasedSums
 from duotrain.silo.term_sharing import TermSharing
+from duotrain.silo.validation_sums import receive_summary
 from duotrain.training.model import SILO_TERM_SUMS, SplitModel, Sum
 from duotrain.training.plan_history import PLAN_REFUSAL, PlanHistory
 from duotrain.training.programs import (
@@ -115,17 +117,27 @@ class SiloAttempt:
             await self.executor_events.get("upload")
         self.has_uploaded = True
         context.changes.notify()
-        state_digest = b""
+        state_digest, key_arrays = b"", []
         for name in SILO_TERM_SUMS:
             for _ in self._row_executors if name is not Sum.ROW_CHECKS else ():
-                await self.executor_events.get(name)
+                if keys := await self.executor_events.get(name):
+                    key_arrays.append(np.frombuffer(keys, np.int64))
             contributors = list_contributors(context.model.job, attempt, name)
             if name in self._sum_sizes and context.silo_index in contributors:
-                payloads = sharing.send_words(name, self._get_term(name))
+                term = self._get_term(name)
+                if name is Sum.SILO and attempt.kind == "validation":
+                    await self._store_own_metrics(term.copy(), key_arrays)
+                payloads = sharing.send_words(name, term)
                 if name is Sum.SILO and attempt.kind == "step":
                     context.sums.add_own_term(attempt.id, attempt.step, payloads)
             if name is Sum.ROW_CHECKS:  # While the servers backpropagate.
                 state_digest = self._compute_state_digest(context.executors.memory.weights)
+        if Sum.SUB_BINS in self._sum_sizes:
+            summary = await receive_summary(context.model, self.executor_events)
+            counts = await asyncio.get_running_loop().run_in_executor(
+                context.sync_pool, count_sub_bins, context.model.job, summary, key_arrays
+            )
+            sharing.send_words(Sum.SUB_BINS, counts)
         self.has_sent_terms = True
         context.changes.notify()
         if self._clip_executor is not None:
@@ -299,15 +311,19 @@ class SiloAttempt:
         total, *others = (memory.get_term(index, name, size) for index in self._row_executors)
         for term in others:
             total += term
-        if kind == "validation" and name is Sum.SILO:
-            metrics: dict[str, float] = {"row_count": self.attempt.row_counts[context.silo_index]}
-            if not context.model.hides_logits:  # Otherwise, total holds offsets instead of scores.
-                metrics = compute_metrics(context.model.job, total)
-            context.follower.validations.store_own_metrics(self.attempt.id, metrics)
-            storage_key = context.options.identity.storage_key
-            ciphertext = encrypt_metrics(storage_key, self.attempt.id, metrics)
-            context.broadcast(messages.OwnMetrics(self.attempt.id, ciphertext))
         return total
+
+    async def _store_own_metrics(self, term: Words, key_arrays: list[Words]) -> None:
+        context, job = self._context, self._context.model.job
+        metrics: dict[str, float] = {"row_count": self.attempt.row_counts[context.silo_index]}
+        if not context.model.hides_logits:  # Otherwise, term holds offsets instead of scores.
+            summary = await asyncio.get_running_loop().run_in_executor(
+                context.sync_pool, refine_summary, job, term, key_arrays
+            )
+            metrics = compute_metrics(job, summary)
+        context.follower.validations.store_own_metrics(self.attempt.id, metrics)
+        ciphertext = encrypt_metrics(context.options.identity.storage_key, self.attempt.id, metrics)
+        context.broadcast(messages.OwnMetrics(self.attempt.id, ciphertext))
 
     def _compute_state_digest(self, weights: Words) -> bytes:
         """Equal at all silos that hold the same weights. The key needs both servers' keys."""

@@ -72,6 +72,7 @@ from duotrain.silo.setup_version import (
     select_previous_version,
 )
 from duotrain.silo.table_digest import TableDigestFile, compute_table_digest
+from duotrain.silo.validation_sums import SUMMARY_KEY
 from duotrain.training.plan_history import PlanHistory
 from duotrain.training.silo_data import DataSummary
 from duotrain.training.warm_start import check_output_directories
@@ -364,7 +365,7 @@ class Silo:
             self._endpoint,
             self._monitor,
             self._handle_executor_event,
-            self._sums.handle_message,
+            self._handle_sum,
         )
         return SiloContext(
             silo_index,
@@ -491,6 +492,12 @@ class Silo:
             else:
                 orchestrator.send(describe_failure(spec.id, error))
 
+    def _handle_sum(self, server_index: int, message: Any, payload: Words) -> None:
+        if not message.is_validation:
+            self._sums.handle_message(server_index, message, payload)
+        elif entry := self._attempts.get(message.attempt_id):
+            entry[0].executor_events.put(SUMMARY_KEY, (server_index, message, payload))
+
     def _handle_executor_event(self, event: Event) -> None:
         if isinstance(event, DataUnavailable):
             self._finish(DataError(event.reason).mark_transient(event.is_transient))
@@ -502,7 +509,7 @@ class Silo:
         for attempt_id, (attempt, _) in self._attempts.items():
             if isinstance(event, SumReady):
                 if event.attempt_id == attempt_id:
-                    attempt.executor_events.put(event.name, None)
+                    attempt.executor_events.put(event.name, event.keys)
             elif isinstance(event, UploadReceived):
                 if event.attempt_id == attempt_id:
                     attempt.executor_events.put("upload", None)

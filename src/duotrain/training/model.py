@@ -7,12 +7,19 @@ from typing import NamedTuple
 
 from duotrain.config.job import Job, SgdSpec
 from duotrain.nn.fused_layers import fuse_layers
-from duotrain.nn.metrics import get_reduced_size, get_summary_size, get_sums_size
+from duotrain.nn.metrics import (
+    NUMERATOR_COUNT,
+    count_refined_classes,
+    get_reduced_size,
+    get_summary_size,
+    get_sums_size,
+)
 from duotrain.nn.optimizers.clipping import GradientClipper
 from duotrain.nn.optimizers.silo import SiloOptimizer
 from duotrain.nn.server_model import RangeCheck, ServerModel
 from duotrain.nn.shared_loss import SharedLoss, SharedLossSpec
 from duotrain.nn.silo_model import create_silo_model
+from duotrain.nn.sub_bins import get_sub_bin_sum_size
 from duotrain.ring.types import Words
 from duotrain.ring.wire import FULL_RING, Ring
 from duotrain.training.setup_results import count_setup_words
@@ -30,7 +37,7 @@ STOPPING_WORDS = 3
 
 
 class Sum(enum.IntEnum):
-    """What an attempt adds up on shares. Silos send terms of the first three."""
+    """What an attempt adds up on shares. Silos send terms of the first three and the last."""
 
     SERVER = 0  # The server gradient; at setup, the initial server state.
     ROW_CHECKS = 1  # The values of the range checks on rows.
@@ -38,6 +45,7 @@ class Sum(enum.IntEnum):
     WEIGHT_SQUARES = 3  # The server weights' squared norms.
     GRADIENT_SQUARES = 4  # The value of the range check on the server gradient.
     CLIP_SQUARES = 5  # The gradient's squared norm, for clipping.
+    SUB_BINS = 6  # A validation's row counts in the sub-bins that follow from its Sum.SILO.
 
 
 SILO_TERM_SUMS = Sum.SERVER, Sum.ROW_CHECKS, Sum.SILO
@@ -87,6 +95,7 @@ class SplitModel:
         """Whether the loss runs on shares, so that no silo receives a logit. It is slower, so a job
         that needs every bank's consent for another reason does without it. An
         intermediate validation is one: a bank that chooses its rows gets the weights from it."""
+        self.refined_class_count = 0 if self.hides_logits else count_refined_classes(job)
         self.shared_loss = None
         if self.hides_logits and not is_central:
             self.shared_loss = SharedLoss(job.model.loss, self.server)
@@ -163,6 +172,8 @@ class SplitModel:
                     sizes[Sum.CLIP_SQUARES] = self.clipper.summary_size
             case "validation":
                 sizes[Sum.SILO] = get_summary_size(self.job)
+                if self.refined_class_count:
+                    sizes[Sum.SUB_BINS] = get_sub_bin_sum_size(self.job)
             case "setup":
                 sizes[Sum.SERVER] = slot_count * parameter_count
                 sizes[Sum.SILO] = count_setup_words(self.job)
@@ -198,13 +209,16 @@ class SplitModel:
         return self._parts[kind, name]
 
     def list_released_parts(self, kind: str) -> list[SumPart]:
-        """Return the parts of the payload "released": those of Sum.SILO, then any clip factor."""
+        """Return the parts of the payload "released": Sum.SILO, then clip factor or numerators."""
         parts = self.list_parts(kind, Sum.SILO)
         if kind == "validation" and self.hides_logits:
             return [parts[0]._replace(span=slice(0, get_reduced_size(self.job)))]
-        if kind != "step" or not self.releases_clip_factor:
+        size = int(kind == "step" and self.releases_clip_factor)
+        if kind == "validation":
+            size = NUMERATOR_COUNT * self.refined_class_count
+        if not size:
             return parts
-        span = slice(self.silo.layout.size, self.silo.layout.size + 1)
+        span = slice(parts[-1].span.stop, parts[-1].span.stop + size)
         return [*parts, self._create_part(Sum.SILO, len(parts), span, self.owner_count - 1)]
 
     def take_part(self, part: SumPart, term: Words) -> Words:

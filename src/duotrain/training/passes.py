@@ -30,11 +30,12 @@ class RowPass(NamedTuple):
     reveal_count: int
 
 
-def get_row_pass(model: SplitModel, kind: str) -> RowPass:
+def get_row_pass(model: SplitModel, kind: str, key_arrays: list[Words] | None = None) -> RowPass:
+    """In a validation with sub-bins, the owner appends its rows' keys to key_arrays."""
     if kind == "validation" and model.hides_logits:
         return RowPass(own_private_validation_rows, validate_private_rows, 1, 1)
     if kind == "validation":
-        return RowPass(own_validation_rows, validate_rows, 1, 1)
+        return RowPass(functools.partial(own_validation_rows, key_arrays), validate_rows, 1, 1)
     if (loss := model.shared_loss) is not None:
         own_rows = functools.partial(own_private_rows, loss)
         return RowPass(own_rows, functools.partial(train_private_rows, loss), 1, 1)

@@ -6,6 +6,7 @@ import numpy as np
 
 from duotrain.mpc.engine import Owner, Shape
 from duotrain.mpc.plain import PlainEngine
+from duotrain.nn.sub_bins import count_sub_bins
 from duotrain.ring.types import Words
 from duotrain.training.model import SILO_TERM_SUMS, SplitModel, Sum
 from duotrain.training.programs import (
@@ -24,7 +25,10 @@ SumRows = Callable[[Sequence[Words]], Iterable[Mapping[Sum, Words]]]
 
 
 class PlainPort:
-    """The `ParameterPort` of every task of one pass. stored holds the newest step's values."""
+    """The `ParameterPort` of every task of one pass. stored holds the newest step's values.
+
+    key_arrays must hold all rows' keys once sum_rows has ended.
+    """
 
     def __init__(
         self,
@@ -32,12 +36,14 @@ class PlainPort:
         kind: str,
         stored: Mapping[str, Words],
         sum_rows: SumRows = lambda weights: (),
+        key_arrays: Sequence[Words] = (),
     ) -> None:
         sizes = model.get_sum_sizes(kind)
         self._sums = {name: np.zeros(sizes.get(name, 0), np.int64) for name in Sum}
         self._model = model
         self._kind = kind
         self._stored = stored
+        self._key_arrays = key_arrays
         self._sum_rows: SumRows | None = sum_rows
         self._weights: list[Words] = []
         self._outputs: dict[str, Words] = {"state": stored["state"]}
@@ -56,7 +62,8 @@ class PlainPort:
 
     def get_released(self) -> Words:
         if self._kind == "validation":
-            return self._outputs["moments"]
+            summary = self._outputs["moments"]
+            return np.append(summary, self._outputs.get("numerators", summary[:0]))
         factor = self._outputs.get("clip_factor") if self._model.releases_clip_factor else None
         return self._sums[Sum.SILO] if factor is None else np.append(self._sums[Sum.SILO], factor)
 
@@ -66,6 +73,8 @@ class PlainPort:
     async def get_sum(self, name: Sum, size: int) -> Words:
         if name in SILO_TERM_SUMS:
             self._add_rows()
+        if name is Sum.SUB_BINS:
+            return count_sub_bins(self._model.job, self._sums[Sum.SILO], self._key_arrays)
         return self._sums[name]
 
     def add_term(self, name: Sum, term: Words, indexes: Words | None = None) -> None:

@@ -46,11 +46,16 @@ def create_central_model(job: Job) -> SplitModel:
 
 def add_chunk_terms(
     model: SplitModel, inputs: RowInputs, chunk: Chunk, sums: Mapping[Sum, Words]
-) -> None:
-    """Add the chunk's term to each of SILO_TERM_SUMS in sums, or raise RangeError."""
-    row_pass = get_row_pass(model, inputs.kind)
+) -> list[Words]:
+    """Add the chunk's term to each of SILO_TERM_SUMS in sums, or raise RangeError.
+
+    Return the key arrays of `get_row_pass`.
+    """
+    key_arrays: list[Words] = []
+    row_pass = get_row_pass(model, inputs.kind, key_arrays)
     owner = row_pass.own_rows(model, inputs.silo_weights, chunk, inputs.step, sums[Sum.SILO])
     if model.has_server_layers:
         port = PlainRowPort(inputs.server_weights, sums)
         run_immediately(row_pass.run_rows(PlainEngine(owner), model, port, len(chunk.indexes)))
     next(owner, None)  # Runs what the owner does after its last input.
+    return key_arrays

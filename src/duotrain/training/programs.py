@@ -16,6 +16,7 @@ from duotrain.mpc.engine import Engine, Shape, T
 from duotrain.nn.metrics import get_limb_layout
 from duotrain.nn.optimizers.clipping import GradientClipper
 from duotrain.nn.reduced_summary import reduce_histogram
+from duotrain.nn.sub_bins import reduce_sub_bins
 from duotrain.ring.types import Words
 from duotrain.training.model import SplitModel, Sum
 from duotrain.training.setup_results import reduce_setup_sum
@@ -24,7 +25,7 @@ from duotrain.training.setup_sums import propagate_carries
 Intermediate = Literal["masked_weights", "expanded_gradient"]
 """A value of a step's task that the next update reuses. Only the workers' cache holds it."""
 Input = Literal["state", "gradient", "clip_factor", Intermediate]
-Output = Literal["state", "export", "verdict", "clip_factor", "moments"]
+Output = Literal["state", "export", "verdict", "clip_factor", "moments", "numerators"]
 
 UPDATE_KINDS = ("step", "validation", "export")
 """The attempts that need the server weights, and so apply the newest step's gradient."""
@@ -32,6 +33,7 @@ UPDATE_KINDS = ("step", "validation", "export")
 # The upload for one parameter (93 and 473 bytes), in rows of the main job's batch (5,392 bytes).
 SGD_ROW_COST = 0.017
 ADAM_ROW_COST = 0.088
+SUB_BIN_ROW_COST = 0.044  # The same for one word of Sum.SUB_BINS.
 
 
 class ParameterPort(Protocol[T]):
@@ -230,6 +232,12 @@ async def finish_summary(context: TaskContext, engine: Engine[T], port: Paramete
     port.store("moments", engine.concatenate([limbs, counts]))
 
 
+async def finish_ranking(context: TaskContext, engine: Engine[T], port: ParameterPort[T]) -> None:
+    model = context.model
+    counts = await port.get_sum(Sum.SUB_BINS, model.get_sum_sizes("validation")[Sum.SUB_BINS])
+    port.store("numerators", await reduce_sub_bins(engine, model.job, counts))
+
+
 @functools.lru_cache(maxsize=16)
 def list_parameter_tasks(model: SplitModel, kind: str) -> list[ParameterTask]:
     """A task needs only the results of those before it, and of the row tasks."""
@@ -245,6 +253,8 @@ def list_parameter_tasks(model: SplitModel, kind: str) -> list[ParameterTask]:
         tasks.append(ParameterTask(check_ranges, last_owner))
     if kind == "validation":
         tasks.append(ParameterTask(finish_summary, model.get_owner_index(0)))
+        if size := model.get_sum_sizes(kind).get(Sum.SUB_BINS):
+            tasks.append(ParameterTask(finish_ranking, last_owner, cost=SUB_BIN_ROW_COST * size))
     if kind == "step" and model.clipper is not None:
         tasks += [
             ParameterTask(square_silo_part, part.owner_index, index, SGD_ROW_COST * part.size)

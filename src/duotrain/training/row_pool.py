@@ -86,7 +86,7 @@ def _split_words(words: Words, sizes: Sequence[int]) -> list[Words]:
 
 
 class _PoolMemory:
-    """The weights, up to `batch_size` rows, each process's terms and their total."""
+    """The weights, up to `batch_size` rows with keys, each process's terms and their total."""
 
     def __init__(self, model: SplitModel, process_count: int, descriptor: int) -> None:
         data, row_count = model.job.data, model.job.training.batch_size
@@ -96,12 +96,13 @@ class _PoolMemory:
             (row_count, len(data.numeric)),
             (row_count, len(data.categorical)),
             (2, row_count),
+            (row_count, model.refined_class_count),
             (process_count + 1, self.count_term_words(model)),
         ]
         sizes = list(map(math.prod, shapes))
         os.ftruncate(descriptor, WORD_BYTES * sum(sizes))
         parts = _split_words(np.frombuffer(mmap.mmap(descriptor, 0), np.int64), sizes)
-        self.silo_weights, self.server_weights, numeric, categories, columns, vectors = (
+        self.silo_weights, self.server_weights, numeric, categories, columns, self.keys, vectors = (
             part.reshape(shape) for part, shape in zip(parts, shapes, strict=True)
         )
         self.chunk = Chunk(Rows(numeric, categories, columns[0].view(np.float64)), columns[1])
@@ -152,6 +153,10 @@ class RowPool:
         self._broadcast(_SumTerms(kind))
         self._wait_for_replies()
         return self._memory.split_terms(kind, self._memory.total)
+
+    def copy_keys(self, row_count: int) -> Words:
+        """Return the keys of a validation's rows. Call after `finish_rows`."""
+        return self._memory.keys[:row_count].copy()
 
     def _start_processes(self) -> None:
         for index in range(self._process_count):
@@ -204,10 +209,12 @@ def _serve_commands(connection: Connection, descriptor: int, index: int, count: 
             terms = memory.split_terms(command.kind, memory.terms[index])
             weights = memory.silo_weights, list(memory.server_weights)
             inputs = RowInputs(command.kind, command.step, *weights)
-            chunk = memory.chunk.select_rows(split_evenly(command.row_count, count)[index])
+            own_span = split_evenly(command.row_count, count)[index]
+            chunk = memory.chunk.select_rows(own_span)
             try:
                 for span in split_chunks(len(chunk.indexes), CHUNK_ROW_COUNT):
-                    add_chunk_terms(model, inputs, chunk.select_rows(span), terms)
+                    for keys in add_chunk_terms(model, inputs, chunk.select_rows(span), terms):
+                        memory.keys[own_span][span] = keys
             except RangeError as error:
                 reply = str(error).encode()
         connection.send_bytes(reply)

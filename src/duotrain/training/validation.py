@@ -18,7 +18,12 @@ from duotrain.training.step import RowPort, forward_rows
 
 
 def own_validation_rows(
-    model: SplitModel, weights: Words, chunk: Chunk, step: int, silo_sum: Words
+    key_arrays: list[Words] | None,
+    model: SplitModel,
+    weights: Words,
+    chunk: Chunk,
+    step: int,
+    silo_sum: Words,
 ) -> Owner:
     activations, _ = model.silo.forward(weights, chunk.rows, chunk.indexes, None)
     if model.has_server_layers:
@@ -26,7 +31,7 @@ def own_validation_rows(
         logits = model.server.decode_logits((yield inputs, unit), unit)
     else:
         logits = decode_fixed(activations, ACTIVATION_FRACTION_BITS)
-    silo_sum += summarize_scores(model.job, logits, chunk.rows.labels)
+    silo_sum += summarize_scores(model.job, logits, chunk.rows.labels, key_arrays)
 
 
 async def validate_rows(

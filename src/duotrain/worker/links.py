@@ -83,10 +83,13 @@ class WorkerLinks:
         if self.table_sizes:
             items.sort(key=lambda item: -self.table_sizes[item[1].silo_index])
         limit_bytes = MAX_SUM_BACKLOG_BYTES * self.sum_part_count
-        interval_seconds = self.sum_spread_seconds / max(1, len(items)) if arrays else 0.0
+        is_spread = bool(arrays) and not message.is_validation
+        interval_seconds = self.sum_spread_seconds / max(1, len(items)) if is_spread else 0.0
         for position, (connection, silo) in enumerate(items):
             has_capacity = connection.queued_bytes < limit_bytes
-            if has_capacity or message.attempt_id in silo.attempt_ids:
+            if (
+                has_capacity and not message.is_validation
+            ) or message.attempt_id in silo.attempt_ids:
                 if delay_seconds := position * interval_seconds:
                     asyncio.get_running_loop().call_later(
                         delay_seconds, connection.send, message, *arrays

@@ -55,7 +55,7 @@ class ParameterTaskRunner:
         self._windows = windows
         self._slot = contextlib.AsyncExitStack()
         self._link: TaskLink
-        self._released_share: Words | None = None
+        self._released_shares: dict[int, Words] = {}
 
     async def run(self) -> None:
         work, attempt = self._work, self._work.attempt
@@ -73,10 +73,9 @@ class ParameterTaskRunner:
                     self._link.send_to_owner(np.empty(0, np.int64))
             await self._task.program(context, engine, self)
         self.round_count += engine.round_count
-        if self._released_share is not None:
-            parts = work.model.list_released_parts(attempt.kind)
-            part = parts[-1] if attempt.kind == "step" else parts[0]
-            await self._sums.release_part(part, self._released_share)
+        for part_index, share in self._released_shares.items():
+            part = work.model.list_released_parts(attempt.kind)[part_index]
+            await self._sums.release_part(part, share)
 
     async def load(self, name: Input, shape: Shape) -> Any:
         share = await self._inputs.get(name, self._task.part_index)
@@ -100,16 +99,18 @@ class ParameterTaskRunner:
 
     def store(self, name: Output, value: Any) -> None:
         work, share, part_index = self._work, get_share(value), self._task.part_index
-        if name == "moments" or (name == "clip_factor" and work.model.releases_clip_factor):
-            self._released_share = share
+        if name == "moments" or name == "numerators":
+            self._released_shares[0 if name == "moments" else -1] = share
+            return
+        if name == "clip_factor" and work.model.releases_clip_factor:
+            self._released_shares[-1] = share
         if name == "state" or name == "clip_factor":
             self._results.put(name, part_index, share)
         if name == "clip_factor":
             owners = set(work.owner_workers[: len(work.model.shards)])
             work.links.send_to_siblings(owners, data_messages.ClipFactor(work.attempt.id), share)
-        if name != "moments":
-            header = data_messages.ResultShare(work.attempt.id, name, part_index)
-            work.links.coordinator.send(header, share)
+        header = data_messages.ResultShare(work.attempt.id, name, part_index)
+        work.links.coordinator.send(header, share)
 
     def cache(self, name: Intermediate, value: Any) -> None:
         is_masked = isinstance(value, Masked)

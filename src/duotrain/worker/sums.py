@@ -25,6 +25,7 @@ class Sums:
         self._work = work
         self._results = results
         self._sizes = work.model.get_sum_sizes(work.attempt.kind)
+        self._has_sub_bins = Sum.SUB_BINS in self._sizes
         self._missing_counts = work.term_counts.copy()
         self._task_totals: dict[Sum, Words] = {}
         self._has_task_terms: dict[Sum, asyncio.Event] = defaultdict(asyncio.Event)
@@ -82,8 +83,11 @@ class Sums:
             if not part.part_index:
                 work.links.coordinator.send(data_messages.SeedsReceived(attempt.id))
             return
-        header = data_messages.ReleasedPart(attempt.id, attempt.step, part.part_index)
-        if attempt.kind == "step" and Sum.SILO in self._sizes:
+        header = data_messages.ReleasedPart(
+            attempt.id, attempt.step, part.part_index, is_validation=self._has_sub_bins
+        )
+        is_summary = self._has_sub_bins and part.span.start < self._sizes[Sum.SILO]
+        if is_summary or (attempt.kind == "step" and Sum.SILO in self._sizes):
             collectors = work.list_collectors(part.owner_index)
             work.links.send_to_siblings(collectors, header, masked)
             work.links.send_to_silos(header, masked, skipped=self._last_silos.get(part.part_index))
@@ -126,9 +130,11 @@ class Sums:
         self._has_seeds.set()
         is_first_collector = 0 in work.collected_owners
         has_silo_gradient = attempt.kind == "step" and Sum.SILO in self._sizes
-        if is_first_collector and has_silo_gradient and work.model.has_final_plans:
+        is_sum_final = self._has_sub_bins or (has_silo_gradient and work.model.has_final_plans)
+        if is_first_collector and is_sum_final:
             seed = work.assignment.release_seed
-            work.links.send_to_silos(data_messages.ReleaseSeed(attempt.id, attempt.step, seed))
+            message = data_messages.ReleaseSeed(attempt.id, attempt.step, seed, self._has_sub_bins)
+            work.links.send_to_silos(message)
 
     async def _sum_part(self, part: SumPart) -> None:
         work, attempt = self._work, self._work.attempt

@@ -104,6 +104,7 @@ class ExecutorAttempt:
         chunk_count = sum(map(len, self._chunks.values()))
         self._missing_chunk_counts = dict.fromkeys(Sum, chunk_count)
         self._missing_receipt_count = chunk_count
+        self._key_arrays: list[Words] = []
 
     def start(self) -> None:
         for term in self._terms.values():
@@ -179,7 +180,7 @@ class ExecutorAttempt:
             chunk = context.data.read_chunk(
                 row_indexes[spans[index]], context.settings.global_offset
             )
-            owner = get_row_pass(model, command.kind).own_rows(
+            owner = get_row_pass(model, command.kind, self._key_arrays).own_rows(
                 model, context.memory.weights, chunk, command.step, self._terms[Sum.SILO]
             )
             if model.has_server_layers:
@@ -285,7 +286,10 @@ class ExecutorAttempt:
     def _count_chunk(self, name: Sum) -> None:
         self._missing_chunk_counts[name] -= 1
         if not self._missing_chunk_counts[name]:
-            self._context.send_event(SumReady(self.id, name))
+            keys = b""
+            if name is Sum.SILO:
+                keys, self._key_arrays = b"".join(array.data for array in self._key_arrays), []
+            self._context.send_event(SumReady(self.id, name, keys))
 
 
 def _run_dealer(

@@ -83,6 +83,8 @@ class SumReady(msgspec.Struct, frozen=True, tag=True):
 
     attempt_id: bytes
     name: Sum
+    keys: bytes = b""
+    """With Sum.SILO of a validation that has sub-bins, the keys of the executor's rows."""
 
 
 class UploadReceived(msgspec.Struct, frozen=True, tag=True):

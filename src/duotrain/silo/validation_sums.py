@@ -1,0 +1,34 @@
+"""A validation's summed histograms, which its participants need before the commit."""
+
+import numpy as np
+
+from duotrain.protocol.data_messages import ReleaseSeed
+from duotrain.protocol.failures import ProtocolViolation
+from duotrain.protocol.sharing import draw_released_mask, get_computing_servers
+from duotrain.ring.prg import Seed
+from duotrain.ring.types import Words
+from duotrain.runtime.mailbox import Mailbox
+from duotrain.training.model import SplitModel, Sum
+
+SUMMARY_KEY = "summary"
+"""The mailbox key of (server index, ReleasedPart or ReleaseSeed, payload)."""
+
+
+async def receive_summary(model: SplitModel, mailbox: Mailbox) -> Words:
+    """Return the validation's Sum.SILO, which its record will repeat."""
+    missing_parts = dict(enumerate(model.list_parts("validation", Sum.SILO)))
+    masked = np.empty(sum(part.size for part in missing_parts.values()), np.int64)
+    servers, seeds = get_computing_servers(model.job), dict[int, Seed]()
+    while missing_parts or len(seeds) < len(servers):
+        server_index, message, payload = await mailbox.get(SUMMARY_KEY)
+        if isinstance(message, ReleaseSeed):
+            seeds.setdefault(server_index, Seed(message.seed))
+            continue
+        part = missing_parts.pop(message.part_index, None)
+        if part is None or (server_index, payload.size) != (part.primary_index, part.size):
+            raise ProtocolViolation(
+                f"part {message.part_index} of a validation's sum is repeated, has the wrong size "
+                "or came from the wrong server"
+            )
+        masked[part.span] = payload
+    return masked - draw_released_mask(model.job, [seeds[i] for i in servers], masked.size)
