@@ -63,9 +63,14 @@ def get_reduced_size(job: Job) -> int:
 
 
 def count_refined_classes(job: Job) -> int:
-    """Return the number of histograms that a party with logits divides into sub-bins."""
+    """Return the number of histograms that a party with logits divides into sub-bins.
+
+    Sub-bins need the summary before its commit, and under `defer` no silo may unmask such a sum.
+    """
+    if job.setup_version < 4 or job.training.straggler_policy == "defer":
+        return 0
     count = _get_histogram_count(job)
-    return count if count <= _MAX_REFINED_CLASS_COUNT and job.setup_version >= 4 else 0
+    return count if count <= _MAX_REFINED_CLASS_COUNT else 0
 
 
 def summarize_labels(job: Job, labels: Floats) -> Words:

@@ -493,7 +493,7 @@ class Silo:
                 orchestrator.send(describe_failure(spec.id, error))
 
     def _handle_sum(self, server_index: int, message: Any, payload: Words) -> None:
-        if not message.is_validation:
+        if not (message.is_validation and self._model.refined_class_count):
             self._sums.handle_message(server_index, message, payload)
         elif entry := self._attempts.get(message.attempt_id):
             entry[0].executor_events.put(SUMMARY_KEY, (server_index, message, payload))

@@ -15,20 +15,22 @@ SUMMARY_KEY = "summary"
 
 
 async def receive_summary(model: SplitModel, mailbox: Mailbox) -> Words:
-    """Return the validation's Sum.SILO, which its record will repeat."""
-    missing_parts = dict(enumerate(model.list_parts("validation", Sum.SILO)))
-    masked = np.empty(sum(part.size for part in missing_parts.values()), np.int64)
+    """Return the validation's Sum.SILO, which its record will repeat. A part may arrive twice."""
+    parts = dict(enumerate(model.list_parts("validation", Sum.SILO)))
+    masked = np.empty(sum(part.size for part in parts.values()), np.int64)
+    missing_indexes = set(parts)
     servers, seeds = get_computing_servers(model.job), dict[int, Seed]()
-    while missing_parts or len(seeds) < len(servers):
+    while missing_indexes or len(seeds) < len(servers):
         server_index, message, payload = await mailbox.get(SUMMARY_KEY)
         if isinstance(message, ReleaseSeed):
             seeds.setdefault(server_index, Seed(message.seed))
             continue
-        part = missing_parts.pop(message.part_index, None)
+        part = parts.get(message.part_index)
         if part is None or (server_index, payload.size) != (part.primary_index, part.size):
             raise ProtocolViolation(
-                f"part {message.part_index} of a validation's sum is repeated, has the wrong size "
+                f"part {message.part_index} of a validation's sum has the wrong size "
                 "or came from the wrong server"
             )
         masked[part.span] = payload
+        missing_indexes.discard(part.part_index)
     return masked - draw_released_mask(model.job, [seeds[i] for i in servers], masked.size)

@@ -1,0 +1,94 @@
+"""A cluster's ranking metrics against scikit-learn on the scores of `predict`."""
+
+import json
+
+import numpy as np
+import pyarrow.parquet
+import pytest
+
+from cluster_harness import DIVIDED_LAYERS, create_table, create_workspace
+from duotrain import api
+from duotrain.config.job_file import load_job
+from duotrain.config.run_rules import RunRules
+from duotrain.reference import run_reference
+from ranking_oracle import check_ranking_tolerance
+from scale_harness import list_layers
+
+pytestmark = pytest.mark.cluster
+
+VALIDATION_SPANS = {"bank-000": slice(0, 5000), "bank-002": slice(5000, 8000)}
+"""bank-001 has no validation rows."""
+THREE_CLASSES = {"server": list_layers(4, 3), "loss": {"type": "cross_entropy"}}
+STOPPING_JOB = {
+    "data": {"validation_fraction": 0.3},
+    "training": {"steps": 40, "optimizer": {"type": "sgd", "lr": 0.02}},
+    "validation": {"interval": 1, "early_stopping": {"metric": "roc_auc", "patience": 2, "min_delta": 0.002}},
+}
+
+
+def train_one_step(directory, job, class_count=2, **options):
+    """Return the workspace, the result, and the validation rows' scores and labels."""
+    workspace = create_workspace(directory, job=job | {"training": {"steps": 1, "batch_size": 512}})
+    table = create_table(8000, seed=1)
+    labels = table["is_fraud"].to_numpy() + (class_count > 2) * (table["f1"].to_numpy() > 0)
+    table = table.drop_columns("is_fraud").append_column("is_fraud", [labels])
+    for name, span in VALIDATION_SPANS.items():
+        path = workspace.data_directory / "validation" / f"{name}.parquet"
+        path.parent.mkdir(exist_ok=True)
+        pyarrow.parquet.write_table(table[span], path)
+    result = workspace.run_cluster(**options)
+    input_path, output_path = directory / "rows.parquet", directory / "scores.parquet"
+    pyarrow.parquet.write_table(table, input_path)
+    api.predict_file(workspace.run_directory / "model.safetensors", input_path, output_path)
+    scores = np.column_stack(pyarrow.parquet.read_table(output_path).columns[1:])
+    return workspace, result, scores, labels
+
+
+@pytest.mark.parametrize(
+    ("job", "options"),
+    [
+        ({}, {}),
+        ({"mode": "plaintext", "model": DIVIDED_LAYERS}, {"worker_count": 2, "silo_process_count": 2}),
+        ({"model": {"silo": list_layers(1), "server": []}}, {}),
+        (
+            {"model": DIVIDED_LAYERS | THREE_CLASSES},
+            {"class_count": 3, "worker_count": 3, "has_separate_hosts": True},
+        ),
+    ],
+    ids=["secure", "plaintext", "no-server-layers", "three-classes"],
+)
+def test_nearly_untrained_model_is_within_the_tolerance(tmp_path, job, options):
+    workspace, result, scores, labels = train_one_step(tmp_path, job, **options)
+    assert result["validation"] == workspace.run_reference()["validation"]
+    check_ranking_tolerance(result["validation"], scores, labels)
+    for name in "bank-000", "bank-001", "bank-002":
+        entry = json.loads((workspace.run_directory / name / "validation.jsonl").read_text())
+        assert entry["consortium"] == result["validation"]
+        if span := VALIDATION_SPANS.get(name):
+            check_ranking_tolerance(entry["own"], scores[span], labels[span])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="such a job has no sub-bins")
+def test_metrics_of_a_private_job_are_within_the_tolerance(tmp_path):
+    job = {"model": {"silo": [], "server": list_layers(8, 4, 1)}}
+    _, result, scores, labels = train_one_step(tmp_path, job)
+    check_ranking_tolerance(result["validation"], scores, labels)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="rounding ties or reorders logits")
+def test_fixed_point_logits_keep_the_metrics_within_the_tolerance(tmp_path):
+    """1,227 rows have no active unit and so one logit, to which five other logits round."""
+    job = {"model": {"silo": list_layers(4, 1), "server": []}}
+    _, result, scores, labels = train_one_step(tmp_path, job)
+    check_ranking_tolerance(result["validation"], scores, labels)
+
+
+def test_early_stopping_equals_the_reference_and_is_unchanged_in_setup_version_3(tmp_path):
+    workspace = create_workspace(tmp_path, job=STOPPING_JOB)
+    result, reference = workspace.run_cluster(worker_count=2), workspace.run_reference()
+    assert {key: result[key] for key in reference} == reference
+    stored_job = load_job(workspace.job_path).replace_rules(RunRules(setup_version=3))
+    stored = run_reference(stored_job, workspace.data_directory, tmp_path / "stored")
+    assert result["steps"] == 12
+    # Commit 1c6404f gave these values. Its bins hid the improvement of the first steps.
+    assert (stored["steps"], stored["validation"]["roc_auc"]) == (3, 0.6893314616599404)
