@@ -20,7 +20,7 @@ SERVER_WRITES = [
     *(f"record {kind}" for kind in KINDS),
     *("payload following step", "fsync", "prune_index", "removal"),
 ]
-CONTRIBUTIONS = [f"Contribution {name}" for name in ("server", "row_checks", "silo")]
+CONTRIBUTIONS = [f"Contribution {name}" for name in ("server", "row_checks", "silo", "sub_bins")]
 OPENINGS = [f"Opening {name}" for name in ("released", "gradient", "state")]
 STORED_SHARES = ["StoredShare state", "StoredShare gradient"]
 RESULT_SHARES = [f"ResultShare {name}" for name in ("state", "gradient", "verdict", "export")]

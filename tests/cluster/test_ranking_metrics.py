@@ -22,13 +22,17 @@ THREE_CLASSES = {"server": list_layers(4, 3), "loss": {"type": "cross_entropy"}}
 STOPPING_JOB = {
     "data": {"validation_fraction": 0.3},
     "training": {"steps": 40, "optimizer": {"type": "sgd", "lr": 0.02}},
-    "validation": {"interval": 1, "early_stopping": {"metric": "roc_auc", "patience": 2, "min_delta": 0.002}},
+    "validation": {
+        "interval": 1,
+        "early_stopping": {"metric": "roc_auc", "patience": 2, "min_delta": 0.002},
+    },
 }
 
 
 def train_one_step(directory, job, class_count=2, **options):
     """Return the workspace, the result, and the validation rows' scores and labels."""
-    workspace = create_workspace(directory, job=job | {"training": {"steps": 1, "batch_size": 512}})
+    training = job.get("training", {}) | {"steps": 1, "batch_size": 600}  # bank-000 has two routes.
+    workspace = create_workspace(directory, job=job | {"training": training})
     table = create_table(8000, seed=1)
     labels = table["is_fraud"].to_numpy() + (class_count > 2) * (table["f1"].to_numpy() > 0)
     table = table.drop_columns("is_fraud").append_column("is_fraud", [labels])
@@ -48,7 +52,10 @@ def train_one_step(directory, job, class_count=2, **options):
     ("job", "options"),
     [
         ({}, {}),
-        ({"mode": "plaintext", "model": DIVIDED_LAYERS}, {"worker_count": 2, "silo_process_count": 2}),
+        (
+            {"mode": "plaintext", "model": DIVIDED_LAYERS},
+            {"worker_count": 2, "silo_process_count": 2},
+        ),
         ({"model": {"silo": list_layers(1), "server": []}}, {}),
         (
             {"model": DIVIDED_LAYERS | THREE_CLASSES},
@@ -69,15 +76,22 @@ def test_nearly_untrained_model_is_within_the_tolerance(tmp_path, job, options):
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="such a job has no sub-bins")
-def test_metrics_of_a_private_job_are_within_the_tolerance(tmp_path):
-    job = {"model": {"silo": [], "server": list_layers(8, 4, 1)}}
+@pytest.mark.parametrize(
+    "job",
+    [
+        {"model": {"silo": [], "server": list_layers(8, 4, 1)}},
+        {"training": {"straggler_policy": "defer"}},
+    ],
+    ids=["private", "defer"],
+)
+def test_metrics_of_a_job_without_sub_bins_are_within_the_tolerance(tmp_path, job):
     _, result, scores, labels = train_one_step(tmp_path, job)
     check_ranking_tolerance(result["validation"], scores, labels)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="rounding ties or reorders logits")
 def test_fixed_point_logits_keep_the_metrics_within_the_tolerance(tmp_path):
-    """1,227 rows have no active unit and so one logit, to which five other logits round."""
+    """About 1,200 rows have no active unit and so one logit, to which a few others round."""
     job = {"model": {"silo": list_layers(4, 1), "server": []}}
     _, result, scores, labels = train_one_step(tmp_path, job)
     check_ranking_tolerance(result["validation"], scores, labels)

@@ -60,9 +60,10 @@ def test_reference_result_is_unchanged(name, tmp_path):
     extract_archive("2c5c32f/reference_data", tmp_path / "data")
     job_path, directories = write_stored_job(name, tmp_path), (tmp_path / "data", tmp_path / "out")
     result, expected = api.train_reference(job_path, *directories), JOBS[name]["result"]
-    if name in NEW_RUN_DIGESTS:
-        assert result["model_digest"] == NEW_RUN_DIGESTS[name]
-        stored_job = load_job(job_path).replace_rules(RunRules(setup_version=2))
+    assert result["steps"] == expected["steps"]
+    assert result["model_digest"] == NEW_RUN_DIGESTS.get(name, expected["model_digest"])
+    if name in NEW_RUN_DIGESTS or expected.get("validation"):  # A new run has sub-bins.
+        stored_job = load_job(job_path).replace_rules(RunRules(2 if name in NEW_RUN_DIGESTS else 3))
         result = run_reference(stored_job, tmp_path / "data", tmp_path / "stored")
     assert (result["steps"], result["model_digest"]) == (
         expected["steps"],

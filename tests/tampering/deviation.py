@@ -31,8 +31,8 @@ ADDRESS_FIELDS = {
     "TaskWords": {"attempt_id", "silo_index", "route_index", "index"},
     "TaskBatch": {"attempt_id", "tasks"},
     "MaskedShare": {"attempt_id", "part_index"},
-    "ReleasedPart": {"attempt_id", "lacks_own_term"},
-    "ReleaseSeed": {"attempt_id"},
+    "ReleasedPart": {"attempt_id", "lacks_own_term", "is_validation"},
+    "ReleaseSeed": {"attempt_id", "is_validation"},
     "Receipt": {"attempt_id"},
 }
 """Altering one of these withholds the message, which only delays. So the original follows."""
