@@ -31,7 +31,7 @@ STOPPING_JOB = {
 
 def train_one_step(directory, job, class_count=2, **options):
     """Return the workspace, the result, and the validation rows' scores and labels."""
-    training = job.get("training", {}) | {"steps": 1, "batch_size": 600}  # bank-000 has two routes.
+    training = {"steps": 1, "batch_size": 600} | job.get("training", {})  # bank-000 has two routes.
     workspace = create_workspace(directory, job=job | {"training": training})
     table = create_table(8000, seed=1)
     labels = table["is_fraud"].to_numpy() + (class_count > 2) * (table["f1"].to_numpy() > 0)
@@ -92,7 +92,7 @@ def test_metrics_of_a_job_without_sub_bins_are_within_the_tolerance(tmp_path, jo
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="rounding ties or reorders logits")
 def test_fixed_point_logits_keep_the_metrics_within_the_tolerance(tmp_path):
     """About 1,200 rows have no active unit and so one logit, to which a few others round."""
-    job = {"model": {"silo": list_layers(4, 1), "server": []}}
+    job = {"model": {"silo": list_layers(4, 1), "server": []}, "training": {"batch_size": 512}}
     _, result, scores, labels = train_one_step(tmp_path, job)
     check_ranking_tolerance(result["validation"], scores, labels)
 
