@@ -1,22 +1,52 @@
 # Binned metrics miss their tolerance on small holdouts and untrained models
 
-**Status.** Open.
+**Status.** Fixed for new runs under `wait` whose banks get their logits, with up to 8 classes. Open for the others, and for
+a few tied rows of an untrained model.
 
 **Found by.** The independent `models` test, and the measurements of the validation metrics.
 
 **Symptom.** With 8,000 rows of which 2% are positive, recall is off by up to 0.013 against a stated 0.003. At a logit
-deviation of 0.05, average precision is off by up to 0.05, and early stopping can read it.
+deviation of 0.05, average precision is off by up to 0.05, and early stopping can read it: one test job stopped at step 3 instead of 12.
 
 **Cause.** Rows in one bin count as tied, and one tied positive moves recall by 1 / positive_count.
 
-**Fix.** None yet. Each estimator below was implemented and compared with scikit-learn on the test's generator: 200
+**Fix.** A second sum in the same attempt (`nn/sub_bins.py`). The participants get the summed histograms before the commit. Each
+derives the same 16,384 sub-bins per class from them: one per occupied bin, a quarter of the rest for the bin at the recall
+threshold, and the others by the square root of each bin's possible error. The [reduction on shares](validation-logits.md) turns
+the summed counts into three numerators per class, and the banks get only those. A bank's own metrics use the same code in
+plaintext. Setup version 4 selects this, so stored runs keep their metrics and early stopping.
+
+Holdouts that miss the tolerance against scikit-learn, before and after:
+
+| Rows | Positive rows, about | Holdouts | At deviation 2 | At 0.05 | At 0.002 |
+|---|---|---|---|---|---|
+| 100 | 22% | 200 | 130, 0 | 200, 13 | 200, 47 |
+| 500 | 13% | 200 | 70, 0 | 200, 1 | 200, 7 |
+| 8,000 | 2% | 200 | 41, 0 | 200, 0 | 200, 0 |
+| 200,000 | 2% | 20 | 0, 0 | 20, 0 | 20, 0 |
+| 200,000 | 0.1% | 20 | 8, 0 | 20, 0 | 20, 0 |
+| 2,000,000 | 0.2% | 3 | 0, 0 | 3, 0 | 3, 0 |
+
+Of 500 holdouts with 8,000 rows, none missed at deviation 2 or 0.05, and 2 at 0.002.
+
+**Still open.**
+
+- **Private jobs.** No bank has a logit, so sub-bins would need a second pass on shares with a secret table. That was not built.
+- **`defer`.** No silo may unmask a sum before its commit under that policy. A validation's retry has the same rows, so that
+  promise could be limited to steps. `count_refined_classes` would then drop its condition.
+- **More than 8 classes.** Each class needs at least 3.9 MB of material in one task.
+- **Ties in a sub-bin.** With 100 rows, one tied pair moves ROC AUC by more than its tolerance.
+- **Fixed-point logits.** In one untrained model, 1,227 of 8,000 rows had no active unit and so one logit, and five more rounded to it.
+  ROC AUC was within 3e-6 of the exact value for the validation's logits, but 1.1e-4 from that for `predict`'s.
+
+**Failed attempts.** Each estimator below was implemented and compared with scikit-learn on the test's generator: 200
 holdouts of 8,000 rows. A holdout misses if average precision is off by more than 0.001, ROC AUC by more than 0.0001 or
 recall by more than 0.003. The last column is the share of positive rows with a bin of their own at deviation 2, whose
 logit and label every bank then sees.
 
 | Attempt | Misses at deviation 2 | At 0.05 | Isolated positives |
 |---|---|---|---|
-| Today's bins | 41 | 200 | 21% |
+| The fixed bins | 41 | 200 | 21% |
 | The expected value under a uniform order within each bin | 23 | 199 | 21% |
 | The midpoint of the exact lower and upper bounds that the histogram gives | 24 | 200 | 21% |
 | As many bins, uniform between the pooled minimum and maximum | 7 | 7 | 50% |
@@ -27,7 +57,7 @@ logit and label every bank then sees.
 
 - **Other estimators** still miss, and are wrong for scores that really tie.
 - **Other bins** help only by isolating rows, which the threat model does not allow, and the range or the quantiles need a
-  second pass. Quantile bins also missed on 13 of 20 holdouts of 200,000 rows, where today's missed on none.
+  second pass. Quantile bins also missed on 13 of 20 holdouts of 200,000 rows, where the fixed ones missed on none.
 - **Omitting a metric** whose bounds are more than twice the tolerance apart never reports a wrong value, but trained jobs
   lose their metrics. At deviation 2, average precision was absent on 130 of the 200 holdouts, ROC AUC on all, and recall on
   23. With 200,000 rows, the first two were absent on all 20, although their values were within the tolerance.
@@ -38,13 +68,15 @@ logit and label every bank then sees.
   material, 364 rounds and 0.6 s. The average precision of the opened order was within 1e-16 at both deviations. By the
   comparator count, a million rows need 3.8 GB and 840 rounds, for each class.
 
-The sort is the fix left to try. It was not integrated, because it needs a sum whose size follows the validation row count
-instead of the job, a sort that spans tasks and workers to bound their memory, ties and the metrics on shares, and a new
-setup version, so that stored runs keep their early stopping. Exact metrics also tell a bank more about the order within a bin.
+The sort was not integrated, because it breaks the threat model. Its dealer knows the mask of every comparison, so that bank and one
+server would read each other bank's validation logits and labels, row by row. A task that one bank deals for may take only sums.
 
-A bank's own metrics could be exact without shares, but its executors would have to keep every validation logit instead of
-a summary of constant size. That was not built, and would leave the consortium's metrics as they are.
+**Cost.** For one class: 7.8 MB of material, 8.6 MB from each server to the other, 28 rounds and one more round trip to the banks. Each
+participant downloads 128 KiB more and uploads 256 KiB more. Dealing takes 10 ms of one core, and so does each server's part. With 4 or
+8 classes the material is 31 MB. A bank keeps 8 bytes per validation row and class, and needs 35 ms per million of them.
+A bank sees the histograms of an aborted validation, and the metrics tell it about the order within bins. One server together with the
+dealer sees the summed sub-bin counts. A silo of a run with setup version 3 scans its files once more. A new run with early stopping
+on a ranking metric can end at another step.
 
-**Cost.** None.
-
-**Test.** `tests/nn/test_metrics.py::test_metrics_of_a_small_holdout_are_within_the_tolerance`, expected to fail
+**Test.** `tests/nn/test_sub_bins.py`, `tests/cluster/test_ranking_metrics.py` and `tests/silo/test_validation_sums.py`. The open cases
+are expected to fail there.
