@@ -74,7 +74,7 @@ def find_correlations(words: Words, tensors: Iterable[Words]) -> list[str]:
         for pattern in {get_bits(tensor).astype(np.uint8).tobytes() for tensor in tensors}:
             expected = np.frombuffer(pattern, np.uint8).astype(np.float64)
             expected -= expected.mean()
-            limit = math.sqrt(2 * math.log(2 / FALSE_ALARM_RATE) * (expected @ expected))
+            limit = math.sqrt(2 * math.log(2 / FALSE_ALARM_RATE) * np.square(expected).sum())
             if limit and np.abs(signal.oaconvolve(observed, expected[::-1])).max() > limit:
                 findings.append(f"the {name} correlates with a tensor of {expected.size} elements")
     return findings
