@@ -55,6 +55,12 @@ def test_job_hash_is_unchanged(name, tmp_path):
     assert get_job_hash(load_job(write_stored_job(name, tmp_path))).hex() == JOBS[name]["job_hash"]
 
 
+def check_metrics(result, expected_metrics, excluded_names=()):
+    for metric, value in expected_metrics.items():
+        if metric not in excluded_names:
+            assert result["validation"][metric] == pytest.approx(value, rel=1e-12), metric
+
+
 @pytest.mark.parametrize("name", [name for name in JOBS if "result" in JOBS[name]])
 def test_reference_result_is_unchanged(name, tmp_path):
     extract_archive("2c5c32f/reference_data", tmp_path / "data")
@@ -62,15 +68,17 @@ def test_reference_result_is_unchanged(name, tmp_path):
     result, expected = api.train_reference(job_path, *directories), JOBS[name]["result"]
     assert result["steps"] == expected["steps"]
     assert result["model_digest"] == NEW_RUN_DIGESTS.get(name, expected["model_digest"])
-    if name in NEW_RUN_DIGESTS or expected.get("validation"):  # A new run has sub-bins.
+    expected_metrics = expected.get("validation") or {}
+    if name not in NEW_RUN_DIGESTS:  # Sub-bins change only the ranking metrics of a new run.
+        check_metrics(result, expected_metrics, ("average_precision", "roc_auc", "recall"))
+    if name in NEW_RUN_DIGESTS or expected_metrics:
         stored_job = load_job(job_path).replace_rules(RunRules(2 if name in NEW_RUN_DIGESTS else 3))
         result = run_reference(stored_job, tmp_path / "data", tmp_path / "stored")
     assert (result["steps"], result["model_digest"]) == (
         expected["steps"],
         expected["model_digest"],
     )
-    for metric, value in (expected.get("validation") or {}).items():
-        assert result["validation"][metric] == pytest.approx(value, rel=1e-12), metric
+    check_metrics(result, expected_metrics)
 
 
 @each_run_with_a_model
