@@ -213,6 +213,9 @@ class Worker:
                     task.silo_index == silo_index
                 ):
                     put(attempt_id, (task, phase), payload)
+                    if task.route_index is None and not phase:
+                        # A parameter task sends no reply, and a Ping queues behind its material.
+                        connection.send(messages.Pong())
                 case data_messages.TaskSeed(attempt_id, task, seed) if (
                     task.silo_index == silo_index
                 ):
