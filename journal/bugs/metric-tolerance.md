@@ -71,6 +71,9 @@ logit and label every bank then sees.
 The sort was not integrated, because it breaks the threat model. Its dealer knows the mask of every comparison, so that bank and one
 server would read each other bank's validation logits and labels, row by row. A task that one bank deals for may take only sums.
 
+**Bugs of this fix, found before its release.** [A blocked fsync](validation-blocked-by-fsync.md), [an unchecked summary](unchecked-early-summary.md)
+and [a slow uplink](late-dealer-on-slow-uplink.md).
+
 **Cost.** For one class: 7.8 MB of material, 8.6 MB from each server to the other, 28 rounds and one more round trip to the banks. Each
 participant downloads 128 KiB more and uploads 256 KiB more. Dealing takes 10 ms of one core, and so does each server's part. With 4 or
 8 classes the material is 31 MB. A bank keeps 8 bytes per validation row and class, and needs 35 ms per million of them.

@@ -1,26 +1,27 @@
-"""A silo whose fsync of a deferred plan does not return still answers every Ping."""
+"""A silo whose fsync does not return still answers every Ping."""
 
 import contextlib
 import sys
 
 import pytest
 
-from cluster_harness import create_workspace
+from cluster_harness import create_workspace, wait_until
 
 pytestmark = pytest.mark.cluster
 
 NODE_SCRIPT = """
-import os, sys, time
+import os, sys, threading, time
 from duotrain.cli.main import run_command
 
 def fsync(descriptor, real_fsync=os.fsync):
-    while os.path.exists(sys.argv[1]):
+    while os.path.exists(sys.argv[1]) and threading.current_thread().name.startswith(sys.argv[2]):
+        open(sys.argv[1] + ".entered", "a").close()
         time.sleep(0.05)
     real_fsync(descriptor)
 
 if any(argument.endswith("run/bank-000") for argument in sys.argv):
     os.fsync = os.fdatasync = fsync
-sys.exit(run_command(sys.argv[2:]))
+sys.exit(run_command(sys.argv[3:]))
 """
 TRAINING = {
     "steps": 10**6,
@@ -31,11 +32,11 @@ TRAINING = {
 
 
 @contextlib.contextmanager
-def start_cluster_with_blocked_fsync(directory, replica_count):
+def start_cluster_with_blocked_fsync(directory, replica_count, thread_name_prefix="", **job):
     """With two banks, a late answer on a loaded machine cannot exhaust a step's deferred plans."""
-    workspace = create_workspace(directory, (8000, 8000), {"training": TRAINING})
+    workspace = create_workspace(directory, (8000, 8000), {"training": TRAINING} | job)
     flag_path = directory / "blocked"
-    prefix = [sys.executable, "-c", NODE_SCRIPT, str(flag_path)]
+    prefix = [sys.executable, "-c", NODE_SCRIPT, str(flag_path), thread_name_prefix]
     options = {"command_prefix": prefix, "replica_count": replica_count, "worker_count": 1}
     with workspace.start_cluster(**options) as cluster:
         cluster.wait_until_step(20)
@@ -59,3 +60,17 @@ def test_silo_with_a_blocked_fsync_is_named_until_it_can_be_deferred(tmp_path):
         with cluster.take_offline("bank-001"):
             cluster.wait_until_late("bank-000")
         cluster.wait_until_step(cluster.get_status().committed_step + 10)
+
+
+def test_blocked_fsync_of_the_head_does_not_block_a_validation(tmp_path):
+    """The event loop still answers each Ping, so no failover would end the wait."""
+    job = {
+        "data": {"validation_fraction": 0.1},
+        "training": TRAINING | {"straggler_policy": "wait"},
+        "validation": {"interval": 10},
+    }
+    with start_cluster_with_blocked_fsync(
+        tmp_path, 1, thread_name_prefix="heads", **job
+    ) as cluster:
+        wait_until((tmp_path / "blocked.entered").exists, "a blocked fsync call")
+        cluster.wait_until_step(cluster.get_status().committed_step + 100)

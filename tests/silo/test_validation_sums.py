@@ -1,4 +1,4 @@
-"""A silo joins and unmasks a validation's summary before its commit."""
+"""A silo joins the parts of a validation's summary before its commit."""
 
 import asyncio
 
@@ -9,7 +9,6 @@ from cluster_harness import write_job
 from duotrain.config.job_file import load_job
 from duotrain.protocol.data_messages import ReleasedPart, ReleaseSeed
 from duotrain.protocol.failures import ProtocolViolation
-from duotrain.protocol.sharing import draw_released_mask
 from duotrain.ring.prg import Seed
 from duotrain.runtime.mailbox import Mailbox
 from duotrain.silo.validation_sums import SUMMARY_KEY, receive_summary
@@ -37,14 +36,15 @@ def deliver_messages(model, items):
 def test_repeated_part_is_accepted(model):
     """With groups of collectors, a silo can be connected to two workers that send one part."""
     first, second = model.list_parts("validation", Sum.SILO)
-    expected, seeds = np.arange(second.span.stop), [Seed.generate(), Seed.generate()]
-    masked = expected + draw_released_mask(model.job, seeds, expected.size)
+    masked, seeds = np.arange(second.span.stop), [Seed.generate(), Seed.generate()]
     items = [(index, ReleaseSeed(b"", 1, seeds[index].key), None) for index in (1, 1, 0)]
     items += [
         (part.primary_index, ReleasedPart(b"", 1, part.part_index), masked[part.span])
         for part in (second, second, first)
     ]
-    assert np.array_equal(deliver_messages(model, items), expected)
+    received_words, received_seeds = deliver_messages(model, items)
+    assert np.array_equal(received_words, masked)
+    assert received_seeds == seeds
 
 
 @pytest.mark.parametrize(

@@ -3,6 +3,7 @@
 import itertools
 import json
 
+import msgspec
 import numpy as np
 import pytest
 
@@ -97,6 +98,41 @@ def test_delayed_validation_does_not_confirm_a_false_early_sum(get_runner, tmp_p
         if step % 3 == 1 and not counts[1] and next_counts[1]
     )
     check_no_digest_follows(runner, tmp_path, "bank-001", step)
+
+
+class FalsifyEarlySummary(Interceptor):
+    """Alters what bank-000 gets before a validation's commit. The record has the true summary."""
+
+    def __init__(self, mutation):
+        self._mutation = mutation
+
+    def handle_output(self, connection, message, *arrays):
+        if connection.peer_name == SILO and getattr(message, "is_validation", False):
+            match message, self._mutation:
+                case data_messages.ReleasedPart(), "last-word":
+                    arrays = [np.concatenate(arrays)]
+                    arrays[0][-1:] += 1
+                case data_messages.ReleasedPart(), "all-words":
+                    arrays = [np.zeros_like(array) for array in arrays]
+                case data_messages.ReleaseSeed(), "seed":
+                    message = msgspec.structs.replace(message, seed=bytes(SEED_BYTES))
+        super().handle_output(connection, message, *arrays)
+
+
+@pytest.mark.parametrize("mutation", ["last-word", "all-words", "seed"])
+def test_false_early_summary_halts_the_bank_at_the_record(get_runner, tmp_path, mutation):
+    """The bank halts at the same record whether the unmasked words are plausible or uniform."""
+    runner = get_runner(SMALL)
+    records = runner.run_honestly("new").find_events("record")
+    index = next(event["index"] for event in records if event["position"][0] == "validation")
+    part = create_model(runner).list_parts("validation", Sum.SILO)[0]
+    sender_name = (ORCHESTRATOR, HELPER)[part.primary_index]
+    with runner.open_cluster(tmp_path) as cluster:
+        cluster.start_nodes(interceptors={sender_name: FalsifyEarlySummary(mutation)})
+        assert cluster.wait_for_exits([SILO]) == [EXIT_FINAL_FAILURE]
+    assert f"the workers' sum does not match record {index}" in cluster.read_output(SILO)
+    assert cluster.control.find_events(node=SILO, event="apply", index=index) == []
+    assert cluster.control.find_events(node=SILO, name="Failure") == []
 
 
 class ForgePart(Interceptor):

@@ -1,6 +1,8 @@
 """A silo's part of one attempt: it selects rows, directs its executors and shares their sums."""
 
+import asyncio
 from collections.abc import Callable, Sequence
+from concurrent.futures import Executor
 from typing import NamedTuple
 
 import numpy as np
@@ -66,6 +68,7 @@ class SiloContext(NamedTuple):
     plans: PlanHistory
     sums: ReleasedSums
     plan_writer: PlanWriter
+    metrics_pool: Executor  # Runs no disk I/O, so a blocked fsync cannot delay a validation.
     broadcast: Callable[[messages.BaseMessage], None]
 
 
@@ -133,9 +136,10 @@ class SiloAttempt:
             if name is Sum.ROW_CHECKS:  # While the servers backpropagate.
                 state_digest = self._compute_state_digest(context.executors.memory.weights)
         if Sum.SUB_BINS in self._sum_sizes:
-            summary = await receive_summary(context.model, self.executor_events)
+            masked, seeds = await receive_summary(context.model, self.executor_events)
+            summary = context.follower.unmask_summary(attempt.id, masked, seeds)
             counts = await asyncio.get_running_loop().run_in_executor(
-                context.sync_pool, count_sub_bins, context.model.job, summary, key_arrays
+                context.metrics_pool, count_sub_bins, context.model.job, summary, key_arrays
             )
             sharing.send_words(Sum.SUB_BINS, counts)
         self.has_sent_terms = True
@@ -318,7 +322,7 @@ class SiloAttempt:
         metrics: dict[str, float] = {"row_count": self.attempt.row_counts[context.silo_index]}
         if not context.model.hides_logits:  # Otherwise, term holds offsets instead of scores.
             summary = await asyncio.get_running_loop().run_in_executor(
-                context.sync_pool, refine_summary, job, term, key_arrays
+                context.metrics_pool, refine_summary, job, term, key_arrays
             )
             metrics = compute_metrics(job, summary)
         context.follower.validations.store_own_metrics(self.attempt.id, metrics)

@@ -37,11 +37,19 @@ from duotrain.training.model import SplitModel, Sum
 from duotrain.training.silo_state import SiloState
 
 
-class _PreparedStep(NamedTuple):
+class _EarlySum(NamedTuple):
+    """A sum that the silo has used before its commit, and that the record must repeat."""
+
     attempt_id: bytes
     seeds: list[Seed]
     masked: Words
     released: Words
+
+    def check_record(self, record: Record, masked: Words, seeds: list[Seed]) -> None:
+        """Compare only masked words and seeds, so that the outcome depends on no secret."""
+        has_same_words = self.masked is masked or np.array_equal(self.masked, masked)
+        if not has_same_words or self.seeds != seeds[: len(self.seeds)]:
+            raise ProtocolViolation(f"the workers' sum does not match record {record.index}")
 
 
 class SiloFollower:
@@ -65,7 +73,8 @@ class SiloFollower:
         self._has_lost_validation = False
         self._last_summary: dict[int, Words] = {}  # By record index.
         self._job = model.job
-        self._prepared: _PreparedStep | None = None
+        self._prepared: _EarlySum | None = None
+        self._early_summary: _EarlySum | None = None
         self._state_directory = state_directory
         self._verified_checkpoint_index = self._subscribed_checkpoint_index = 0
         self._end_file = RunEndFile(state_directory, get_job_hash(model.job))
@@ -143,8 +152,17 @@ class SiloFollower:
         if self._prepared is None or self._prepared.attempt_id != attempt_id:
             seeds = masked.get_seeds()
             released = self.unmask_payload(masked.words, seeds)
-            self._prepared = _PreparedStep(attempt_id, seeds, masked.words, released)
+            self._prepared = _EarlySum(attempt_id, seeds, masked.words, released)
         self.state.prepare_step(self._prepared.released, masked.step, weights)
+
+    def unmask_summary(self, attempt_id: bytes, masked: Words, seeds: list[Seed]) -> Words:
+        """Return an uncommitted validation's summary, and keep it for comparison with the record.
+
+        A validation starts after its parent is applied, so only the newest one can still commit.
+        """
+        summary = self.unmask_payload(masked, seeds)
+        self._early_summary = _EarlySum(attempt_id, seeds, masked, summary)
+        return summary
 
     def unmask_payload(self, masked: Words, seeds: Sequence[Seed]) -> Words:
         mask = draw_released_mask(self._job, seeds, len(masked))
@@ -182,17 +200,17 @@ class SiloFollower:
         return record.index == self.index + 1 or record.kind == "checkpoint"
 
     def _get_released(self, record: Record, masked: Words, seeds: list[Seed]) -> Words:
-        """Check the payload, and any sum of this attempt on which the next step already runs."""
+        """Check the payload, and any sum of this attempt that the silo used before the commit."""
         prepared = self._prepared
         if record.kind == "step":  # A delayed validation or export may precede the prepared step.
             self._prepared = None
         if compute_payload_digest(masked) != record.payload_digests["released"]:
             raise ProtocolViolation(f"the released payload does not match record {record.index}")
+        if (summary := self._early_summary) and summary.attempt_id == record.attempt:
+            summary.check_record(record, masked[: summary.masked.size], seeds)  # Numerators follow.
         if prepared is None or prepared.attempt_id != record.attempt:
             return self.unmask_payload(masked, seeds)
-        has_same_words = prepared.masked is masked or np.array_equal(prepared.masked, masked)
-        if not has_same_words or prepared.seeds != seeds[: len(prepared.seeds)]:
-            raise ProtocolViolation(f"the workers' sum does not match record {record.index}")
+        prepared.check_record(record, masked, seeds)
         return prepared.released
 
     def _apply_payload(self, record: Record, released: Words) -> None:

@@ -136,6 +136,7 @@ class Silo:
             self._plans.create_file()
         self._sync_pool = create_thread_pool(1, "heads")
         self._plan_writer = PlanWriter(self._plans.write_file, self._sync_pool)
+        self._metrics_pool = create_thread_pool(1, "metrics")
         self._changes = Notifier()
         self._attempts: dict[bytes, tuple[SiloAttempt, asyncio.Task[None]]] = {}
         self._sums = ReleasedSums(self._model, self._changes, self._attempts)
@@ -383,6 +384,7 @@ class Silo:
             self._plans,
             self._sums,
             self._plan_writer,
+            self._metrics_pool,
             self._broadcast,
         )
 

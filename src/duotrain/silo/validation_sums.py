@@ -4,7 +4,7 @@ import numpy as np
 
 from duotrain.protocol.data_messages import ReleaseSeed
 from duotrain.protocol.failures import ProtocolViolation
-from duotrain.protocol.sharing import draw_released_mask, get_computing_servers
+from duotrain.protocol.sharing import get_computing_servers
 from duotrain.ring.prg import Seed
 from duotrain.ring.types import Words
 from duotrain.runtime.mailbox import Mailbox
@@ -14,8 +14,8 @@ SUMMARY_KEY = "summary"
 """The mailbox key of (server index, ReleasedPart or ReleaseSeed, payload)."""
 
 
-async def receive_summary(model: SplitModel, mailbox: Mailbox) -> Words:
-    """Return the validation's Sum.SILO, which its record will repeat. A part may arrive twice."""
+async def receive_summary(model: SplitModel, mailbox: Mailbox) -> tuple[Words, list[Seed]]:
+    """Return the validation's masked Sum.SILO and its mask seeds. A part may arrive twice."""
     parts = dict(enumerate(model.list_parts("validation", Sum.SILO)))
     masked = np.empty(sum(part.size for part in parts.values()), np.int64)
     missing_indexes = set(parts)
@@ -33,4 +33,4 @@ async def receive_summary(model: SplitModel, mailbox: Mailbox) -> Words:
             )
         masked[part.span] = payload
         missing_indexes.discard(part.part_index)
-    return masked - draw_released_mask(model.job, [seeds[i] for i in servers], masked.size)
+    return masked, [seeds[index] for index in servers]
