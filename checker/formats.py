@@ -32,6 +32,7 @@ CHECKED_FILE_TYPES = {
     "deferred-plans.v1": list[tuple[int, list[int], list[int]]],
     "pending-nodes.v1": list[tuple[Name, int]],
     "rewind-approvals.v1": tuple[Approval, Approval],
+    "rewound-releases.v1": tuple[dict[Name, list[dict[Name, int | AttemptId]]], Fingerprint],
 }
 # A power loss can leave zeros, or a partial line to which the next one is appended.
 FINGERPRINT_LINE = re.compile(rb"[0-9a-f]{0,64}")

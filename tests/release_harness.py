@@ -1,9 +1,17 @@
 """An operator's actions on a FaultRun: releases, backups and rewinds."""
 
+import contextlib
 import shutil
 
+from cluster_harness import create_workspace
 from duotrain.commit.record import EMPTY_CHAIN_HASH, SERVER_NAMES
 from duotrain.commit.rewind import approve_rewind
+from duotrain.model_file import read_result
+from fault_injection import runner
+
+REFUSING_NAME = "bank-001"
+CONSENT_FLAG = "allow-gradient-sharing"
+DEFER_SETTINGS = {"straggler_policy": "defer", "min_contributing_silos": 2}
 
 
 def start_until_step(run, step, *absent_names):
@@ -58,3 +66,50 @@ def rewind_run(run):
 def list_steps(run, kind):
     records = [entry.record for entry in run.read_chain("helper").entries]
     return [record.step for record in records if record.kind == kind]
+
+
+@contextlib.contextmanager
+def create_private_run(directory, planted_bug="", row_counts=(200, 100), **training):
+    """The smaller bank deals for each export."""
+    job = {"model": {"silo": []}, "data": {"validation_fraction": 0.1}, "training": training}
+    workspace = create_workspace(directory, row_counts, job)
+    with runner.create_run(workspace, planted_bug=planted_bug) as run:
+        run.nodes[REFUSING_NAME].flags[CONSENT_FLAG] = None
+        yield run
+
+
+def release_and_rewind(run):
+    """Release step 6, and rewind to step 2."""
+    train_until_step(run, 2)
+    back_up_servers(run)
+    result = release_model(run, 6)
+    rewind_run(run)
+    return result
+
+
+def release_after_hidden_rollback(run):
+    """Release step 6, and then step 2 without REFUSING_NAME. Return the first result."""
+    train_until_step(run, 2)
+    back_up_servers(run)
+    result = release_model(run, 6)
+    for name in (*SERVER_NAMES, "bank-000"):
+        shutil.rmtree(run.get_state_directory(name))
+    backup_directory = run.control.directory / "backup"
+    shutil.copytree(backup_directory, run.workspace.run_directory, dirs_exist_ok=True)
+    run.nodes["orchestrator"].flags["absence-timeout"] = 1
+    start_until_step(run, 2, REFUSING_NAME)
+    run.wait_until(lambda: read_result(run.get_state_directory("bank-000")), "the release")
+    run.stop_nodes(*run.nodes)
+    head_hash = run.read_chain("helper").entries[-1].record_hash
+    for name in (*SERVER_NAMES, REFUSING_NAME):
+        approve_rewind(run.get_state_directory(name), head_hash.hex())
+    return result
+
+
+def interrupt_release(run, step):
+    """Stop every node between the validation and the export."""
+    run.control.add_kill("orchestrator", "before store record export")
+    start_until_step(run, step)
+    run.nodes["orchestrator"].is_supervised = False
+    run.wait_until(lambda: run.nodes["orchestrator"].process.poll(), "kill")
+    run.stop_nodes(*run.nodes)

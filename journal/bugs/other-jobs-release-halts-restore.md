@@ -1,6 +1,6 @@
 # A restore in place kept another job's release, which halted the run
 
-**Status.** Fixed for another job. For another run of the same job, the error names the remedy.
+**Status.** Fixed for another job. Open for another run of the same job, where the error names the remedy.
 
 **Found by.** The independent `upgrades` test.
 
@@ -18,4 +18,6 @@ the error now advises restoring into an empty directory.
 
 **Cost.** `release.v1` has a new field.
 
-**Test.** `tests/silo/test_release_store.py::test_release_counts_only_for_its_own_job`
+**Test.** `tests/silo/test_release_store.py::test_release_counts_only_for_its_own_job`.
+`tests/cluster/test_rewound_releases.py::test_restore_in_place_ignores_the_release_of_another_run_of_the_job` is expected
+to fail.

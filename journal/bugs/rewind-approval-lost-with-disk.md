@@ -25,8 +25,8 @@ after that hash.
 
 The argument compares a silo's clock with the servers'. An emptied server has no state of its own to tell a late head from
 one of a second loss. If a silo's clock is behind by some interval, the copy also covers its heads of that interval after
-the approval, provided that the bank approves the old hash again. A server's own `rewind.v1` has always covered those. A
-clock that is ahead can only cause the earlier halt.
+the approval, provided that the bank approves the old hash again. So does a server's clock that is ahead. This is
+[open](stale-rewind-approval.md). A silo's clock that is ahead can only cause the earlier halt.
 
 **Failed attempt.** Commit d018119 let a server that is behind copy the other's approval if the chain had continued from
 that record. The independent `parity` test then discarded 62 committed steps without the helper's approval, by restoring

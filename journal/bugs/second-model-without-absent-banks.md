@@ -22,11 +22,10 @@ attempt. A committed export went to every silo.
 
 Two cases remain, both after [a rollback that only absent nodes remember](rollback-hidden-by-absent-banks.md): the present
 banks get the older model, and a bank that discards its own `release.v1` can fetch it too. No connected party then has
-evidence of the first release.
+evidence of the first release. [They have a test](second-model-through-replica.md) that is expected to fail.
 
 **Cost.** After a rewind, a bank that has left withholds a private job's model until both operators delete their
-approvals. A replica that missed a second release with consent needs every bank connected again, or an empty state
-directory.
+approvals. A replica that missed a second release with consent [needed every bank connected again](consent-after-final-step.md).
 
 **Test.** `tests/cluster/test_second_release.py::test_release_after_a_rewind_waits_for_the_only_bank_with_a_model` and
 `test_bank_with_a_model_is_not_sent_one_that_committed_in_its_absence`

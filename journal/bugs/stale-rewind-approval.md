@@ -1,21 +1,26 @@
-# A repeated `rewind` approved a later rollback
+# A second restore in place reused the servers' approvals
 
-**Status.** Fixed.
+**Status.** Fixed. Open with clock skew, and for approvals that an earlier release wrote.
 
-**Found by.** The independent `operator` test.
+**Found by.** The independent `approvals` test.
 
-**Symptom.** `rewind` ran a second time while the run was training again. Much later both servers were
-restored from a newer backup, and training resumed without a halt.
+**Symptom.** One backup was copied over both servers twice. The second time only the silos approved, and 55 committed
+steps were discarded.
 
-**Cause.** An approval named only the record to continue from, which stays in the chain. A running silo kept
-it until its next start.
+**Cause.** The backup had no `rewind.v1`, so that of the first loss remained. Only the copies were compared with a head's time.
 
-**Fix.** A silo's approval also holds the digest of its head file, and is ignored once that has changed. The
-command checks every directory before it approves in any. A server's approval is still not consumed, because a
-spare replica may return at any later time. It allows nothing without the approval of each silo that saw a
-lost record.
+**Fix.** A server refuses a head if either server's newest approval is older than that head, or names another hash.
 
-**Cost.** A silo's `rewind.v1` has 64 bytes. If a power loss changes the head after the approval, the run
-halts again and the command must be repeated.
+**Why it is sound.** The rule only refuses more heads, so no restore, emptied directory or replica gains a way to lose steps.
+A server's own newest approval comes from its files or has its tag, so a deviating peer cannot renew it. That peer can
+only cause a halt.
 
-**Test.** `tests/commit/test_rewind_approval.py::test_repeated_approval_does_not_cover_a_later_loss`
+A restored server has nothing but times to tell a late replica from a second loss. So an old approval still counts if it
+has no time, or if the server's clock was ahead of the silo's by more than the age of the approval at that head. Every
+bank that saw a lost record must still approve again. Refusing approvals without a time would halt upgraded runs.
+
+**Cost.** If a silo's clock is ahead, the servers' approvals count only when given after its head's time. If a server's was
+ahead, an approval of another hash needs `rewind-approvals.v1` deleted on both.
+
+**Test.** `tests/commit/test_rewind_approval.py::test_second_restore_in_place_needs_both_servers_approval`.
+`test_second_loss_needs_new_approvals_without_comparable_times` is expected to fail.

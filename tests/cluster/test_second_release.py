@@ -6,16 +6,20 @@ import time
 
 import pytest
 
-from cluster_harness import create_workspace
-from duotrain.commit.record import SERVER_NAMES
-from duotrain.commit.rewind import approve_rewind
 from duotrain.model_file import MODEL_FILE_NAME, RESULT_FILE_NAME, read_result
 from duotrain.monitoring.status_files import read_node_status
 from fault_injection import runner
 from release_harness import (
+    CONSENT_FLAG,
+    DEFER_SETTINGS,
+    REFUSING_NAME,
     back_up_servers,
+    create_private_run,
     expect_halt,
+    interrupt_release,
     list_steps,
+    release_after_hidden_rollback,
+    release_and_rewind,
     release_model,
     rewind_run,
     start_until_step,
@@ -24,33 +28,10 @@ from release_harness import (
 
 pytestmark = pytest.mark.cluster
 
-REFUSING_NAME = "bank-001"
-CONSENT_FLAG = "allow-gradient-sharing"
-DEFER_SETTINGS = {"straggler_policy": "defer", "min_contributing_silos": 2}
-
 
 @pytest.fixture(autouse=True)
 def keep_finished_nodes_down(monkeypatch):
     monkeypatch.setattr(runner, "FINISHED_RESTART_DELAY_SECONDS", float("inf"))
-
-
-@contextlib.contextmanager
-def create_private_run(directory, planted_bug="", row_counts=(200, 100), **training):
-    """The smaller bank deals for each export."""
-    job = {"model": {"silo": []}, "data": {"validation_fraction": 0.1}, "training": training}
-    workspace = create_workspace(directory, row_counts, job)
-    with runner.create_run(workspace, planted_bug=planted_bug) as run:
-        run.nodes[REFUSING_NAME].flags[CONSENT_FLAG] = None
-        yield run
-
-
-def release_and_rewind(run):
-    """Release step 6, and rewind to step 2."""
-    train_until_step(run, 2)
-    back_up_servers(run)
-    result = release_model(run, 6)
-    rewind_run(run)
-    return result
 
 
 @pytest.mark.parametrize(
@@ -115,15 +96,6 @@ def test_consent_may_be_withdrawn_after_steps_followed_an_interrupted_release(tm
         train_until_step(run, 6)
         run.nodes[REFUSING_NAME].flags[CONSENT_FLAG] = None
         assert release_model(run, 8) == run.workspace.run_reference(8)
-
-
-def interrupt_release(run, step):
-    """Stop every node between the validation and the export."""
-    run.control.add_kill("orchestrator", "before store record export")
-    start_until_step(run, step)
-    run.nodes["orchestrator"].is_supervised = False
-    run.wait_until(lambda: run.nodes["orchestrator"].process.poll(), "kill")
-    run.stop_nodes(*run.nodes)
 
 
 def test_restored_silo_forgets_an_interrupted_release_that_steps_have_followed(tmp_path):
@@ -241,20 +213,7 @@ def test_release_after_a_rewind_waits_for_the_only_bank_with_a_model(tmp_path, b
 def test_bank_with_a_model_is_not_sent_one_that_committed_in_its_absence(tmp_path, bug):
     """No party that is present at the second release has any evidence of the rollback."""
     with create_private_run(tmp_path, bug) as run:
-        train_until_step(run, 2)
-        back_up_servers(run)
-        result = release_model(run, 6)
-        for name in (*SERVER_NAMES, "bank-000"):
-            shutil.rmtree(run.get_state_directory(name))
-        backup_directory = run.control.directory / "backup"
-        shutil.copytree(backup_directory, run.workspace.run_directory, dirs_exist_ok=True)
-        run.nodes["orchestrator"].flags["absence-timeout"] = 1
-        start_until_step(run, 2, REFUSING_NAME)
-        run.wait_until(lambda: read_result(run.get_state_directory("bank-000")), "the release")
-        run.stop_nodes(*run.nodes)
-        head_hash = run.read_chain("helper").entries[-1].record_hash
-        for name in (*SERVER_NAMES, REFUSING_NAME):
-            approve_rewind(run.get_state_directory(name), head_hash.hex())
+        result = release_after_hidden_rollback(run)
         assert "keep that model" in expect_halt(run, 2, REFUSING_NAME, "bank-000")
         assert read_result(run.get_state_directory(REFUSING_NAME)) == result
         run.nodes[REFUSING_NAME].flags[CONSENT_FLAG] = True

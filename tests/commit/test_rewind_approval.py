@@ -163,3 +163,48 @@ async def test_server_that_is_behind_does_not_adopt_the_others_approval(pair):
     for ledger in pair.ledgers:
         with pytest.raises(HaltError, match="lack record"):
             await ledger.check_silo_head(lost_head, head_time=1.0)
+
+
+async def restore_in_place(pair, backup_directories):
+    pair.close()
+    for backup_directory, directory in zip(backup_directories, pair.directories, strict=True):
+        shutil.copytree(backup_directory, directory, dirs_exist_ok=True)
+    await pair.restart()
+
+
+async def create_backups(pair):
+    pair.close()
+    backups = [shutil.copytree(path, path.with_suffix(".backup")) for path in pair.directories]
+    await pair.restart()
+    return backups
+
+
+async def check_second_loss(pair, clock_offset_seconds=0, has_approval_time=True):
+    backups = await create_backups(pair)
+    head = SiloHead(9, 9, b"x" * 32, pair.ledgers[0].head_hash)
+    for directory in pair.directories:
+        approve_rewind(directory, head.rewind_hash.hex())
+        if not has_approval_time:
+            (directory / REWIND_FILE_NAME).write_bytes(head.rewind_hash)
+    await pair.restart()
+    await pair.commit_kinds("step")
+    head_time = time.time() + clock_offset_seconds
+    await restore_in_place(pair, backups)
+    for directory in pair.directories:
+        await expect_halts(pair.ledgers, head=head, head_time=head_time)
+        approve_rewind(directory, head.rewind_hash.hex())
+        await pair.restart()
+    for ledger in pair.ledgers:
+        await ledger.check_silo_head(head, head_time=head_time)
+
+
+@run_with_pair
+async def test_second_restore_in_place_needs_both_servers_approval(pair):
+    await check_second_loss(pair)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only clocks order the events")
+@pytest.mark.parametrize("options", [{"clock_offset_seconds": -3600}, {"has_approval_time": False}])
+@run_with_pair
+async def test_second_loss_needs_new_approvals_without_comparable_times(pair, options):
+    await check_second_loss(pair, **options)

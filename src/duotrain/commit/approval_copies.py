@@ -23,9 +23,17 @@ APPROVALS_FILE_NAME = "rewind-approvals.v1"
 
 def covers_head(approvals: ApprovalPair, rewind_hash: bytes, head_time: float) -> bool:
     """Return whether both servers approved rewind_hash after head_time, which is 0 if unknown."""
-    return all(
-        item and item.rewind_hash == rewind_hash and 0 < head_time < item.approved_at
-        for item in approvals
+    return all(approvals) and head_time > 0 and not excludes_head(approvals, rewind_hash, head_time)
+
+
+def excludes_head(approvals: ApprovalPair, rewind_hash: bytes, head_time: float) -> bool:
+    """Return whether a server's newest approval is of another hash, or not after head_time.
+
+    Its rewind.v1 is then that of an earlier loss, which a restore in place has left.
+    """
+    return head_time != 0 and not all(
+        item.rewind_hash == rewind_hash and head_time < item.approved_at
+        for item in filter(None, approvals)
     )
 
 

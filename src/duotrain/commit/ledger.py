@@ -26,7 +26,7 @@ from typing import SupportsInt
 import msgspec
 import numpy as np
 
-from duotrain.commit.approval_copies import covers_head
+from duotrain.commit.approval_copies import covers_head, excludes_head
 from duotrain.commit.chain import Entry, find_retained_payloads, get_head_hash
 from duotrain.commit.disk import ServerDisk
 from duotrain.commit.errors import PrunedPayloadError, SessionError
@@ -298,6 +298,8 @@ class Ledger:
         if self.has_record(head.index, head.record_hash):
             return True
         if head.rewind_hash is None:
+            return False
+        if excludes_head(session.machine.approvals, head.rewind_hash, head_time):
             return False
         has_copies = covers_head(session.machine.approvals, head.rewind_hash, head_time)
         if not has_copies and head.rewind_hash != session.machine.rewind_hash:

@@ -1,9 +1,13 @@
 """Applies protocol/release_policy.py to one coordinator's chain and silos, for one session."""
 
 import asyncio
+import bisect
+import functools
 from collections.abc import Iterable
 
+from duotrain.commit.approval_copies import APPROVALS_FILE_NAME
 from duotrain.commit.record import EMPTY_CHAIN_HASH, Record, compute_record_hash
+from duotrain.commit.rewind import REWIND_FILE_NAME
 from duotrain.coordinator.attempt import ServerContext
 from duotrain.protocol.attempts import get_chain_head
 from duotrain.protocol.messages import ModelRelease, SiloHello
@@ -28,6 +32,7 @@ class ReleaseGate:
         export = context.ledger.get_latest("export")
         self._released_step = export.step if export else 0
         self._has_every_consent = requires_consent(context.model)
+        self._has_earlier_export = functools.cache(self._search_export)
 
     def get_head(self) -> ChainHead:
         ledger = self._context.ledger
@@ -70,8 +75,10 @@ class ReleaseGate:
         return bool(self._released_step and self._list_refusing_names())
 
     def needs_every_silo(self) -> bool:
-        """Return whether even an export needs each bank's hello."""
-        return self._may_have_rewound_release() or bool(self._list_rewound_releases())
+        """Return whether even an export needs each bank's hello. A repeated export does not."""
+        if releases := self._list_rewound_releases():
+            return any(item.parent_hash != self._context.ledger.head_hash for item in releases)
+        return self._may_have_rewound_release()
 
     def _may_have_rewound_release(self) -> bool:
         """After a rewind, any absent bank may have a model that no present bank remembers."""
@@ -82,7 +89,8 @@ class ReleaseGate:
 
         It may have committed while the bank, or its replica with the first model, was absent. A
         release that a step follows has had every bank's consent. The orchestrator waits
-        timeout_seconds for the consent of absent banks, and the helper without a limit.
+        timeout_seconds for the consent of absent banks, and the helper without a limit, unless
+        every bank has already consented to this model.
         """
         if record.kind not in ("validation", "export") or self._has_every_consent:
             return
@@ -91,13 +99,17 @@ class ReleaseGate:
             return
 
         def list_absent_names() -> list[str]:
+            if silos.rewound_releases.has_consent(ancestors.step_hash):
+                return []
             return [name for index, name in enumerate(silos.names) if index not in silos.hellos]
 
         def is_decided() -> bool:
             return bool(self._list_refusing_names()) or not list_absent_names()
 
         ancestors = self._get_ancestors(record.parent_hash)
-        for release in self._find_rewound_releases(link.hello for link in silos.links[silo_index]):
+        for release in self._find_rewound_releases([silo_index]):
+            if compute_record_hash(record) == release.parent_hash:
+                continue  # The rewound export had this validation.
             if repeats_release(job, release, record.kind, record.step, ancestors):
                 continue
             if context.server_index:
@@ -106,6 +118,7 @@ class ReleaseGate:
                 await context.changes.wait_with_timeout(is_decided, timeout_seconds)
             if names := self._list_refusing_names() + list_absent_names():
                 refuse_second_release(job, release, None, names)
+            silos.rewound_releases.store_consent(ancestors.step_hash)
 
     def _get_ancestors(self, parent_hash: bytes) -> Ancestors:
         ledger = self._context.ledger
@@ -127,19 +140,34 @@ class ReleaseGate:
         """Return none if consent cannot matter."""
         if self._has_every_consent:
             return []
-        return self._find_rewound_releases(hello for _, hello in self._list_hellos())
+        return self._find_rewound_releases(range(len(self._context.silos.names)))
 
-    def _find_rewound_releases(self, hellos: Iterable[SiloHello]) -> list[ModelRelease]:
-        """Return the releases that a silo remembers and the chain lacks."""
-        ledger = self._context.ledger
+    def _find_rewound_releases(self, silo_indexes: Iterable[int]) -> list[ModelRelease]:
+        """Return the releases that any replica of these banks has presented and the chain lacks."""
+        ledger, silos = self._context.ledger, self._context.silos
 
         def is_logged(release: ModelRelease) -> bool:
-            if release.index < 0:
-                return release.step <= self._released_step
-            return ledger.has_record(release.index, release.record_hash)
+            if release.index >= 0:
+                return ledger.has_record(release.index, release.record_hash)
+            if release.step < self._released_step:
+                return self._has_earlier_export(release.step)
+            return release.step == self._released_step
 
-        releases = dict.fromkeys(hello.release for hello in hellos)
-        return [release for release in releases if release and not is_logged(release)]
+        releases: list[ModelRelease | None] = []
+        for index in silo_indexes:
+            releases += [link.hello.release for link in silos.links[index]]
+            releases += silos.rewound_releases.get_releases(silos.names[index])
+        return [item for item in dict.fromkeys(releases) if item and not is_logged(item)]
+
+    def _search_export(self, step: int) -> bool:
+        """Return whether the chain has an export of step."""
+        ledger = self._context.ledger
+        indexes = range(ledger.record_count)
+        start, end = (
+            bisect.bisect_left(indexes, value, key=lambda index: ledger.get_record(index).step)
+            for value in (step, step + 1)
+        )
+        return any(ledger.get_record(index).kind == "export" for index in range(start, end))
 
     def _list_refusing_names(self) -> list[str]:
         names, hellos = self._context.silos.names, self._list_hellos()
@@ -166,10 +194,24 @@ class ReleaseGate:
             names = {link.name for link in silos.iterate_links()}
             has_arrival = not names <= seen_names
             seen_names.update(names)
-            may_be_second = self._may_have_rewound_release() and self.get_head().kind != "export"
-            if may_be_second and silos.get_unseen_names() and not self._list_rewound_releases():
-                return True  # With a known rewound release, check_consent decides instead.
             return has_arrival or len(names) in (0, len(silos.names))
 
+        def list_required_names() -> list[str]:
+            """With a known rewound release, check_consent decides instead."""
+            may_be_second = self._may_have_rewound_release() and self.get_head().kind != "export"
+            is_unknown = may_be_second and not self._list_rewound_releases()
+            return silos.get_unseen_names() if is_unknown else []
+
         await wait_until_idle(is_waiting_useful, timeout_seconds)
+        if required_names := list_required_names():
+            reason = (
+                f"after a rewind, the release waits for {', '.join(required_names[:5])}, which may "
+                "have a model that the servers lost; if no release was lost, stop both servers, "
+                f"and delete {REWIND_FILE_NAME} and {APPROVALS_FILE_NAME} in their state "
+                "directories"
+            )
+            self._context.monitor.record_event("warning", reason=reason)
+            await wait_until_idle(
+                lambda: is_waiting_useful() or bool(list_required_names()), timeout_seconds
+            )
         return [name for name, links in zip(silos.names, silos.links, strict=True) if not links]

@@ -11,6 +11,7 @@ from duotrain.commit.record import RosterEntry, bind_table_digest, compute_recor
 from duotrain.concurrency import Notifier, run_first
 from duotrain.config.consortium import MAX_REPLICA_COUNT
 from duotrain.coordinator.record_stream import ReleaseSource, SiloLink
+from duotrain.coordinator.rewound_releases import RewoundReleases
 from duotrain.coordinator.standby_delay import delay_standby
 from duotrain.coordinator.warm_start_tags import WarmStartTags
 from duotrain.data.validation_split import resolve_split
@@ -49,6 +50,7 @@ class SiloRegistry:
         self.on_check_result: Callable[[Connection, Any], None] = lambda connection, result: None
         self._indexes = {name: index for index, name in enumerate(names)}
         self.metrics = source.metrics
+        self.rewound_releases = RewoundReleases(options.state_directory, source.ledger)
         self._source = source
         self._ledger = source.ledger
         self._changes = changes
@@ -164,6 +166,8 @@ class SiloRegistry:
             )
             _stop_replica(link, reason)
             return
+        if link.hello.release:
+            self.rewound_releases.add_release(link.name, link.hello.release)
         await self._check_head(link)
         if self._has_changed_data(link):
             await self._resolve_changed_data(link)
