@@ -84,7 +84,7 @@ def install_hooks(arguments: list[str]) -> None:
     executor_attempt.MATERIAL_MESSAGE_BYTES = 2**12  # The small jobs also divide their material.
     model.MIN_SHARD_SIZE = model.MIN_ADAM_SHARD_SIZE = model.MIN_SILO_PART_SIZE = 16  # And sums.
     model.MAX_SILO_PART_SIZE = 2**13  # A server pads several parts of a validation's sum.
-    _vary_placement()
+    _vary_placement(recorder.party)
     for name in settings.modifications:
         if name in SEED_MUTANTS:
             apply_edits([SEED_MUTANTS[name].edit])
@@ -98,9 +98,13 @@ def install_hooks(arguments: list[str]) -> None:
         _record_server(recorder)
 
 
-def _vary_placement() -> None:
+def _vary_placement(party_name: str) -> None:
     """Change the worker weights and the direct reveals in each attempt, whatever the timing."""
     weight_cycle = itertools.cycle([[4, 0], [4, 4], [3, 4]])
+    if party_name == "helper":
+        # Its weights reach the orchestrator after a variable number of attempts, so every step
+        # could get [4, 0]. With this order, step 1 has two owners and thus a ClipFactor message.
+        weight_cycle = itertools.cycle([[3, 4], [4, 0], [4, 4]])
     direct_cycle = itertools.cycle([False, True])
 
     @wrap_function(WorkerBalancer, "get_weights")
