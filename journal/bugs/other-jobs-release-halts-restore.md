@@ -14,7 +14,8 @@ model is of another job. Nothing is deleted, and a silo with the wrong job file 
 
 Another run of the same job looks exactly like the chain before an all-zero rewind, whose release must count. That halt
 stays, and so does the one for an earlier release's `release.v1`, which has no job hash. If the first records differ,
-the error now advises restoring into an empty directory.
+the error now advises restoring into an empty directory. The independent `approvals` test got the same halt from a job
+that differs only in `model.warm_start`, which the comparison of `result.json` ignores.
 
 **Cost.** `release.v1` has a new field.
 
