@@ -182,7 +182,7 @@ def create_value(info: inspect.Type, attempt_id: bytes = bytes(40)) -> Any:
             return info.values[0]
         case inspect.EnumType():
             return next(iter(info.cls))
-        case inspect.BytesType(min_length=int(length)):
+        case inspect.BytesType(min_length=int(length)) | inspect.BytesType(max_length=int(length)):
             return bytes(length)
     scalars = {inspect.IntType: 1, inspect.FloatType: 1.0, inspect.BoolType: False}
     return (scalars | {inspect.BytesType: attempt_id, inspect.StrType: HELPER})[type(info)]

@@ -172,8 +172,9 @@ class Ping(BaseMessage, frozen=True):
 
 class Pong(BaseMessage, frozen=True):
     """Shows that the sender's event loop runs. A silo answers once all of its processes have, and
-    is ready if they have their tables and their connections to the workers. It is stalled if it
-    lacks a connection to a worker, or a worker or the helper has not answered its own Ping.
+    is ready if they have their tables and their connections to the workers, and no plan write is
+    overdue. It is stalled if it lacks a connection to a worker, or a worker or the helper has not
+    answered its own Ping.
     A silo's or a worker's progress_count changes whenever its attempts advance."""
 
     is_ready: bool = True
