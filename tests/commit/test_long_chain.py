@@ -15,7 +15,7 @@ from duotrain.commit.database import read_chain
 from duotrain.commit.errors import SessionError
 from duotrain.commit.history import read_commit_times, read_history, read_history_ends
 from duotrain.commit.messages import ChainCommit
-from duotrain.commit.payload_files import get_payload_path
+from duotrain.commit.payload_files import PayloadFiles, get_payload_path
 from duotrain.commit.record import compute_record_hash
 from duotrain.commit.silo_head import SiloHead
 from duotrain.errors import HaltError
@@ -308,3 +308,15 @@ async def test_commits_intern_no_file_name(pair, monkeypatch):
     monkeypatch.setattr(sys, "intern", lambda name: names.append(name) or intern(name))
     await commit_and_prune(pair)
     assert names == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each file may have been restored")
+@run_with_pair
+async def test_restart_needs_no_fsync_per_old_validation(pair, monkeypatch):
+    validation_count, synced_digests = 30, set()
+    for _ in range(validation_count):
+        await pair.commit_kinds("step", "validation")
+    await commit_and_prune(pair, 1)
+    monkeypatch.setattr(PayloadFiles, "sync_payload", lambda _, digest: synced_digests.add(digest))
+    await pair.restart()
+    assert len(synced_digests) < validation_count

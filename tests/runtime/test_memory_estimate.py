@@ -66,3 +66,14 @@ def test_estimate_covers_the_peak_of_a_silo(tmp_path):
         status = Path(f"/proc/{silo.pid}/status").read_text()
         peak_bytes = 1024 * int(status.split("VmHWM:")[1].split()[0]) - silo.memory_info().shared
     assert memory.estimate_process_bytes(SplitModel(run.job), "silo") >= peak_bytes
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="one silo may hold most rows")
+def test_estimate_of_a_worker_counts_the_window_of_every_silo(monkeypatch):
+    job = create_job(64, list_layers(256, 256, 1), batch_size=65536)
+    model = SplitModel(job, worker_count=1)
+    limit_bytes = 2 * memory.estimate_process_bytes(model, "worker")
+    monkeypatch.setattr(memory, "read_memory_limits", lambda: MemoryLimits(*[limit_bytes] * 2))
+    memory.check_process_memory(model, "worker", silo_count=1)
+    with pytest.raises(ConfigError, match="more workers"):
+        memory.check_process_memory(model, "worker", silo_count=14)
