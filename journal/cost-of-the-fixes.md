@@ -4,7 +4,7 @@ Each file in [bugs/](bugs) has the cost of its own fix. This one has the total.
 
 ## Speed
 
-Commits 3d0e8dc and 378ce42 each alternated with 6bd944d on an otherwise idle 32-core AMD EPYC virtual machine. These are all the runs, in steps per
+Commits 3d0e8dc, 378ce42 and 759873f each alternated with 6bd944d on an otherwise idle 32-core AMD EPYC virtual machine. These are all the runs, in steps per
 minute, and each digest equaled its reference's.
 
 ```bash
@@ -23,6 +23,12 @@ python benchmarks/main_job.py local WORK --runs 1 --seed 29 --rows 500000 --step
 | `fraud-team` | 409, 547, 529 | 492, 532, 547 | 1.01, within the noise |
 
 The host was busy during the first pair of that series. A job without silo weights or consent is [much slower](loss-on-shares.md#cost).
+
+| Job | 6bd944d | 759873f | Ratio of the medians |
+|---|---|---|---|
+| The benchmark job | 704, 700, 678 | 698, 697, 662 | 1.00 |
+| `fraud-team` | 506, 501, 461 | 507, 519, 477 | 1.01 |
+| Seconds for both commands, with the data and the reference | 45.3, 47.3, 48.8 | 51.1, 48.1, 51.9 | 1.08 |
 
 At 3d0e8dc, the benchmark job's commit takes about 4 ms longer after its last payload is stored. That is where the exchange of record tags and the
 third fsync are. No fix was timed alone. Separate machines were not measured, and there the range checks add a round trip to a bank

@@ -1,5 +1,6 @@
 """A warm start continues its file's model and holdout, or is refused, and keeps that file."""
 
+import contextlib
 import dataclasses
 import shutil
 
@@ -321,6 +322,12 @@ def test_remedy_for_changed_rows_works(tmp_path):
     )
     create_run(tmp_path / "second", HOLDOUT_JOB, model_path=first.run_directory / MODEL_FILE_NAME)
     assert api.train_local(second.job_path, second.data_directory, tmp_path / "new")["steps"] == 8
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no row count identifies these rows")
+def test_merger_that_drops_a_row_is_not_validated_on_trained_rows(tmp_path):
+    with contextlib.suppress(ConfigError):
+        check_holdout(tmp_path, {"ab": np.r_[1:500], "c": BANK_ROWS["c"], "d": np.r_[600:650]})
 
 
 @pytest.mark.xfail(strict=True, raises=ConfigError, reason="the row counts also suit a split bank")

@@ -1,5 +1,6 @@
 """A module's ONNX scores are within 1e-5 of `predict` with any operator, or it is refused."""
 
+import io
 import itertools
 
 import numpy as np
@@ -300,3 +301,35 @@ def test_float32_operator_within_the_tolerance_is_exported(factory, loss_type):
 def test_export_outside_the_tolerance_is_refused(factory, loss, cause):
     with pytest.raises(ConfigError, match=f"{cause}.*; score with `predict`"):
         check_scores(factory, loss)
+
+
+def create_feature_pooling(in_features, out_features):
+    return nn.Sequential(nn.Linear(in_features, 8), nn.MaxPool1d(2), nn.Linear(4, out_features))
+
+
+@pytest.mark.xfail(strict=True, raises=ConfigError, reason="MaxPool needs a channel axis")
+def test_pooling_without_a_channel_axis_is_exported():
+    check_scores(create_feature_pooling, 'type = "bce"')
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the export unregisters its override")
+def test_export_keeps_the_callers_attention_symbolic():
+    class Attention(nn.Module):
+        def forward(self, inputs):
+            return nn.functional.scaled_dot_product_attention(inputs, inputs, inputs)
+
+    def export_attention():
+        arguments, file = (torch.ones(1, 2, 2),), io.BytesIO()
+        torch.onnx.export(Attention(), arguments, file, opset_version=20, dynamo=False)
+        return file.getvalue()
+
+    name = "aten::scaled_dot_product_attention"
+    torch.onnx.register_custom_op_symbolic(
+        name, lambda graph, query, *_: graph.op("Neg", query), 20
+    )
+    try:
+        expected = export_attention()
+        export_module(Float32Gate, 'type = "bce"')
+        assert export_attention() == expected
+    finally:
+        torch.onnx.unregister_custom_op_symbolic(name, 20)

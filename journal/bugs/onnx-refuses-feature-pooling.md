@@ -1,0 +1,15 @@
+# The ONNX export refuses pooling over the features
+
+**Status.** Open.
+
+**Found by.** The independent `exports` test.
+
+**Symptom.** A module that applies `MaxPool1d` to a tensor of rows and features trains, but its export is refused.
+
+**Cause.** ONNX's pooling operators need a channel axis.
+
+**Fix.** None yet. A module that adds that axis exports.
+
+**Cost.** None.
+
+**Test.** `tests/nn/test_onnx_operators.py::test_pooling_without_a_channel_axis_is_exported`, expected to fail
