@@ -201,3 +201,29 @@ def test_restore_in_place_ignores_the_release_of_another_run_of_the_job(tmp_path
         delete_state(run, *SERVER_NAMES)
         shutil.copytree(tmp_path / "first-run", run.workspace.run_directory, dirs_exist_ok=True)
         assert request_model(run, 4, REFUSING_NAME)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a delivery does not remove the stored release"
+)
+@pytest.mark.parametrize("fault", ["restored_orchestrator", "missing_consent_flag"])
+def test_emptied_silo_gets_the_second_model_that_its_bank_received(tmp_path, fault):
+    with create_private_run(tmp_path, steps=8) as run:
+        release_and_rewind(run)
+        run.nodes[REFUSING_NAME].flags[CONSENT_FLAG] = True
+        train_until_step(run, 4)
+        directory = run.get_state_directory("orchestrator")
+        backup_directory = shutil.copytree(directory, tmp_path / "orchestrator-backup")
+        start_until_step(run, 8)
+        run.wait_until(lambda: run.nodes[OTHER_NAME].finished_at, "the end of the run")
+        run.finish()
+        delete_state(run, REFUSING_NAME)
+        if fault == "restored_orchestrator":
+            delete_state(run, "orchestrator")
+            backup_directory.rename(directory)
+        else:
+            run.nodes[REFUSING_NAME].flags[CONSENT_FLAG] = None
+        run.nodes["orchestrator"].flags["absence-timeout"] = 3
+        for name in SERVER_NAMES:
+            run.nodes[name].flags["linger"] = 600
+        assert request_model(run, 8, REFUSING_NAME, OTHER_NAME)

@@ -3,6 +3,7 @@
 import shutil
 import time
 from contextlib import closing
+from unittest import mock
 
 import msgspec
 import pytest
@@ -208,3 +209,33 @@ async def test_second_restore_in_place_needs_both_servers_approval(pair):
 @run_with_pair
 async def test_second_loss_needs_new_approvals_without_comparable_times(pair, options):
     await check_second_loss(pair, **options)
+
+
+@pytest.mark.xfail(strict=True, raises=HaltError, reason="head_time is compared across hosts")
+@run_with_pair
+async def test_first_rewind_is_accepted_if_a_silos_clock_is_ahead(pair):
+    head = SiloHead(9, 9, b"x" * 32, pair.ledgers[0].head_hash)
+    head_time = time.time() + 600
+    await expect_halts(pair.ledgers, head=head, head_time=head_time)
+    for directory in pair.directories:
+        approve_rewind(directory, head.rewind_hash.hex())
+    await pair.restart()
+    for ledger in pair.ledgers:
+        await ledger.check_silo_head(head, head_time=head_time)
+
+
+@pytest.mark.xfail(strict=True, raises=HaltError, reason="the copy has the greater approved_at")
+@run_with_pair
+async def test_new_approval_replaces_a_copy_with_a_future_time(pair):
+    with mock.patch("duotrain.commit.rewind.time") as clock:
+        clock.time.return_value = time.time() + 86_400
+        for directory in pair.directories:
+            approve_rewind(directory, pair.ledgers[0].head_hash.hex())
+    await pair.restart()
+    await pair.commit_kinds("step")
+    head, head_time = SiloHead(9, 9, b"x" * 32, pair.ledgers[0].head_hash), time.time() - 1
+    for directory in pair.directories:
+        approve_rewind(directory, head.rewind_hash.hex())
+    await pair.restart()
+    for ledger in pair.ledgers:
+        await ledger.check_silo_head(head, head_time=head_time)
