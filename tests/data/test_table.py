@@ -204,6 +204,13 @@ def test_error_in_the_reader_process_reaches_the_caller(tmp_path):
         scan_table(JOB, tmp_path / "bank.csv", tmp_path)
 
 
+@pytest.mark.parametrize("request_prefix", [b"", b'{"job":'])
+def test_reader_process_exits_silently_if_its_parent_sent_no_whole_request(request_prefix):
+    command = [sys.executable, "-m", builder.__name__]
+    result = subprocess.run(command, input=request_prefix, capture_output=True, check=False)
+    assert (result.returncode, result.stdout, result.stderr) == (1, b"", b"")
+
+
 def test_data_directory_listing(tmp_path):
     with pytest.raises(DataError, match="no data file"):
         find_silo_files(tmp_path)

@@ -114,7 +114,10 @@ def _exit_with_parent() -> None:
 
 
 def _serve_request() -> None:
-    request = msgspec.json.decode(sys.stdin.buffer.readline(), type=BuildRequest)
+    line = sys.stdin.buffer.readline()
+    if not line.endswith(b"\n"):  # The parent exited before it had sent the request.
+        sys.exit(1)
+    request = msgspec.json.decode(line, type=BuildRequest)
     threading.Thread(target=_exit_with_parent, daemon=True).start()
     tune_allocator()
     failure = None
