@@ -38,6 +38,35 @@ def test_invalid_arguments_are_refused(workspace, tmp_path, arguments):
         api.train_local(*inputs, tmp_path, on_status=fail_on_status, **arguments)
 
 
+@pytest.mark.parametrize("value", [2.5, "2", float("nan"), float("inf")])
+def test_counts_that_are_not_integers_are_refused(workspace, tmp_path, value):
+    inputs = workspace.job_path, workspace.data_directory
+    for name, call_api in [
+        ("silo_count", lambda: api.generate_data(tmp_path, value, 100)),
+        ("row_count", lambda: api.generate_data(tmp_path, 1, value)),
+        ("steps", lambda: api.train_reference(*inputs, tmp_path, steps=value)),
+        ("steps", lambda: list(api.iterate_batches(*inputs, steps=value))),
+        ("steps", lambda: api.train_local(*inputs, tmp_path, steps=value)),
+        ("worker_count", lambda: api.train_local(*inputs, tmp_path, worker_count=value)),
+        ("replica_count", lambda: api.train_local(*inputs, tmp_path, replica_count=value)),
+    ]:
+        with pytest.raises(ConfigError, match=f"{name} is .*; give an integer"):
+            call_api()
+
+
+def test_integral_floats_equal_integers(tmp_path):
+    results = []
+    for number_type in int, float:
+        directory, count = tmp_path / number_type.__name__, number_type(2)
+        api.generate_data(directory, count, number_type(1000), profile="demo")
+        inputs = directory / "job.toml", directory / "data"
+        counts = {"steps": count, "worker_count": count, "replica_count": number_type(1)}
+        digest = api.train_local(*inputs, directory / "run", **counts)["model_digest"]
+        batches = [batch.tolist() for batch in api.iterate_batches(*inputs, steps=count)]
+        results.append((inputs[0].read_text(), digest, batches))
+    assert results[0] == results[1]
+
+
 def test_negative_steps_are_refused_in_a_replay(workspace, tmp_path):
     inputs = workspace.job_path, workspace.data_directory
     arguments = {"steps": -1, "replay_directory": workspace.run_directory / "helper"}

@@ -188,7 +188,7 @@ def iterate_batches(
         raise ConfigError(split.refusal)
     stream = BatchStream(job, row_counts, split.segments)
     debts = np.zeros(len(row_counts), dtype=np.int64)
-    for step in range(1, 1 + (job.training.steps if steps is None else steps)):
+    for step in range(1, 1 + get_stop_step(job, steps)):
         wait_counts = stream.get_wait_counts(step)
         counts = wait_counts if plans is None else np.array(plans[step - 1], dtype=np.int64)
         is_on_schedule = not debts.any() and np.array_equal(counts, wait_counts)

@@ -14,6 +14,7 @@ import pyarrow.parquet as pq
 from numpy.typing import NDArray
 
 from duotrain.atomic_file import PUBLIC_MODE, create_directory, open_replacement
+from duotrain.config.arguments import convert_to_integer
 from duotrain.config.job_file import parse_job
 from duotrain.data.synthetic_profiles import CHANNELS, PROFILES, Profile, format_job
 from duotrain.errors import ConfigError, StorageError
@@ -57,6 +58,8 @@ def write_synthetic(
     fraud_rate = settings.fraud_rate if fraud_rate is None else fraud_rate
     if not 1e-5 <= fraud_rate <= 0.5:
         raise ConfigError(f"the fraud rate is {fraud_rate}; use a value from 0.00001 to 0.5")
+    silo_count = convert_to_integer("silo_count", silo_count)
+    row_count = convert_to_integer("row_count", row_count)
     row_counts = divide_rows(silo_count, row_count)
     job_text = (
         f"# Synthetic data: {silo_count} silos, {row_count} rows, fraud rate {fraud_rate}.\n"

@@ -12,6 +12,7 @@ from typing import Any
 from duotrain.atomic_file import PRIVATE_DIRECTORY_MODE, create_directory
 from duotrain.commit.history import read_history_ends
 from duotrain.commit.record import SERVER_NAMES
+from duotrain.config.arguments import convert_to_integer
 from duotrain.config.consortium import (
     MAX_REPLICA_COUNT,
     Address,
@@ -87,7 +88,10 @@ class LocalOptions:
             ("replica_count", self.replica_count, MAX_REPLICA_COUNT),
             ("silo_process_count", self.silo_process_count, None),
         ):
-            if value is not None and not 1 <= value <= (maximum or value):
+            if value is None:
+                continue
+            object.__setattr__(self, name, convert_to_integer(name, value))
+            if not 1 <= value <= (maximum or value):
                 bounds = f"from 1 to {maximum}" if maximum else "of at least 1"
                 raise ConfigError(f"{name} is {value}; give a value {bounds}")
 

@@ -3,6 +3,7 @@
 from collections.abc import Sequence
 from typing import Literal, NamedTuple
 
+from duotrain.config.arguments import convert_to_integer
 from duotrain.config.job import Job
 from duotrain.errors import ConfigError
 
@@ -52,12 +53,15 @@ def get_next_kind(
 
 def get_stop_step(job: Job, requested_step: int | None) -> int:
     last_step = job.training.steps
-    if requested_step is not None and not 0 <= requested_step <= last_step:
+    if requested_step is None:
+        return last_step
+    requested_step = convert_to_integer("steps", requested_step)
+    if not 0 <= requested_step <= last_step:
         raise ConfigError(
             f"--steps is {requested_step}, but the job has {last_step} steps; "
             f"give a value from 0 to {last_step}"
         )
-    return last_step if requested_step is None else requested_step
+    return requested_step
 
 
 _MIN_UNCAUTIONED_STEP = 100
