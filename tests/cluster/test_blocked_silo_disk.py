@@ -23,6 +23,23 @@ if any(argument.endswith("run/bank-000") for argument in sys.argv):
     os.fsync = os.fdatasync = fsync
 sys.exit(run_command(sys.argv[3:]))
 """
+SLOW_WRITE_SCRIPT = """
+import os, sys, time
+from duotrain.cli.main import run_command
+from duotrain.silo import plan_writer
+from duotrain.training.plan_history import PlanHistory
+
+def write_file(history, real_write_file=PlanHistory.write_file):
+    if os.path.exists(sys.argv[1]):
+        with open(sys.argv[1], "a") as log:
+            print(*(f"{os.getpid()}:{entry.step}" for entry in history.get_report()), file=log)
+        time.sleep(2.4)
+    real_write_file(history)
+
+PlanHistory.write_file = write_file
+plan_writer.MIN_WRITE_TIMEOUT_SECONDS = plan_writer.MAX_WRITE_TIMEOUT_SECONDS = 0.5
+sys.exit(run_command(sys.argv[2:]))
+"""
 TRAINING = {
     "steps": 10**6,
     "checkpoint_interval": 10**6,
@@ -60,6 +77,22 @@ def test_silo_with_a_blocked_fsync_is_named_until_it_can_be_deferred(tmp_path):
         with cluster.take_offline("bank-001"):
             cluster.wait_until_late("bank-000")
         cluster.wait_until_step(cluster.get_status().committed_step + 10)
+
+
+def test_retry_does_not_repeat_a_plan_write_that_exceeded_the_timeout(tmp_path):
+    """Each repeated write would make the other replica take over again."""
+    log_path = tmp_path / "writes.log"
+    workspace = create_workspace(tmp_path, (8000, 8000), {"training": TRAINING})
+    prefix = [sys.executable, "-c", SLOW_WRITE_SCRIPT, str(log_path)]
+    with workspace.start_cluster(command_prefix=prefix, replica_count=2, worker_count=1) as cluster:
+        cluster.wait_until_step(20)
+        log_path.touch()
+        with cluster.take_offline("bank-001", "bank-001.1"):
+            cluster.wait_until_step(cluster.get_status().committed_step + 5)
+            lines = log_path.read_text().splitlines()
+    plan_count = len({plan for line in lines for plan in line.split()})
+    # On a loaded machine, a retry can reach a replica whose first write is still pending.
+    assert 0 < len(lines) < 1.5 * plan_count
 
 
 def test_blocked_fsync_of_the_head_does_not_block_a_validation(tmp_path):

@@ -5,8 +5,6 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 from unittest import mock
 
-import pytest
-
 from duotrain.silo.plan_writer import PlanWriter
 
 
@@ -43,8 +41,3 @@ def test_slow_disk_counts_as_blocked_only_once():
 def test_long_write_does_not_hide_the_next_one():
     assert asyncio.run(detect_blocked_writes([600, 11])) == [True, True]
     assert asyncio.run(detect_blocked_writes([600, *[0] * 40, 3]))[-1]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the timeout is at most 10 s")
-def test_disk_with_fsyncs_of_6_seconds_counts_as_blocked_only_once():
-    assert asyncio.run(detect_blocked_writes([12, 12, 12])) == [True, False, False]

@@ -1,4 +1,5 @@
 import errno
+import os
 from unittest import mock
 
 import pytest
@@ -7,6 +8,7 @@ from data_fixtures import create_job
 from duotrain import output_file
 from duotrain.data.deferral import plan_step
 from duotrain.data.synthetic import divide_rows
+from duotrain.errors import StorageError
 from duotrain.training.plan_history import PLANS_FILE_NAME, PlanHistory
 from duotrain.training.run_layout import RunLayout
 
@@ -109,6 +111,31 @@ def test_silo_with_a_full_disk_takes_part_and_reports_no_outdated_plans(tmp_path
     assert PlanHistory(tmp_path).get_report() is None
     history.write_file()
     assert PlanHistory(tmp_path).get_report() == history.get_report()
+
+
+def test_plan_needs_a_write_until_one_that_includes_it_has_completed(tmp_path, monkeypatch):
+    history = PlanHistory(tmp_path, is_durable=False)
+
+    def needs_write(step):
+        return history.needs_write(step, [], create_plan(0, step=step))
+
+    def admit_during_fsync(descriptor):
+        assert needs_write(1)
+        assert admit_plan(history, 0, step=2)
+
+    assert admit_plan(history, 0)
+    assert not history.needs_write(1, [], create_plan())
+    monkeypatch.setattr(os, "fsync", mock.Mock(side_effect=OSError(errno.EIO, "")))
+    with pytest.raises(StorageError):
+        history.write_file()
+    monkeypatch.setattr(os, "fsync", admit_during_fsync)
+    history.write_file()
+    assert admit_plan(history, 0)
+    assert not needs_write(1)
+    assert needs_write(2)
+    history.discard_steps(1)
+    assert admit_plan(history, 0)
+    assert needs_write(1)
 
 
 def test_plan_of_a_run_with_another_bank_count_is_ignored(tmp_path):

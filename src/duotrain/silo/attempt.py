@@ -102,7 +102,7 @@ class SiloAttempt:
         if not admit_attempt(context.plans, context.layout, attempt, context.follower.record):
             orchestrator.send(messages.Failure(attempt.id, PLAN_REFUSAL))
             return
-        if context.plans.has_plan(attempt.step, attempt.debts, attempt.row_counts):
+        if context.plans.needs_write(attempt.step, attempt.debts, attempt.row_counts):
             await context.plan_writer.write_plans()
         if attempt.kind == "export":  # The dealt material alone completes some exports.
             await self._start_rows()

@@ -53,6 +53,7 @@ class PlanHistory:
         self._is_durable = is_durable
         self._path = None if state_directory is None else state_directory / PLANS_FILE_NAME
         self._entries: list[_Entry] = []
+        self._written_entries: list[_Entry] = []
         self._is_corrupt = False
         if self._path is not None and self._path.exists():
             with translate_os_errors(self._path):
@@ -98,8 +99,14 @@ class PlanHistory:
         self._entries, self._is_corrupt = entries, False
         return True
 
-    def has_plan(self, step: int, debts: Sequence[int], counts: Sequence[int]) -> bool:
-        return list(counts) in self._list_plans(step, debts)
+    def needs_write(self, step: int, debts: Sequence[int], counts: Sequence[int]) -> bool:
+        """Return whether the plan is deferred, and no completed `write_file` has included it.
+
+        Entries are compared by identity: a running write may omit a plan that was discarded and
+        then admitted again.
+        """
+        plan, written_ids = _Entry(step, [*debts], [*counts]), set(map(id, self._written_entries))
+        return any(entry == plan and id(entry) not in written_ids for entry in self._entries)
 
     def create_file(self) -> None:
         """Call at a silo's start, because `write_file` cannot create one on a full disk."""
@@ -109,14 +116,16 @@ class PlanHistory:
 
     def write_file(self) -> None:
         """On a full disk, empty the file. A restart then finds it corrupt, and reports None."""
+        entries = self._entries  # Another thread may admit a plan during the write.
         try:
-            self._write_entries(self._entries)
+            self._write_entries(entries)
         except DiskFullError:
             path = cast("Path", self._path)
             with translate_os_errors(path):
                 path.write_bytes(b"")
                 sync_path(path)
                 sync_path(path.parent)
+        self._written_entries = entries
 
     def get_report(self) -> PlanReport:
         return None if self._is_corrupt else self._entries
