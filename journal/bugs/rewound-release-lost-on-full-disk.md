@@ -1,15 +1,23 @@
-# Servers with full disks forget a rewound release
+# Servers with full disks forgot a rewound release
 
-**Status.** Open.
+**Status.** Fixed. Open if both servers are killed before either has space, and the replica does not connect again.
 
 **Found by.** The independent `consents` test.
 
 **Symptom.** Both servers had full disks whenever a replica presented its rewound release, and refused a second model.
 After a restart with free space and without that replica, its bank's spare replica got the second model without consent.
 
-**Cause.** `RewoundReleases._write_changes` suppresses `DiskFullError` without an event. Only a later call in the same
-session writes again, and the refusal ends the session.
+**Cause.** `RewoundReleases._write_changes` suppressed `DiskFullError` without an event. Only a later call in the same
+session wrote again, and the refusal ended the session, both servers and the replica.
 
-**Fix.** None attempted. The file needs preallocated space, or the halt must wait for the write.
+**Fix.** The coordinator retries the write every second, and reports its full disk. Until it succeeds, the coordinator
+admits no replica that has a release, begins no other session and does not exit. So that replica keeps running, and
+presents its release again if the servers are killed.
 
-**Test.** `tests/commit/test_rewound_release_file.py::test_rewound_release_is_remembered_after_a_full_disk` is expected to fail.
+**Failed attempt.** Ending the session at the failed write, as other writes do, kept the hello from the other server.
+Preallocated space was not tried, because a copy-on-write file system needs new blocks for an overwrite.
+
+**Cost.** A halt, and a silo with a release, wait for space if the file has a pending change.
+
+**Test.** `tests/cluster/test_releases_on_full_disks.py`.
+`tests/commit/test_rewound_release_file.py::test_rewound_release_survives_a_kill_on_a_full_disk` is expected to fail.

@@ -11,9 +11,9 @@ from duotrain.protocol.messages import ModelRelease
 from ledger_pair import run_with_pair
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the write's ENOSPC is suppressed")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the file has no reserved space")
 @run_with_pair
-async def test_rewound_release_is_remembered_after_a_full_disk(pair):
+async def test_rewound_release_survives_a_kill_on_a_full_disk(pair):
     directory, ledger = pair.directories[0], pair.ledgers[0]
     release = ModelRelease(6, 8, b"x" * 32, b"y" * 32, ledger.get_record(0).attempt)
     store = RewoundReleases(directory, ledger)

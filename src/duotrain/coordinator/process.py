@@ -29,6 +29,7 @@ from duotrain.coordinator.orchestrator import Orchestrator
 from duotrain.coordinator.range_checks import RangeChecks
 from duotrain.coordinator.record_stream import ReleaseSource
 from duotrain.coordinator.release_gate import ReleaseGate
+from duotrain.coordinator.rewound_releases import RewoundReleases
 from duotrain.coordinator.shutdown import Shutdown
 from duotrain.coordinator.silo_registry import SiloRegistry
 from duotrain.coordinator.worker_pool import WorkerPool
@@ -46,7 +47,11 @@ from duotrain.protocol import messages
 from duotrain.protocol.data_messages import ReleasedPart
 from duotrain.protocol.failures import RunHalted
 from duotrain.ring.types import Words
-from duotrain.runtime.disk_space import retry_while_disk_is_full, wait_for_disk_space
+from duotrain.runtime.disk_space import (
+    retry_while_disk_is_full,
+    retry_write_periodically,
+    wait_for_disk_space,
+)
 from duotrain.runtime.failed_checks import RunId
 from duotrain.runtime.links import ExclusiveLink, open_endpoint
 from duotrain.runtime.mailbox import Mailboxes
@@ -119,6 +124,7 @@ class Coordinator:
             options, server_index, ledger, self._peer, self._workers, self._changes, monitor
         )
         self._silos: SiloRegistry | None = None
+        self._rewound_releases: RewoundReleases | None = None  # Of the newest session.
         self._copy_router: CopyRouter | None = None
         self._attempt_failures = AttemptFailures()
         self._full_disk_deadline = 0.0
@@ -133,8 +139,7 @@ class Coordinator:
         )
         await self._endpoint.listen(self._options.bind or self._server.address, roles, self._accept)
         try:
-            loops = self._run_sessions(), self._check_links(), self._report_progress()
-            await run_first(self._fatal_error, self._shutdown.run(), *loops)
+            await self._run_loops()
         except RangeError as error:
             reason = str(error)
             if (head := self._ledger.head) is not None:
@@ -145,6 +150,31 @@ class Coordinator:
         except RunHalted as error:
             self._broadcast(messages.Finish(str(error)))
             raise
+
+    async def _run_loops(self) -> None:
+        """Neither a halt nor the end of the run precedes the write of a rewound release."""
+        writes = retry_write_periodically(self._monitor, self._write_rewound_releases)
+        loops = self._run_sessions(), self._check_links(), self._report_progress(), writes
+        try:
+            await run_first(self._fatal_error, self._shutdown.run(), *loops)
+        except Exception:
+            await self._flush_rewound_releases()
+            raise
+        await self._flush_rewound_releases()
+
+    async def _flush_rewound_releases(self) -> None:
+        """No silo is served during the wait for disk space."""
+        if self._rewound_releases is not None and not self._rewound_releases.is_durable.is_set():
+            self._disconnect_silos()
+            await retry_while_disk_is_full(self._monitor, self._write_rewound_releases)
+
+    def _write_rewound_releases(self) -> None:
+        if self._rewound_releases is not None:
+            try:
+                self._rewound_releases.write_file()
+            except DiskFullError:
+                self._record_full_disk()
+                raise
 
     def _get_run_id(self) -> RunId:
         setup = self._ledger.get_latest("setup")
@@ -166,6 +196,11 @@ class Coordinator:
     def _report_step(self) -> None:
         if self._silos is not None and not self._shutdown.has_ended:
             self._workers.report_progress(self._monitor.committed_step, self._monitor.head_index)
+
+    def _record_full_disk(self) -> None:
+        self._full_disk_deadline = asyncio.get_running_loop().time() + CAUSE_SECONDS
+        self._full_disk_head_hash = self._ledger.head_hash
+        self._report_disk_fault()
 
     def _report_disk_fault(self) -> None:
         """A full disk ends each session, so its report outlasts one, but not a commit."""
@@ -279,9 +314,7 @@ class Coordinator:
             except SessionError as error:
                 self._monitor.record_event("abort", reason=str(error))
             except DiskFullError as error:
-                self._full_disk_deadline = asyncio.get_running_loop().time() + CAUSE_SECONDS
-                self._full_disk_head_hash = self._ledger.head_hash
-                self._report_disk_fault()
+                self._record_full_disk()
                 self._end_session(connection)
                 await wait_for_disk_space(self._monitor, error)
             self._end_session(connection)
@@ -290,6 +323,9 @@ class Coordinator:
         connection.close()
         self._workers.wait_cause = ""
         self._report_step()  # A worker would take a later report for a new commit.
+        self._disconnect_silos()
+
+    def _disconnect_silos(self) -> None:
         if self._silos is not None:
             self._silos = None
             for silo_connection in self._silo_connections:
@@ -365,6 +401,7 @@ class Coordinator:
         self, connection: Connection, inbox: asyncio.Queue[Any], router: CopyRouter
     ) -> None:
         self._monitor.set_state("recovering", [self._other_server.name])
+        self._write_rewound_releases()
         await self._synchronize_chains(router)
         self._handle_failure_reports()
         self._load_setup_version()
@@ -379,6 +416,7 @@ class Coordinator:
             self._ledger, storage_key, self._server_index, has_silo_weights, self._metrics
         )
         self._silos = silos = SiloRegistry(self._options, source, self._changes)
+        self._rewound_releases = silos.rewound_releases
         silos.on_check_result = self._range_checks.handle_result
         if head and head.kind == "export":
             job = self._options.job  # Only the silos know whether early stopping ended the run.

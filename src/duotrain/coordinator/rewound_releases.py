@@ -3,6 +3,7 @@
 A bank has the model that any of its replicas has, also while that replica is disconnected.
 """
 
+import asyncio
 from contextlib import suppress
 from pathlib import Path
 
@@ -29,12 +30,18 @@ class _Content(msgspec.Struct, array_like=True):
 
 class RewoundReleases:
     """A release with another first record than the chain's lasts only for the session, because it
-    may be of another run."""
+    may be of another run.
+
+    A change on a full disk clears `is_durable`. The coordinator then retries `write_file`, and
+    neither exits nor begins another session until that has succeeded.
+    """
 
     def __init__(self, state_directory: Path, ledger: Ledger) -> None:
         self._path = state_directory / REWOUND_RELEASES_FILE_NAME
         self._ledger = ledger
         self._stored = _Content()
+        self.is_durable = asyncio.Event()
+        self.is_durable.set()
         with translate_os_errors(self._path), suppress(FileNotFoundError, msgspec.DecodeError):
             self._stored = msgspec.msgpack.decode(read_checked_file(self._path), type=_Content)
         self._content = self._select_own_run(self._stored)
@@ -68,9 +75,15 @@ class RewoundReleases:
         return selected
 
     def _write_changes(self) -> None:
-        """After DiskFullError, the next call writes the content again."""
         if (content := self._select_own_run(self._content)) != self._stored:
-            with suppress(DiskFullError), translate_os_errors(self._path):
-                with open_replacement(self._path) as file:
-                    file.write(add_checksum(msgspec.msgpack.encode(content)))
-                self._stored = content
+            self._stored = content
+            self.is_durable.clear()
+        with suppress(DiskFullError):
+            self.write_file()
+
+    def write_file(self) -> None:
+        """Make the content durable, unless it already is."""
+        if not self.is_durable.is_set():
+            with translate_os_errors(self._path), open_replacement(self._path) as file:
+                file.write(add_checksum(msgspec.msgpack.encode(self._stored)))
+            self.is_durable.set()

@@ -168,6 +168,11 @@ class SiloRegistry:
             return
         if link.hello.release:
             self.rewound_releases.add_release(link.name, link.hello.release)
+            if not self.rewound_releases.is_durable.is_set():
+                # A refused replica would exit, and not present its release to a restarted server.
+                await run_first(self.rewound_releases.is_durable.wait(), connection.wait_closed())
+                if connection.is_closed:
+                    return
         await self._check_head(link)
         if self._has_changed_data(link):
             await self._resolve_changed_data(link)

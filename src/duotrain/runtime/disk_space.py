@@ -12,9 +12,13 @@ DISK_RETRY_SECONDS = 1.0
 Result = TypeVar("Result")
 
 
-async def wait_for_disk_space(monitor: Monitor, error: DiskFullError) -> None:
+def _record_wait_event(monitor: Monitor, error: DiskFullError) -> None:
     """The status file is on the full disk, so the cause also goes to standard error as an event."""
     monitor.record_event("recovery", action="wait_for_disk_space", detail=str(error))
+
+
+async def wait_for_disk_space(monitor: Monitor, error: DiskFullError) -> None:
+    _record_wait_event(monitor, error)
     monitor.set_state("waiting", [monitor.party_name], str(error))
     await asyncio.sleep(DISK_RETRY_SECONDS)
 
@@ -34,3 +38,13 @@ async def retry_while_disk_is_full(monitor: Monitor, function: Callable[[], Resu
                 monitor.clear_cause()
                 monitor.set_state(state)
             return result
+
+
+async def retry_write_periodically(monitor: Monitor, write_changes: Callable[[], None]) -> None:
+    """Run until cancelled. `write_changes` must do nothing unless an earlier write has failed."""
+    while True:
+        await asyncio.sleep(DISK_RETRY_SECONDS)
+        try:
+            write_changes()
+        except DiskFullError as error:
+            _record_wait_event(monitor, error)

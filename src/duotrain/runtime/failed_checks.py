@@ -11,7 +11,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from duotrain.atomic_file import open_replacement, sync_path
+from duotrain.atomic_file import PRIVATE_MODE, open_replacement, sync_path
 from duotrain.commit.files import (
     LOCK_FILE_NAME,
     DirectoryLock,
@@ -89,10 +89,16 @@ class FailedCheckFile:
         self._monitor.record_event(
             "failed_check", index=failure.index, party=reporter_name, reason=failure.reason
         )
-        # On a full disk, the two other parties' files remain.
-        with contextlib.suppress(OSError), open_replacement(self._path) as file:
-            content = _Content(failure, reporter_name, self._get_run_id())
-            file.write(add_checksum(msgspec.msgpack.encode(content)))
+        content = _Content(failure, reporter_name, self._get_run_id())
+        try:
+            with open_replacement(self._path) as file:
+                file.write(add_checksum(msgspec.msgpack.encode(content)))
+        except OSError:
+            # An empty file needs no data block, and counts as a failure. If it cannot be created
+            # either, the two other parties' files remain.
+            with contextlib.suppress(OSError):
+                self._path.touch(PRIVATE_MODE)
+                sync_path(self._path.parent)
         return True
 
     def describe_failure(self) -> str:

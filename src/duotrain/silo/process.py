@@ -39,7 +39,7 @@ from duotrain.protocol.failures import ProtocolViolation, describe_failure
 from duotrain.protocol.release_policy import check_gradient_sharing
 from duotrain.ring.prg import Seed
 from duotrain.ring.types import Words
-from duotrain.runtime.disk_space import retry_while_disk_is_full
+from duotrain.runtime.disk_space import retry_while_disk_is_full, retry_write_periodically
 from duotrain.runtime.failed_checks import RunId
 from duotrain.runtime.links import open_endpoint, refuse_message
 from duotrain.runtime.mailbox import MAX_REMEMBERED_ATTEMPTS, Mailbox
@@ -198,7 +198,10 @@ class Silo:
 
         heads, directory = self._follower.heads, self._options.state_directory
         head_sync = sync_heads(heads, directory, self._changes, self._sync_pool)
-        loops = [run_sessions(), self._run_executors(), head_sync]
+        release_writes = retry_write_periodically(
+            self._monitor, self._follower.releases.write_changes
+        )
+        loops = [run_sessions(), self._run_executors(), head_sync, release_writes]
         if is_fallback and self._follower.heads.head is None:
             loops.append(self._limit_fallback())
         if is_finished:  # An earlier process stored the final model, for the same data.
