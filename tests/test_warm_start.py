@@ -1,6 +1,5 @@
 """A warm start continues its file's model and holdout, or is refused, and keeps that file."""
 
-import contextlib
 import dataclasses
 import shutil
 
@@ -13,9 +12,11 @@ from torch import nn
 from cluster_harness import create_table, create_workspace, run_cli
 from duotrain import api
 from duotrain.config.job_file import load_job
+from duotrain.config.run_rules import RunRules
 from duotrain.data.statistics import Statistics
 from duotrain.errors import ConfigError
 from duotrain.model_file import MODEL_FILE_NAME, read_model, save_model
+from duotrain.reference import run_reference
 from duotrain.training.warm_start import read_warm_start
 
 LINEAR, RELU = {"type": "linear", "out_features": 8}, {"type": "relu"}
@@ -177,16 +178,7 @@ def test_run_does_not_replace_its_warm_start_file(tmp_path, function, subdirecto
 
 CHANGED_ROWS = {
     "merger": {"a": np.r_[:300, 500:600], "b": BANK_ROWS["b"]},
-    "merger_with_new_name": {"ac": np.r_[:300, 500:600], "b": BANK_ROWS["b"]},
     "merger_beside_departure": {"ab": np.r_[:500]},
-    "merger_beside_new_bank": {"ab": np.r_[:500], "c": BANK_ROWS["c"], "d": np.r_[600:650]},
-    "split_beside_new_bank": {
-        "a1": np.r_[:170],
-        "a2": np.r_[170:300],
-        "b": BANK_ROWS["b"],
-        "c": BANK_ROWS["c"],
-        "d": np.r_[600:650],
-    },
     "moved_portfolio": BANK_ROWS | {"a": np.r_[:250], "b": np.r_[300:500, 250:300]},
     "reordered": BANK_ROWS | {"b": BANK_ROWS["b"][::-1]},
     "sliding_window": BANK_ROWS | {"c": np.r_[510:610]},
@@ -324,10 +316,58 @@ def test_remedy_for_changed_rows_works(tmp_path):
     assert api.train_local(second.job_path, second.data_directory, tmp_path / "new")["steps"] == 8
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no row count identifies these rows")
+MERGED_ROWS = {"ab": np.r_[1:500], "c": BANK_ROWS["c"], "d": np.r_[600:650]}
+REGROUPED_ROWS = {
+    "merger_with_new_name": {"ac": np.r_[:300, 500:600], "b": BANK_ROWS["b"]},
+    "merger_beside_new_bank": {"ab": np.r_[:500], "c": BANK_ROWS["c"], "d": np.r_[600:650]},
+    "split_beside_new_bank": {
+        "a1": np.r_[:170],
+        "a2": np.r_[170:300],
+        "b": BANK_ROWS["b"],
+        "c": BANK_ROWS["c"],
+        "d": np.r_[600:650],
+    },
+    "new_banks_with_the_row_count_of_one_of_two_departed_banks": {
+        "a": BANK_ROWS["a"],
+        "d": np.r_[600:640],
+        "e": np.r_[640:700],
+    },
+}
+
+
 def test_merger_that_drops_a_row_is_not_validated_on_trained_rows(tmp_path):
-    with contextlib.suppress(ConfigError):
-        check_holdout(tmp_path, {"ab": np.r_[1:500], "c": BANK_ROWS["c"], "d": np.r_[600:650]})
+    check_holdout(tmp_path, MERGED_ROWS)
+
+
+@pytest.mark.parametrize("name", REGROUPED_ROWS)
+def test_regrouped_banks_are_not_validated_on_trained_rows(tmp_path, name):
+    check_holdout(tmp_path, REGROUPED_ROWS[name])
+
+
+def test_merger_of_every_bank_needs_a_validation_fraction_of_0(tmp_path):
+    bank_rows = {"abc": np.r_[1:600]}
+    first, second = create_runs(tmp_path, HOLDOUT_JOB, HOLDOUT_JOB, bank_rows)
+    with pytest.raises(ConfigError, match=r"set data\.validation_fraction = 0"):
+        train_centrally(second)
+    create_run(tmp_path / "second", {}, bank_rows, first.run_directory / MODEL_FILE_NAME)
+    assert train_centrally(second)["steps"] == 20
+
+
+def test_run_of_setup_version_4_keeps_the_holdout_of_a_new_name(tmp_path):
+    _, second = create_runs(tmp_path, HOLDOUT_JOB, HOLDOUT_JOB, MERGED_ROWS)
+    job = load_job(second.job_path).replace_rules(RunRules(setup_version=4))
+    result = run_reference(job, second.data_directory, second.run_directory)
+    # Commit fcc3a9c gave this digest.
+    assert result["model_digest"].startswith("09e6747c6167432ed1890242a048affd")
+
+
+@pytest.mark.cluster
+def test_local_names_each_bank_without_held_out_rows(tmp_path):
+    _, second = create_runs(tmp_path, HOLDOUT_JOB, HOLDOUT_JOB, MERGED_ROWS)
+    process = run_cli("local", *second.get_arguments())
+    assert process.returncode == 0, process.stderr
+    warning = "data.validation_fraction holds out no row"
+    assert [name for name in MERGED_ROWS if f" {name}: {warning}" in process.stderr] == ["ab", "d"]
 
 
 @pytest.mark.xfail(strict=True, raises=ConfigError, reason="the row counts also suit a split bank")

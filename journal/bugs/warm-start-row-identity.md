@@ -1,6 +1,6 @@
 # A warm start identified rows by bank name and count alone
 
-**Status.** Open for a run in which a bank leaves or returns, and for files of earlier releases. Fixed otherwise.
+**Status.** Open for a run in which a bank leaves, returns or is renamed, and for files of earlier releases. Fixed otherwise.
 
 **Found by.** A reading of the journal.
 
@@ -19,13 +19,11 @@ shows every reader of the file whose table changed between two runs, and confirm
 identity, it cannot be checked by `reference` or by a new `local` run. Refusing would end the documented way to continue
 after a bank leaves.
 
-Row counts also miss most mergers of three banks, and any that drops a row. In the independent `exports` test, 140 of 424
-validation rows had then been trained on.
+Trained rows under a new name with another row count were [a separate bug](merged-banks-validate-on-trained-rows.md).
 
 **Cost.** The scan hashes each input once more if the job holds out rows, not timed. The banks learn 20 bits of a hash
 of the whole table. A corrected input value is now refused too. A joining bank with a departed bank's row count changes
 the digest.
 
 **Test.** `tests/test_warm_start.py::test_moved_rows_are_refused` and `test_identified_rows_keep_their_holdout`. The
-open cases are `test_reordered_rows_are_not_validated_on_after_another_bank_has_left` and
-`test_merger_that_drops_a_row_is_not_validated_on_trained_rows`.
+open case is `test_reordered_rows_are_not_validated_on_after_another_bank_has_left`.

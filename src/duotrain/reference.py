@@ -15,6 +15,7 @@ from duotrain.atomic_file import create_directory
 from duotrain.commit.files import translate_os_errors
 from duotrain.config.job import Job
 from duotrain.data.files import find_silo_files, find_validation_file, get_table_size
+from duotrain.data.validation_split import list_holdout_warnings
 from duotrain.errors import ConfigError, RangeError
 from duotrain.model_file import resolve_run_rules
 from duotrain.mpc.plain import PlainEngine, run_immediately
@@ -96,6 +97,7 @@ class CentralRun:
             for warning in add_baseline(
                 summary.profile, job, statistics, summary.moments, self._setup_sum
             ).warnings
+            + list_holdout_warnings(self.silo_state.split, name)
         ]
 
     async def compute_server_state(self) -> Words:

@@ -37,17 +37,33 @@ def list_rows(job, row_counts, segments=()):
 def test_no_run_validates_on_a_row_that_an_earlier_run_trained_on(rosters, data):
     history, trained_rows, fraction = None, set(), 0.3
     for index, roster in enumerate(rosters):
+        has_permanent_bank = bool(set.intersection(*rosters[: index + 1]))
+        has_joined_bank = set.union(*rosters[: index + 1]) != rosters[0]
         fraction -= data.draw(st.sampled_from([0, 0.05]))
         job = create_split_job(fraction, data.draw(st.integers(1, 2)), is_warm=index > 0)
         row_counts = {name: ROW_COUNTS[name] for name in sorted(roster)}
         segments, history, refusal, *_ = resolve_split(job, row_counts, history)
         rows = [(name, row) for name, count in row_counts.items() for row in range(count)]
         training, held_out = list_rows(job, row_counts, segments)
-        assert refusal is None
+        assert (refusal is None) == (len(held_out) > 0)
+        assert refusal is None or (has_joined_bank and not has_permanent_bank)
         assert sorted(training + held_out) == list(range(len(rows)))
-        assert len(held_out) > 0
         assert trained_rows.isdisjoint(rows[row] for row in held_out)
         trained_rows.update(rows[row] for row in training)
+
+
+def test_returning_bank_has_no_held_out_rows_after_a_new_name_may_have_trained_on_them():
+    job, row_counts = create_split_job(), {"a": 400, "b": 100, "c": 50}
+    merged = resolve_split(job, {"a": 400, "bc": 149}, create_history(row_counts))
+    split = resolve_split(job, row_counts, merged.history)
+    expected_rows = [row for row in list_rows(job, row_counts)[1] if row < 400]
+    assert (split.refusal, list_rows(job, row_counts, split.segments)[1]) == (None, expected_rows)
+
+
+def test_joining_bank_has_held_out_rows_if_no_bank_has_left():
+    job, row_counts = create_split_job(), ROW_COUNTS | {"x": 200}
+    split = resolve_split(job, row_counts, create_history(ROW_COUNTS))
+    assert sum(row >= 737 for row in list_rows(job, row_counts, split.segments)[1]) == 40
 
 
 @pytest.mark.parametrize(

@@ -6,8 +6,8 @@ by their indexes in the run that they first took part in. Nothing here depends o
 """
 
 from collections import Counter, defaultdict, deque
-from collections.abc import Collection, Iterator, Mapping, Sequence
-from itertools import accumulate, combinations
+from collections.abc import Iterator, Mapping, Sequence
+from itertools import accumulate
 from typing import NamedTuple
 
 import msgspec
@@ -19,11 +19,13 @@ from duotrain.ring.types import Words
 
 _CHUNK_SIZE = 2**16
 _FILE_REMEDY = "set data.validation_fraction = 0 and give the silos validation files of new rows"
-_REGROUPING_REASON = "new and departed silos have row counts that suit a merger or a split"
 
 
 class Segment(msgspec.Struct, frozen=True, array_like=True):
-    """Consecutive rows, from index `start` among origin_row_count rows that `seed` has split."""
+    """Consecutive rows, from index `start` among origin_row_count rows that `seed` has split.
+
+    With origin_row_count 0, any of the rows may have been trained on, so none is held out.
+    """
 
     seed: int
     origin_row_count: int
@@ -94,6 +96,9 @@ def resolve_split(job: Job, row_counts: Mapping[str, int], earlier: SplitHistory
     if reason and fraction:
         return Split(new_segments, None, _describe_refusal(reason))
     joined = _cut_rows(create_segments(job, sum(new_counts.values())), new_counts)
+    if departed and new_counts.keys() - renamed.keys() and job.setup_version >= 5:
+        # A new name may have any row of a departed silo, and this run then trains on it.
+        joined, departed = _remove_holdout(joined), _remove_holdout(departed)
     if job.setup_version >= 3:
         joined |= renamed
     silos = {name: retained.get(name) or joined[name] for name in row_counts}
@@ -101,13 +106,23 @@ def resolve_split(job: Job, row_counts: Mapping[str, int], earlier: SplitHistory
     split = Split(_join_rows(silos), history)
     if not fraction:
         return split
-    unmatched_counts = {name: n for name, n in new_counts.items() if name not in renamed}
-    departed_counts = [_count_rows(departed[name]) for name in departed.keys() - old_names.values()]
-    if _may_be_regrouped(unmatched_counts.values(), departed_counts):
-        return split._replace(refusal=_describe_refusal(_REGROUPING_REASON))
+    if not _has_holdout(split.segments):
+        reason = "no silo has the name or the row count of one with held-out rows in the file"
+        return split._replace(refusal=_describe_refusal(reason))
     if ambiguous_name := _find_ambiguous_name(row_counts, known):
         return _confirm_renaming(split, ambiguous_name, earlier, list(retained), old_names)
-    return _add_conditions(split, row_counts, earlier, list(retained), unmatched_counts)
+    return _add_conditions(split, row_counts, earlier, list(retained))
+
+
+def list_holdout_warnings(split: Split, silo_name: str) -> list[str]:
+    """Return a warning if data.validation_fraction does not apply to this silo."""
+    history = split.history
+    if history is None or not history.validation_fraction or _has_holdout(history.silos[silo_name]):
+        return []
+    return [
+        "data.validation_fraction holds out no row of this silo, because model.warm_start may have "
+        "been trained on its rows under another name; to validate, it needs a validation file"
+    ]
 
 
 def describe_changed_rows() -> str:
@@ -188,17 +203,12 @@ def _match_renamed_silos(
     return {name: candidates[n].popleft() for name, n in new_counts.items() if candidates[n]}
 
 
-def _may_be_regrouped(new_counts: Collection[int], departed_counts: Collection[int]) -> bool:
-    """Return whether one or all silos of either list have the row count of a group of the other.
+def _remove_holdout(silos: Mapping[str, list[Segment]]) -> dict[str, list[Segment]]:
+    return {name: [Segment(0, 0, 0, _count_rows(rows))] for name, rows in silos.items()}
 
-    A group is two silos, all but one, or all. Among all subsets, many would match by chance.
-    """
-    for parts, wholes in (new_counts, departed_counts), (departed_counts, new_counts):
-        total = sum(parts)
-        group_counts = {total, *(total - n for n in parts), *map(sum, combinations(parts, 2))}
-        if (group_counts - {0}) & {sum(wholes), *wholes}:
-            return True
-    return False
+
+def _has_holdout(segments: Sequence[Segment]) -> bool:
+    return any(segment.origin_row_count for segment in segments)
 
 
 def _find_ambiguous_name(
@@ -236,19 +246,17 @@ def _add_conditions(
     row_counts: Mapping[str, int],
     earlier: SplitHistory,
     retained_names: Sequence[str],
-    unmatched_names: Collection[str],
 ) -> Split:
     """Add what must hold for the row counts to have identified the rows correctly."""
     earlier_counts = {name: _count_rows(rows) for name, rows in sorted(earlier.silos.items())}
     if earlier_counts.items() <= row_counts.items():
         return split._replace(compared_names=tuple(earlier_counts))
-    if sum(earlier_counts.values()) != sum(row_counts.values()):
+    has_equal_total = sum(earlier_counts.values()) == sum(row_counts.values())
+    if not has_equal_total or len(retained_names) < len(row_counts):
         return split
     refusal = _describe_refusal(
         "rows have moved between silos, so those that the file was trained on cannot be identified"
     )
-    if len(retained_names) < len(row_counts):
-        return split._replace(refusal=refusal if unmatched_names else None)
     if list(earlier_counts.values()) == list(row_counts.values()):
         return split  # A silo with a new name may have new rows.
     ends, earlier_ends = _find_ends(row_counts), _find_ends(earlier_counts)

@@ -25,6 +25,7 @@ from duotrain.concurrency import (
 )
 from duotrain.config.job_file import get_job_hash
 from duotrain.config.run_rules import SETUP_VERSION
+from duotrain.data.validation_split import list_holdout_warnings
 from duotrain.errors import DataError, HaltError, RangeError, StorageError, quote_claim
 from duotrain.exit_status import is_transient_error
 from duotrain.model_file import resolve_run_rules
@@ -244,9 +245,12 @@ class Silo:
     async def _run_executors(self) -> None:
         async def open_tables(executors: ExecutorGroup) -> None:
             await self._changes.wait_until(lambda: self._follower.record)
-            statistics = self._follower.state.statistics
+            statistics, setup_sum = self._follower.state.statistics, self._follower.setup_sum
+            warnings = list_holdout_warnings(
+                self._follower.state.split, self._options.identity.name
+            )
             await run_in_daemon_thread(
-                lambda: self._profile_log.publish_comparison(statistics, self._follower.setup_sum)
+                lambda: self._profile_log.publish_comparison(statistics, setup_sum, warnings)
             )
             await run_in_daemon_thread(lambda: self._data.open_tables(statistics))
             mean, std = statistics.mean.tolist(), statistics.std.tolist()

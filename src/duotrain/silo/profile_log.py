@@ -30,10 +30,15 @@ class ProfileLog:
     def publish_profile(self) -> None:
         self._publish(restore_baseline(self._summary.profile, self._state_directory))
 
-    def publish_comparison(self, statistics: Statistics, setup_sum: bytes) -> None:
+    def publish_comparison(
+        self, statistics: Statistics, setup_sum: bytes, holdout_warnings: list[str]
+    ) -> None:
         summary, summed_moments = self._summary, np.frombuffer(setup_sum, np.int64)
+        profile = add_baseline(
+            summary.profile, self._job, statistics, summary.moments, summed_moments
+        )
         self._publish(
-            add_baseline(summary.profile, self._job, statistics, summary.moments, summed_moments)
+            msgspec.structs.replace(profile, warnings=profile.warnings + holdout_warnings)
         )
 
     def _publish(self, profile: SiloProfile) -> None:
