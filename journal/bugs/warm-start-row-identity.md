@@ -14,10 +14,14 @@ any cut. The servers keep 20 of its bits on shares, and the model file stores th
 the earlier banks, and is refused before step 1 if it differs. Labels are left out, because they mature. A new name with
 a departed bank's row count gets that bank's holdout, which is also valid for new rows.
 
-Once a bank has left, its term is missing and the sum cannot be compared. That needs a digest per bank. Unkeyed, it
-shows every reader of the file whose table changed between two runs, and confirms a guessed table. Keyed with the bank's
-identity, it cannot be checked by `reference` or by a new `local` run. Refusing would end the documented way to continue
-after a bank leaves.
+**Failed attempt.** Once a bank has left, its term is missing and the sum cannot be compared. A prototype in `reference` stored 20
+bits of each bank's hash, and passed the open test. But from that file and the bank's other cells, a search of 100,000 amounts found
+one transaction's exact amount in 3 s. No other hash helps: any set of banks can leave, so a check that needs only the file and
+the remaining tables lets each reader of the file test a guess of one bank's table.
+
+**Not built.** A digest under the bank's identity key would not leak. Neither `reference` nor a new `local` run has that key, no
+existing file has the digest, and the setup would have to release a value per bank. Refusing every such run would end the
+documented way to continue after a bank leaves.
 
 Trained rows under a new name with another row count were [a separate bug](merged-banks-validate-on-trained-rows.md).
 
