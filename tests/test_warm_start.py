@@ -318,6 +318,11 @@ def test_remedy_for_changed_rows_works(tmp_path):
 
 MERGED_ROWS = {"ab": np.r_[1:500], "c": BANK_ROWS["c"], "d": np.r_[600:650]}
 REGROUPED_ROWS = {
+    "split_with_the_row_count_of_another_departed_bank": {
+        "a1": np.r_[:100],
+        "a2": np.r_[100:299],
+        "b": BANK_ROWS["b"],
+    },
     "merger_with_new_name": {"ac": np.r_[:300, 500:600], "b": BANK_ROWS["b"]},
     "merger_beside_new_bank": {"ab": np.r_[:500], "c": BANK_ROWS["c"], "d": np.r_[600:650]},
     "split_beside_new_bank": {

@@ -10,7 +10,8 @@ if their row counts happened to suit a merger or a split.
 **Cause.** A new name got a new holdout unless sums of row counts suggested that it had the rows of departed banks.
 
 **Fix.** The comparison of sums is gone. Once any name of the warm-start chain is missing, a new name without a departed bank's row
-count gets no held-out rows, and a warning. The run trains on all of its rows, so the model file also removes the holdout of
+count gets no held-out rows, and a warning. If a departed bank is also unpaired, that applies to every new name. The run trains on
+all those rows, so the model file also removes the holdout of
 each absent bank. A run in which no bank has a holdout is refused. Setup version 5 selects this, so stored runs keep their split.
 
 **Still open.** New banks that restore the earlier total and every other bank's offset count as the earlier table under another

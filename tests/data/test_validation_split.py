@@ -43,6 +43,8 @@ def test_no_run_validates_on_a_row_that_an_earlier_run_trained_on(rosters, data)
         job = create_split_job(fraction, data.draw(st.integers(1, 2)), is_warm=index > 0)
         row_counts = {name: ROW_COUNTS[name] for name in sorted(roster)}
         segments, history, refusal, *_ = resolve_split(job, row_counts, history)
+        if "does not identify one earlier silo" in (refusal or ""):  # b, c and d have equal sizes.
+            return
         rows = [(name, row) for name, count in row_counts.items() for row in range(count)]
         training, held_out = list_rows(job, row_counts, segments)
         assert (refusal is None) == (len(held_out) > 0)

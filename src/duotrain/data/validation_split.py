@@ -99,6 +99,8 @@ def resolve_split(job: Job, row_counts: Mapping[str, int], earlier: SplitHistory
     if departed and new_counts.keys() - renamed.keys() and job.setup_version >= 5:
         # A new name may have any row of a departed silo, and this run then trains on it.
         joined, departed = _remove_holdout(joined), _remove_holdout(departed)
+        if len(renamed) < len(departed):  # In a merger or a split, counts can match by chance.
+            renamed = {}
     if job.setup_version >= 3:
         joined |= renamed
     silos = {name: retained.get(name) or joined[name] for name in row_counts}
@@ -119,10 +121,11 @@ def list_holdout_warnings(split: Split, silo_name: str) -> list[str]:
     history = split.history
     if history is None or not history.validation_fraction or _has_holdout(history.silos[silo_name]):
         return []
-    return [
+    warning = (
         "data.validation_fraction holds out no row of this silo, because model.warm_start may have "
         "been trained on its rows under another name; to validate, it needs a validation file"
-    ]
+    )
+    return [warning]
 
 
 def describe_changed_rows() -> str:
