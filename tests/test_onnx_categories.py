@@ -103,6 +103,17 @@ def test_graph_refuses_a_misspelled_listed_value_like_predict(text):
         compute_indexes([text])
 
 
+@pytest.mark.parametrize("text", ["t", "F", "Yes", "n"])
+def test_graph_refuses_an_unlisted_boolean_word_unless_the_run_accepted_it(text):
+    column = 'values = ["true", "false"], embedding_dim = 1'
+    compute_indexes, _ = create_index_function(column)
+    assert compute_indexes(["TRUE", "false", "tf", "none", "\xe9"]) == [0, 1, 2, 2, 2]
+    with pytest.raises(InvalidArgument, match=r"column 'code' .* resembles a listed value"):
+        compute_indexes([text])
+    compute_indexes, _ = create_index_function(column, setup_version=4)
+    assert compute_indexes([text]) == [2]
+
+
 def test_format_1_model_hashes_the_text_that_it_was_trained_on():
     compute_indexes, _ = create_index_function(HASHED, category_version=1)
     texts = ["1.50", "Cafe\u0301", " 007", "2024-01-05 00:00:00"]

@@ -159,11 +159,23 @@ def test_earlier_category_version_keeps_an_ambiguous_comma_as_text(tmp_path, ver
     assert [batch.values[1].tolist() for batch in read_values(job, path)] == [expected]
 
 
+@pytest.mark.parametrize("values", [["true", "false"], ["True", "False", "unknown"], [0, 1]])
+@pytest.mark.parametrize("text", ["t", "f", "Y", "no"])
+def test_unlisted_boolean_word_is_refused_in_a_boolean_column(read_csv, values, text):
+    with pytest.raises(DataError, match=f"row 2, column 'c': '{text}' is not a listed value"):
+        read_csv([text], {"values": values})
+    assert read_csv([text], {"values": [*values, text]}) == [len(values)]
+
+
+def test_boolean_word_is_an_unlisted_code_beside_other_integers(read_csv):
+    assert read_csv(["N", "1"], {"values": [0, 1, 2]}) == [3, 1]
+
+
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="these are hashed as they are spelled"
 )
 @pytest.mark.parametrize(
-    ("text", "value"), [("31.03.2024", date(2024, 3, 31)), ("Joe\u2019s", "Joe's")]
+    ("text", "value"), [("31.03.2024", date(2024, 3, 31)), ("Joe\u2019s", "Joe's"), ("t", True)]
 )
 def test_regional_spelling_is_the_same_category_or_refused(read_csv, read_parquet, text, value):
     expected = read_parquet([value])

@@ -14,16 +14,25 @@ from duotrain.config.category_text import (
     normalize_hashed_cell,
 )
 from duotrain.config.job import CategoricalSpec
-from duotrain.config.run_rules import CATEGORY_VERSION
+from duotrain.config.run_rules import CATEGORY_VERSION, SETUP_VERSION
 
 # How spreadsheets, databases, R and pandas write a missing value, in lower case.
 NULL_TEXTS = frozenset({"", "na", "n/a", "#n/a", "<na>", "nan", "null", "none", "\\n"})
+DIGIT_BY_BOOLEAN_WORD = {
+    **dict.fromkeys(("true", "t", "yes", "y"), "1"),
+    **dict.fromkeys(("false", "f", "no", "n"), "0"),
+}
 
 
 class CategoryEncoder:
-    """`category_version` is that of the run or model; see `Job.category_version`."""
+    """The versions are those of the run or model; see `RunRules`."""
 
-    def __init__(self, spec: CategoricalSpec, category_version: int = CATEGORY_VERSION) -> None:
+    def __init__(
+        self,
+        spec: CategoricalSpec,
+        category_version: int = CATEGORY_VERSION,
+        setup_version: int = SETUP_VERSION,
+    ) -> None:
         self.category_version = category_version
         self.uses_canonical_text = category_version > 1
         self._normalize = NORMALIZER_BY_VERSION[category_version]
@@ -37,6 +46,10 @@ class CategoryEncoder:
             else {normalize_code(value): index for index, value in enumerate(values)}
         )
         self.listed_by_folded_text = {self._fold_text(text): text for text in self.listed_indexes}
+        if setup_version >= 5 and _is_boolean_list(set(self.listed_indexes)):
+            for word, digit in DIGIT_BY_BOOLEAN_WORD.items():
+                if listed_text := self.listed_by_folded_text.get(digit):
+                    self.listed_by_folded_text.setdefault(word, listed_text)
 
     def is_listed(self, text: str) -> bool:
         return self._find_listed_index(text) != self._other_index
@@ -82,6 +95,11 @@ def fold_characters(text: str) -> str:
 
 def get_canonical_text(cell: object) -> str:
     return normalize_cell(_convert_to_text(cell))
+
+
+def _is_boolean_list(listed_texts: set[str]) -> bool:
+    """Beside integers other than 0 and 1, a letter is as likely to be another code."""
+    return listed_texts <= {"0", "1"} or not listed_texts.isdisjoint({"true", "false"})
 
 
 def _convert_to_text(cell: object) -> str:

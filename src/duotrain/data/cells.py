@@ -14,7 +14,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from duotrain.config.category_text import SHORTEST_COMMA_NUMBER_TEXT, normalize_cell
-from duotrain.data.categories import NULL_TEXTS, CategoryEncoder
+from duotrain.data.categories import DIGIT_BY_BOOLEAN_WORD, NULL_TEXTS, CategoryEncoder
 from duotrain.data.category_forms import find_suspect_forms
 from duotrain.data.features import ColumnLocation
 from duotrain.data.profiler import CategoryCounter
@@ -23,11 +23,7 @@ from duotrain.ring.types import Floats, Words
 
 NUMBER_WITH_MARK = r"[+-]?[0-9]*[.,][0-9]+(?:[eE][+-]?[0-9]+)?"
 _NUMBER_PATTERN = r"^[+-]?(inf|infinity|nan|([0-9]+\.?[0-9]*|\.[0-9]+)(e[+-]?[0-9]+)?)$"
-_NUMBER_BY_WORD = {
-    **dict.fromkeys(NULL_TEXTS, "nan"),
-    **dict.fromkeys(("true", "t", "yes", "y"), "1"),
-    **dict.fromkeys(("false", "f", "no", "n"), "0"),
-}
+_NUMBER_BY_WORD = dict.fromkeys(NULL_TEXTS, "nan") | DIGIT_BY_BOOLEAN_WORD
 _EXPONENT_BY_TIME_UNIT = {"s": 0, "ms": -3, "us": -6, "ns": -9}
 
 

@@ -48,7 +48,7 @@ def read_values(
     """
     names = job.data.column_names if has_labels else job.data.column_names[:-1]
     encoders = {
-        name: CategoryEncoder(spec, job.category_version)
+        name: CategoryEncoder(spec, job.category_version, job.setup_version)
         for name, spec in job.data.categorical.items()
     }
 

@@ -48,8 +48,8 @@ def add_category_indexes(
     builder: GraphBuilder, name: str, spec: CategoricalSpec, raw_texts: str
 ) -> str:
     """Return the int64 index of each element of the string vector `raw_texts`."""
-    add_node = builder.add_node
-    encoder = CategoryEncoder(spec, builder.model.job.category_version)
+    add_node, job = builder.add_node, builder.model.job
+    encoder = CategoryEncoder(spec, job.category_version, job.setup_version)
     texts = _add_code_normalization(builder, raw_texts)
     if encoder.category_version > 2:
         texts = _add_time_normalization(builder, texts, encoder.listed_indexes)

@@ -1,0 +1,20 @@
+# PostgreSQL's booleans were unlisted categories
+
+**Status.** Fixed for listed columns of new runs. Open for hashed columns and for earlier runs and models.
+
+**Found by.** The independent `scoring` test.
+
+**Symptom.** With `values = ["true", "false"]`, `predict` gave 0.16 for both `t` and `f`, in place of 0.83 and 0.03,
+without a warning.
+
+**Cause.** Numeric columns read `t`, `yes` and `Y` as true, but the search for misspelled listed values knew only
+`true`.
+
+**Fix.** From setup version 5, a list with `true` or `false`, or with only 0 and 1, refuses those words unless it has
+them, also in ONNX. An earlier run may have trained on such cells, so it keeps its rule and resumes. A hashed column has
+no list that shows a boolean, and reading `t` as `true` there would change the digest of jobs with one-letter codes.
+
+**Cost.** A new run is refused if `N` means "not applicable" beside 0 and 1, until the job lists it.
+
+**Test.** `tests/data/test_equal_categories.py::test_unlisted_boolean_word_is_refused_in_a_boolean_column`.
+`test_regional_spelling_is_the_same_category_or_refused` is expected to fail.
