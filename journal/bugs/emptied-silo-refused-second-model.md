@@ -1,6 +1,7 @@
-# An emptied silo is refused a second model that its bank has received
+# An emptied silo was refused a second model that its bank had received
 
-**Status.** Open. It came with the fix in [second-model-through-replica.md](second-model-through-replica.md).
+**Status.** Fixed. Open for a server whose backup precedes the consent, where the error's remedy now works. It came with
+the fix in [second-model-through-replica.md](second-model-through-replica.md).
 
 **Found by.** The independent `consents` test.
 
@@ -8,11 +9,19 @@
 It exited with "keep that model" if it returned without `--allow-gradient-sharing`, or if the orchestrator had been restored
 from a backup between the rewind and the end. In the second case, starting every bank with consent did not help.
 
-**Cause.** `rewound-releases.v1` keeps a bank's entry until a later hello presents the newest export, so the entry outlasts
-the delivery. The backup has the entry but no `consented_step_hash`, and finished banks cannot repeat their consent.
+**Cause.** `rewound-releases.v1` keeps a bank's entry until a later hello presents the newest export, so the entry outlasted
+the delivery. The backup had the entry but no `consented_step_hash`, and finished banks could not repeat their consent.
 
-**Fix.** None attempted. Removing the entry when the bank acknowledges the export would fix the first case. The second
-needs a fix of [consent-after-final-step.md](consent-after-final-step.md).
+**Fix.** A coordinator stores the banks to which it has sent the export of `consented_step_hash`, and sends it to them again
+without a check. For a restored server, [finished banks can repeat their consent](consent-after-final-step.md).
 
-**Test.** `tests/cluster/test_rewound_releases.py::test_emptied_silo_gets_the_second_model_that_its_bank_received` is
-expected to fail.
+**Why it is sound.** The bank gets only the weights that this server has already sent to it with every bank's consent.
+
+**Rejected.** Removing the entry at the delivery would forget the first model, which still counts after another rewind.
+A restored server cannot infer consent from the chain, because the same export can commit while no server knows the first model.
+
+**Cost.** `rewound-releases.v1` has a third element, which earlier releases ignore.
+
+**Test.** `tests/cluster/test_rewound_releases.py::test_emptied_silo_gets_the_second_model_that_its_bank_received`,
+`test_restored_server_accepts_the_repeated_consent_of_a_finished_bank` and `tests/commit/test_stored_consents.py`.
+`test_restored_server_needs_no_repeated_consent` is expected to fail.

@@ -177,9 +177,30 @@ def test_rollback_that_only_absent_nodes_remember_releases_no_second_model(tmp_p
         assert not request_model(run, 2, REFUSING_NAME)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a finished silo does not join a session"
-)
+@pytest.mark.parametrize("bug", ["", "ignore_consent_at_orchestrator"])
+def test_finished_bank_allows_a_second_model_only_with_the_consent_flag(tmp_path, bug):
+    with create_private_run(tmp_path, bug, steps=8) as run:
+        miss_consented_release(run)
+        for name in SERVER_NAMES:
+            (run.get_state_directory(name) / "rewound-releases.v1").unlink()
+        directory = run.get_state_directory(REFUSING_NAME)
+        run.nodes[OTHER_NAME].flags[CONSENT_FLAG] = None
+        start_until_step(run, 8, REFUSING_NAME)
+        run.wait_until(lambda: run.nodes[OTHER_NAME].finished_at, "exit of the finished silo")
+        run.start_nodes(REFUSING_NAME)
+        if bug:
+            time.sleep(5)  # The helper waits for consent without a timeout.
+        else:
+            assert "second model" in run.wait_for_failure(REFUSING_NAME)
+        run.stop_nodes(REFUSING_NAME)
+        assert read_result(directory)["steps"] == 6
+        run.nodes[OTHER_NAME].flags[CONSENT_FLAG] = True
+        run.start_nodes(OTHER_NAME)
+        run.wait_until(lambda: run.nodes[OTHER_NAME].finished_at, "exit of the finished silo")
+        run.start_nodes(REFUSING_NAME)
+        run.wait_until(lambda: read_result(directory).get("steps") == 8, "second model")
+
+
 def test_finished_banks_can_repeat_a_consent_that_the_servers_lack(tmp_path):
     with create_private_run(tmp_path, steps=8) as run:
         miss_consented_release(run)
@@ -203,27 +224,43 @@ def test_restore_in_place_ignores_the_release_of_another_run_of_the_job(tmp_path
         assert request_model(run, 4, REFUSING_NAME)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a delivery does not remove the stored release"
-)
-@pytest.mark.parametrize("fault", ["restored_orchestrator", "missing_consent_flag"])
-def test_emptied_silo_gets_the_second_model_that_its_bank_received(tmp_path, fault):
+def empty_silo_after_consented_release(run, should_restore_orchestrator):
+    """The orchestrator's backup has the rewound release, but not the consent."""
+    release_and_rewind(run)
+    run.nodes[REFUSING_NAME].flags[CONSENT_FLAG] = True
+    train_until_step(run, 4)
+    directory = run.get_state_directory("orchestrator")
+    backup_directory = shutil.copytree(directory, run.control.directory / "orchestrator-backup")
+    start_until_step(run, 8)
+    run.wait_until(lambda: run.nodes[OTHER_NAME].finished_at, "the end of the run")
+    run.finish()
+    delete_state(run, REFUSING_NAME)
+    if should_restore_orchestrator:
+        delete_state(run, "orchestrator")
+        backup_directory.rename(directory)
+    run.nodes["orchestrator"].flags["absence-timeout"] = 3
+    for name in SERVER_NAMES:
+        run.nodes[name].flags["linger"] = 600
+
+
+def test_emptied_silo_gets_the_second_model_that_its_bank_received(tmp_path):
     with create_private_run(tmp_path, steps=8) as run:
-        release_and_rewind(run)
-        run.nodes[REFUSING_NAME].flags[CONSENT_FLAG] = True
-        train_until_step(run, 4)
-        directory = run.get_state_directory("orchestrator")
-        backup_directory = shutil.copytree(directory, tmp_path / "orchestrator-backup")
-        start_until_step(run, 8)
-        run.wait_until(lambda: run.nodes[OTHER_NAME].finished_at, "the end of the run")
-        run.finish()
-        delete_state(run, REFUSING_NAME)
-        if fault == "restored_orchestrator":
-            delete_state(run, "orchestrator")
-            backup_directory.rename(directory)
-        else:
-            run.nodes[REFUSING_NAME].flags[CONSENT_FLAG] = None
-        run.nodes["orchestrator"].flags["absence-timeout"] = 3
-        for name in SERVER_NAMES:
-            run.nodes[name].flags["linger"] = 600
+        empty_silo_after_consented_release(run, should_restore_orchestrator=False)
+        run.nodes[REFUSING_NAME].flags[CONSENT_FLAG] = None
+        assert request_model(run, 8, REFUSING_NAME, OTHER_NAME)
+
+
+def test_restored_server_accepts_the_repeated_consent_of_a_finished_bank(tmp_path):
+    with create_private_run(tmp_path, steps=8) as run:
+        empty_silo_after_consented_release(run, should_restore_orchestrator=True)
+        run.nodes["orchestrator"].flags["absence-timeout"] = 60
+        assert request_model(run, 8, REFUSING_NAME)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a server takes consent only from the banks"
+)
+def test_restored_server_needs_no_repeated_consent(tmp_path):
+    with create_private_run(tmp_path, steps=8) as run:
+        empty_silo_after_consented_release(run, should_restore_orchestrator=True)
         assert request_model(run, 8, REFUSING_NAME, OTHER_NAME)

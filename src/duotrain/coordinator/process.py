@@ -23,6 +23,7 @@ from duotrain.config.run_rules import SETUP_VERSION
 from duotrain.coordinator.attempt import ServerContext
 from duotrain.coordinator.attempt_failures import AttemptFailures
 from duotrain.coordinator.copy_router import CopyRouter
+from duotrain.coordinator.finished_consents import FinishedConsents
 from duotrain.coordinator.helper import Helper
 from duotrain.coordinator.metrics_store import MetricsStore
 from duotrain.coordinator.orchestrator import Orchestrator
@@ -125,6 +126,7 @@ class Coordinator:
         )
         self._silos: SiloRegistry | None = None
         self._rewound_releases: RewoundReleases | None = None  # Of the newest session.
+        self._finished_consents = FinishedConsents()
         self._copy_router: CopyRouter | None = None
         self._attempt_failures = AttemptFailures()
         self._full_disk_deadline = 0.0
@@ -249,6 +251,9 @@ class Coordinator:
     async def _serve_silo(self, connection: Connection) -> None:
         self._silo_connections.add(connection)
         self._shutdown.add_replica(connection)
+        self._finished_consents.add_hello(connection.peer_name, connection.hello)
+        if connection.hello.export_hash:
+            self._changes.notify()
         if connection.hello.failed_check:
             self._failure_reports[connection.peer_name, connection.hello.table_digest] = connection
             if self._ledger.record_count or self._silos is not None:
@@ -441,6 +446,7 @@ class Coordinator:
         source.check_delivery = functools.partial(
             ReleaseGate(context).check_delivery,
             timeout_seconds=self._options.absence_timeout_seconds,
+            consents=self._finished_consents,
         )
         if not self._shutdown.has_ended:
             has_ended = self._changes.wait_until(lambda: self._shutdown.has_ended)

@@ -9,6 +9,7 @@ from duotrain.commit.approval_copies import APPROVALS_FILE_NAME
 from duotrain.commit.record import EMPTY_CHAIN_HASH, Record, compute_record_hash
 from duotrain.commit.rewind import REWIND_FILE_NAME
 from duotrain.coordinator.attempt import ServerContext
+from duotrain.coordinator.finished_consents import FinishedConsents
 from duotrain.protocol.attempts import get_chain_head
 from duotrain.protocol.messages import ModelRelease, SiloHello
 from duotrain.protocol.release_policy import (
@@ -84,29 +85,36 @@ class ReleaseGate:
         """After a rewind, any absent bank may have a model that no present bank remembers."""
         return not self._has_every_consent and self._context.ledger.has_rewind_approval
 
-    async def check_delivery(self, silo_index: int, record: Record, timeout_seconds: float) -> None:
+    async def check_delivery(
+        self, silo_index: int, record: Record, timeout_seconds: float, consents: FinishedConsents
+    ) -> None:
         """Raise RunHalted if a committed record would give this bank a second model.
 
         It may have committed while the bank, or its replica with the first model, was absent. A
         release that a step follows has had every bank's consent. The orchestrator waits
         timeout_seconds for the consent of absent banks, and the helper without a limit, unless
-        every bank has already consented to this model.
+        every bank has already consented to this model. No bank can withdraw its consent to an
+        export that this server has already sent to this bank.
         """
         if record.kind not in ("validation", "export") or self._has_every_consent:
             return
         context, silos, job = self._context, self._context.silos, self._context.model.job
+        ledger, silo_name = context.ledger, silos.names[silo_index]
         if not record.step or record.step < self.get_head().step:
             return
 
         def list_absent_names() -> list[str]:
             if silos.rewound_releases.has_consent(ancestors.step_hash):
                 return []
-            return [name for index, name in enumerate(silos.names) if index not in silos.hellos]
+            names = (name for index, name in enumerate(silos.names) if index not in silos.hellos)
+            return [name for name in names if not consents.has_consent(name, ledger.head_hash)]
 
         def is_decided() -> bool:
             return bool(self._list_refusing_names()) or not list_absent_names()
 
         ancestors = self._get_ancestors(record.parent_hash)
+        if silos.rewound_releases.is_recipient(silo_name, ancestors.step_hash):
+            return
         for release in self._find_rewound_releases([silo_index]):
             if compute_record_hash(record) == release.parent_hash:
                 continue  # The rewound export had this validation.
@@ -118,7 +126,8 @@ class ReleaseGate:
                 await context.changes.wait_with_timeout(is_decided, timeout_seconds)
             if names := self._list_refusing_names() + list_absent_names():
                 refuse_second_release(job, release, None, names)
-            silos.rewound_releases.store_consent(ancestors.step_hash)
+            recipient_names = [silo_name] if record.kind == "export" else []
+            silos.rewound_releases.store_consent(ancestors.step_hash, recipient_names)
 
     def _get_ancestors(self, parent_hash: bytes) -> Ancestors:
         ledger = self._context.ledger

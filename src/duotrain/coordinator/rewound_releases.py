@@ -22,10 +22,11 @@ MAX_RELEASE_COUNT = 16
 
 class _Content(msgspec.Struct, array_like=True):
     """releases is keyed by silo name. Every bank has consented to the model of the step record
-    consented_step_hash as a second one."""
+    consented_step_hash as a second one, and this server has sent it to recipient_names."""
 
     releases: dict[str, list[ModelRelease]] = {}
     consented_step_hash: bytes = b""
+    recipient_names: frozenset[str] = frozenset()
 
 
 class RewoundReleases:
@@ -62,12 +63,17 @@ class RewoundReleases:
     def has_consent(self, step_hash: bytes) -> bool:
         return bool(step_hash) and step_hash == self._content.consented_step_hash
 
-    def store_consent(self, step_hash: bytes) -> None:
-        self._content.consented_step_hash = step_hash
+    def is_recipient(self, silo_name: str, step_hash: bytes) -> bool:
+        return self.has_consent(step_hash) and silo_name in self._content.recipient_names
+
+    def store_consent(self, step_hash: bytes, recipient_names: list[str]) -> None:
+        if not self.has_consent(step_hash):
+            self._content = _Content(self._content.releases, step_hash)
+        self._content.recipient_names |= frozenset(recipient_names)
         self._write_changes()
 
     def _select_own_run(self, content: _Content) -> _Content:
-        ledger, selected = self._ledger, _Content({}, content.consented_step_hash)
+        ledger, selected = self._ledger, msgspec.structs.replace(content, releases={})
         for name, releases in content.releases.items():
             for release in releases:
                 if ledger.record_count and release.setup_attempt == ledger.get_record(0).attempt:

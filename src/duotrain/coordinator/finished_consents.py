@@ -1,0 +1,19 @@
+"""The consent of banks that already have the final model, whose silos exit without a session."""
+
+from duotrain.protocol.messages import SiloHello
+
+
+class FinishedConsents:
+    """Lasts for one coordinator process, and has only what each bank's own hellos stated."""
+
+    def __init__(self) -> None:
+        self._replicas: dict[str, dict[int, tuple[bool, bytes]]] = {}
+
+    def add_hello(self, silo_name: str, hello: SiloHello) -> None:
+        replicas = self._replicas.setdefault(silo_name, {})
+        replicas[hello.replica_index] = hello.allows_gradient_sharing, hello.export_hash
+
+    def has_consent(self, silo_name: str, export_hash: bytes) -> bool:
+        """Return whether a replica has that export, and each replica's newest hello consents."""
+        states = self._replicas.get(silo_name, {}).values()
+        return (True, export_hash) in states and all(is_allowed for is_allowed, _ in states)
