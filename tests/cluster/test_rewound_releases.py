@@ -224,6 +224,19 @@ def test_restore_in_place_ignores_the_release_of_another_run_of_the_job(tmp_path
         assert request_model(run, 4, REFUSING_NAME)
 
 
+def test_backup_from_before_an_all_zero_rewind_releases_no_second_model(tmp_path):
+    """No file tells this single run from two runs of the job."""
+    with create_private_run(tmp_path) as run:
+        train_until_step(run, 2)
+        for name in (*SERVER_NAMES, *run.silo_names):
+            shutil.copytree(run.get_state_directory(name), tmp_path / "first-chain" / name)
+        rewind_run(run)
+        release_model(run, 3)
+        delete_state(run, *SERVER_NAMES)
+        shutil.copytree(tmp_path / "first-chain", run.workspace.run_directory, dirs_exist_ok=True)
+        assert "second model" in expect_halt(run, 4, "orchestrator")
+
+
 def empty_silo_after_consented_release(run, should_restore_orchestrator):
     """The orchestrator's backup has the rewound release, but not the consent."""
     release_and_rewind(run)

@@ -8,7 +8,13 @@ from unittest import mock
 import msgspec
 import pytest
 
-from duotrain.model_file import MODEL_FILE_NAME, read_model, save_model, write_outputs
+from duotrain.model_file import (
+    MODEL_FILE_NAME,
+    RESULT_FILE_NAME,
+    read_model,
+    save_model,
+    write_outputs,
+)
 from duotrain.silo.release_store import ReleaseStore
 from follower_harness import JOB, FakeChain
 
@@ -102,3 +108,13 @@ def test_release_counts_only_for_its_own_job(directory, has_release_file, is_sam
     shutil.copytree(directory, chain.state_directory, dirs_exist_ok=True)
     with chain.open_follower() as follower:
         assert (follower.releases.release is not None) == is_same_job
+
+
+@pytest.mark.parametrize("is_same_result", [False, True])
+def test_warm_start_ignores_the_result_of_the_job_without_one(directory, is_same_result):
+    job = read_model(directory / MODEL_FILE_NAME).job
+    model = msgspec.structs.replace(job.model, warm_start="earlier.safetensors")
+    if not is_same_result:
+        (directory / RESULT_FILE_NAME).write_text('{"steps": 5}')
+    store = ReleaseStore(directory, msgspec.structs.replace(job, model=model))
+    assert (store.release is None) == is_same_result

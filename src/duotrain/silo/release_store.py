@@ -171,12 +171,13 @@ def read_verified_result(state_directory: Path, export_hash: bytes) -> dict[str,
 
 def _read_content(state_directory: Path, job: Job | None = None) -> _Content:
     """If the file is missing, corrupt or not of `job`, result.json gives the released step."""
-    path = state_directory / RELEASE_FILE_NAME
+    path, result = state_directory / RELEASE_FILE_NAME, read_result(state_directory)
     with translate_os_errors(path), contextlib.suppress(FileNotFoundError, msgspec.DecodeError):
         content = msgspec.msgpack.decode(read_checked_file(path), type=_Content)
         if job is None or content.job_hash in (b"", get_job_hash(job)):
             return content
-    result = read_result(state_directory)
+        if content.result == msgspec.json.encode(result):
+            return _Content()  # Unlike the model file, job_hash shows a warm start.
     if not isinstance(step := result.get("steps"), int) or step <= 0:
         return _Content()
     with contextlib.suppress(ConfigError):
