@@ -2,6 +2,7 @@
 
 import asyncio
 import dataclasses
+import shutil
 import signal
 import subprocess
 import sys
@@ -121,6 +122,31 @@ def test_verify_compares_the_column_statistics(workspace, tmp_path):
     )
     assert process.returncode == 2
     assert "the statistics of f0 differ" in process.stderr
+
+
+def test_verify_names_a_different_job_with_fewer_steps(workspace, tmp_path):
+    job_path = create_workspace(tmp_path, ROW_COUNTS, {"training": {"steps": 1}}).job_path
+    with pytest.raises(ConfigError, match="belongs to a different job"):
+        api.verify_run(job_path, workspace.data_directory, workspace.run_directory)
+
+
+def test_remedy_of_verify_restores_a_lost_log(tmp_path):
+    workspace = create_workspace(tmp_path, ROW_COUNTS)
+    workspace.run_cluster()
+    shutil.rmtree(workspace.run_directory / "orchestrator")
+    with pytest.raises(DuotrainError, match="run `duotrain local` again"):
+        api.verify_run(*dataclasses.astuple(workspace))
+    workspace.run_cluster()
+    assert api.verify_run(*dataclasses.astuple(workspace)).is_equal
+
+
+@pytest.mark.parametrize("name", ["bank-001", "helper"])
+def test_local_does_not_replace_a_lost_identity(workspace, tmp_path, name):
+    run_directory = shutil.copytree(workspace.run_directory, tmp_path / "run")
+    shutil.rmtree(identity_directory := run_directory / "identities" / name)
+    with pytest.raises(ConfigError, match="has no identity"):
+        api.train_local(workspace.job_path, workspace.data_directory, run_directory)
+    assert not identity_directory.exists()
 
 
 @pytest.mark.parametrize("subdirectory", ["", "bank-000"])

@@ -14,6 +14,7 @@ from typing import Any, Literal
 
 import numpy as np
 
+from duotrain.commit.database import DATABASE_FILE_NAME
 from duotrain.commit.files import LOCK_FILE_NAME, translate_os_errors
 from duotrain.config.job import Job
 from duotrain.config.job_file import load_job
@@ -23,7 +24,7 @@ from duotrain.data.files import find_silo_files
 from duotrain.data.statistics import ALL_NULL_STD
 from duotrain.data.table import scan_table
 from duotrain.data.validation_split import resolve_split
-from duotrain.errors import ConfigError
+from duotrain.errors import ConfigError, StorageError
 from duotrain.inspection.status import RunStatus
 from duotrain.inspection.step_log import read_plans, read_setup_version
 from duotrain.launcher.local import Launcher, LocalOptions
@@ -214,7 +215,12 @@ def verify_run(
 
     run_path, data_path, digests = Path(run_directory), Path(data_directory), InputDigests()
     model = read_runnable_model(find_model_file(run_path), list_factories(load_job(Path(job_path))))
-    job = _load_run_job(job_path, run_path / ORCHESTRATOR, model.step)
+    if not (log_path := run_path / ORCHESTRATOR / DATABASE_FILE_NAME).exists():
+        raise StorageError(
+            f"{log_path} does not exist; name the directory of a local run, "
+            "or run `duotrain local` again, which copies the helper's log"
+        )
+    job = _load_run_job(job_path, run_path / ORCHESTRATOR, None)
     plans = _read_run_plans(run_path / ORCHESTRATOR, job, data_path, None)[: model.step]
     if len(plans) < model.step:
         raise ConfigError(

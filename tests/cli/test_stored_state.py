@@ -12,6 +12,7 @@ from cluster_harness import create_table, create_workspace, run_cli, write_silos
 from duotrain import api
 from duotrain.commit.rewind import approve_rewind
 from duotrain.launcher.supervisor import NodeFailedError
+from duotrain.net.identity import generate_identity
 from duotrain.runtime.failed_checks import FAILED_CHECK_FILE_NAME
 from fault_injection.runner import start_run
 
@@ -52,9 +53,10 @@ def test_check_compares_a_server_with_its_chain(invoke, workspace):
     workspace.run_cluster()
     arguments, directory = list_arguments(workspace, "helper"), workspace.run_directory / "helper"
     assert not get_check_failures(invoke, *arguments)
-    shutil.rmtree(workspace.run_directory / "identities" / "helper")
+    shutil.rmtree(identity_directory := workspace.run_directory / "identities" / "helper")
+    generate_identity("helper", identity_directory)
     with pytest.raises(NodeFailedError, match="storage key does not match"):
-        workspace.run_cluster()  # It generates the identity, and lists it in the consortium file.
+        workspace.run_cluster()  # It lists the new identity in the consortium file.
     assert "storage key does not match" in get_check_failures(invoke, *arguments)
     with closing(sqlite3.connect(directory / "chain.sqlite")) as connection:
         connection.execute("PRAGMA user_version = 2")

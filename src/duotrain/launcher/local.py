@@ -228,10 +228,17 @@ class Launcher:
         return [[n for n in group if n in finished or not must_have_finished] for group in names]
 
     def _create_consortium(self, addresses: list[Address], absent_names: list[str]) -> Consortium:
+        has_begun = _has_setup_record(self._run.path)
+
         def get_certificates(name: str) -> tuple[str, ...]:
             directory = self._run.get_identity_directory(name)
             if has_identity(directory):
                 return (load_identity(directory).certificate,)
+            if has_begun and name not in absent_names:
+                raise ConfigError(
+                    f"{directory} has no identity, and the run needs its storage key; "
+                    "restore that directory, or use another --run-dir for a new run"
+                )
             return (generate_identity(name, directory).certificate,)
 
         # Threads overlap the fsync calls of each new identity.
