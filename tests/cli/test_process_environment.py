@@ -158,3 +158,20 @@ def test_lack_of_a_resource_is_not_reported_as_an_internal_error(tmp_path, capsy
     for text in read_node_status(tmp_path).detail, capsys.readouterr().err:
         assert text.startswith("a system resource is unavailable: OSError (Too many open files)")
         assert "protected value" not in text
+
+
+def test_interrupt_during_the_import_of_a_command_prints_no_traceback():
+    script = """
+import sys
+from duotrain.cli.main import main
+
+def interrupt_import(event, arguments):
+    if event == "import" and arguments[0] == "numpy":
+        raise KeyboardInterrupt
+
+sys.addaudithook(interrupt_import)
+main()
+"""
+    command = [sys.executable, "-c", script, "silo"]
+    result = subprocess.run(command, capture_output=True, check=False)
+    assert (result.returncode, result.stderr) == (130, b"")

@@ -4,6 +4,7 @@ import contextlib
 import importlib
 import io
 import os
+import signal
 import sys
 from collections.abc import Iterable, Sequence
 from typing import Annotated, NoReturn
@@ -83,6 +84,8 @@ def run_command(arguments: Sequence[str]) -> int:
         exit_status = application(
             list(arguments) or ["--help"], prog_name="duotrain", standalone_mode=False
         )
+    except KeyboardInterrupt:  # Typer handles it only once the command's module has loaded.
+        return 128 + signal.SIGINT
     except DuotrainError as error:
         return _print_error(str(error), _get_exit_status(name, error))
     except typer.TyperException as error:
