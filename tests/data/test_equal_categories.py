@@ -171,6 +171,18 @@ def test_boolean_word_is_an_unlisted_code_beside_other_integers(read_csv):
     assert read_csv(["N", "1"], {"values": [0, 1, 2]}) == [3, 1]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the file does not name its writer")
+@pytest.mark.parametrize(
+    ("text", "value"), [(r'"A, B\\C"', r"A, B\C"), ("720:00:00", timedelta(days=30))]
+)
+def test_notation_of_another_writer_is_the_same_category_or_refused(
+    read_csv, read_parquet, text, value
+):
+    expected = read_parquet([value])
+    with contextlib.suppress(DataError):
+        assert read_csv([text]) == expected
+
+
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="these are hashed as they are spelled"
 )
