@@ -1,17 +1,25 @@
 # A coordinator's restart time grows with the validation count
 
-**Status.** Open.
+**Status.** Fixed for the sequential fsyncs and the repeated directory fsync. Open for one fsync per validation.
 
 **Found by.** The independent `records` test.
 
 **Symptom.** After 1,500 validations, with 1 ms added to each fsync, training resumed after 4.6 to 5.8 s instead of 0.3
 s.
 
-**Cause.** A new process fsyncs each validation's payload and its directory before it counts the file as durable.
+**Cause.** A new process fsynced each validation's payload and its directory, one after another, before it counted the
+file as durable.
 
-**Fix.** None was built. Those fsyncs make a restored backup durable, and a server cannot tell a restore from a restart.
-One `syncfs` could replace them, but it would also wait for other programs' writes.
+**Fix.** The files' fsyncs run in 16 threads, and the directory's runs once, all before the first vote as before. On a
+loaded machine, the same case took 1.6 s instead of 8.4 to 8.6 s. Without the added 1 ms, it took 1.4 to 1.6 s instead of
+2.5 to 3.0 s.
 
-**Cost.** None.
+The remaining fsyncs make a restored backup durable. One `syncfs` could replace them, but it would also wait for other
+programs' writes. A log of each synced file's inode and ctime could tell a restore from a restart, but it would add a
+stored format and make durability depend on timestamps. Neither was built.
 
-**Test.** `tests/commit/test_long_chain.py::test_restart_needs_no_fsync_per_old_validation`, expected to fail
+**Cost.** Up to 16 short-lived threads at a start with over 16 old validations.
+
+**Test.** In `tests/commit/test_storage_faults.py`: `test_old_validations_have_concurrent_fsyncs_and_one_directory_fsync`
+and `test_failed_fsync_of_stored_payloads_is_raised_and_repeated`.
+`tests/commit/test_long_chain.py::test_restart_needs_no_fsync_per_old_validation` is expected to fail.

@@ -5,6 +5,7 @@ import errno
 import os
 import shutil
 import sqlite3
+import threading
 from contextlib import closing
 from pathlib import Path
 
@@ -16,6 +17,8 @@ from duotrain.commit.audit import audit_directories
 from duotrain.commit.errors import DiskFullError, SessionError
 from duotrain.commit.history import read_history
 from duotrain.commit.messages import ChainCommit
+from duotrain.commit.payload_files import PayloadFiles
+from duotrain.commit.payload_store import PayloadStore
 from duotrain.errors import StorageError
 from duotrain.exit_status import is_transient_error
 from fsync_recorder import FsyncRecorder
@@ -75,6 +78,51 @@ async def test_restored_payloads_are_durable_before_the_first_vote(pair, monkeyp
     recorder = FsyncRecorder(monkeypatch, pair.directories[1])
     await pair.restart()
     assert recorder.list_volatile_paths(pair.directories[1] / "payloads") == []
+
+
+@run_with_pair
+async def test_old_validations_have_concurrent_fsyncs_and_one_directory_fsync(pair, monkeypatch):
+    validation_count, directory = 20, pair.directories[1] / "payloads"
+    records = await commit_and_prune(pair, *["step", "validation"] * validation_count)
+    pair.close()
+    validations = [record for record in records if record.kind == "validation"]
+    names = sorted(record.payload_digests["released"].hex() for record in validations)
+    recorder = FsyncRecorder(monkeypatch, pair.directories[1])
+    barrier, synced_paths = threading.Barrier(2, timeout=30), []
+
+    def sync_descriptor(descriptor, record_fsync=os.fsync):
+        synced_paths.append(path := Path(f"/proc/self/fd/{descriptor}").readlink())
+        if path.parent == directory and path.name in names[:2]:
+            barrier.wait()
+        record_fsync(descriptor)
+
+    monkeypatch.setattr(os, "fsync", sync_descriptor)
+    await pair.restart()
+    assert recorder.list_volatile_paths(directory) == []
+    assert 0 < synced_paths.count(directory) < validation_count
+
+
+@pytest.mark.parametrize("is_directory_error", [False, True])
+def test_failed_fsync_of_stored_payloads_is_raised_and_repeated(
+    tmp_path, monkeypatch, is_directory_error
+):
+    files, digests = PayloadFiles(tmp_path), [bytes([index]) * 32 for index in range(40)]
+    files.directory.mkdir()
+    for digest in digests[1:]:
+        (files.directory / digest.hex()).write_bytes(digest)
+    store = PayloadStore(files, lambda *_: None)
+    failing_path = files.directory if is_directory_error else files.directory / digests[9].hex()
+
+    def sync_descriptor(descriptor):
+        if failing_path.samefile(f"/proc/self/fd/{descriptor}"):
+            raise OSError(errno.ENOSPC, "")
+
+    monkeypatch.setattr(os, "fsync", sync_descriptor)
+    with pytest.raises(DiskFullError):
+        store.sync_stored_payloads(digests)
+    recorder = FsyncRecorder(monkeypatch, files.directory)
+    assert store.sync_stored_payloads(digests) == set(digests[1:])
+    assert recorder.list_volatile_paths(files.directory) == []
 
 
 @pytest.mark.parametrize("bit", range(8))

@@ -96,10 +96,13 @@ class PayloadFiles:
                 raise
 
     def sync_payload(self, digest: bytes) -> None:
-        """Make durable a file that a killed process may have written without fsync."""
+        """Make durable the content of a file that may have been written without fsync."""
         path = get_payload_path(self._state_directory, digest)
         with translate_os_errors(path):
             sync_path(path)
+
+    def sync_directory(self) -> None:
+        with translate_os_errors(self.directory):
             sync_path(self.directory)
 
     def remove_payload(self, digest: bytes) -> None:

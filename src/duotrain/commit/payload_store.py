@@ -7,6 +7,7 @@ concurrently.
 import threading
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from typing import NamedTuple
 
@@ -22,6 +23,8 @@ MAX_STAGED_PAYLOAD_COUNT = 20
 CACHED_PAYLOAD_COUNT = 6
 """The payloads of the newest records stay in memory, unless they exceed the next limit."""
 MAX_CACHED_PAYLOAD_BYTES = 2**23
+SYNC_THREAD_COUNT = 16
+"""The number of concurrent fsyncs for the files that a process finds at its start."""
 
 # Receives the name of a recovery action and a description for the log.
 RecoveryCallback = Callable[[str, str], None]
@@ -95,16 +98,29 @@ class PayloadStore:
                     missing_digests.append(digest)
                 else:
                     self._files.sync_payload(digest)
+                    self._files.sync_directory()
                     self._intact_digests.add(digest)
         return missing_digests
 
-    def sync_if_stored(self, digest: bytes) -> bool:
-        """Return whether a durable file has this name, and no read has found it corrupt."""
-        with self._lock_digest(digest):
-            if digest in self._stored_digests and digest in self._unsynced_digests:
-                self._files.sync_payload(digest)
-                self._unsynced_digests.remove(digest)
-            return digest in self._stored_digests
+    def sync_stored_payloads(self, digests: Iterable[bytes]) -> set[bytes]:
+        """Return the `digests` that name a durable file, which no read has found corrupt."""
+
+        def sync_file(digest: bytes) -> None:
+            with self._lock_digest(digest):
+                if digest in self._stored_digests:
+                    self._files.sync_payload(digest)
+
+        stored_digests = self._stored_digests.intersection(digests)
+        if unsynced_digests := sorted(stored_digests & self._unsynced_digests):
+            if len(unsynced_digests) <= SYNC_THREAD_COUNT:
+                for digest in unsynced_digests:
+                    sync_file(digest)
+            else:
+                with ThreadPoolExecutor(SYNC_THREAD_COUNT, "payload-sync") as pool:
+                    list(pool.map(sync_file, unsynced_digests))
+            self._files.sync_directory()
+            self._unsynced_digests.difference_update(unsynced_digests)
+        return stored_digests & self._stored_digests
 
     def forget_removed_payloads(self, digests: Iterable[bytes]) -> bool:
         """Return whether the file of any of the stored `digests` was removed by another process."""

@@ -141,9 +141,9 @@ class Store:
             for index, entry in self.retained.validations.items()
             if index < self.prune_index
         }
-        return self.payloads.find_missing_digests(
-            d for d in digests if d not in old_digests or not self.payloads.sync_if_stored(d)
-        )
+        digests = list(digests)
+        durable_digests = self.payloads.sync_stored_payloads(old_digests.intersection(digests))
+        return self.payloads.find_missing_digests(d for d in digests if d not in durable_digests)
 
     def create_spool(self, parent: Entry | None) -> RecordSpool:
         return RecordSpool(self._disk.state_directory, parent)
