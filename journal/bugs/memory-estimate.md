@@ -19,6 +19,12 @@ The independent `defaults` test measured a worker at 2.1 GB against 0.52 GB, wit
 counts one silo's window of rows. Counting every silo's would refuse jobs that fit where one bank holds most rows, and a
 worker does not know the row counts when it starts.
 
+A later measurement confirmed that, with 14 banks, batch 65,536, two hidden layers of 256 and the servers' workers on different
+loopback addresses. The estimate is 1.1 GB, and would be 3.9 GB with every silo's window. A worker's peak was 5.0 GB with
+equal banks, but 1.3 GB if one bank held 99% of the rows. So the 2.3 GB limit that the expected failure refuses for
+14 banks suffices for some such jobs. A second check with an attempt's row counts was not built: it could stop a running job,
+and it is not known to be a lower bound on slow links.
+
 **Cost.** A silo with little memory computes with fewer processes.
 
 **Test.** In `tests/runtime/test_memory_estimate.py`: `test_worker_is_refused_if_its_share_of_the_batch_does_not_fit`,
