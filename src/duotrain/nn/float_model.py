@@ -25,7 +25,7 @@ from duotrain.nn.inputs import InputEncoder
 from duotrain.nn.layers import add_linear_parameters
 from duotrain.nn.parameters import ParameterLayout
 from duotrain.nn.silo_layers import add_layer_norm_parameters, draw_dropout_factors
-from duotrain.nn.torch_model import Backward, TorchModule
+from duotrain.nn.torch_model import Backward, TorchModule, get_gradient_divisor
 from duotrain.ring.fixed import decode_fixed
 from duotrain.ring.types import Floats, Words
 
@@ -57,6 +57,7 @@ class FloatModel:
 
     def __init__(self, job: Job) -> None:
         self.layout = ParameterLayout()
+        self._gradient_divisor = get_gradient_divisor(job)
         self._encoder = InputEncoder(job.data, self.layout)
         self._layers: list[tuple[_Layer, slice]] = []
         for name, spec, width in iterate_layers(job):
@@ -77,7 +78,10 @@ class FloatModel:
                 add_layer_norm_parameters(self.layout, name, width)
                 return partial(_apply_layer_norm, spec)
             case TorchSpec():
-                return partial(_apply_module, TorchModule(name, spec, width, job_seed, self.layout))
+                module = TorchModule(
+                    name, spec, width, job_seed, self.layout, self._gradient_divisor
+                )
+                return partial(_apply_module, module)
 
     def compute_logits(self, weights: Floats, rows: Rows) -> Floats:
         """Return the [n, k] outputs in evaluation mode."""

@@ -80,6 +80,10 @@ class ModuleFunction:
 
         return outputs.detach().numpy().copy(), backward
 
+    def read_weights(self) -> Floats:
+        """Return the weights of the last call, with any change that the module made to them."""
+        return flatten_tensors(self._parameters)
+
     def compute_format_2_gradients(
         self, initial_weights: Floats, weights: Floats, inputs: Floats, gradient: Floats
     ) -> tuple[Floats, Floats]:
@@ -119,6 +123,22 @@ class ModuleFunction:
     def _load_parameter(self, parameter: torch.Tensor, values: torch.Tensor) -> None:
         """Replace the storage, because the graph of an earlier call may still have views of it."""
         parameter.data = values
+
+
+def scale_backward(backward: Backward, divisor: float) -> Backward:
+    """Call `backward` with the gradient divided by `divisor`, and multiply its results by that."""
+
+    def run_backward(gradient: Floats) -> tuple[Floats, Floats]:
+        input_gradient, weight_gradient = backward(gradient / divisor)
+        return input_gradient * divisor, weight_gradient * divisor
+
+    return run_backward
+
+
+def is_allocation_error(error: Exception) -> bool:
+    """PyTorch reports a failed allocation on the CPU as a plain RuntimeError."""
+    markers = "DefaultCPUAllocator", "std::bad_alloc"
+    return isinstance(error, RuntimeError) and any(marker in str(error) for marker in markers)
 
 
 def flatten_tensors(tensors: Iterable[torch.Tensor]) -> Floats:

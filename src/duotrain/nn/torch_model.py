@@ -12,20 +12,28 @@ import traceback
 from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
+from functools import cached_property
 from pathlib import Path
 from typing import TYPE_CHECKING
 
 import numpy as np
 
-from duotrain.config.job import MAX_PARAMETER_COUNT, TorchSpec
+from duotrain.config.job import MAX_PARAMETER_COUNT, Job, TorchSpec
 from duotrain.errors import ConfigError, RangeError
 from duotrain.exit_status import is_transient_error
 from duotrain.nn.parameters import Initializer, ParameterLayout
 from duotrain.nn.silo_layers import SiloTape
 from duotrain.nn.silo_limits import ACTIVATION_FRACTION_BITS, WEIGHT_FRACTION_BITS, BackwardPlan
 from duotrain.nn.torch_calls import Backward as Backward
-from duotrain.nn.torch_calls import ModuleFunction, apply_torch_settings, flatten_tensors
+from duotrain.nn.torch_calls import (
+    ModuleFunction,
+    apply_torch_settings,
+    flatten_tensors,
+    is_allocation_error,
+    scale_backward,
+)
 from duotrain.nn.torch_probe import find_output_problem, select_default_dtype
+from duotrain.nn.torch_training_probe import TrainingProbe
 from duotrain.ring.fixed import decode_fixed, encode_fixed
 from duotrain.ring.keyed import derive_key, draw_row_uniforms
 from duotrain.ring.types import Floats, Words
@@ -60,20 +68,38 @@ def _limit_thread_count() -> None:
         torch.set_num_threads(1)
 
 
+def get_gradient_divisor(job: Job) -> int:
+    """Layers pass on the gradient of the summed loss, whereas PyTorch passes that of the mean."""
+    return job.training.batch_size if job.setup_version >= 5 else 1
+
+
 class TorchModule:
     """The module as a function of flat float64 weights. Construction refuses an unsuitable one."""
 
     def __init__(
-        self, name: str, spec: TorchSpec, in_features: int, job_seed: int, layout: ParameterLayout
+        self,
+        name: str,
+        spec: TorchSpec,
+        in_features: int,
+        job_seed: int,
+        layout: ParameterLayout,
+        gradient_divisor: int = 1,
     ) -> None:
-        """Call `spec.factory(in_features, out_features)` and append its parameters to `layout`."""
+        """Call `spec.factory(in_features, out_features)` and append its parameters to `layout`.
+
+        A backward pass that is not linear gets its gradient divided by `gradient_divisor`.
+        """
         self.name = name
         self.out_features = spec.out_features
-        self._function = _create_checked_module(name, spec, in_features, job_seed)
+        key = derive_key(job_seed, "initial weights", name)
+        probe = 4 * draw_row_uniforms(key, np.arange(_PROBE_ROW_COUNT), in_features) - 2
+        self._function = _create_checked_module(name, spec, key, probe)
         self.module = self._function.module
         self.default_dtype = self._function.default_dtype
         self.has_gradient = self._function.has_gradient
         self._initial_weights = flatten_tensors(self.module.parameters())
+        self.training_probe = TrainingProbe(self._function, self._initial_weights, probe)
+        self._gradient_divisor = gradient_divisor
         start = layout.size
         for parameter_name, parameter in self.module.named_parameters():
             initializer = _create_initializer(parameter.detach().numpy().ravel())
@@ -84,7 +110,14 @@ class TorchModule:
         self, weights: Floats, inputs: Floats, is_training: bool
     ) -> tuple[Floats, Backward]:
         """Apply the module with `weights`, which is its own slice of the flat vector."""
-        return self._function.forward(weights, inputs, is_training)
+        is_scaled = is_training and self._needs_gradient_divisor
+        outputs, backward = self._function.forward(weights, inputs, is_training)
+        return outputs, scale_backward(backward, self._gradient_divisor) if is_scaled else backward
+
+    @cached_property
+    def _needs_gradient_divisor(self) -> bool:
+        """For a linear backward pass, the division would only add rounding errors."""
+        return self._gradient_divisor != 1 and self.training_probe.depends_on_gradient_scale()
 
     def compute_format_2_gradients(
         self, weights: Floats, inputs: Floats, gradient: Floats
@@ -159,7 +192,7 @@ class TorchLayer:
         except Exception as error:
             if is_transient_error(error):
                 raise
-            if _is_allocation_error(error):
+            if is_allocation_error(error):
                 raise MemoryError from None
             frame = traceback.extract_tb(error.__traceback__)[-1]
             raise RangeError(
@@ -168,29 +201,20 @@ class TorchLayer:
             ) from None
 
 
-def _is_allocation_error(error: Exception) -> bool:
-    """PyTorch reports a failed allocation on the CPU as a plain RuntimeError."""
-    markers = "DefaultCPUAllocator", "std::bad_alloc"
-    return isinstance(error, RuntimeError) and any(marker in str(error) for marker in markers)
-
-
 def _create_initializer(values: Floats) -> Initializer:
     """Round the initial weights, because PyTorch's samplers differ in the last bits by platform."""
     rounded = decode_fixed(encode_fixed(values, WEIGHT_FRACTION_BITS), WEIGHT_FRACTION_BITS)
     return lambda _key, _count: rounded
 
 
-def _create_checked_module(
-    name: str, spec: TorchSpec, in_features: int, job_seed: int
-) -> ModuleFunction:
+def _create_checked_module(name: str, spec: TorchSpec, key: int, probe: Floats) -> ModuleFunction:
     try:
         import torch
     except ImportError as error:
         raise ConfigError(f"{name} is a PyTorch module; install duotrain[torch]") from error
 
     _limit_thread_count()
-    key = derive_key(job_seed, "initial weights", name)
-    probe = 4 * draw_row_uniforms(key, np.arange(_PROBE_ROW_COUNT), in_features) - 2
+    in_features = probe.shape[1]
     try:
         factory = pkgutil.resolve_name(spec.factory)
         with apply_torch_settings(torch.float32), torch.random.fork_rng(devices=[]):

@@ -15,7 +15,7 @@ from duotrain.ring.types import Floats
 if TYPE_CHECKING:
     import torch
 
-_ROW_SPANS = (slice(0, 5), slice(5, 6), slice(6, None))
+ROW_SPANS = (slice(0, 5), slice(5, 6), slice(6, None))
 # Without this noise, a branch whose last weights start at zero would have no effect.
 _WEIGHT_NOISE_BOUND = 2.0**-6
 _OUTPUT_TOLERANCE = 1e-9
@@ -82,7 +82,7 @@ def find_output_problem(
     """`second_module` is from another call of the factory, and `weights` are the initial ones."""
     import torch
 
-    noisy_weights = weights + _WEIGHT_NOISE_BOUND * draw_probe_values("noise", 1, weights.size)[0]
+    noisy_weights = add_weight_noise(weights)
     first_call_differs = _create_lazy_constants(
         _InPlaceFunction(second_module, torch.float64), noisy_weights, inputs
     )
@@ -128,6 +128,10 @@ def draw_probe_values(label: str, row_count: int, width: int) -> Floats:
     key = derive_key(0, "module fingerprint", label)
     values = draw_row_uniforms(key, np.arange(row_count * width), 1)
     return 2 * values.reshape(row_count, width) - 1
+
+
+def add_weight_noise(weights: Floats) -> Floats:
+    return weights + _WEIGHT_NOISE_BOUND * draw_probe_values("noise", 1, weights.size).ravel()
 
 
 def are_values_close(actual: Floats, expected: Floats, tolerance: float) -> bool:
@@ -182,6 +186,8 @@ def _depends_on_counter(
 def _find_forward_problem(
     function: ModuleFunction, weights: Floats, inputs: Floats, is_training: bool
 ) -> str | None:
+    import torch
+
     generator_states = _get_generator_states(function.module)
     outputs, _ = function.forward(weights, inputs, is_training)
     has_drawn = _get_generator_states(function.module) != generator_states
@@ -203,7 +209,7 @@ def _find_forward_problem(
         return (
             are_values_close(actual[rows], outputs[rows], _SPAN_TOLERANCE)
             and not (np.abs(np.delete(backward(gradient)[0], rows, axis=0)) > 0).any()
-            and _computes_in_float32(function, weights, inputs, is_training)
+            and computes_in_dtype(function, weights, inputs, is_training, torch.float32)
         )
 
     if not all(map(has_same_outputs, [slice(None)] * call_count)):
@@ -212,15 +218,14 @@ def _find_forward_problem(
             'replace torch.nn.Dropout with a layer { type = "dropout" }'
         )
     is_per_row = all(
-        has_same_outputs(rows, _SPAN_TOLERANCE) and ignores_other_rows(rows) for rows in _ROW_SPANS
+        has_same_outputs(rows, _SPAN_TOLERANCE) and ignores_other_rows(rows) for rows in ROW_SPANS
     )
     return None if is_per_row else _COUPLING_PROBLEM
 
 
-def _computes_in_float32(
-    function: ModuleFunction, weights: Floats, inputs: Floats, is_training: bool
+def computes_in_dtype(
+    function: ModuleFunction, weights: Floats, inputs: Floats, is_training: bool, dtype: torch.dtype
 ) -> bool:
-    import torch
     from torch.utils._python_dispatch import TorchDispatchMode
 
     result_dtypes = set()
@@ -235,7 +240,7 @@ def _computes_in_float32(
 
     with DtypeRecorder():  # type: ignore[no-untyped-call]
         function.forward(weights, inputs, is_training)
-    return torch.float32 in result_dtypes
+    return dtype in result_dtypes
 
 
 def _find_backward_problem(
@@ -260,7 +265,7 @@ def _find_backward_problem(
             "from PyTorch's default generator only, and store no view of a parameter"
         )
     outputs, input_gradients, weight_gradients = zip(
-        *(run_passes(function, rows) for rows in _ROW_SPANS), strict=True
+        *(run_passes(function, rows) for rows in ROW_SPANS), strict=True
     )
     joined = (
         np.concatenate(outputs),

@@ -1,0 +1,21 @@
+# A module's in-place weight constraint was discarded
+
+**Status.** Fixed, by a refusal.
+
+**Found by.** The independent `scoring` test.
+
+**Symptom.** With `nn.Embedding(max_norm=1)`, `weight.data = renorm(...)` or `weight.data.clamp_`, training exited with 0.
+Its weights differed from PyTorch's by 1.5% to 93% of their movement after 20 steps.
+
+**Cause.** Each call loads a copy of the weights. The constraint changed the copy, and the optimizer updated the original.
+
+**Fix.** From setup version 5, a new run is refused if discarding the change alters the next step's weights. The probe
+offsets the weights by 1 and by 16 in both directions, because a constraint is often inactive at first. A linear projection,
+such as `weight.data *= mask`, gives PyTorch's scores and is accepted; the model file has the weights before the projection.
+Stored runs and models are not refused. Keeping the change was not attempted: an `Embedding` renormalizes only the indexes
+in its input, which differ between silos.
+
+**Cost.** A silo constructs each module once more at start-up. A bound within the probe's range is refused even if training
+would not reach it. A wider bound is not detected, nor a constraint that only other inputs trigger.
+
+**Test.** `tests/nn/test_module_training.py::test_only_a_new_run_is_refused`.

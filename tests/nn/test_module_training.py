@@ -1,0 +1,173 @@
+"""A module with a weight constraint or a custom backward pass matches PyTorch, or is refused."""
+
+import pytest
+from torch import nn
+
+from cluster_harness import create_workspace
+from duotrain import api
+from duotrain.config.job_file import load_job
+from duotrain.config.run_rules import RunRules
+from duotrain.errors import ConfigError
+from duotrain.float_reference import FloatRun
+from duotrain.model_file import MODEL_FILE_NAME, compute_model_digest, read_model
+from duotrain.reference import CentralRun, run_reference
+from torch_oracle import OracleData, OracleRun, compute_distance
+
+STEP_COUNT = 10
+
+
+class ClampedWeight(nn.Linear):
+    def forward(self, inputs):
+        self.weight.data.clamp_(min=0)
+        return super().forward(inputs)
+
+
+class ClampedCopy(nn.Linear):
+    def forward(self, inputs):
+        return nn.functional.linear(inputs, self.weight.clamp(min=0), self.bias)
+
+
+class MaxNormWeight(nn.Linear):
+    def forward(self, inputs):
+        self.weight.data = self.weight.data.renorm(2, 0, 10.0)
+        return super().forward(inputs)
+
+
+class MaxNormEmbedding(nn.Embedding):
+    def __init__(self, in_features, out_features):
+        super().__init__(2, out_features, max_norm=1.0)
+
+    def forward(self, inputs):
+        return super().forward((inputs > 0).long()).mean(1)
+
+
+class MaxNormCopy(nn.Embedding):
+    def forward(self, inputs):
+        return self.weight.renorm(2, 0, 1.0)[(inputs > 0).long()].mean(1)
+
+
+class MaskedWeight(nn.Linear):
+    def forward(self, inputs):
+        self.weight.data.tril_()
+        return super().forward(inputs)
+
+
+class CenteredWeight(nn.Linear):
+    def forward(self, inputs):
+        self.weight.data -= self.weight.data.mean(1, keepdim=True)
+        return super().forward(inputs)
+
+
+class DecayHook(nn.Linear):
+    def __init__(self, in_features, out_features):
+        super().__init__(in_features, out_features)
+        self.weight.register_hook(lambda gradient: gradient + 1e-5 * self.weight.detach())
+
+
+class ActivationHook(nn.Linear):
+    def forward(self, inputs):
+        outputs = super().forward(inputs)
+        signs = outputs.detach().sign()
+        outputs.register_hook(lambda gradient: self.transform_gradient(gradient, signs))
+        return outputs
+
+
+class ClippedGradient(ActivationHook):
+    def transform_gradient(self, gradient, signs):
+        return gradient.clamp(-1e-3, 1e-3)
+
+
+class ActivationPenalty(ActivationHook):
+    def transform_gradient(self, gradient, signs):
+        return gradient + 1e-3 * signs
+
+
+class ReversedGradient(ActivationHook):
+    def transform_gradient(self, gradient, signs):
+        return -0.3 * gradient
+
+
+class CheckedGradient(ActivationHook):
+    def transform_gradient(self, gradient, signs):
+        assert max(gradient.abs().max(), self.weight.abs().max()) < 10
+
+
+class Float32Saturation(nn.Linear):
+    def forward(self, inputs):
+        return (30 * super().forward(inputs).float()).sigmoid().double()
+
+
+class Float16Activation(nn.Linear):
+    def forward(self, inputs):
+        return super().forward(inputs).half().tanh().double()
+
+
+def create_job(directory, factory, **optimizer):
+    layer = {"type": "torch", "factory": f"{__name__}:{factory.__name__}", "out_features": 8}
+    overrides = {
+        "model": {"silo": [{"type": "linear", "out_features": 4}, layer]},
+        "training": {
+            "batch_size": 50,
+            "steps": STEP_COUNT,
+            "optimizer": {"type": "sgd", "lr": 0.05} | optimizer,
+        },
+    }
+    return load_job(create_workspace(directory, (70, 30), overrides).job_path)
+
+
+def train_tensors(directory, job, name="model", **options):
+    run_reference(job, directory / "data", directory / name, **options)
+    return read_model(directory / name / MODEL_FILE_NAME).tensors
+
+
+@pytest.mark.parametrize(
+    ("factory", "optimizer", "message"),
+    [
+        (ClampedWeight, {}, "changes a parameter in place"),
+        (MaxNormWeight, {}, "changes a parameter in place"),
+        (MaxNormEmbedding, {}, "changes a parameter in place"),
+        (CenteredWeight, {"type": "adam", "weight_decay": 0.01}, "changes a parameter in place"),
+        (DecayHook, {}, "not a sum over rows"),
+    ],
+)
+def test_only_a_new_run_is_refused(tmp_path, factory, optimizer, message):
+    job = create_job(tmp_path, factory, **optimizer)
+    with pytest.raises(ConfigError, match=message):
+        train_tensors(tmp_path, job)
+    train_tensors(tmp_path, job.replace_rules(RunRules(setup_version=4)))
+    paths = tmp_path / "model", tmp_path / "data/bank-000.parquet", tmp_path / "scores.parquet"
+    api.predict_file(*paths, factories=[job.model.silo[1].factory])
+
+
+@pytest.mark.parametrize("run_type", [CentralRun, FloatRun])
+@pytest.mark.parametrize("factory", [ClippedGradient, ActivationPenalty, ClampedCopy, MaxNormCopy])
+def test_training_matches_pytorch(tmp_path, factory, run_type):
+    job = create_job(tmp_path, factory)
+    initial = train_tensors(tmp_path, job, "initial", steps=0)
+    oracle = OracleRun(job, OracleData(job, tmp_path / "data"), tensors=initial)
+    expected = oracle.train_until(STEP_COUNT)
+    actual = train_tensors(tmp_path, job, run_type=run_type)
+    assert compute_distance(actual, expected) < 0.002 * compute_distance(initial, expected)
+
+
+@pytest.mark.parametrize(
+    ("factory", "optimizer", "has_same_digest"),
+    [
+        (MaskedWeight, {"type": "adam", "weight_decay": 0.01}, True),
+        (CenteredWeight, {}, True),
+        (ReversedGradient, {}, True),
+        (CheckedGradient, {}, True),
+        (Float32Saturation, {}, True),
+        (Float16Activation, {}, True),
+        (ClippedGradient, {}, False),
+    ],
+)
+def test_setup_version_5_changes_only_a_nonlinear_backward_pass(
+    tmp_path, factory, optimizer, has_same_digest
+):
+    job = create_job(tmp_path, factory, **optimizer)
+    previous_digest, digest = (
+        compute_model_digest(train_tensors(tmp_path, job.replace_rules(RunRules(each)), str(each)))
+        for each in (4, 5)
+    )
+    assert (digest == previous_digest) == has_same_digest
