@@ -1,6 +1,6 @@
 # A module's in-place weight constraint was discarded
 
-**Status.** Fixed, by a refusal.
+**Status.** Fixed, by a refusal. Open for a constraint that the probe does not trigger.
 
 **Found by.** The independent `scoring` test.
 
@@ -19,3 +19,4 @@ in its input, which differ between silos.
 would not reach it. A wider bound is not detected, nor a constraint that only other inputs trigger.
 
 **Test.** `tests/nn/test_module_training.py::test_only_a_new_run_is_refused`.
+`test_constraint_outside_the_probe_range_is_refused` is expected to fail.

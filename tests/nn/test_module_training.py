@@ -22,6 +22,12 @@ class ClampedWeight(nn.Linear):
         return super().forward(inputs)
 
 
+class WidelyClampedWeight(nn.Linear):
+    def forward(self, inputs):
+        self.weight.data.clamp_(-20, 20)
+        return super().forward(inputs)
+
+
 class ClampedCopy(nn.Linear):
     def forward(self, inputs):
         return nn.functional.linear(inputs, self.weight.clamp(min=0), self.bias)
@@ -137,6 +143,12 @@ def test_only_a_new_run_is_refused(tmp_path, factory, optimizer, message):
     train_tensors(tmp_path, job.replace_rules(RunRules(setup_version=4)))
     paths = tmp_path / "model", tmp_path / "data/bank-000.parquet", tmp_path / "scores.parquet"
     api.predict_file(*paths, factories=[job.model.silo[1].factory])
+
+
+@pytest.mark.xfail(strict=True, reason="the probe moves a weight by at most 16")
+def test_constraint_outside_the_probe_range_is_refused(tmp_path):
+    with pytest.raises(ConfigError, match="changes a parameter in place"):
+        train_tensors(tmp_path, create_job(tmp_path, WidelyClampedWeight))
 
 
 @pytest.mark.parametrize("run_type", [CentralRun, FloatRun])
