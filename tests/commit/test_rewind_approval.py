@@ -1,5 +1,6 @@
 """A silo's approval of a rewind covers one loss, and so does the copy of a server's."""
 
+import errno
 import shutil
 import time
 from contextlib import closing
@@ -11,10 +12,15 @@ import pytest
 from duotrain.cli import records
 from duotrain.commit.approval_copies import APPROVALS_FILE_NAME
 from duotrain.commit.files import add_checksum, read_checked_file
+from duotrain.commit.messages import MAX_REFUSED_HASH_COUNT
 from duotrain.commit.rewind import REWIND_FILE_NAME, approve_rewind, read_rewind_hash
+from duotrain.commit.rewind_history import HISTORY_FILE_NAME, RewindHistory, read_rewind_events
 from duotrain.commit.silo_head import SiloHead, SiloHeadStore
 from duotrain.errors import ConfigError, HaltError
 from ledger_pair import JOB_HASH, run_with_pair
+
+EARLIER_RELEASE_TAGS = ("f96eec4f0e53c76affe2bce650e041ec", "53385de6e409b11614b88cb314b45b23")
+"""Each server's tag of the all-zero hash and the time 2.0, as fcc3a9c computed it."""
 
 
 @run_with_pair
@@ -116,7 +122,7 @@ async def test_replayed_approval_does_not_cover_a_later_head(pair):
         await expect_halts(pair.ledgers, head=head, head_time=head_time)
 
 
-@pytest.mark.parametrize("forgery", ["hash", "time", "approver"])
+@pytest.mark.parametrize("forgery", ["hash", "time", "context", "approver"])
 @run_with_pair
 async def test_emptied_server_ignores_a_forged_copy_of_its_approval(pair, forgery):
     arguments = await complete_rewind(pair)
@@ -127,6 +133,8 @@ async def test_emptied_server_ignores_a_forged_copy_of_its_approval(pair, forger
         arguments["head"] = SiloHead(9, 9, b"x" * 32, pair.ledgers[0].head_hash)
     elif forgery == "time":
         approvals[1][1] += 3600
+    elif forgery == "context":
+        approvals[1][3][0] = [arguments["head"].record_hash]
     else:
         approvals[1] = approvals[0]
     path.write_bytes(add_checksum(msgspec.msgpack.encode(approvals)))
@@ -204,14 +212,12 @@ async def test_second_restore_in_place_needs_both_servers_approval(pair):
     await check_second_loss(pair)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only clocks order the events")
 @pytest.mark.parametrize("options", [{"clock_offset_seconds": -3600}, {"has_approval_time": False}])
 @run_with_pair
 async def test_second_loss_needs_new_approvals_without_comparable_times(pair, options):
     await check_second_loss(pair, **options)
 
 
-@pytest.mark.xfail(strict=True, raises=HaltError, reason="head_time is compared across hosts")
 @run_with_pair
 async def test_first_rewind_is_accepted_if_a_silos_clock_is_ahead(pair):
     head = SiloHead(9, 9, b"x" * 32, pair.ledgers[0].head_hash)
@@ -224,7 +230,6 @@ async def test_first_rewind_is_accepted_if_a_silos_clock_is_ahead(pair):
         await ledger.check_silo_head(head, head_time=head_time)
 
 
-@pytest.mark.xfail(strict=True, raises=HaltError, reason="the copy has the greater approved_at")
 @run_with_pair
 async def test_new_approval_replaces_a_copy_with_a_future_time(pair):
     with mock.patch("duotrain.commit.rewind.time") as clock:
@@ -239,3 +244,111 @@ async def test_new_approval_replaces_a_copy_with_a_future_time(pair):
     await pair.restart()
     for ledger in pair.ledgers:
         await ledger.check_silo_head(head, head_time=head_time)
+
+
+async def approve_on_servers(pair, head, clock_offset_seconds=0):
+    with mock.patch("duotrain.commit.rewind.time") as clock:
+        clock.time.return_value = time.time() + clock_offset_seconds
+        for directory in pair.directories:
+            approve_rewind(directory, head.rewind_hash.hex())
+    await pair.restart()
+
+
+def create_lost_head(pair, record_hash=b"x" * 32):
+    """Return the arguments of check_silo_head for a silo that approved the servers' head."""
+    return {
+        "head": SiloHead(9, 9, record_hash, pair.ledgers[0].head_hash),
+        "head_time": time.time(),
+    }
+
+
+async def expect_acceptance(pair, arguments):
+    for ledger in pair.ledgers:
+        await ledger.check_silo_head(**arguments)
+
+
+@pytest.mark.parametrize("server_index", [0, 1])
+@run_with_pair
+async def test_one_servers_refusal_is_in_both_approvals_and_their_copies(pair, server_index):
+    arguments = create_lost_head(pair)
+    await expect_halts([pair.ledgers[server_index]], **arguments)
+    await approve_on_servers(pair, arguments["head"], -600)
+    await expect_acceptance(pair, arguments)
+    await pair.commit_kinds("step")
+    for emptied_index in 0, 1:
+        await replace_disk(pair, emptied_index)
+        await expect_acceptance(pair, arguments)
+
+
+@run_with_pair
+async def test_head_refused_after_the_approval_needs_a_new_approval(pair):
+    first, second = create_lost_head(pair), create_lost_head(pair, b"y" * 32)
+    await expect_halts(pair.ledgers, **first)
+    await approve_on_servers(pair, first["head"], -600)
+    with pytest.raises(HaltError, match=r"clocks, the helper's approval is \d+ s older"):
+        await pair.ledgers[0].check_silo_head(**second)
+    await pair.restart()
+    await expect_halts(pair.ledgers, **second)
+    await approve_on_servers(pair, second["head"], -1200)
+    for arguments in first, second:
+        await expect_acceptance(pair, arguments)
+
+
+@run_with_pair
+async def test_refused_head_needs_the_same_hash_in_every_approval(pair):
+    arguments = create_lost_head(pair)
+    await expect_halts(pair.ledgers, **arguments)
+    await approve_on_servers(pair, arguments["head"])
+    head = msgspec.structs.replace(arguments["head"], rewind_hash=bytes(32))
+    for head_time in arguments["head_time"], 0.0:
+        await expect_halts(pair.ledgers, head=head, head_time=head_time)
+
+
+@run_with_pair
+async def test_new_approval_does_not_inherit_a_future_time(pair):
+    head = create_lost_head(pair)["head"]
+    await approve_on_servers(pair, head, 86_400)
+    await replace_disk(pair, 1)
+    await approve_on_servers(pair, head)
+    await expect_halts(pair.ledgers, **create_lost_head(pair))
+
+
+@run_with_pair
+async def test_copies_of_an_earlier_release_stay_valid(pair):
+    tags = [bytes.fromhex(tag) for tag in EARLIER_RELEASE_TAGS]
+    content = msgspec.msgpack.encode([(bytes(32), 2.0, tag) for tag in tags])
+    (pair.directories[0] / APPROVALS_FILE_NAME).write_bytes(add_checksum(content))
+    await replace_disk(pair, 1)
+    await expect_acceptance(pair, {"head": SiloHead(9, 9, b"x" * 32, bytes(32)), "head_time": 1.0})
+
+
+@run_with_pair
+async def test_history_write_error_fails_no_commit_and_is_retried(pair):
+    arguments = create_lost_head(pair)
+    error = OSError(errno.ENOSPC, "No space left on device")
+    with mock.patch("duotrain.commit.rewind_history.open_replacement", side_effect=error):
+        await expect_halts(pair.ledgers, **arguments)
+        await approve_on_servers(pair, arguments["head"])
+        await pair.commit_kinds("step")
+    expected_record = 1, pair.ledgers[0].head_hash
+    await pair.commit_kinds("step")
+    for directory in pair.directories:
+        assert list(read_rewind_events(directory).first_records.values()) == [expected_record] * 2
+
+
+def test_history_replaces_a_corrupt_file_and_keeps_the_newest_hashes(tmp_path):
+    (tmp_path / HISTORY_FILE_NAME).write_bytes(b"corrupt")
+    hashes = tuple(index.to_bytes(32, "big") for index in range(MAX_REFUSED_HASH_COUNT + 1))
+    RewindHistory(tmp_path).add_refused_hashes([*hashes, bytes(33)])
+    assert read_rewind_events(tmp_path).context.refused_hashes == hashes[1:]
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only clocks order the events")
+@run_with_pair
+async def test_backup_of_an_unused_approval_does_not_cover_a_second_loss(pair):
+    await approve_on_servers(pair, create_lost_head(pair)["head"], 3600)
+    backups = await create_backups(pair)
+    await pair.commit_kinds("step")
+    pair.directories = backups
+    await pair.restart()
+    await expect_halts(pair.ledgers, **create_lost_head(pair, b"y" * 32))

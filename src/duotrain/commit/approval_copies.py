@@ -13,28 +13,18 @@ from blake3 import blake3
 
 from duotrain.atomic_file import open_replacement
 from duotrain.commit.files import add_checksum, read_checked_file, translate_os_errors
-from duotrain.commit.messages import ApprovalPair, RewindApproval
+from duotrain.commit.messages import ApprovalContext, ApprovalPair, RewindApproval
 from duotrain.commit.record import RECORD_TAG_BYTES
 from duotrain.commit.rewind import read_server_approval
+from duotrain.commit.rewind_history import RewindHistory
 from duotrain.ring.prg import Seed
 
 APPROVALS_FILE_NAME = "rewind-approvals.v1"
 
 
-def covers_head(approvals: ApprovalPair, rewind_hash: bytes, head_time: float) -> bool:
-    """Return whether both servers approved rewind_hash after head_time, which is 0 if unknown."""
-    return all(approvals) and head_time > 0 and not excludes_head(approvals, rewind_hash, head_time)
-
-
-def excludes_head(approvals: ApprovalPair, rewind_hash: bytes, head_time: float) -> bool:
-    """Return whether a server's newest approval is of another hash, or not after head_time.
-
-    Its rewind.v1 is then that of an earlier loss, which a restore in place has left.
-    """
-    return head_time != 0 and not all(
-        item.rewind_hash == rewind_hash and head_time < item.approved_at
-        for item in filter(None, approvals)
-    )
+def get_approval_id(approval: RewindApproval | None, agreed_hash: bytes | None) -> bytes:
+    """An earlier release's approval has no tag, so the hash in both rewind.v1 files is its ID."""
+    return approval.tag if approval else agreed_hash or b""
 
 
 class ApprovalCopies:
@@ -45,25 +35,31 @@ class ApprovalCopies:
         self._job_hash = job_hash
         self._storage_key = storage_key
         self._server_index = server_index
+        self.history = RewindHistory(state_directory)
 
     def read_approvals(self) -> ApprovalPair:
         """Return the stored copies, with the approval in rewind.v1 if it is newer."""
         own = None
         if fields := read_server_approval(self._path.parent):
-            own = RewindApproval(*fields, self._compute_tag(*fields))
+            own = self._create_approval(*fields)
         return _select_newest(self._read_file(), (None, own) if self._server_index else (own, None))
 
-    def merge_approvals(self, own: ApprovalPair, peer: ApprovalPair) -> ApprovalPair:
+    def merge_approvals(
+        self, own: ApprovalPair, peer: ApprovalPair, agreed_hash: bytes | None
+    ) -> ApprovalPair:
         """Return each server's newest approval, and store the two if they have the same hash."""
         if claim := peer[self._server_index]:
-            expected_tag = self._compute_tag(claim.rewind_hash, claim.approved_at)
-            if not hmac.compare_digest(claim.tag, expected_tag):
+            expected = self._create_approval(claim.rewind_hash, claim.approved_at, claim.context)
+            if not hmac.compare_digest(claim.tag, expected.tag):
                 peer = (peer[0], None) if self._server_index else (None, peer[1])
         first, second = merged = _select_newest(own, peer)
         is_agreed = first and second and first.rewind_hash == second.rewind_hash
         if is_agreed and merged != self._read_file():
             with translate_os_errors(self._path), open_replacement(self._path) as file:
                 file.write(add_checksum(msgspec.msgpack.encode(merged)))
+        own_newest = merged[self._server_index]
+        approval_ids = (get_approval_id(item, agreed_hash) for item in merged)
+        self.history.set_approvals(approval_ids, own_newest.rank if own_newest else 0.0)
         return merged
 
     def _read_file(self) -> ApprovalPair:
@@ -73,15 +69,20 @@ class ApprovalCopies:
             approvals = msgspec.msgpack.decode(read_checked_file(self._path), type=ApprovalPair)
         return approvals
 
-    def _compute_tag(self, rewind_hash: bytes, approved_at: float) -> bytes:
+    def _create_approval(
+        self, rewind_hash: bytes, approved_at: float, context: ApprovalContext
+    ) -> RewindApproval:
+        """The tag omits an empty context, so the copies that earlier releases stored stay valid."""
         key = Seed(self._storage_key).derive("rewind approval", self._job_hash).key
-        content = msgspec.msgpack.encode((rewind_hash, approved_at))
-        return blake3(content, key=key).digest(RECORD_TAG_BYTES)
+        fields = rewind_hash, approved_at, context
+        content = msgspec.msgpack.encode(fields[:2] if context == ApprovalContext() else fields)
+        tag = blake3(content, key=key).digest(RECORD_TAG_BYTES)
+        return RewindApproval(rewind_hash, approved_at, tag, context)
 
 
 def _select_newest(*pairs: ApprovalPair) -> ApprovalPair:
     first, second = (
-        max(filter(None, items), key=lambda item: item.approved_at, default=None)
+        max(filter(None, items), key=lambda item: (item.rank, item.approved_at), default=None)
         for items in zip(*pairs, strict=True)
     )
     return first, second

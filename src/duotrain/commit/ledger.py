@@ -26,7 +26,7 @@ from typing import SupportsInt
 import msgspec
 import numpy as np
 
-from duotrain.commit.approval_copies import covers_head, excludes_head
+from duotrain.commit.approval_copies import get_approval_id
 from duotrain.commit.chain import Entry, find_retained_payloads, get_head_hash
 from duotrain.commit.disk import ServerDisk
 from duotrain.commit.errors import PrunedPayloadError, SessionError
@@ -36,6 +36,7 @@ from duotrain.commit.payload_store import RecoveryCallback
 from duotrain.commit.pending_writes import PendingWrites
 from duotrain.commit.record import (
     EMPTY_CHAIN_HASH,
+    SERVER_NAMES,
     PayloadName,
     Record,
     RecordKind,
@@ -279,16 +280,18 @@ class Ledger:
         if head is None or self._is_consistent(head, head_time, session):
             return
         # The peer may have moved on with a second copy of this server, which is no data loss.
-        await session.probe_peer()
+        await session.probe_peer(head.record_hash)
         if not self._is_consistent(head, head_time, session):
             own_head = self._store.get_head()
-            raise HaltError(
+            message = (
                 f"The servers lack record {head.index} (step {head.step}), which {silo_name} saw "
                 f"committed; restore a newer backup on either server or, to continue from step "
                 f"{0 if own_head is None else own_head.header.step}, run `duotrain rewind "
                 f"STATE_DIR --to {self.head_hash.hex()}` on both servers, their workers and "
                 "every silo."
             )
+            causes = self._list_approval_conflicts(head, head_time, session)
+            raise HaltError(" ".join([message, *causes]))
 
     def _is_consistent(self, head: SiloHead, head_time: float, session: Session) -> bool:
         # The helper may release a record that is still pending on the orchestrator.
@@ -299,13 +302,42 @@ class Ledger:
             return True
         if head.rewind_hash is None:
             return False
-        if excludes_head(session.machine.approvals, head.rewind_hash, head_time):
+        if self._list_approval_conflicts(head, head_time, session):
             return False
-        has_copies = covers_head(session.machine.approvals, head.rewind_hash, head_time)
+        has_copies = all(session.machine.approvals) and head_time > 0
         if not has_copies and head.rewind_hash != session.machine.rewind_hash:
             return False
         hashes = map(self.get_record_hash, reversed(range(self.record_count)))
         return head.rewind_hash == EMPTY_CHAIN_HASH or head.rewind_hash in hashes
+
+    def _list_approval_conflicts(
+        self, head: SiloHead, head_time: float, session: Session
+    ) -> list[str]:
+        """Describe each server's newest approval that may be of an earlier loss than `head`.
+
+        The clocks decide only if neither the approval's context nor the rewind history does.
+        """
+        if head.rewind_hash is None:
+            return []
+        conflicts = []
+        first_records = self._store.approvals.history.events.first_records
+        for name, approval in zip(SERVER_NAMES, session.machine.approvals, strict=True):
+            first_record = first_records.get(get_approval_id(approval, session.machine.rewind_hash))
+            if approval and head_time != 0 and approval.rewind_hash != head.rewind_hash:
+                conflicts.append(f"The {name}'s approval names another record than the silo's.")
+            elif approval and head.record_hash in approval.context.refused_hashes:
+                continue
+            elif first_record and not self.has_record(*first_record):
+                conflicts.append(
+                    f"The {name}'s approval is older than lost record {first_record[0]}."
+                )
+            elif approval and head_time != 0 and not head_time < approval.approved_at:
+                conflicts.append(
+                    f"By the hosts' clocks, the {name}'s approval is "
+                    f"{head_time - approval.approved_at:.0f} s older than record {head.index}; "
+                    "a new approval covers that record even if a clock is wrong."
+                )
+        return conflicts
 
     def _list_retained_payloads(self) -> list[tuple[Entry, PayloadName]]:
         retained = self._store.retained

@@ -116,9 +116,12 @@ class CommitMachine:
         await synchronization.merge_chains(own, peer)
         self._decision = None
         self.rewind_hash = own.rewind_hash if own.rewind_hash == peer.rewind_hash else None
-        if any(own.approvals + peer.approvals):
+        if self.rewind_hash or any(own.approvals + peer.approvals):
             self.approvals = await self._host.call_store(
-                self._store.approvals.merge_approvals, own.approvals, peer.approvals
+                self._store.approvals.merge_approvals,
+                own.approvals,
+                peer.approvals,
+                self.rewind_hash,
             )
         self.has_rewind_approval = any((own.rewind_hash, peer.rewind_hash, *self.approvals))
         self.is_synchronized = True

@@ -5,18 +5,24 @@ import time
 from contextlib import suppress
 from pathlib import Path
 
+import msgspec
 from blake3 import blake3
 
 from duotrain.atomic_file import sync_path
 from duotrain.commit.database import DATABASE_FILE_NAME, read_chain
-from duotrain.commit.files import LOCK_FILE_NAME, translate_os_errors
+from duotrain.commit.files import LOCK_FILE_NAME, add_checksum, remove_checksum, translate_os_errors
+from duotrain.commit.messages import ApprovalContext
 from duotrain.commit.record import EMPTY_CHAIN_HASH, HASH_SIZE_BYTES
+from duotrain.commit.rewind_history import read_rewind_events
 from duotrain.errors import ConfigError
 
 REWIND_FILE_NAME = "rewind.v1"
 HEAD_FILE_NAME = "head.v1"
 _SERVER_APPROVAL = struct.Struct(f"<{HASH_SIZE_BYTES}sd")
-"""The approved hash and the Unix time. Earlier releases wrote only the hash."""
+"""The approved hash and the Unix time. Earlier releases wrote only the hash.
+
+An ApprovalContext with a checksum follows, unless it is empty.
+"""
 
 
 def approve_rewind(state_directory: Path, record_hash: str) -> None:
@@ -63,7 +69,10 @@ def write_rewind_hash(state_directory: Path, approved_hash: bytes) -> None:
         if head_digest := _compute_head_digest(state_directory):
             path.write_bytes(approved_hash + head_digest)
         else:
-            path.write_bytes(_SERVER_APPROVAL.pack(approved_hash, time.time()))
+            content = _SERVER_APPROVAL.pack(approved_hash, time.time())
+            if (context := read_rewind_events(state_directory).context) != ApprovalContext():
+                content += add_checksum(msgspec.msgpack.encode(context))
+            path.write_bytes(content)
         sync_path(path)
         sync_path(state_directory)
 
@@ -80,12 +89,15 @@ def read_rewind_hash(state_directory: Path) -> bytes | None:
     return None
 
 
-def read_server_approval(state_directory: Path) -> tuple[bytes, float] | None:
-    """Return the approved hash and the Unix time of the approval, if the file has both."""
+def read_server_approval(state_directory: Path) -> tuple[bytes, float, ApprovalContext] | None:
+    """Return the approval's hash, Unix time and context, if the file has a time."""
     path = state_directory / REWIND_FILE_NAME
-    with translate_os_errors(path), suppress(FileNotFoundError, struct.error):
-        approved_hash, approved_at = _SERVER_APPROVAL.unpack(path.read_bytes())
-        return approved_hash, approved_at
+    with translate_os_errors(path), suppress(FileNotFoundError, struct.error, msgspec.DecodeError):
+        content, context = path.read_bytes(), ApprovalContext()
+        approved_hash, approved_at = _SERVER_APPROVAL.unpack_from(content)
+        if suffix := content[_SERVER_APPROVAL.size :]:
+            context = msgspec.msgpack.decode(remove_checksum(suffix), type=ApprovalContext)
+        return approved_hash, approved_at, context
     return None
 
 

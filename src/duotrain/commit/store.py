@@ -219,6 +219,7 @@ class Store:
         entry = self._pending._replace(committed_at=time.time())
         with nullcontext() if is_first else suppress(DiskFullError), self._guard_write():
             self._disk.database.mark_confirmed(entry.header.index, entry.committed_at)
+        self.approvals.history.add_commit(entry.header.index, entry.record_hash)
         self.retained = self.retained.add_entries([entry], self.prune_index)
         self._pending = None
         self._update_retention()
