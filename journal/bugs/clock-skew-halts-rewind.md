@@ -1,6 +1,6 @@
 # Clock skew halts a rewind that every party has approved
 
-**Status.** Open. It came with the fix in [stale-rewind-approval.md](stale-rewind-approval.md).
+**Status.** Fixed. It came with the fix in [stale-rewind-approval.md](stale-rewind-approval.md).
 
 **Found by.** The independent `consents` test.
 
@@ -8,11 +8,23 @@
 again after they repeated that. With the helper's clock a day ahead at one rewind, a second rewind halted although all
 clocks were then correct. The error says only to run `duotrain rewind`.
 
-**Cause.** `excludes_head` compares a silo's `head_time` with each server's `approved_at`, even if no earlier loss exists.
-`_select_newest` prefers a copy with a future time to the server's own new `rewind.v1`.
+**Cause.** `excludes_head` compared a silo's `head_time` with each server's `approved_at`, even if no earlier loss existed.
+`_select_newest` preferred a copy with a future time to the server's own new `rewind.v1`.
 
-**Fix.** None attempted. An approval could also cover the heads that this server had refused before it, by their hashes.
-The error could name the server and both times.
+**Fix.** Before a halt, both servers store the refused head's hash in `rewind-history.v1`. `ChainProbe` carries it, because
+the halt can stop the peer before the silo connects there. `duotrain rewind` copies those hashes into the approval, which
+covers them without a comparison of times. It also copies the rank of the server's previous approval, and so replaces one
+with a future time. A head that was never presented still needs the clocks. If they exclude it, the error names the server
+and the difference, and the next approval covers it. So with a wrong clock, each distinct head can cost one more halt.
 
-**Test.** `test_first_rewind_is_accepted_if_a_silos_clock_is_ahead` and `test_new_approval_replaces_a_copy_with_a_future_time`
-in `tests/commit/test_rewind_approval.py` are expected to fail.
+**Why it is sound.** A hash that a server stored before an approval is of a record that existed before it. The hashes are in
+the approval and under its tag, so no restore, later refusal or deviating peer adds one to an old approval.
+
+**Rejected designs.** Advancing the approval's time past the refused head's or the previous approval's would let one wrong
+clock extend it over a second loss. Covering every head until the next commit would do the same for a backup from before that commit.
+
+**Cost.** A new file, a suffix in a server's `rewind.v1`, and a new field in `ChainProbe` and `RewindApproval`. A halt waits for
+one file replacement on each server. A server whose disk is full at the halt stores no hash, so its clock decides.
+
+**Test.** `test_first_rewind_is_accepted_if_a_silos_clock_is_ahead`, `test_new_approval_replaces_a_copy_with_a_future_time`
+and the tests after them in `tests/commit/test_rewind_approval.py`, and `tests/simulation/test_rewind_copies.py`.

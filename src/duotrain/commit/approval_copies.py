@@ -1,7 +1,7 @@
 """Each server's copy of both servers' rewind approvals, which survives the loss of one disk.
 
 The tag lets a server recognize its own approval in the peer's copy. The peer can replay that copy
-at any time, so it covers only the silo heads that are older than the approval.
+at any time, so it covers only the silo heads that are in its context or older than the approval.
 """
 
 import hmac
