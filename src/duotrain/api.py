@@ -210,7 +210,7 @@ def verify_run(
     on_step: Callable[[int], None] | None = None,
 ) -> Verification:
     """Replay a local run's log centrally, up to the step of its released model."""
-    from duotrain.launcher.run_inputs import find_changed_silos
+    from duotrain.launcher.run_inputs import check_model_categories, find_changed_silos
     from duotrain.reference import InputDigests, run_reference
 
     run_path, data_path, digests = Path(run_directory), Path(data_directory), InputDigests()
@@ -227,6 +227,7 @@ def verify_run(
             f"the model is of step {model.step}, but the log in {run_path / ORCHESTRATOR} ends at "
             f"step {len(plans)}; run `duotrain local` again, or restore a newer backup"
         )
+    check_model_categories(model.job, job, data_path)
     with tempfile.TemporaryDirectory(prefix="duotrain-") as output_directory:
         paths = data_path, Path(output_directory)
         result = run_reference(job, *paths, model.step, plans, on_step, on_digests=digests.update)

@@ -15,8 +15,9 @@ from duotrain import api
 from duotrain.config.run_rules import RunRules
 from duotrain.data.reader import read_values
 from duotrain.data.statistics import ALL_NULL_STD
-from duotrain.errors import DataError
+from duotrain.errors import DataError, HaltError
 from duotrain.model_file import MODEL_FILE_NAME, read_model, resolve_run_rules, save_model
+from duotrain.silo.release_store import RELEASE_FILE_NAME
 
 
 @pytest.mark.cluster
@@ -30,6 +31,42 @@ def test_rebuilt_model_has_the_category_version_of_the_released_one(tmp_path, na
     workspace.run_cluster(stop_step=released.step)
     rebuilt = read_model(workspace.run_directory / "bank-000" / MODEL_FILE_NAME)
     assert rebuilt.job.category_version == released.job.category_version == version
+
+
+@pytest.fixture
+def wrong_rules_workspace(tmp_path):
+    """A finished 2c5c32f run with the files that 6bd944d wrote in a release without a bank."""
+    workspace = extract_run("2c5c32f/noncanonical", tmp_path)
+    workspace.run_cluster()
+    for path in list(workspace.run_directory.rglob(MODEL_FILE_NAME)):
+        model = read_model(path)
+        save_model(path, dataclasses.replace(model, job=model.job.replace_rules(RunRules(2, 2))))
+        path.with_name(RELEASE_FILE_NAME).unlink(missing_ok=True)
+    return workspace
+
+
+@pytest.mark.cluster
+def test_finished_silo_rebuilds_a_model_with_wrong_category_rules(wrong_rules_workspace, tmp_path):
+    workspace = wrong_rules_workspace
+    content = (path := workspace.run_directory / "bank-000" / MODEL_FILE_NAME).read_bytes()
+    data_path = next(workspace.data_directory.glob("bank-000.*"))
+    process = run_cli(  # No server is reachable.
+        *("silo", "--consortium", "run/consortium.toml", "--data", data_path),
+        *("--identity", "run/identities/bank-000", "--state-dir", "run/bank-000"),
+        "--allow-gradient-sharing",
+        cwd=tmp_path,
+    )
+    assert (process.returncode, path.read_bytes()) == (0, content)
+    workspace.run_cluster()
+    for path in workspace.run_directory.rglob(MODEL_FILE_NAME):
+        assert read_model(path).job.category_version == 1
+
+
+@pytest.mark.cluster
+def test_verify_refuses_a_model_with_wrong_category_rules(wrong_rules_workspace):
+    workspace = wrong_rules_workspace
+    with pytest.raises(HaltError, match="category version 2"):
+        api.verify_run(workspace.job_path, workspace.data_directory, workspace.run_directory)
 
 
 @pytest.mark.cluster

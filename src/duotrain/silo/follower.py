@@ -81,7 +81,8 @@ class SiloFollower:
         self.export_hash = self._find_final_export_hash()
         """The hash of the record whose model is in the silo's files, or empty if unknown."""
         logged_count = self.validations.get_extent()[0]
-        self._lacks_validations = logged_count < self.releases.get_validation_count()
+        lacks_validations = logged_count < self.releases.get_validation_count()
+        self._needs_replay = lacks_validations or self.releases.has_unconfirmed_categories()
         self.setup_sum = b""
         state_bytes = WORD_BYTES * model.get_sum_sizes("checkpoint")[Sum.SILO]
         self._snapshots = SnapshotStore(state_directory, state_bytes, consortium)
@@ -106,8 +107,8 @@ class SiloFollower:
         return -1 if self.record is None else self.record.index
 
     def get_complete_export_hash(self) -> bytes:
-        """Return `export_hash`, or nothing if the servers must first restore validation.jsonl."""
-        return b"" if self._lacks_validations else self.export_hash
+        """Return `export_hash`, or nothing if the servers must first restore an output file."""
+        return b"" if self._needs_replay else self.export_hash
 
     def get_ancestors(self) -> Ancestors:
         """Return those of the next record. A checkpoint's parent is its step record."""
@@ -259,7 +260,7 @@ class SiloFollower:
             release = messages.ModelRelease(record.step, record.index, *hashes)
         self.releases.store_release(release, self.validations.count_entries(record.step))
         self.validations.write_entries()
-        self._lacks_validations = False
+        self._needs_replay = False
         is_head = (head := self.heads.head) is not None and head.record_hash == record_hash
         if is_head and record.index >= self._subscribed_checkpoint_index:  # No record is skipped.
             self.validations.move_entries_after(record.step)

@@ -100,6 +100,17 @@ class ReleaseStore:
         is_same_export = self._content.export_hash == export_hash
         return is_same_export and bool(read_verified_result(self._state_directory, export_hash))
 
+    def has_unconfirmed_categories(self) -> bool:
+        """Return whether the model file may have another category version than its run.
+
+        6bd944d stored no release file, and wrote version 2 even for a run of version 1.
+        """
+        if not self._content.export_hash:
+            with contextlib.suppress(ConfigError):
+                job = read_model(self._state_directory / MODEL_FILE_NAME).job
+                return job.category_version == 2 and bool(job.data.categorical)
+        return False
+
     @contextlib.contextmanager
     def replace_outputs(self, export_hash: bytes, model: Model) -> Iterator[None]:
         """The block writes the output files. A model that a rewind has abandoned is kept."""
