@@ -31,18 +31,18 @@ MAX_TRIAL_VISITED_ROW_COUNT = 2**21
 _RATE_DIVISORS = (1, 10, 100, 1000)
 
 
-def check_target_range(job: Job, data_path: Path, state_directory: Path) -> None:
-    """Raise ConfigError if a trial fails and one with standardized targets passes.
+def find_target_refusal(job: Job, data_path: Path, state_directory: Path) -> str | None:
+    """Return why no run may start, if a trial fails and one with standardized targets passes.
 
     A job that sets `precision.gradient_scale` chooses its own range, and gets no trial. Nor does
     a silo whose run has already started.
     """
     loss = job.model.loss
     if not isinstance(loss, MseSpec) or job.precision.gradient_scale is not None:
-        return
+        return None
     head_path = state_directory / HEAD_FILE_NAME
     if head_path.exists() and head_path.stat().st_size:
-        return
+        return None
     job = resolve_run_rules(job, job.setup_version)
     cache_directory = state_directory / CACHE_DIRECTORY_NAME
     try:
@@ -50,25 +50,26 @@ def check_target_range(job: Job, data_path: Path, state_directory: Path) -> None
     except DataError as error:
         if is_transient_error(error):
             raise
-        return  # No new run accepts this data. The silo's own scan tries earlier setup versions.
+        return None  # No new run accepts this data. The silo tries earlier setup versions.
     if labels.mean is None or labels.std is None or labels.row_count < MIN_TRIAL_ROW_COUNT:
-        return
+        return None
     if math.hypot(labels.mean - loss.target_mean, labels.std) < MIN_TRIAL_TARGET * loss.target_std:
-        return
+        return None
     with tempfile.TemporaryDirectory(prefix="trial-", dir=cache_directory) as directory:
         try:
             failed_step = _find_failed_step(job, data_path, Path(directory))
         except (ConfigError, DataError):
-            return  # One silo's rows alone need not suit the job.
+            return None  # One silo's rows alone need not suit the job.
         if failed_step is None:
-            return
+            return None
         proposed_loss = _propose_loss(loss, labels.mean, labels.std)
         remedy = _find_remedy(job, proposed_loss, data_path, Path(directory))
-    if remedy is not None:
-        raise ConfigError(
-            f"the values of {job.data.label!r} are too large for this job: a trial on {data_path} "
-            f"exceeded a range limit at step {failed_step}; in every party's job file, set {remedy}"
-        )
+    if remedy is None:
+        return None
+    return (
+        f"the values of {job.data.label!r} are too large for this job: a trial on {data_path} "
+        f"exceeded a range limit at step {failed_step}; in every party's job file, set {remedy}"
+    )
 
 
 def _propose_loss(loss: MseSpec, mean: float, std: float) -> MseSpec:

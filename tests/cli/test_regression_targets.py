@@ -1,17 +1,19 @@
 """`mse` jobs with large targets: standardization, and the refusal before the first step."""
 
 import re
+import shutil
 
 import numpy as np
 import pytest
 
+from cluster_harness import run_cli
 from duotrain import api
 from duotrain.commit.audit import audit_directories
 from duotrain.config.job_file import get_job_hash, load_job, parse_job
 from duotrain.data.table import scan_table
 from duotrain.errors import ConfigError, DataError, RangeError
 from duotrain.model_file import resolve_run_rules
-from duotrain.target_trial import check_target_range
+from duotrain.target_trial import find_target_refusal
 
 HIDDEN = '{ type = "linear", out_features = 16 }, { type = "relu" },'
 OUTPUT = '{ type = "linear", out_features = 1 }'
@@ -48,7 +50,8 @@ def write_job(directory, layers, loss=DEFAULT_LOSS, rate=0.01, extra=""):
 
 
 def run_trial(directory, job):
-    check_target_range(job, directory / "data/alpha.csv", directory / "state")
+    if refusal := find_target_refusal(job, directory / "data/alpha.csv", directory / "state"):
+        raise ConfigError(refusal)
 
 
 def train_job(directory):
@@ -135,7 +138,7 @@ def test_trial_skips_data_that_only_an_earlier_setup_version_accepts(tmp_path):
     with pytest.raises(DataError, match="is a listed value"):
         scan_table(resolve_run_rules(job, job.setup_version), data_path, tmp_path / "cache")
     scan_table(resolve_run_rules(job, 1), data_path, tmp_path / "cache")
-    check_target_range(job, data_path, tmp_path / "state")
+    assert find_target_refusal(job, data_path, tmp_path / "state") is None
 
 
 def test_silo_that_ends_during_its_trial_passes_the_audit(invoke, tmp_path):
@@ -146,3 +149,21 @@ def test_silo_that_ends_during_its_trial_passes_the_audit(invoke, tmp_path):
     ).get_error()
     silo_name = re.search(r"a trial on \S*/(\w+)\.csv", message)[1]
     assert audit_directories([tmp_path / "run" / silo_name]).findings == []
+
+
+@pytest.mark.cluster
+def test_emptied_silo_rejoins_a_run_that_began_without_a_trial(invoke, tmp_path):
+    """2c5c32f had no trial. The default `gradient_scale` skips it, and keeps the job hash."""
+    write_data(tmp_path, 1000, 100)
+    write_job(tmp_path, "linear", extra="precision.gradient_scale = 16")
+    arguments = ("job.toml", "--data-dir=data", "--run-dir=run", "--workers=1", "--steps=0")
+    assert invoke("local", *arguments).exit_status == 0
+    write_job(tmp_path, "linear")
+    shutil.rmtree(tmp_path / "run/alpha")
+    options = ("--consortium=run/consortium.toml", "--identity=run/identities/alpha")
+    options += ("--state-dir=run/alpha", "--data=data/alpha.csv")
+    process = run_cli("silo", *options, cwd=tmp_path)  # No server is reachable.
+    assert process.returncode == 2
+    assert "too large for this job" in process.stderr
+    assert invoke("local", *arguments).exit_status == 0
+    assert (tmp_path / "run/alpha/model.safetensors").is_file()

@@ -14,6 +14,7 @@ from duotrain.commit.rewind import approve_rewind
 from duotrain.launcher.supervisor import NodeFailedError
 from duotrain.net.identity import generate_identity
 from duotrain.runtime.failed_checks import FAILED_CHECK_FILE_NAME
+from duotrain.silo.table_digest import TABLE_DIGEST_FILE_NAME
 from fault_injection.runner import start_run
 
 pytestmark = pytest.mark.cluster
@@ -78,6 +79,32 @@ def test_check_notices_changed_data_before_the_first_export(invoke, workspace):
     assert "cannot resume" in get_check_failures(invoke, *arguments)
     approve_rewind(workspace.run_directory / "bank-001", "00" * 32)  # The run starts again.
     assert not get_check_failures(invoke, *arguments)
+
+
+def test_check_compares_row_counts_without_a_stored_digest(invoke, workspace):
+    """6bd944d read staged part files, and stored no table digest before a release."""
+    workspace.run_cluster()
+    (workspace.run_directory / "bank-000" / TABLE_DIGEST_FILE_NAME).unlink()
+    table_path = workspace.data_directory / "validation" / "bank-000"
+    arguments = [*list_arguments(workspace, "bank-000"), "--validation", table_path]
+    for name in "_impala_insert_staging/part-1.parquet", "_tmp.part-1.parquet":
+        (table_path / name).parent.mkdir(exist_ok=True)
+        (table_path / "part-1.parquet").rename(table_path / name)
+        assert "cannot resume" in get_check_failures(invoke, *arguments)
+        shutil.copy(table_path / name, table_path / "part-1.parquet")
+        assert not get_check_failures(invoke, *arguments)
+
+
+def test_check_ignores_the_row_counts_of_data_that_the_servers_refused(invoke, workspace):
+    workspace.run_cluster(stop_step=1)
+    (workspace.run_directory / "bank-001" / TABLE_DIGEST_FILE_NAME).unlink()
+    path = workspace.data_directory / "bank-001.parquet"
+    content = path.read_bytes()
+    pyarrow.parquet.write_table(create_table(250), path)
+    with pytest.raises(NodeFailedError, match="differs"):
+        workspace.run_cluster()
+    path.write_bytes(content)
+    assert not get_check_failures(invoke, *list_arguments(workspace, "bank-001"))
 
 
 def test_state_directory_of_another_node_is_refused(invoke, workspace):

@@ -205,17 +205,18 @@ def start_silo(
 
     async def run_checked_silo(monitor: Monitor) -> None:
         check_plaintext(options.job, allows_plaintext)
+        refusal = None
         if isinstance(options.job.model.loss, MseSpec):
             from duotrain.commit.silo_head import SiloDisk
-            from duotrain.target_trial import check_target_range
+            from duotrain.target_trial import find_target_refusal
 
             # The silo may end during the trial, and `audit` fails a directory without a head file.
             SiloDisk(options.state_directory, is_locked=True).close()
             monitor.set_state("preparing")
-            await run_in_daemon_thread(
-                lambda: check_target_range(options.job, data, options.state_directory)
+            refusal = await run_in_daemon_thread(
+                lambda: find_target_refusal(options.job, data, options.state_directory)
             )
-        await run_silo(options, data, validation, replica, processes, monitor)
+        await run_silo(options, data, validation, replica, processes, monitor, refusal)
 
     _run_node(options, "silo", run_checked_silo)
 

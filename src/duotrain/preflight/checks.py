@@ -29,6 +29,7 @@ from duotrain.config.job_file import get_job_hash, load_job
 from duotrain.config.run_rules import SETUP_VERSION
 from duotrain.data.validation_split import predict_refusal
 from duotrain.errors import ConfigError, DataError, DuotrainError, StorageError, quote_claim
+from duotrain.exit_status import is_transient_error
 from duotrain.file_locks import check_lock_support
 from duotrain.inspection.formatting import format_duration
 from duotrain.model_file import resolve_run_rules
@@ -59,16 +60,24 @@ from duotrain.silo.table_digest import (
     compute_table_digest,
     read_stored_setup_version,
 )
-from duotrain.target_trial import check_target_range
+from duotrain.target_trial import find_target_refusal
 from duotrain.training.model import SplitModel
 from duotrain.training.silo_data import DataSummary, SiloData
-from duotrain.training.silo_profile import iterate_profile_lines, restore_baseline
+from duotrain.training.silo_profile import (
+    has_other_row_counts,
+    iterate_profile_lines,
+    restore_baseline,
+)
 from duotrain.training.silo_state import SiloState
 from duotrain.training.warm_start import check_output_directories
 
 DISK_RESERVE_BYTES = 100 * 10**6
 FSYNC_SAMPLE_COUNT = 5
 RETRY_INTERVAL_SECONDS = 0.25
+REJOIN_REMEDY = (
+    "Only a new run is refused: to rejoin one that an earlier release began, keep the job and the "
+    "data, and start the silo after a coordinator"
+)
 
 
 class CheckResult(msgspec.Struct):
@@ -216,7 +225,8 @@ class Preflight:
         has_begun = slot is not None and read_rewind_hash(head_path.parent) != EMPTY_CHAIN_HASH
         summary, results = self._scan_files(options.data_path, has_begun)
         yield from results
-        check_target_range(self._job, options.data_path, options.state_directory)
+        if refusal := find_target_refusal(self._job, options.data_path, options.state_directory):
+            raise ConfigError(f"{refusal}. {REJOIN_REMEDY}")
         self._row_count = summary.row_count
         row_bytes = 4 * (len(self._job.data.column_names) + 2)
         self._prepared_bytes = row_bytes * (summary.row_count + summary.validation_row_count)
@@ -229,7 +239,7 @@ class Preflight:
             self._job, self._identity.name, summary.row_count, options.total_row_count, history
         )
         if refusal and not has_begun:  # Only the setup is refused.
-            yield CheckResult("data", "failed", refusal)
+            yield CheckResult("data", "failed", f"{refusal}. {REJOIN_REMEDY}")
         profile = restore_baseline(summary.profile, options.state_directory)
         for line in iterate_profile_lines(profile, has_cell_values=True):
             yield CheckResult("profile", "ok", line)
@@ -243,15 +253,19 @@ class Preflight:
         options, errors, summaries = self._options, list[DataError](), list[DataSummary]()
         paths = data_path, options.validation_path, options.state_directory / CACHE_DIRECTORY_NAME
         run_version = read_stored_setup_version(options.state_directory)
-        for version in range(SETUP_VERSION, 0, -1) if has_begun else [SETUP_VERSION]:
+        for version in range(SETUP_VERSION, 0, -1) if has_begun else [SETUP_VERSION, 1]:
             try:
                 job = resolve_run_rules(self._job, version)
                 summaries.append(summary := SiloData(job, *paths).scan_files())
             except DataError as error:
+                if is_transient_error(error):
+                    raise
                 errors.append(error)
                 continue
+            if errors and not has_begun:
+                raise DataError(f"{errors[0]}. {REJOIN_REMEDY}")
             is_possible = run_version in (0, version)
-            if not has_begun or (is_possible and not self._has_other_table_digest(job, summary)):
+            if not has_begun or (is_possible and not self._has_other_inputs(job, summary)):
                 if not errors:
                     return summary, []
                 message = f"only a run that an earlier release began accepts this data: {errors[0]}"
@@ -262,14 +276,19 @@ class Preflight:
             f"the run in {options.state_directory} cannot resume, because its inputs differ from "
             "those that it began with; pass its --data, --validation, --identity and warm-start "
             "file, or use a new --state-dir for a new run. If they are unchanged, an earlier "
-            "release misread the files"
+            "release misread the files or read staged part files, and only that program can "
+            "release the last model, with --steps N"
         )
         return summaries[0], [CheckResult("data", "failed", message)]
 
-    def _has_other_table_digest(self, job: Job, summary: DataSummary) -> bool:
+    def _has_other_inputs(self, job: Job, summary: DataSummary) -> bool:
+        """Before its first export, 6bd944d stored the row counts but no table digest."""
         digests = summary.content_digest, SiloState(SplitModel(job)).warm_start_digest
         table_digest = compute_table_digest(self._identity.storage_key, *digests)
-        return TableDigestFile(self._options.state_directory, table_digest).has_other_digest()
+        digest_file = TableDigestFile(self._options.state_directory, table_digest)
+        if digest_file.has_digest():
+            return digest_file.has_other_digest()
+        return has_other_row_counts(job, summary.profile, self._options.state_directory)
 
     def _check_memory(self) -> Iterator[CheckResult]:
         """Memory that is only in use gives a warning, because the nodes may be running."""

@@ -88,7 +88,9 @@ async def run_silo(
     replica_index: int,
     process_count: int | None,
     monitor: Monitor,
+    setup_refusal: str | None = None,
 ) -> None:
+    """With `setup_refusal`, the silo joins only a run that has begun."""
     names = [silo.name for silo in options.consortium.silos]
     settings = ExecutorSettings(
         options.job,
@@ -110,7 +112,7 @@ async def run_silo(
                 run_options = dataclasses.replace(options, job=job)
                 run_settings = msgspec.structs.replace(settings, job=job)
                 silo = Silo(run_options, run_settings, heads, endpoint, monitor, process_count)
-                await silo.run(replica_index, is_fallback)
+                await silo.run(replica_index, is_fallback, setup_refusal)
 
             await run_with_setup_version(run_node)
 
@@ -160,8 +162,9 @@ class Silo:
         self._helper_detector: PingDetector
         self._result: asyncio.Future[None] = asyncio.get_running_loop().create_future()
 
-    async def run(self, replica_index: int, is_fallback: bool = False) -> None:
+    async def run(self, replica_index: int, is_fallback: bool, setup_refusal: str | None) -> None:
         self._monitor.set_state("preparing")
+        self._follower.state.model_refusal = setup_refusal or self._follower.state.model_refusal
         summary = await run_in_daemon_thread(self._scan_files)
         self._summary, self._row_count = summary, summary.row_count
         self._profile_log = ProfileLog(self._options.job, self._options.state_directory, summary)
@@ -206,7 +209,9 @@ class Silo:
         )
         loops = [run_sessions(), self._run_executors(), head_sync, release_writes]
         if is_fallback and self._follower.heads.head is None:
-            loops.append(self._limit_fallback())
+            loops.append(self._limit_fallback(OtherSetupVersion(SETUP_VERSION)))
+        elif setup_refusal and self._options.job.setup_version == SETUP_VERSION:
+            loops.append(self._limit_fallback(HaltError(setup_refusal)))
         if is_finished:  # An earlier process stored the final model, for the same data.
             loops.append(wait_until_idle(is_needed, self._options.linger_seconds))
         if is_finished and (head := self._follower.heads.head):
@@ -232,7 +237,7 @@ class Silo:
         except DataError as error:
             raise select_previous_version(self._options.job.setup_version, error) from None
 
-    async def _limit_fallback(self) -> None:
+    async def _limit_fallback(self, new_run_error: HaltError) -> None:
         """Without a head, the run counts as new unless a server, which will tell, is reachable."""
         await asyncio.sleep(self._options.linger_seconds)
         if not self._has_reached_server:
@@ -241,7 +246,7 @@ class Silo:
                 "reachable; to rejoin such a run, start this silo after a coordinator"
             )
             self._monitor.record_event("refusal", reason=reason)
-            raise OtherSetupVersion(SETUP_VERSION)
+            raise new_run_error
         await asyncio.Event().wait()
 
     async def _run_executors(self) -> None:

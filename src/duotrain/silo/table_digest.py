@@ -26,6 +26,9 @@ class TableDigestFile:
         self._table_digest = table_digest
         self._stored_digest, self._stored_version = _read_content(self._path)
 
+    def has_digest(self) -> bool:
+        return bool(self._stored_digest)
+
     def has_other_digest(self) -> bool:
         return self._stored_digest not in (b"", self._table_digest)
 
@@ -38,7 +41,7 @@ class TableDigestFile:
                 "with empty state directories, or else restore the data files, warm-start file "
                 "and identity"
             )
-        return bool(self._stored_digest)
+        return self.has_digest()
 
     def store_digest(self, setup_version: int = 0) -> None:
         """Call once a server has compared the digest with the run's first record.

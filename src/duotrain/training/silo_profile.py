@@ -134,3 +134,17 @@ def read_silo_profile(state_directory: Path) -> SiloProfile | None:
         profile = msgspec.json.decode(content, type=SiloProfile)
         return profile if profile.format_version == FORMAT_VERSION else None
     return None
+
+
+def has_other_row_counts(job: Job, profile: SiloProfile, state_directory: Path) -> bool:
+    """Return whether the stored profile shows that the run has other row counts than `profile`.
+
+    A profile that lacks the job's baseline is ignored: the servers may have refused its data.
+    """
+    stored = read_silo_profile(state_directory)
+    if stored is None or (job.data.standardize and job.data.numeric and not stored.baseline):
+        return False
+    stored_counts, row_counts = (
+        [table.row_count for table in each.get_tables().values()] for each in (stored, profile)
+    )
+    return stored_counts != row_counts
