@@ -4,6 +4,7 @@ from collections import Counter
 
 import pytest
 
+from duotrain.net.liveness import MIN_STALL_TIMEOUT_SECONDS, SILO_PING_LIMITS
 from duotrain.protocol.data_messages import Material
 from tampering.cases import PEER_NAMES
 from tampering.deployments import SMALL
@@ -35,10 +36,22 @@ class RecordUnansweredBytes(Interceptor):
         super().handle_output(connection, message, *arrays)
 
 
-def test_worker_replies_while_a_dealer_uploads_sub_bin_material(get_runner, tmp_path):
-    with get_runner(SMALL).open_cluster(tmp_path) as cluster:
+def record_material_events(runner, directory):
+    with runner.open_cluster(directory) as cluster:
         cluster.start_nodes(interceptors=dict.fromkeys(PEER_NAMES, RecordUnansweredBytes()))
         assert cluster.wait_for_exits(list(PEER_NAMES)) == [0, 0]
-    events = cluster.control.find_events(event="material")
+    return cluster.control.find_events(event="material")
+
+
+def test_worker_replies_while_a_dealer_uploads_sub_bin_material(get_runner, tmp_path):
+    events = record_material_events(get_runner(SMALL), tmp_path)
     assert sum(event["payload_bytes"] for event in events) > 4 * MAX_UNANSWERED_BYTES
     assert max(event["unanswered_bytes"] for event in events) <= MAX_UNANSWERED_BYTES
+
+
+def test_dealer_with_a_2_megabit_uplink_gets_a_reply_before_it_is_late(get_runner, tmp_path):
+    """Two replicas may share the uplink."""
+    bytes_per_second, limits = 2e6 / 8 / 2, SILO_PING_LIMITS
+    timeout_seconds = limits.idle_seconds + limits.timeout_seconds + MIN_STALL_TIMEOUT_SECONDS
+    events = record_material_events(get_runner(SMALL), tmp_path)
+    assert max(event["unanswered_bytes"] for event in events) < bytes_per_second * timeout_seconds

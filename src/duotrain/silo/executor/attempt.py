@@ -53,6 +53,8 @@ from duotrain.training.topology import Pair, split_chunks
 
 MATERIAL_MESSAGE_BYTES = 2**18
 """A task starts with its first message, so its rounds overlap with the upload of the others."""
+MATERIAL_SLICE_WORD_COUNT = 2**14
+"""A worker answers only complete messages, and an array for the sub-bins has up to 1 MB."""
 
 
 class ExecutorContext(NamedTuple):
@@ -271,7 +273,10 @@ class ExecutorAttempt:
         await self.material.wait_for_capacity(connections[task.primary_index])
         seeds = self._derive_seeds(task)
         dealer = _run_dealer(task, seeds, run_program, ring)
-        first_group, *groups = _group_material(dealer.take_independent_material())
+        groups = _group_material(dealer.take_independent_material())
+        if self._command.kind == "validation" and task.route_index is None:
+            groups = [part for group in groups for part in _slice_group(group)]
+        first_group, *groups = groups
         for index, (seed, connection) in enumerate(zip(seeds, connections, strict=True)):
             material = first_group if index == task.primary_index else []
             self.material.send(connection, TaskSeed(self.id, task, seed.key), material)
@@ -311,3 +316,12 @@ def _group_material(arrays: list[Words]) -> list[list[Words]]:
         groups[-1].append(array)
         group_bytes += array.nbytes
     return groups
+
+
+def _slice_group(arrays: list[Words]) -> list[list[Words]]:
+    """Return the same words as at least one group, each of up to MATERIAL_SLICE_WORD_COUNT."""
+    size = MATERIAL_SLICE_WORD_COUNT
+    if sum(array.size for array in arrays) <= size:
+        return [arrays]
+    words = np.concatenate(arrays, axis=None)
+    return [[words[start : start + size]] for start in range(0, len(words), size)]
