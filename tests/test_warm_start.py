@@ -201,8 +201,12 @@ def test_merger_is_refused_for_a_file_without_a_row_fingerprint(tmp_path):
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="no fingerprint covers a single bank")
-def test_reordered_rows_are_not_validated_on_after_another_bank_has_left(tmp_path):
-    bank_rows = {"a": BANK_ROWS["a"], "b": BANK_ROWS["b"][::-1]}
+@pytest.mark.parametrize(
+    "bank_rows",
+    [{"a": BANK_ROWS["a"], "b": BANK_ROWS["b"][::-1]}, {"c": BANK_ROWS["c"], "x": np.r_[:200]}],
+    ids=["reversed", "part of a with the row count of b"],
+)
+def test_reordered_rows_are_not_validated_on_after_another_bank_has_left(tmp_path, bank_rows):
     try:
         check_holdout(tmp_path, bank_rows)
     except ConfigError as error:
@@ -364,6 +368,26 @@ def test_run_of_setup_version_4_keeps_the_holdout_of_a_new_name(tmp_path):
     result = run_reference(job, second.data_directory, second.run_directory)
     # Commit fcc3a9c gave this digest.
     assert result["model_digest"].startswith("09e6747c6167432ed1890242a048affd")
+
+
+@pytest.mark.parametrize(
+    ("second_rows", "third_rows"),
+    [(MERGED_ROWS, MERGED_ROWS), (MERGED_ROWS, BANK_ROWS), ({"a": BANK_ROWS["a"]}, BANK_ROWS)],
+    ids=["merger", "return after a merger", "return"],
+)
+def test_holdout_of_setup_version_4_is_inherited_only_without_a_new_name(
+    tmp_path, second_rows, third_rows
+):
+    first, second = create_runs(tmp_path, HOLDOUT_JOB, HOLDOUT_JOB, second_rows)
+    job = load_job(second.job_path).replace_rules(RunRules(setup_version=4))
+    run_reference(job, second.data_directory, second.run_directory)
+    model_path = second.run_directory / MODEL_FILE_NAME
+    third = create_run(tmp_path / "third", HOLDOUT_JOB, third_rows, model_path)
+    if second_rows is MERGED_ROWS:
+        with pytest.raises(ConfigError, match=r"set data\.validation_fraction = 0"):
+            train_centrally(third)
+    else:
+        assert list_trained_rows(third, third_rows) == list_trained_rows(first, BANK_ROWS)
 
 
 @pytest.mark.cluster

@@ -14,6 +14,10 @@ count gets no held-out rows, and a warning. If a departed bank is also unpaired,
 all those rows, so the model file also removes the holdout of
 each absent bank. A run in which no bank has a holdout is refused. Setup version 5 selects this, so stored runs keep their split.
 
+The independent `mergers` test then found that a new run inherited the holdout that an earlier release had drawn for a merged bank:
+151 of 380 rows were trained ones. Such a file does not say who joined after whom, so `remove_unreliable_holdouts` keeps a holdout
+only for banks that joined together with all departed ones. That also refuses an old chain in which a bank joined and left again.
+
 **Still open.** New banks that restore the earlier total and every other bank's offset count as the earlier table under another
 cut, and the row fingerprint then refuses the run. The servers fix the batches before the fingerprint exists, and never learn it, so
 the split cannot depend on it.

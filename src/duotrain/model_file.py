@@ -22,7 +22,7 @@ from duotrain.commit.files import translate_os_errors
 from duotrain.config.job import Job
 from duotrain.config.run_rules import CATEGORY_VERSION, RunRules
 from duotrain.data.statistics import Statistics
-from duotrain.data.validation_split import SplitHistory
+from duotrain.data.validation_split import SplitHistory, remove_unreliable_holdouts
 from duotrain.errors import ConfigError
 from duotrain.nn.module_fingerprint import (
     compute_module_fingerprint,
@@ -235,8 +235,12 @@ def resolve_run_rules(job: Job, setup_version: int) -> Job:
 
 def read_split_history(job: Job) -> SplitHistory | None:
     """Return the history in the warm-start file, if the job has a file that records one."""
-    path = job.model.warm_start
-    return None if path is None else read_model(Path(path)).split_history
+    if job.model.warm_start is None:
+        return None
+    model = read_model(Path(job.model.warm_start))
+    if model.split_history is not None and model.job.setup_version < 5 <= job.setup_version:
+        return remove_unreliable_holdouts(model.split_history)
+    return model.split_history
 
 
 def write_outputs(

@@ -116,6 +116,26 @@ def resolve_split(job: Job, row_counts: Mapping[str, int], earlier: SplitHistory
     return _add_conditions(split, row_counts, earlier, list(retained))
 
 
+def remove_unreliable_holdouts(history: SplitHistory) -> SplitHistory:
+    """Correct the history of a run before setup version 5, in which every new name got a holdout.
+
+    It has no order of runs, so a silo may share rows with a departed one of another origin.
+    """
+
+    def correct_silos(silos: dict[str, list[Segment]]) -> dict[str, list[Segment]]:
+        unreliable_silos = {
+            name: rows
+            for name, rows in silos.items()
+            if len({(each.seed, each.origin_row_count) for each in rows + departed_rows}) > 1
+        }
+        return silos | _remove_holdout(unreliable_silos)
+
+    if not (departed_rows := _join_rows(history.departed_silos)):
+        return history
+    silos, departed_silos = map(correct_silos, (history.silos, history.departed_silos))
+    return SplitHistory(history.validation_fraction, silos, departed_silos)
+
+
 def list_holdout_warnings(split: Split, silo_name: str) -> list[str]:
     """Return a warning if data.validation_fraction does not apply to this silo."""
     history = split.history
