@@ -375,7 +375,7 @@ def test_run_of_setup_version_4_keeps_the_holdout_of_a_new_name(tmp_path):
     [(MERGED_ROWS, MERGED_ROWS), (MERGED_ROWS, BANK_ROWS), ({"a": BANK_ROWS["a"]}, BANK_ROWS)],
     ids=["merger", "return after a merger", "return"],
 )
-def test_holdout_of_setup_version_4_is_inherited_only_without_a_new_name(
+def test_holdout_of_setup_version_4_is_inherited_only_where_it_is_reliable(
     tmp_path, second_rows, third_rows
 ):
     first, second = create_runs(tmp_path, HOLDOUT_JOB, HOLDOUT_JOB, second_rows)
@@ -383,11 +383,10 @@ def test_holdout_of_setup_version_4_is_inherited_only_without_a_new_name(
     run_reference(job, second.data_directory, second.run_directory)
     model_path = second.run_directory / MODEL_FILE_NAME
     third = create_run(tmp_path / "third", HOLDOUT_JOB, third_rows, model_path)
-    if second_rows is MERGED_ROWS:
-        with pytest.raises(ConfigError, match=r"set data\.validation_fraction = 0"):
-            train_centrally(third)
-    else:
-        assert list_trained_rows(third, third_rows) == list_trained_rows(first, BANK_ROWS)
+    held_out = set(np.concatenate(list(third_rows.values()))) - list_trained_rows(third, third_rows)
+    assert train_centrally(third)["validation"]["row_count"] == len(held_out)
+    reliable_rows = BANK_ROWS["c"] if second_rows is MERGED_ROWS else range(600)
+    assert held_out == set(reliable_rows) - list_trained_rows(first, BANK_ROWS)
 
 
 @pytest.mark.cluster

@@ -121,19 +121,16 @@ def remove_unreliable_holdouts(history: SplitHistory) -> SplitHistory:
 
     It has no order of runs, so a silo may share rows with a departed one of another origin.
     """
-
-    def correct_silos(silos: dict[str, list[Segment]]) -> dict[str, list[Segment]]:
-        unreliable_silos = {
-            name: rows
-            for name, rows in silos.items()
-            if len({(each.seed, each.origin_row_count) for each in rows + departed_rows}) > 1
-        }
-        return silos | _remove_holdout(unreliable_silos)
-
-    if not (departed_rows := _join_rows(history.departed_silos)):
+    departed_rows = _join_rows(history.departed_silos)
+    unreliable_silos = {
+        name: rows
+        for name, rows in history.silos.items()
+        if len({(each.seed, each.origin_row_count) for each in rows + departed_rows}) > 1
+    }
+    if not departed_rows or not unreliable_silos:
         return history
-    silos, departed_silos = map(correct_silos, (history.silos, history.departed_silos))
-    return SplitHistory(history.validation_fraction, silos, departed_silos)
+    silos = history.silos | _remove_holdout(unreliable_silos)
+    return SplitHistory(history.validation_fraction, silos, _remove_holdout(history.departed_silos))
 
 
 def list_holdout_warnings(split: Split, silo_name: str) -> list[str]:
