@@ -1,6 +1,6 @@
 # An ONNX export removes the caller's conversion of attention
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** The independent `exports` test.
 
@@ -9,8 +9,8 @@
 
 **Cause.** Since commit c309812, the export registers its own function under that name, and unregisters it afterwards.
 
-**Fix.** None yet.
+**Fix.** The export looks up the registered function first, and registers it again if unregistering removed it.
 
-**Cost.** None.
+**Cost.** The export reads PyTorch's private registry.
 
-**Test.** `tests/nn/test_onnx_operators.py::test_export_keeps_the_callers_attention_symbolic`, expected to fail
+**Test.** `tests/nn/test_onnx_operators.py::test_export_keeps_the_callers_attention_symbolic`

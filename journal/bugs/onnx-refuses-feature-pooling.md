@@ -1,6 +1,6 @@
 # The ONNX export refuses pooling over the features
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** The independent `exports` test.
 
@@ -8,8 +8,9 @@
 
 **Cause.** ONNX's pooling operators need a channel axis.
 
-**Fix.** None yet. A module that adds that axis exports.
+**Fix.** The trace adds that axis around max, average, LP and adaptive pooling in 1 to 3 dimensions. Pooling with
+`return_indices` is unchanged.
 
 **Cost.** None.
 
-**Test.** `tests/nn/test_onnx_operators.py::test_pooling_without_a_channel_axis_is_exported`, expected to fail
+**Test.** `tests/nn/test_onnx_operators.py::test_pooling_without_a_channel_axis_is_exported`

@@ -307,12 +307,30 @@ def create_feature_pooling(in_features, out_features):
     return nn.Sequential(nn.Linear(in_features, 8), nn.MaxPool1d(2), nn.Linear(4, out_features))
 
 
-@pytest.mark.xfail(strict=True, raises=ConfigError, reason="MaxPool needs a channel axis")
-def test_pooling_without_a_channel_axis_is_exported():
-    check_scores(create_feature_pooling, 'type = "bce"')
+def create_2d_feature_pooling(*widths):
+    layers = [nn.MaxPool2d(3, ceil_mode=True), nn.AvgPool2d(2), nn.AdaptiveAvgPool2d(1)]
+    return ParallelLayers(*widths, (4, 12), layers)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the export unregisters its override")
+@pytest.mark.parametrize("factory", [create_feature_pooling, create_2d_feature_pooling])
+def test_pooling_without_a_channel_axis_is_exported(factory):
+    check_scores(factory, 'type = "bce"')
+
+
+def create_grouped_query_attention(*widths):
+    def compute_attention(query):
+        key = query[:, :2]
+        return nn.functional.scaled_dot_product_attention(query, key, key, enable_gqa=True)
+
+    return ParallelLayers(*widths, (4, 3, 4), [compute_attention])
+
+
+def test_failed_conversion_prints_nothing(capfd):
+    with pytest.raises(ConfigError, match="enable_gqa is not supported"):
+        export_module(create_grouped_query_attention, 'type = "bce"')
+    assert capfd.readouterr() == ("", "")
+
+
 def test_export_keeps_the_callers_attention_symbolic():
     class Attention(nn.Module):
         def forward(self, inputs):

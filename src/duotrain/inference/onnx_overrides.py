@@ -1,6 +1,8 @@
 """Replaces the functions that PyTorch's exporter rejects in float64 or converts incorrectly."""
 
 import math
+import re
+import sys
 from collections.abc import Iterator
 from contextlib import contextmanager
 from typing import Any
@@ -14,17 +16,28 @@ from torch.overrides import TorchFunctionMode
 _ATTENTION_OPERATOR = "aten::scaled_dot_product_attention"
 _DIVISION_NAMES = {"div", "rdiv", "truediv", "rtruediv"}
 _ARITHMETIC_NAMES = {"add", "sub", "rsub", "mul", "pow", "rpow"} | _DIVISION_NAMES
+_POOLING_NAME = re.compile("(?:adaptive_)?(?:avg|lp|max)_pool([123])d")
 
 
 @contextmanager
 def override_conversions(dtype: torch.dtype, opset_version: int) -> Iterator[None]:
     """`dtype` is that of the traced inputs."""
+    previous_function = _get_attention_symbolic(opset_version)
     register_custom_op_symbolic(_ATTENTION_OPERATOR, _convert_attention, opset_version)
     try:
         with _TracingMode(dtype):
             yield
     finally:
         unregister_custom_op_symbolic(_ATTENTION_OPERATOR, opset_version)
+        if previous_function not in (None, _get_attention_symbolic(opset_version)):
+            register_custom_op_symbolic(_ATTENTION_OPERATOR, previous_function, opset_version)
+
+
+def _get_attention_symbolic(opset_version: int) -> Any:
+    """The registry is filled lazily, and its module depends on PyTorch's version."""
+    registry = sys.modules[register_custom_op_symbolic.__module__].registration.registry
+    functions = registry.get_function_group(_ATTENTION_OPERATOR)
+    return None if functions is None else functions.get(opset_version)
 
 
 class _TracingMode(TorchFunctionMode):
@@ -32,6 +45,8 @@ class _TracingMode(TorchFunctionMode):
         self.dtype = dtype
 
     def __torch_function__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
+        # Each export enables this log before tracing, and a failure then prints the IR to stdout.
+        torch._C._jit_set_onnx_log_enabled(False)
         name = getattr(func, "__name__", "")
         if name in ("atan2", "arctan2") and not kwargs:
             return _compute_atan2(*args)
@@ -39,6 +54,10 @@ class _TracingMode(TorchFunctionMode):
             # The exporter casts the operands to float32 if all of them are scalars.
             args = [each[None].to(self.dtype) if torch.is_tensor(each) else each for each in args]
             return func(*args)[0]
+        pooling_match = _POOLING_NAME.fullmatch(name)
+        if pooling_match and args and args[0].ndim == int(pooling_match[1]) + 1:
+            # ONNX's pooling operators need both a batch axis and a channel axis.
+            return func(args[0].unsqueeze(1), *args[1:], **(kwargs or {})).select(1, 0)
         return func(*args, **(kwargs or {}))
 
 
