@@ -9,7 +9,7 @@
 **Cause.** ONNX's pooling operators need a channel axis.
 
 **Fix.** The trace adds that axis around max, average, LP and adaptive pooling in 1 to 3 dimensions. Pooling with
-`return_indices` is unchanged.
+`return_indices` is unchanged. PyTorch still refuses adaptive pooling to a size above 1 if it cannot infer the input's size.
 
 **Cost.** None.
 
