@@ -38,19 +38,19 @@ before each commit.
 
 | Item | Version | For |
 |---|---|---|
-| Protocol | 8 | Range checks at banks, compared inputs, record tags, stall reports, the loss on shares, plan reports and own metrics |
+| Protocol | 9 | Range checks at banks, compared inputs, record tags, stall reports, the loss on shares, plan reports and own metrics |
 | Records | 3 | Both servers' tags, the run's rules, untrained columns, and silo weights in an export |
-| Setup | 4 | The same, and sub-bins for ranking metrics |
+| Setup | 5 | The same, sub-bins for ranking metrics, the holdout after a departure, and modules' nonlinear backward passes |
 | Model file | 3 | The run's rules and untrained columns |
 | Evidence | 3 | The directory's ID, the run's setup hash, and the times of the collection and the head |
 | Row cache | 6 | The input fixes. It is rebuilt once |
-| New files | | `release.v1`, `own-metrics.v1`, `failed-check.v1`, `rewind-approvals.v1`, `rewound-releases.v1` and `encrypted-metrics/`. `chain.sqlite` has parity rows |
+| New files | | `release.v1`, `own-metrics.v1`, `failed-check.v1`, `rewind-approvals.v1`, `rewind-history.v1`, `rewound-releases.v1` and `encrypted-metrics/`. `chain.sqlite` has parity rows |
 
 ## Availability
 
 - A job with `cross_entropy` or `validation.interval` needs each bank's `--allow-gradient-sharing`.
 - Under `defer`, the first step after the servers reconnect waits if the absent banks could fill a batch.
-- After a rewind, a private job's release waits for every bank. A rewind's approval depends on the hosts' clocks.
+- After a rewind, a private job's release waits for every bank. A rewind's approval depends on the hosts' clocks for a head that has not halted the run.
 - A failed range check stops training until every party clears it.
 - A node with another consortium or warm-start file is refused, and so are some new jobs and data directories. The
   [changelog](../CHANGELOG.md#upgrading) lists them.

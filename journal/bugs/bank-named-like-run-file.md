@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** A lead from this round's testing.
+**Found by.** A lead from testing.
 
 **Symptom.** With a data file such as `result.json.parquet`, `local` failed with an error about a
 directory, for some names only after training.

@@ -1,6 +1,6 @@
 # New banks are taken for a departed bank that was split
 
-**Status.** Open.
+**Status.** Open if the total row count stays the same. [Fixed](merged-banks-validate-on-trained-rows.md) otherwise.
 
 **Found by.** A lead of the independent `scoring` test.
 

@@ -1,6 +1,6 @@
 # A merged or split bank was validated on trained rows
 
-**Status.** Fixed for a group of two banks, or of all or all but one of the unmatched ones. The rest is
+**Status.** [A later fix](merged-banks-validate-on-trained-rows.md) has replaced this one. A merged or split bank with exactly a departed bank's row count is
 [open](warm-start-row-identity.md).
 
 **Found by.** The independent `clients` test.

@@ -116,7 +116,7 @@ the delays had ended, whereas the product's timeouts follow the last 15 steps. T
 ## Twelfth check, as of commit f3f3922
 
 An author of the product repeated that plan after the last source change, with the checker unchanged. All 27 safety checks passed in
-each job, over 3,000 steps and 38 terms. The SGD job dropped 27 attempts after an early release. [Promises](../docs/promises.md#check-on-separate-machines)
+each job, over 3,000 steps and 38 terms. The SGD job dropped 27 attempts after an early release. `docs/promises.md`
 has the timing figures, with 2, 30 and 6 violations. Findings 28 to 30 recurred, so they stay open.
 
 The Adam job had committed only 72 steps after 145 s. Its timeouts follow its recent steps, which were probably much slower than the

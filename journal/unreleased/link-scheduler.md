@@ -16,12 +16,12 @@ sent in order at a given rate made 172 and 182.
 
 ## The design
 
-[Architecture](../docs/architecture.md#links) lists the parts. The main choice was the source of the rate:
+[Architecture](../../docs/architecture.md#links) lists the parts. The main choice was the source of the rate:
 
 | Option | Result |
 |---|---|
 | The operator gives it | Only as a cap. A link's free capacity changes |
-| TCP's estimate per connection | [Used before](send-priorities.md). It cannot see the queue that the connections share |
+| TCP's estimate per connection | [Used before](../send-priorities.md). It cannot see the queue that the connections share |
 | The delay to one peer | Not built. One slow worker would look like a slow link |
 | The smaller one-way delay to two parties, with the kernel's arrival times | Chosen. On the cluster, it found 96 to 99 Mbit/s up and 89 to 99 down for a link of 100, and no limit at the workers |
 

@@ -4,7 +4,7 @@ Commit 05ad4cc, which was never released, added this text to [recovery-time.md](
 
 ## All faults on separate machines, before 0.2.0
 
-These figures were in the manual of 6bd944d. They come from the [promise checker](../checker/README.md#on-several-machines)'s deployment: 14 banks on 8 virtual
+These figures were in the manual of 6bd944d. They come from the [promise checker](../../checker/README.md#on-several-machines)'s deployment: 14 banks on 8 virtual
 machines of 4 cores, and 2 such machines with 4 workers per server. Round trips were 5 ms between the servers and 20 ms to the
 banks. The machines' speeds vary. *Loaded* means that a real-time process took 25% of every core.
 

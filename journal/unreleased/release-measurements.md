@@ -5,7 +5,7 @@ This entry describes commit 05ad4cc, which was never released. Its paths and lin
 ## Problem
 
 Each change had been timed against its own parent, often once. Nothing showed what they gave together, or whether a profile had lost.
-[Performance](../docs/performance.md) has the resulting rates, and `git show 6bd944d:docs/performance.md` those of the last release.
+[Performance](../../docs/performance.md) has the resulting rates, and `git show 6bd944d:docs/performance.md` those of the last release.
 
 ## Method
 

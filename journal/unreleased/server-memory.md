@@ -29,7 +29,7 @@ Each shard's task waited for the gradient inside the function that had run its u
 With the update in a function of its own (461753b), a worker at 4 million fell from 854 to 638 MB, and needs 1.81 GB at the limit.
 
 At the limit, the totals are 509 bytes per parameter for 3 silos and 2 workers, 769 for 8 and 4, and 1,121 for 14 and 8.
-[Performance](../docs/performance.md#memory-of-large-server-models) has each role's peak.
+[Performance](../../docs/performance.md#memory-of-large-server-models) has each role's peak.
 
 - Every silo and every worker with rows holds the whole masked weights, so the total grows with the number of processes, and 33
   processes exceed 1 KB. Only row tasks that run block by block would change that.

@@ -17,7 +17,7 @@ bank's 100 rows touch under 1% of the 12,288 merchant rows. A server must not le
 
 There are `4 * (3n // 8 + 10)` buckets for n rows, and each gets a function, used or not. So a key's size depends only on the job and on the bank's row
 count, which every party knows. A test bounds the failure of the hashing by 2^-40; after one, the bank draws new permutations. The servers' shares add up to
-the same words as before, so no digest changes. The keys' secrecy rests on AES, as [the threat model](../docs/threat-model.md#details) says.
+the same words as before, so no digest changes. The keys' secrecy rests on AES, as [the threat model](../../docs/threat-model.md#details) says.
 
 A key goes to both servers, and its expansion blocks a worker's event loop. So only a slow bank sends keys, and only where one has at most a quarter
 of the words that it replaces.

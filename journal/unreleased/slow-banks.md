@@ -24,7 +24,7 @@ With a remedy, the longest gap is 2 to 4 step times, so on a slower machine it c
 pause and the slow bank caused one retry, and the fault-free periods none. On one machine, the standby
 replicas share the cores with the other nodes.
 
-On [`regional`](../docs/performance.md#separate-machines), one of the three largest banks paused for 2 s in
+On [`regional`](../../docs/performance.md#separate-machines), one of the three largest banks paused for 2 s in
 every 10 s (`benchmarks/stragglers.py pause`, 260 steps). The last row is the median step's rate.
 
 | | `wait` | Replica | `defer` |
