@@ -1,6 +1,6 @@
 # A nonlinear backward pass got the gradient of the summed loss
 
-**Status.** Fixed.
+**Status.** Fixed. Open for a hook that the probe does not trigger.
 
 **Found by.** The independent `scoring` test.
 
@@ -14,7 +14,12 @@ training divides the gradient by `batch_size` before the module's backward pass,
 their arithmetic, and so do stored runs. A new run is refused if the scaled pass is not a sum over rows, as with a small
 weight decay in a parameter's hook, which each chunk would add again.
 
-**Cost.** Up to five passes of 16 rows before a process's first step. A module with a clamp that only the probe reaches is
-scaled too, so a new run of it can differ from an earlier release's by rounding.
+The independent `hooks` test then showed that a penalty on activations above 3 was missed (weight error 6.7%). The probe
+now also passes a zero gradient, with inputs up to 128. Scaling every module was rejected: it is not bit-exact unless
+`batch_size` is a power of two, and never in float16.
 
-**Test.** `tests/nn/test_module_training.py::test_training_matches_pytorch`.
+**Cost.** About ten passes of 16 rows before a process's first step. A module that the probe flags runs both passes twice per
+chunk, and keeps the unscaled result if it is within 1e-5 of the scaled one, so an inactive clamp does not change a digest.
+
+**Test.** `tests/nn/test_module_training.py::test_training_matches_pytorch` and `test_penalty_on_large_activations_is_scaled`.
+`test_penalty_outside_the_probe_range_is_scaled` is expected to fail.

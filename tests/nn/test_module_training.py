@@ -1,6 +1,8 @@
 """A module with a weight constraint or a custom backward pass matches PyTorch, or is refused."""
 
+import numpy as np
 import pytest
+import torch
 from torch import nn
 
 from cluster_harness import create_workspace
@@ -10,6 +12,8 @@ from duotrain.config.run_rules import RunRules
 from duotrain.errors import ConfigError
 from duotrain.float_reference import FloatRun
 from duotrain.model_file import MODEL_FILE_NAME, compute_model_digest, read_model
+from duotrain.nn.parameters import ParameterLayout
+from duotrain.nn.torch_model import TorchModule
 from duotrain.reference import CentralRun, run_reference
 from torch_oracle import OracleData, OracleRun, compute_distance
 
@@ -64,6 +68,45 @@ class CenteredWeight(nn.Linear):
         return super().forward(inputs)
 
 
+class PrunedWeight(nn.Linear):
+    def forward(self, inputs):
+        self.weight.data *= self.weight.data.abs() > 0.01
+        return super().forward(inputs)
+
+
+class QuantizedWeight(nn.Linear):
+    def forward(self, inputs):
+        self.weight.data.mul_(127).round_().div_(127)
+        return super().forward(inputs)
+
+
+class TrainingOnlyMask(nn.Linear):
+    def forward(self, inputs):
+        if self.training:
+            self.weight.data.tril_()
+        return super().forward(inputs)
+
+
+class PostAccumulateClip(nn.Linear):
+    bound = 0.01
+
+    def __init__(self, in_features, out_features):
+        super().__init__(in_features, out_features)
+        self.weight.register_post_accumulate_grad_hook(self.process_gradient)
+
+    def process_gradient(self, parameter):
+        parameter.grad.clamp_(-self.bound, self.bound)
+
+
+class WidePostAccumulateClip(PostAccumulateClip):
+    bound = 5
+
+
+class PostAccumulateLogger(PostAccumulateClip):
+    def process_gradient(self, parameter):
+        self.gradient_norm = parameter.grad.norm()
+
+
 class DecayHook(nn.Linear):
     def __init__(self, in_features, out_features):
         super().__init__(in_features, out_features)
@@ -93,9 +136,59 @@ class ReversedGradient(ActivationHook):
         return -0.3 * gradient
 
 
+class ScheduledReversal(ActivationHook):
+    call_count = 0
+
+    def transform_gradient(self, gradient, signs):
+        self.call_count += 1
+        return -gradient if self.call_count > 1000 else gradient
+
+
 class CheckedGradient(ActivationHook):
     def transform_gradient(self, gradient, signs):
         assert max(gradient.abs().max(), self.weight.abs().max()) < 10
+
+
+class WidelyClippedGradient(ActivationHook):
+    def transform_gradient(self, gradient, signs):
+        return gradient.clamp(-5, 5)
+
+
+class IterativeGradient(ActivationHook):
+    def transform_gradient(self, gradient, signs):
+        return solve_fixed_point(lambda value: 0.3 * value + gradient, gradient)
+
+
+class UnboundedIteration(nn.Linear):
+    def forward(self, inputs):
+        outputs = super().forward(inputs)
+        gain = self.weight.square().mean()
+        return solve_fixed_point(lambda value: (outputs - gain * value).tanh(), outputs)
+
+
+class RangePenalty(nn.Linear):
+    threshold = 3.0
+
+    def forward(self, inputs):
+        outputs = super().forward(inputs)
+        penalty = 0.01 * nn.functional.softshrink(outputs.detach(), self.threshold)
+        outputs.register_hook(lambda gradient: gradient + penalty)
+        return outputs
+
+
+class WideRangePenalty(RangePenalty):
+    threshold = 500.0
+
+
+class ConditionalActivation(nn.Linear):
+    def forward(self, inputs):
+        branches = (lambda values: values.tanh()), (lambda values: values.sin())
+        return torch.cond(self.bias.sum() > 0, *branches, (super().forward(inputs),))
+
+
+def create_compiled_module(in_features, out_features):
+    module = nn.Linear(in_features, out_features)
+    return torch.compile(module, backend="eager", fullgraph=True, dynamic=True)
 
 
 class Float32Saturation(nn.Linear):
@@ -106,6 +199,12 @@ class Float32Saturation(nn.Linear):
 class Float16Activation(nn.Linear):
     def forward(self, inputs):
         return super().forward(inputs).half().tanh().double()
+
+
+def solve_fixed_point(function, value):
+    while ((next_value := function(value)) - value).norm() > 1e-10:
+        value = next_value
+    return next_value
 
 
 def create_job(directory, factory, **optimizer):
@@ -133,6 +232,11 @@ def train_tensors(directory, job, name="model", **options):
         (MaxNormWeight, {}, "changes a parameter in place"),
         (MaxNormEmbedding, {}, "changes a parameter in place"),
         (CenteredWeight, {"type": "adam", "weight_decay": 0.01}, "changes a parameter in place"),
+        (PrunedWeight, {}, "changes a parameter in place"),
+        (QuantizedWeight, {}, "changes a parameter in place"),
+        (TrainingOnlyMask, {}, "changes a parameter in place"),
+        (PostAccumulateClip, {}, "register_post_accumulate_grad_hook"),
+        (ScheduledReversal, {}, "depends on its call count"),
         (DecayHook, {}, "not a sum over rows"),
     ],
 )
@@ -149,6 +253,29 @@ def test_only_a_new_run_is_refused(tmp_path, factory, optimizer, message):
 def test_constraint_outside_the_probe_range_is_refused(tmp_path):
     with pytest.raises(ConfigError, match="changes a parameter in place"):
         train_tensors(tmp_path, create_job(tmp_path, WidelyClampedWeight))
+
+
+@pytest.mark.xfail(strict=True, reason="the probe's parameter gradients are below 5")
+def test_post_accumulate_hook_outside_the_probe_range_is_refused(tmp_path):
+    with pytest.raises(ConfigError, match="register_post_accumulate_grad_hook"):
+        train_tensors(tmp_path, create_job(tmp_path, WidePostAccumulateClip))
+
+
+def check_penalty_scale(directory, factory):
+    spec = create_job(directory, factory).model.silo[1]
+    module = TorchModule("silo.1", spec, 1, 0, ParameterLayout(), gradient_divisor=50)
+    outputs, backward = module.forward(np.ones(16), np.array([[factory.threshold]]), True)
+    bias_gradient = backward(np.zeros_like(outputs))[1][8:]
+    assert bias_gradient == pytest.approx(50 * 0.01)
+
+
+def test_penalty_on_large_activations_is_scaled(tmp_path):
+    check_penalty_scale(tmp_path, RangePenalty)
+
+
+@pytest.mark.xfail(strict=True, reason="the probe's activations are below 500")
+def test_penalty_outside_the_probe_range_is_scaled(tmp_path):
+    check_penalty_scale(tmp_path, WideRangePenalty)
 
 
 @pytest.mark.parametrize("run_type", [CentralRun, FloatRun])
@@ -171,6 +298,12 @@ def test_training_matches_pytorch(tmp_path, factory, run_type):
         (CheckedGradient, {}, True),
         (Float32Saturation, {}, True),
         (Float16Activation, {}, True),
+        (WidelyClippedGradient, {}, True),
+        (IterativeGradient, {}, True),
+        (UnboundedIteration, {}, True),
+        (PostAccumulateLogger, {}, True),
+        (ConditionalActivation, {}, True),
+        (create_compiled_module, {}, True),
         (ClippedGradient, {}, False),
     ],
 )

@@ -5,7 +5,7 @@ from __future__ import annotations
 import threading
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Any
 
 import numpy as np
 
@@ -33,6 +33,31 @@ def apply_torch_settings(default_dtype: torch.dtype) -> Iterator[None]:
             yield
         finally:
             torch.set_default_dtype(previous_dtype)
+
+
+@contextmanager
+def observe_operators(callback: Callable[[object], object]) -> Iterator[None]:
+    """Call `callback` with the result of each PyTorch operator that this thread runs."""
+    from torch.utils._python_dispatch import TorchDispatchMode
+
+    class OperatorObserver(TorchDispatchMode):  # type: ignore[no-untyped-call]
+        supports_higher_order_operators = True  # Such as `torch.cond`.
+
+        @classmethod
+        def ignore_compile_internals(cls) -> bool:
+            """Otherwise, `torch.compile` raises or falls back to eager execution."""
+            return True
+
+        def __torch_dispatch__(
+            self, operator: Any, types: Any, args: Any = (), kwargs: Any = None
+        ) -> Any:
+            result = operator(*args, **(kwargs or {}))
+            callback(result)
+            return result
+
+    # PyTorch saves and restores process-wide flags around a dispatch mode.
+    with _settings_lock, OperatorObserver():  # type: ignore[no-untyped-call]
+        yield
 
 
 class ModuleFunction:

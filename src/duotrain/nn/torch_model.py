@@ -41,6 +41,7 @@ from duotrain.ring.types import Floats, Words
 if TYPE_CHECKING:
     import torch
 
+_ROUNDING_TOLERANCE = 1e-5  # A module may compute in float32.
 _PROBE_ROW_COUNT = 16
 # A chunk's rows are checked one by one if an estimate is within this factor of one row's limit.
 _ROW_CHECK_MARGIN = 16
@@ -112,11 +113,19 @@ class TorchModule:
         """Apply the module with `weights`, which is its own slice of the flat vector."""
         is_scaled = is_training and self._needs_gradient_divisor
         outputs, backward = self._function.forward(weights, inputs, is_training)
-        return outputs, scale_backward(backward, self._gradient_divisor) if is_scaled else backward
+
+        def run_both_passes(gradient: Floats) -> tuple[Floats, Floats]:
+            """An inactive nonlinearity, such as a wide clamp, must not change the rounding."""
+            _, second_backward = self._function.forward(weights, inputs, is_training)
+            scaled = scale_backward(second_backward, self._gradient_divisor)(gradient)
+            unscaled = backward(gradient)
+            return unscaled if all(map(_differs_only_by_rounding, unscaled, scaled)) else scaled
+
+        return outputs, run_both_passes if is_scaled else backward
 
     @cached_property
     def _needs_gradient_divisor(self) -> bool:
-        """For a linear backward pass, the division would only add rounding errors."""
+        """For a linear backward pass, the second pass would only cost time."""
         return self._gradient_divisor != 1 and self.training_probe.depends_on_gradient_scale()
 
     def compute_format_2_gradients(
@@ -199,6 +208,11 @@ class TorchLayer:
                 f"the PyTorch module {self.module.name} raised {type(error).__name__} at "
                 f"{Path(frame.filename).name}:{frame.lineno}; make it accept any finite values"
             ) from None
+
+
+def _differs_only_by_rounding(actual: Floats, expected: Floats) -> bool:
+    limit = _ROUNDING_TOLERANCE * np.abs(expected).max(initial=0.0)
+    return bool(np.isfinite(limit)) and np.allclose(actual, expected, rtol=0, atol=limit)
 
 
 def _create_initializer(values: Floats) -> Initializer:

@@ -4,11 +4,12 @@ from __future__ import annotations
 
 import pickle
 import random
+from collections.abc import Callable, Sequence
 from typing import TYPE_CHECKING, Any
 
 import numpy as np
 
-from duotrain.nn.torch_calls import ModuleFunction
+from duotrain.nn.torch_calls import ModuleFunction, observe_operators
 from duotrain.ring.keyed import derive_key, draw_row_uniforms
 from duotrain.ring.types import Floats
 
@@ -28,7 +29,7 @@ _COUPLING_PROBLEM = (
     "couples the rows of a batch, which no single silo holds; "
     "replace BatchNorm or attention across rows with a per-row layer"
 )
-_COUNTER_PROBLEM = (
+COUNTER_PROBLEM = (
     "depends on its call count, which differs between silos and after a restart; "
     "remove the counter, and use training.schedule for a warm-up"
 )
@@ -88,9 +89,13 @@ def find_output_problem(
     )
     reference = _InPlaceFunction(second_module, function.default_dtype)
     problem = _find_call_problem(function, reference, weights, noisy_weights, inputs, out_features)
+
+    def compute_outputs(each: ModuleFunction) -> list[Floats]:
+        return [each.forward(noisy_weights, inputs, mode)[0] for mode in (True, False)]
+
     # This comes last, because it leaves the counters of `reference` advanced.
-    has_counter = _depends_on_counter(function, reference, noisy_weights, inputs)
-    return _COUNTER_PROBLEM if has_counter or (first_call_differs and not problem) else problem
+    has_counter = depends_on_counter(function, reference, compute_outputs)
+    return COUNTER_PROBLEM if has_counter or (first_call_differs and not problem) else problem
 
 
 def _find_call_problem(
@@ -142,14 +147,13 @@ def are_values_close(actual: Floats, expected: Floats, tolerance: float) -> bool
     )
 
 
-def _depends_on_counter(
-    function: ModuleFunction, reference: ModuleFunction, weights: Floats, inputs: Floats
+def depends_on_counter(
+    function: ModuleFunction,
+    reference: ModuleFunction,
+    compute_outputs: Callable[[ModuleFunction], Sequence[Floats]],
 ) -> bool:
     """Advance each scalar of `reference` that changes between equal calls, and compare outputs."""
     import torch
-
-    def compute_outputs(each: ModuleFunction) -> list[Floats]:
-        return [each.forward(weights, inputs, mode)[0] for mode in (True, False)]
 
     def read_scalars() -> dict[tuple[torch.nn.Module, str], Any]:
         scalars: dict[tuple[torch.nn.Module, str], Any] = {}
@@ -226,19 +230,8 @@ def _find_forward_problem(
 def computes_in_dtype(
     function: ModuleFunction, weights: Floats, inputs: Floats, is_training: bool, dtype: torch.dtype
 ) -> bool:
-    from torch.utils._python_dispatch import TorchDispatchMode
-
-    result_dtypes = set()
-
-    class DtypeRecorder(TorchDispatchMode):  # type: ignore[no-untyped-call]
-        def __torch_dispatch__(
-            self, operator: Any, types: Any, args: Any = (), kwargs: Any = None
-        ) -> Any:
-            result = operator(*args, **(kwargs or {}))
-            result_dtypes.add(getattr(result, "dtype", None))
-            return result
-
-    with DtypeRecorder():  # type: ignore[no-untyped-call]
+    result_dtypes: set[object] = set()
+    with observe_operators(lambda result: result_dtypes.add(getattr(result, "dtype", None))):
         function.forward(weights, inputs, is_training)
     return dtype in result_dtypes
 
