@@ -12,6 +12,6 @@ bank and the honest server both lost it, a deviating server could test another g
 **Fix.** It then creates an empty file, which needs no data block and counts as a failure. If the file system refuses that
 too, the other parties' files remain.
 
-**Cost.** After a restart, the error says that the file is corrupt, and not which check failed.
+**Cost.** After a restart, the error says that the disk was full, and not which check failed.
 
 **Test.** `tests/runtime/test_failed_check_file.py`.

@@ -3,15 +3,22 @@
 import errno
 from unittest import mock
 
+import pytest
+
+from duotrain.commit.files import LOCK_FILE_NAME
 from duotrain.protocol.messages import FailedCheck
 from duotrain.runtime import failed_checks
-from duotrain.runtime.failed_checks import FailedCheckFile
+from duotrain.runtime.failed_checks import FailedCheckFile, RunId, clear_failed_check
+
+FAILURE = FailedCheck(3, "a weight is too large")
+RUN_ID = RunId(b"j" * 32, b"s" * 32)
 
 
-def record_on_full_disk(directory, failure):
+def record_on_full_disk(directory, failure, get_run_id=RunId):
     error = OSError(errno.ENOSPC, "No space left on device")
     with mock.patch.object(failed_checks, "open_replacement", side_effect=error):
-        assert FailedCheckFile(directory, mock.Mock()).record_failure(failure, "bank-a")
+        file = FailedCheckFile(directory, mock.Mock(), get_run_id)
+        assert file.record_failure(failure, "bank-a")
 
 
 def test_failed_check_is_final_on_a_full_disk(tmp_path):
@@ -24,3 +31,32 @@ def test_full_disk_keeps_the_stored_failure(tmp_path):
     FailedCheckFile(tmp_path, mock.Mock()).record_failure(failure, "bank-a")
     record_on_full_disk(tmp_path, FailedCheck(2, "a logit is too large"))
     assert FailedCheckFile(tmp_path, mock.Mock()).failure == failure
+
+
+@pytest.mark.parametrize(
+    ("run_id", "is_final"),
+    [
+        (RUN_ID, True),
+        (RunId(RUN_ID.job_hash), True),
+        (RUN_ID._replace(job_hash=b"x" * 32), False),
+        (RUN_ID._replace(setup_hash=b"x" * 32), False),
+    ],
+)
+def test_failure_on_a_full_disk_is_final_only_for_its_run(tmp_path, run_id, is_final):
+    record_on_full_disk(tmp_path, FAILURE, lambda: RUN_ID)
+    assert FailedCheckFile(tmp_path, mock.Mock(), lambda: run_id).allows_opening("step") != is_final
+    assert any(tmp_path.iterdir()) == is_final
+
+
+def test_failure_on_a_full_disk_keeps_the_lowest_index(tmp_path):
+    record_on_full_disk(tmp_path, FailedCheck(10, "later"))
+    record_on_full_disk(tmp_path, FAILURE)
+    assert FailedCheckFile(tmp_path, mock.Mock()).failure.index == FAILURE.index
+
+
+def test_clear_failure_removes_every_failure_on_a_full_disk(tmp_path):
+    (tmp_path / LOCK_FILE_NAME).touch()
+    record_on_full_disk(tmp_path, FailedCheck(10, "later"))
+    record_on_full_disk(tmp_path, FAILURE)
+    assert clear_failed_check(tmp_path)
+    assert FailedCheckFile(tmp_path, mock.Mock()).failure is None

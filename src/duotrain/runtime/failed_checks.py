@@ -5,6 +5,7 @@ therefore final, so that it cannot repeat this with other errors.
 """
 
 import contextlib
+import re
 from collections.abc import Callable
 from pathlib import Path
 from typing import NamedTuple
@@ -26,6 +27,8 @@ from duotrain.training.passes import ROW_KINDS
 from duotrain.training.schedule import Kind
 
 FAILED_CHECK_FILE_NAME = "failed-check.v1"
+_MARKER_SUFFIX = re.compile(r"\.([0-9]+)\.((?:[0-9a-f]{2})*)-((?:[0-9a-f]{2})*)")
+"""On a full disk, the name of an empty marker file has the record index and the RunId."""
 
 
 class RunId(NamedTuple):
@@ -59,7 +62,29 @@ def read_failed_check(
                 return content.failure, content.reporter_name
     except msgspec.DecodeError:
         return FailedCheck(0, "a range check failed, and its file is corrupt"), party_name
+    for index, marker_run_id in sorted(_read_markers(state_directory).values()):
+        if not marker_run_id.differs_from(run_id):
+            return FailedCheck(index, "a range check failed while the disk was full"), party_name
     return None
+
+
+def _read_markers(state_directory: Path) -> dict[Path, tuple[int, RunId]]:
+    return {
+        path: (int(match[1]), RunId(bytes.fromhex(match[2]), bytes.fromhex(match[3])))
+        for path in state_directory.glob(f"{FAILED_CHECK_FILE_NAME}.*")
+        if (match := _MARKER_SUFFIX.fullmatch(path.name, len(FAILED_CHECK_FILE_NAME)))
+    }
+
+
+def _remove_failure_files(state_directory: Path) -> bool:
+    """Remove failed-check.v1 and every marker file, and return whether any existed."""
+    path = state_directory / FAILED_CHECK_FILE_NAME
+    with translate_os_errors(path):
+        paths = list(filter(Path.exists, [path, *_read_markers(state_directory)]))
+        for existing_path in paths:
+            existing_path.unlink()
+            sync_path(state_directory)
+    return bool(paths)
 
 
 class FailedCheckFile:
@@ -75,11 +100,9 @@ class FailedCheckFile:
         self._monitor = monitor
         if stored := read_failed_check(state_directory, monitor.party_name, get_run_id()):
             self.failure, self._reporter_name = stored
-        elif get_run_id().setup_hash and self._path.exists():
+        elif get_run_id().setup_hash:
             # Another run's file would count again if this node lost its chain or head.
-            with translate_os_errors(self._path):
-                self._path.unlink()
-                sync_path(state_directory)
+            _remove_failure_files(state_directory)
 
     def record_failure(self, failure: FailedCheck, reporter_name: str) -> bool:
         """Store and log the failure and return True, unless it or an earlier one is known."""
@@ -96,8 +119,9 @@ class FailedCheckFile:
         except OSError:
             # An empty file needs no data block, and counts as a failure. If it cannot be created
             # either, the two other parties' files remain.
+            name = f"{self._path.name}.{failure.index}.{'-'.join(map(bytes.hex, content.run_id))}"
             with contextlib.suppress(OSError):
-                self._path.touch(PRIVATE_MODE)
+                self._path.with_name(name).touch(PRIVATE_MODE)
                 sync_path(self._path.parent)
         return True
 
@@ -118,10 +142,6 @@ def clear_failed_check(state_directory: Path) -> bool:
     """Remove the stored failure, and return whether there was one."""
     if not (state_directory / LOCK_FILE_NAME).is_file():
         raise ConfigError(f"{state_directory} is not a node's state directory; check the path")
-    path = state_directory / FAILED_CHECK_FILE_NAME
-    with translate_os_errors(path), contextlib.suppress(FileNotFoundError):
+    with translate_os_errors(state_directory / FAILED_CHECK_FILE_NAME):
         DirectoryLock(state_directory).release()  # A running node would still have it in memory.
-        path.unlink()
-        sync_path(state_directory)
-        return True
-    return False
+    return _remove_failure_files(state_directory)
