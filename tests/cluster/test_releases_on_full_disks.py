@@ -1,6 +1,7 @@
 """A node whose disk was full must still remember a release."""
 
 import shutil
+import signal
 import time
 
 import pytest
@@ -9,12 +10,15 @@ from duotrain.commit.record import SERVER_NAMES
 from duotrain.coordinator.rewound_releases import REWOUND_RELEASES_FILE_NAME
 from duotrain.silo.release_store import RELEASE_FILE_NAME, ReleaseStore
 from release_harness import (
+    CONSENT_FLAG,
     REFUSING_NAME,
+    back_up_servers,
     create_private_run,
     expect_halt,
     release_and_rewind,
     release_model,
     start_until_step,
+    train_until_step,
 )
 
 pytestmark = pytest.mark.cluster
@@ -62,20 +66,66 @@ def test_rewound_release_is_remembered_after_a_full_disk(tmp_path, bug, node_nam
         assert release_model(run, 6) == result
 
 
+def halt_on_full_disks(run):
+    """Return the path of the file for which the orchestrator delays its exit."""
+    release_and_rewind(run)
+    orchestrator_path, _ = delete_stored_releases(run)
+    present_release_on_full_disks(run)
+    run.start_nodes(*run.silo_names)
+    run.wait_until(lambda: has_subscriptions(run), "subscription of every silo")
+    time.sleep(1)  # The orchestrator refuses the release once the silos have subscribed.
+    return orchestrator_path
+
+
 def test_halt_waits_for_the_write_of_a_rewound_release(tmp_path):
     with create_private_run(tmp_path) as run:
-        release_and_rewind(run)
-        orchestrator_path, _ = delete_stored_releases(run)
-        present_release_on_full_disks(run)
-        run.start_nodes(*run.silo_names)
-        run.wait_until(lambda: has_subscriptions(run), "subscription of every silo")
-        time.sleep(1)  # The orchestrator refuses the release once the silos have subscribed.
+        orchestrator_path = halt_on_full_disks(run)
         for node in run.nodes.values():
             assert node.process.poll() is None
             node.is_supervised = False
         free_disk_space(run)
         assert "second model" in run.wait_for_failure("orchestrator")
         assert orchestrator_path.exists()
+
+
+def test_delayed_halt_stops_no_other_node(tmp_path):
+    with create_private_run(tmp_path) as run:
+        halt_on_full_disks(run)
+        run.stop_nodes(REFUSING_NAME)
+        run.nodes[REFUSING_NAME].flags[CONSENT_FLAG] = True
+        run.start_nodes(REFUSING_NAME)
+        free_disk_space(run)
+        assert "second model" in run.wait_for_failure("orchestrator")
+        run.start_nodes("orchestrator")
+        assert run.finish()["steps"] == 2
+
+
+def test_helper_with_a_full_disk_rejoins_a_restored_orchestrator(tmp_path):
+    with create_private_run(tmp_path) as run:
+        train_until_step(run, 2)
+        back_up_servers(run)
+        expected = release_model(run, 6)
+        for name in SERVER_NAMES:
+            run.get_state_directory(name).rename(tmp_path / f"newest-{name}")
+            (run.control.directory / "backup" / name).rename(run.get_state_directory(name))
+        start_until_step(run, 6, *run.silo_names)
+        run.wait_until(lambda: set(map(run.get_reported_step, SERVER_NAMES)) == {2}, "session")
+        run.control.get_full_flag_path("helper").touch()
+        run.signal_node("orchestrator", signal.SIGSTOP)  # The helper must get the hello first.
+        run.start_nodes(REFUSING_NAME)
+        other_names = [name for name in run.nodes if name != "helper"]
+        for name in other_names:
+            run.nodes[name].is_supervised = False
+        run.wait_for_output("helper", f"{REWOUND_RELEASES_FILE_NAME} is full")
+        run.signal_node("orchestrator", signal.SIGCONT)
+        assert "The servers lack record" in run.wait_for_failure("orchestrator")
+        run.stop_nodes(*other_names)
+        shutil.rmtree(directory := run.get_state_directory("orchestrator"))
+        (tmp_path / "newest-orchestrator").rename(directory)
+        run.start_nodes(*other_names)
+        run.control.get_full_flag_path("helper").unlink()
+        run.wait_until(lambda: run.get_reported_step("helper") == 6, "repair of the helper")
+        assert run.finish() == expected
 
 
 def has_subscriptions(run):

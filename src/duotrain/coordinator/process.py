@@ -126,6 +126,7 @@ class Coordinator:
         )
         self._silos: SiloRegistry | None = None
         self._rewound_releases: RewoundReleases | None = None  # Of the newest session.
+        self._is_exit_delayed = False
         self._finished_consents = FinishedConsents()
         self._copy_router: CopyRouter | None = None
         self._attempt_failures = AttemptFailures()
@@ -150,7 +151,8 @@ class Coordinator:
             self._broadcast(messages.Finish(reason))
             raise RangeError(reason) from None
         except RunHalted as error:
-            self._broadcast(messages.Finish(str(error)))
+            if not self._is_exit_delayed:  # Another party may have removed the cause since then.
+                self._broadcast(messages.Finish(str(error)))
             raise
 
     async def _run_loops(self) -> None:
@@ -166,9 +168,13 @@ class Coordinator:
 
     async def _flush_rewound_releases(self) -> None:
         """No silo is served during the wait for disk space."""
-        if self._rewound_releases is not None and not self._rewound_releases.is_durable.is_set():
+        if self._has_unwritten_releases():
+            self._is_exit_delayed = True
             self._disconnect_silos()
             await retry_while_disk_is_full(self._monitor, self._write_rewound_releases)
+
+    def _has_unwritten_releases(self) -> bool:
+        return self._rewound_releases is not None and not self._rewound_releases.is_durable.is_set()
 
     def _write_rewound_releases(self) -> None:
         if self._rewound_releases is not None:
@@ -384,7 +390,9 @@ class Coordinator:
             elif isinstance(message, messages.RunEnded) or message.reason is None:
                 self._shutdown.handle_peer_message(message)
             elif not halt.done():
-                halt.set_exception(RunHalted(quote_claim(connection.peer_name, message.reason)))
+                # An exit would wait for disk space, by when the other server may have restarted.
+                error_type = SessionError if self._has_unwritten_releases() else RunHalted
+                halt.set_exception(error_type(quote_claim(connection.peer_name, message.reason)))
 
         self._peer.set_handler(connection, handle_message)
         try:
