@@ -201,6 +201,19 @@ def test_finished_bank_allows_a_second_model_only_with_the_consent_flag(tmp_path
         run.wait_until(lambda: read_result(directory).get("steps") == 8, "second model")
 
 
+def test_banks_can_repeat_in_turn_their_consent_to_an_intermediate_model(tmp_path):
+    with create_private_run(tmp_path, row_counts=(200, 100, 150), steps=12) as run:
+        miss_consented_release(run)
+        (run.get_state_directory("helper") / "rewound-releases.v1").unlink()
+        start_until_step(run, 8, *run.silo_names)
+        for name in OTHER_NAME, "bank-002":
+            run.start_nodes(name)
+            run.wait_until(lambda name=name: run.nodes[name].finished_at, f"exit of {name}")
+        run.start_nodes(REFUSING_NAME)
+        directory = run.get_state_directory(REFUSING_NAME)
+        run.wait_until(lambda: read_result(directory).get("steps") == 8, "second model")
+
+
 def test_finished_banks_can_repeat_a_consent_that_the_servers_lack(tmp_path):
     with create_private_run(tmp_path, steps=8) as run:
         miss_consented_release(run)

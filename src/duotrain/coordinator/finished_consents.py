@@ -1,4 +1,4 @@
-"""The consent of banks that already have the final model, whose silos exit without a session."""
+"""The consent of banks that have the chain's export, whose silos exit as soon as they connect."""
 
 from duotrain.protocol.messages import SiloHello
 
@@ -10,8 +10,11 @@ class FinishedConsents:
         self._replicas: dict[str, dict[int, tuple[bool, bytes]]] = {}
 
     def add_hello(self, silo_name: str, hello: SiloHello) -> None:
+        """A restarted silo's hello has export_hash only for a final model, so its head counts."""
+        head_hash = hello.head.record_hash if hello.head and hello.head.rewind_hash is None else b""
         replicas = self._replicas.setdefault(silo_name, {})
-        replicas[hello.replica_index] = hello.allows_gradient_sharing, hello.export_hash
+        record_hash = hello.export_hash or head_hash
+        replicas[hello.replica_index] = hello.allows_gradient_sharing, record_hash
 
     def has_consent(self, silo_name: str, export_hash: bytes) -> bool:
         """Return whether a replica has that export, and each replica's newest hello consents."""

@@ -107,6 +107,8 @@ class ReleaseGate:
             if silos.rewound_releases.has_consent(ancestors.step_hash):
                 return []
             names = (name for index, name in enumerate(silos.names) if index not in silos.hellos)
+            if self.get_head().kind != "export":
+                return list(names)
             return [name for name in names if not consents.has_consent(name, ledger.head_hash)]
 
         def is_decided() -> bool:
