@@ -231,7 +231,8 @@ def check_absences(history, limits):
         for outage in history.find_outages(start, end) if party in history.silos else []:
             if outage.node in SERVERS and outage.cause == "restart":
                 commit_time = history.find_next_commit_time(outage.end)
-                if start + skew < outage.end and commit_time < end - skew:
+                is_awaited = not history.was_deferred_before(party, commit_time)
+                if is_awaited and start + skew < outage.end and commit_time < end - skew:
                     yield f"{outage.node} restarted and committed at {commit_time} without {party}"
 
 

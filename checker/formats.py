@@ -37,12 +37,20 @@ METADATA_TYPES = {
     "retained_indexes": tuple[int, list[int], list[int]],
     "parity_N": tuple[int, list[bytes]],
 }
+
+
+class RewoundReleases(msgspec.Struct, array_like=True, forbid_unknown_fields=True):
+    releases: dict[Name, list[dict[Name, int | AttemptId]]]
+    consented_step_hash: Fingerprint
+    recipient_names: frozenset[Name] = frozenset()
+
+
 CHECKED_FILE_TYPES = {
     "deferred-plans.v1": list[tuple[int, list[int], list[int]]],
     "pending-nodes.v1": list[tuple[Name, int]],
     "rewind-approvals.v1": tuple[Approval, Approval],
     "rewind-history.v1": tuple[ApprovalContext, dict[Fingerprint, tuple[int, Digest]]],
-    "rewound-releases.v1": tuple[dict[Name, list[dict[Name, int | AttemptId]]], Fingerprint],
+    "rewound-releases.v1": RewoundReleases,
 }
 # A power loss can leave zeros, or a partial line to which the next one is appended.
 FINGERPRINT_LINE = re.compile(rb"[0-9a-f]{0,64}")

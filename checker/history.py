@@ -150,6 +150,15 @@ class History:
         nodes = self.deployment.nodes
         return {nodes[outage.node].party for outage in self.find_outages(start, end)}
 
+    def was_deferred_before(self, silo, time):
+        """Returns whether the last step that committed before `time` deferred the silo."""
+        step_count = sum(self.commit_times[row[0]] < time for row in self.log)
+        if not self.is_deferring or not step_count:
+            return False
+        index = self.silos.index(silo)
+        *_, old_debt, debt = 0, *self.compute_debts()[:step_count, index]
+        return not self.log[step_count - 1][3][index] and debt > min(0, old_debt)
+
     def compute_debts(self):
         """Returns the rows that each silo is behind the schedule, after each logged step."""
         pairs = zip(self.deployment.schedule["row_counts"], self.log, strict=False)

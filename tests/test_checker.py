@@ -1,6 +1,7 @@
 """One seeded run under faults passes the checker, and each check fails on a corrupted record."""
 
 import copy
+import functools
 import json
 import os
 import shutil
@@ -181,7 +182,8 @@ def add_restart(entries, node, time):
     entries.append(create_entry("events", time, node=node, items=[event]))
 
 
-def commit_before_silo_connects(entries, log):
+def commit_before_silo_connects(entries, log, previous_row_count=1):
+    log[-2][3][1] = previous_row_count
     time = delay_last_commit(entries, log)
     add_pause(entries, "bank-01", time - 1, time + 600)
     add_restart(entries, "orchestrator", time)
@@ -357,12 +359,17 @@ def test_run_under_faults_passes_and_each_corruption_fails(tmp_path):
     for check, messages in checks.find_violations(History(deployment, entries), LIMITS).items():
         assert check in checks.TIMING_CHECKS or messages == []
 
-    for check, corrupt_entries, expected_text in CORRUPTIONS:
+    def check_changed_entries(check, corrupt_entries):
         corrupted = copy.deepcopy(entries)
         # The orchestrator's log comes first, so that History takes it from two of equal length.
         corrupted.sort(key=lambda e: e["kind"] == "final_log" and e["node"] == "helper")
         corrupt_entries(corrupted, find_entries(corrupted, "final_log", "orchestrator")[0]["rows"])
-        messages = list(check(History(deployment, corrupted), LIMITS))
+        return list(check(History(deployment, corrupted), LIMITS))
+
+    restart_during_deferral = functools.partial(commit_before_silo_connects, previous_row_count=0)
+    assert check_changed_entries(checks.check_absences, restart_during_deferral) == []
+    for check, corrupt_entries, expected_text in CORRUPTIONS:
+        messages = check_changed_entries(check, corrupt_entries)
         assert any(expected_text in message for message in messages), (expected_text, messages)
 
     assert_damaged_files_are_detected(tmp_path / "state", tmp_path / "copy")
@@ -424,7 +431,11 @@ STORAGE_KEY = GENERATOR.bytes(32)
 
 def encode_run_end(suffix=b"", **fields):
     run_end = {"type": "RunEnded", "record_hash": bytes(32), "step": 10**8, "is_final": True}
-    body = msgspec.msgpack.encode([bytes(32), run_end | fields]) + suffix
+    return encode_checked([bytes(32), run_end | fields], suffix)
+
+
+def encode_checked(value, suffix=b""):
+    body = msgspec.msgpack.encode(value) + suffix
     return blake3.blake3(body).digest() + body
 
 
@@ -437,6 +448,8 @@ FILE_CASES = {
     "run-end-size": ("finished.v1", encode_run_end(ACTIVATIONS.tobytes()), "at most 160"),
     "rewind": ("rewind.v1", bytes(32), None),
     "rewind-size": ("rewind.v1", bytes(41), "expected 32 or 40"),
+    "recipients": ("rewound-releases.v1", encode_checked([{}, bytes(32), ["bank-00"]]), None),
+    "recipients-suffix": ("rewound-releases.v1", encode_checked([{}, b"", [], 1]), "length 3"),
     "lock-size": ("state.lock", b"a", "expected 0"),
     "fingerprints": ("fingerprints.v1.log", b"abc\0\0" + b"0f" * 16 + b"\n", None),
     "fingerprints-words": ("fingerprints.v1.log", RANDOM_BYTES[:64], "not a fingerprint"),
