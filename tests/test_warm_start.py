@@ -389,6 +389,17 @@ def test_holdout_of_setup_version_4_is_inherited_only_where_it_is_reliable(
     assert held_out == set(reliable_rows) - list_trained_rows(first, BANK_ROWS)
 
 
+def test_holdout_of_an_unconfirmed_cut_is_not_inherited(tmp_path):
+    bank_rows = {"a": BANK_ROWS["a"], "b": np.r_[BANK_ROWS["c"], BANK_ROWS["b"]]}
+    first, second = create_runs(tmp_path, HOLDOUT_JOB, HOLDOUT_JOB, bank_rows)
+    keep_only_moments(first.run_directory / MODEL_FILE_NAME)
+    job = load_job(second.job_path).replace_rules(RunRules(2, 2))
+    run_reference(job, second.data_directory, second.run_directory)
+    model_path = second.run_directory / MODEL_FILE_NAME
+    with pytest.raises(ConfigError, match=r"set data\.validation_fraction = 0"):
+        train_centrally(create_run(tmp_path / "third", HOLDOUT_JOB, bank_rows, model_path))
+
+
 @pytest.mark.cluster
 def test_local_names_each_bank_without_held_out_rows(tmp_path):
     _, second = create_runs(tmp_path, HOLDOUT_JOB, HOLDOUT_JOB, MERGED_ROWS)

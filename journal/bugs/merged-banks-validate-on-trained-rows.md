@@ -17,6 +17,7 @@ each absent bank. A run in which no bank has a holdout is refused. Setup version
 The independent `mergers` test then found that a new run inherited the holdout that an earlier release had drawn for a merged bank:
 151 of 380 rows were trained ones. Such a file does not say who joined after whom, so `remove_unreliable_holdouts` keeps a holdout
 only for banks that joined together with all departed ones. That also refuses an old chain in which a bank joined and left again.
+The first version missed a merged bank's return, and 6bd944d's mergers with an unchanged total, which no fingerprint had confirmed.
 
 **Still open.** New banks that restore the earlier total and every other bank's offset count as the earlier table under another
 cut, and the row fingerprint then refuses the run. The servers fix the batches before the fingerprint exists, and never learn it, so

@@ -239,7 +239,9 @@ def read_split_history(job: Job) -> SplitHistory | None:
         return None
     model = read_model(Path(job.model.warm_start))
     if model.split_history is not None and model.job.setup_version < 5 <= job.setup_version:
-        return remove_unreliable_holdouts(model.split_history)
+        return remove_unreliable_holdouts(
+            model.split_history, model.statistics.row_fingerprint is not None
+        )
     return model.split_history
 
 

@@ -4,19 +4,11 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from data_fixtures import create_job
+from data_fixtures import create_split_job
 from duotrain.data.batches import BatchStream
 from duotrain.data.validation_split import resolve_split
 
 ROW_COUNTS = {"a": 400, "b": 100, "c": 100, "d": 100, "e": 37}
-
-
-def create_split_job(fraction=0.2, seed=1, is_warm=True):
-    job, replace = create_job(training={"batch_size": 1}), msgspec.structs.replace
-    model = replace(job.model, warm_start="start.safetensors" if is_warm else None)
-    return replace(
-        job, seed=seed, model=model, data=replace(job.data, validation_fraction=fraction)
-    )
 
 
 def create_history(row_counts, fraction=0.2):

@@ -7,7 +7,7 @@ by their indexes in the run that they first took part in. Nothing here depends o
 
 from collections import Counter, defaultdict, deque
 from collections.abc import Iterator, Mapping, Sequence
-from itertools import accumulate
+from itertools import accumulate, product, starmap
 from typing import NamedTuple
 
 import msgspec
@@ -116,16 +116,21 @@ def resolve_split(job: Job, row_counts: Mapping[str, int], earlier: SplitHistory
     return _add_conditions(split, row_counts, earlier, list(retained))
 
 
-def remove_unreliable_holdouts(history: SplitHistory) -> SplitHistory:
+def remove_unreliable_holdouts(history: SplitHistory, has_fingerprint: bool) -> SplitHistory:
     """Correct the history of a run before setup version 5, in which every new name got a holdout.
 
     It has no order of runs, so a silo may share rows with a departed one of another origin.
     """
     departed_rows = _join_rows(history.departed_silos)
+    # An equal total counted as the same table, which only a row fingerprint could confirm.
+    has_unconfirmed_cut = not has_fingerprint and any(
+        starmap(_has_overlap, product(_join_rows(history.silos), departed_rows))
+    )
     unreliable_silos = {
         name: rows
         for name, rows in history.silos.items()
         if len({(each.seed, each.origin_row_count) for each in rows + departed_rows}) > 1
+        or has_unconfirmed_cut
     }
     if not departed_rows or not unreliable_silos:
         return history
@@ -225,6 +230,11 @@ def _match_renamed_silos(
 
 def _remove_holdout(silos: Mapping[str, list[Segment]]) -> dict[str, list[Segment]]:
     return {name: [Segment(0, 0, 0, _count_rows(rows))] for name, rows in silos.items()}
+
+
+def _has_overlap(first: Segment, second: Segment) -> bool:
+    has_same_origin = (first.seed, first.origin_row_count) == (second.seed, second.origin_row_count)
+    return has_same_origin and -second.row_count < second.start - first.start < first.row_count
 
 
 def _has_holdout(segments: Sequence[Segment]) -> bool:
