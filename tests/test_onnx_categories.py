@@ -114,6 +114,14 @@ def test_graph_refuses_an_unlisted_boolean_word_unless_the_run_accepted_it(text)
     assert compute_indexes([text]) == [2]
 
 
+@pytest.mark.parametrize("text", ["true", "FALSE", "1", "t"])
+def test_graph_refuses_a_boolean_beside_listed_boolean_words(text):
+    compute_indexes, _ = create_index_function('values = ["Y", "N"], embedding_dim = 1')
+    assert compute_indexes(["Y", "N", "U", "2", ""]) == [0, 1, 2, 2, 2]
+    with pytest.raises(InvalidArgument, match=r"column 'code' .* resembles a listed value"):
+        compute_indexes([text])
+
+
 def test_format_1_model_hashes_the_text_that_it_was_trained_on():
     compute_indexes, _ = create_index_function(HASHED, category_version=1)
     texts = ["1.50", "Cafe\u0301", " 007", "2024-01-05 00:00:00"]

@@ -167,6 +167,14 @@ def test_unlisted_boolean_word_is_refused_in_a_boolean_column(read_csv, values, 
     assert read_csv([text], {"values": [*values, text]}) == [len(values)]
 
 
+@pytest.mark.parametrize("values", [["t", "f"], ["Y", "N"], ["Yes", "No"]])
+@pytest.mark.parametrize("text", ["true", "FALSE", "1", "0.0"])
+def test_boolean_is_refused_beside_listed_boolean_words(read_csv, values, text):
+    with pytest.raises(DataError, match="is not a listed value"):
+        read_csv([text], {"values": values})
+    assert read_csv([text], {"values": [*values, "x"]}) == [3]
+
+
 def test_boolean_word_is_an_unlisted_code_beside_other_integers(read_csv):
     assert read_csv(["N", "1"], {"values": [0, 1, 2]}) == [3, 1]
 

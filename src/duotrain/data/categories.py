@@ -47,9 +47,10 @@ class CategoryEncoder:
         )
         self.listed_by_folded_text = {self._fold_text(text): text for text in self.listed_indexes}
         if setup_version >= 5 and _is_boolean_list(set(self.listed_indexes)):
-            for word, digit in DIGIT_BY_BOOLEAN_WORD.items():
-                if listed_text := self.listed_by_folded_text.get(digit):
-                    self.listed_by_folded_text.setdefault(word, listed_text)
+            pairs = list(DIGIT_BY_BOOLEAN_WORD.items())
+            for text, synonym in pairs + [(digit, word) for word, digit in pairs]:
+                if listed_text := self.listed_by_folded_text.get(text):
+                    self.listed_by_folded_text.setdefault(synonym, listed_text)
 
     def is_listed(self, text: str) -> bool:
         return self._find_listed_index(text) != self._other_index
@@ -98,8 +99,9 @@ def get_canonical_text(cell: object) -> str:
 
 
 def _is_boolean_list(listed_texts: set[str]) -> bool:
-    """Beside integers other than 0 and 1, a letter is as likely to be another code."""
-    return listed_texts <= {"0", "1"} or not listed_texts.isdisjoint({"true", "false"})
+    """In any other list, a letter or digit is as likely to be a code."""
+    is_pair = set(map(str.lower, listed_texts)) in ({"t", "f"}, {"y", "n"}, {"yes", "no"})
+    return is_pair or listed_texts <= {"0", "1"} or not listed_texts.isdisjoint({"true", "false"})
 
 
 def _convert_to_text(cell: object) -> str:
