@@ -31,7 +31,13 @@ def fail_on_status(status):
 
 @pytest.mark.parametrize(
     "arguments",
-    [{"replica_count": 0}, {"replica_count": 9}, {"worker_count": -1}, {"worker_count": 0}],
+    [
+        {"replica_count": None},
+        {"replica_count": 0},
+        {"replica_count": 9},
+        {"worker_count": -1},
+        {"worker_count": 0},
+    ],
 )
 def test_invalid_arguments_are_refused(workspace, tmp_path, arguments):
     inputs = workspace.job_path, workspace.data_directory
@@ -63,7 +69,12 @@ def test_integral_floats_equal_integers(tmp_path):
         inputs = directory / "job.toml", directory / "data"
         counts = {"steps": count, "worker_count": count, "replica_count": number_type(1)}
         digest = api.train_local(*inputs, directory / "run", **counts)["model_digest"]
-        batches = [batch.tolist() for batch in api.iterate_batches(*inputs, steps=count)]
+        batches = [
+            batch.tolist()
+            for batch in api.iterate_batches(
+                *inputs, steps=count, replay_directory=directory / "run/helper"
+            )
+        ]
         results.append((inputs[0].read_text(), digest, batches))
     assert results[0] == results[1]
 
@@ -147,6 +158,17 @@ def test_local_does_not_replace_a_lost_identity(workspace, tmp_path, name):
     with pytest.raises(ConfigError, match="has no identity"):
         api.train_local(workspace.job_path, workspace.data_directory, run_directory)
     assert not identity_directory.exists()
+
+
+def test_release_without_a_bank_does_not_replace_its_identity(tmp_path):
+    workspace = create_workspace(tmp_path, ROW_COUNTS)
+    workspace.run_cluster(stop_step=3)
+    shutil.rmtree(workspace.run_directory / "identities/bank-001")
+    data_path = workspace.data_directory / "bank-001.parquet"
+    moved_path = data_path.rename(tmp_path / data_path.name)
+    workspace.run_cluster(stop_step=3)
+    moved_path.rename(data_path)
+    assert api.verify_run(*dataclasses.astuple(workspace)).is_equal
 
 
 @pytest.mark.parametrize("subdirectory", ["", "bank-000"])

@@ -6,6 +6,7 @@ from typing import Any
 
 from duotrain.commit.history import History, read_history, read_history_ends
 from duotrain.commit.record import get_setup_version
+from duotrain.config.arguments import convert_to_integer
 from duotrain.config.job import Job
 from duotrain.config.job_file import get_job_hash
 from duotrain.config.run_rules import SETUP_VERSION
@@ -59,7 +60,8 @@ def read_plans(
                     f"{logged_size}; pass the data that started it"
                 )
     plans = [entry.record.row_counts for entry in history.get_steps()]
-    if step_count is not None and step_count > len(plans):
+    step_count = len(plans) if step_count is None else convert_to_integer("steps", step_count)
+    if step_count > len(plans):
         raise ConfigError(
             f"the log in {state_directory} ends at step {len(plans)}, so step {step_count} "
             f"cannot be replayed; pass --steps {len(plans)} or less"

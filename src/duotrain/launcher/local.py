@@ -2,6 +2,7 @@
 
 import contextlib
 import sys
+import tempfile
 import time
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -88,7 +89,7 @@ class LocalOptions:
             ("replica_count", self.replica_count, MAX_REPLICA_COUNT),
             ("silo_process_count", self.silo_process_count, None),
         ):
-            if value is None:
+            if value is None and name != "replica_count":
                 continue
             object.__setattr__(self, name, convert_to_integer(name, value))
             if not 1 <= value <= (maximum or value):
@@ -234,7 +235,10 @@ class Launcher:
             directory = self._run.get_identity_directory(name)
             if has_identity(directory):
                 return (load_identity(directory).certificate,)
-            if has_begun and name not in absent_names:
+            if name in absent_names:  # The consortium file needs a certificate, but no node does.
+                with tempfile.TemporaryDirectory(prefix="duotrain-") as temporary_directory:
+                    return (generate_identity(name, Path(temporary_directory)).certificate,)
+            if has_begun:
                 raise ConfigError(
                     f"{directory} has no identity, and the run needs its storage key; "
                     "restore that directory, or use another --run-dir for a new run"
