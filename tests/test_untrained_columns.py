@@ -90,6 +90,14 @@ def test_untrained_columns_are_ignored_whatever_their_weights(tmp_path, caplog, 
     check_ignored_columns(model_path, tmp_path, caplog)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the weights are evidence")
+def test_untrained_columns_of_release_0_1_0_are_ignored_after_layer_norm(tmp_path, caplog):
+    layers = [{"type": "layer_norm"}, {"type": "linear", "out_features": 8}]
+    model_path = train_model(tmp_path, OPTIMIZERS[0], True, COLUMNS, silo=layers)
+    remove_column_record(model_path)
+    check_ignored_columns(model_path, tmp_path, caplog)
+
+
 def test_column_counts_as_trained_if_any_run_of_a_warm_start_had_values(tmp_path):
     earlier_path = train_model(tmp_path / "earlier", OPTIMIZERS[0], True, ["age", "channel"])
     model_path = train_model(

@@ -1,6 +1,6 @@
 # Modules with a call counter or a NumPy generator were accepted
 
-**Status.** Fixed for a counter or generator in an attribute of a submodule, and for NumPy's global generator.
+**Status.** Fixed for a counter or generator in an attribute of a submodule, and for NumPy's global generator. Open for other state.
 
 **Found by.** Two leads of the independent `connectors` test.
 
@@ -18,3 +18,4 @@ or a container, or a much rarer random event, still passes.
 
 **Test.** `tests/nn/test_torch_modules.py::test_problem_that_the_initial_outputs_hide_is_refused` and
 `test_counter_that_does_not_affect_the_outputs_is_accepted`.
+`test_call_counter_in_a_container_is_refused` is expected to fail.

@@ -1,6 +1,6 @@
 # A column without training values moved scores
 
-**Status.** Fixed for new runs. Earlier runs stored no record.
+**Status.** Fixed for new runs. Open for models of 0.1.0, which stored no record; their weights do not show it in these cases.
 
 **Found by.** A reading of the journal, which listed these cases as limits.
 
@@ -22,3 +22,4 @@ with them.
 
 **Test.** `tests/test_untrained_columns.py::test_untrained_columns_are_ignored_whatever_their_weights` and
 `test_untrained_columns_do_not_move_the_validation_metrics`.
+`test_untrained_columns_of_release_0_1_0_are_ignored_after_layer_norm` is expected to fail.

@@ -90,9 +90,12 @@ def test_metrics_of_a_job_without_sub_bins_are_within_the_tolerance(tmp_path, jo
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="rounding ties or reorders logits")
-def test_fixed_point_logits_keep_the_metrics_within_the_tolerance(tmp_path):
-    """About 1,200 rows have no active unit and so one logit, to which a few others round."""
-    job = {"model": {"silo": list_layers(4, 1), "server": []}, "training": {"batch_size": 512}}
+@pytest.mark.parametrize(("widths", "cut_index"), [((4, 1), 3), ((1, 8, 8, 1), 1)])
+def test_fixed_point_logits_keep_the_metrics_within_the_tolerance(tmp_path, widths, cut_index):
+    """Rows without an active unit have one logit. Others round to it, or the servers split it."""
+    layers = list_layers(*widths)
+    model = {"silo": layers[:cut_index], "server": layers[cut_index:]}
+    job = {"model": model, "training": {"batch_size": 512}}
     _, result, scores, labels = train_one_step(tmp_path, job)
     check_ranking_tolerance(result["validation"], scores, labels)
 

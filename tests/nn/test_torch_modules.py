@@ -127,6 +127,16 @@ class WarmupCounter(UnusedCounter):
         return super().forward(inputs) * (1 if self.call_count > 1000 else 0.5)
 
 
+class ContainerCounter(nn.Linear):
+    def __init__(self, in_features, out_features):
+        super().__init__(in_features, out_features)
+        self.counts = {"calls": 0}
+
+    def forward(self, inputs):
+        self.counts["calls"] += self.training
+        return super().forward(inputs) * (1 if self.counts["calls"] > 10_000 else 0.5)
+
+
 class TensorCounter(WarmupCounter):
     def __init__(self, in_features, out_features):
         super().__init__(in_features, out_features)
@@ -398,6 +408,12 @@ def test_problem_that_the_initial_outputs_hide_is_refused(factory, message):
     np.random.seed(0)  # noqa: NPY002
     with pytest.raises(ConfigError, match=message):
         create_module(factory)
+
+
+@pytest.mark.xfail(strict=True, reason="the probe advances only counters in attributes")
+def test_call_counter_in_a_container_is_refused():
+    with pytest.raises(ConfigError):
+        create_module(ContainerCounter)
 
 
 @pytest.mark.parametrize(
