@@ -91,8 +91,9 @@ class LocalOptions:
         ):
             if value is None and name != "replica_count":
                 continue
-            object.__setattr__(self, name, convert_to_integer(name, value))
-            if not 1 <= value <= (maximum or value):
+            count = convert_to_integer(name, value)
+            object.__setattr__(self, name, count)
+            if not 1 <= count <= (maximum or count):
                 bounds = f"from 1 to {maximum}" if maximum else "of at least 1"
                 raise ConfigError(f"{name} is {value}; give a value {bounds}")
 
