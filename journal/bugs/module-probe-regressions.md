@@ -11,7 +11,7 @@ A module that iterates until convergence hung at start-up. An equilibrium layer 
 probe's large weights. A gradient divided by 2^24 was close to the equilibrium solver's absolute tolerance.
 
 **Fix.** The dispatch mode passes on higher-order operators and compiled code, and an exception under it skips only that check.
-Passes with large weights or inputs stop at 16 times the module's usual operator count. Additivity is checked at the job's
+Training passes stop at 16 times the module's usual operator count. Additivity is checked at the job's
 `batch_size` with a tolerance of 0.1%, and with a zero gradient.
 
 **Cost.** A constraint is not detected with weights for which the module raises or reaches the operator limit.

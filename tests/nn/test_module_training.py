@@ -159,6 +159,12 @@ class IterativeGradient(ActivationHook):
         return solve_fixed_point(lambda value: 0.3 * value + gradient, gradient)
 
 
+class DivergentGradient(ActivationHook):
+    def transform_gradient(self, gradient, signs):
+        """The iteration converges only for gradients below 100."""
+        solve_fixed_point(lambda value: (gradient * (1 - value) / 100).sin(), gradient)
+
+
 class UnboundedIteration(nn.Linear):
     def forward(self, inputs):
         outputs = super().forward(inputs)
@@ -300,6 +306,7 @@ def test_training_matches_pytorch(tmp_path, factory, run_type):
         (Float16Activation, {}, True),
         (WidelyClippedGradient, {}, True),
         (IterativeGradient, {}, True),
+        (DivergentGradient, {}, True),
         (UnboundedIteration, {}, True),
         (PostAccumulateLogger, {}, True),
         (ConditionalActivation, {}, True),

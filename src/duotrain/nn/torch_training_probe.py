@@ -2,7 +2,8 @@
 
 import itertools
 from collections.abc import Callable
-from dataclasses import dataclass, replace
+from contextlib import AbstractContextManager
+from dataclasses import dataclass
 from functools import cached_property
 
 import numpy as np
@@ -36,7 +37,7 @@ _WEIGHT_OFFSETS = (1.0, -1.0, 16.0, -16.0)
 # Pruning changes only small weights, and quantization can commute with an integer offset.
 _WEIGHT_BOUNDS = (2.0**-12, 2.0**-6, 1.0)
 _LARGE_INPUT_FACTOR = 64.0  # A penalty may apply only to large activations.
-# A fixed-point iteration may never converge with the probe's large weights or inputs.
+# A fixed-point iteration may never converge with the probe's weights, inputs or gradients.
 _OPERATOR_LIMIT_FACTOR = 16
 
 
@@ -55,8 +56,8 @@ class TrainingProbe:
             return not all(are_values_close(*pair, _TOLERANCE) for pair in pairs)
 
         def has_penalty(input_factor: float) -> bool:
-            weights, inputs = add_weight_noise(self.initial_weights), input_factor * self.inputs
-            gradients = self._run_bounded_passes(weights, inputs, gradient_bound=0.0)
+            with self._limit_operator_count():
+                gradients = self._run_passes(self._noisy_weights, 1, 0.0, input_factor=input_factor)
             return any((np.abs(each) > 0).any() for each in gradients)
 
         def has_float16() -> bool:
@@ -97,7 +98,7 @@ class TrainingProbe:
         that evaluation applies too. `is_update_nonlinear` tells whether the optimizer's update is
         nonlinear in the weights.
         """
-        noisy_weights = add_weight_noise(self.initial_weights)
+        noisy_weights = self._noisy_weights
         uniforms = draw_probe_values("offsets", 1, noisy_weights.size)[0]
         samples = itertools.chain(
             (noisy_weights + offset * np.sign(uniforms) for offset in _WEIGHT_OFFSETS),
@@ -156,46 +157,54 @@ class TrainingProbe:
 
     def has_counter_dependent_gradients(self) -> bool:
         """Call this last, because it leaves the module's counters advanced."""
-
-        def compute_gradients(function: ModuleFunction) -> tuple[Floats, Floats]:
-            return replace(self, function=function)._compute_gradients(1)
-
-        function = self.function
-        return _evaluate_predicate(depends_on_counter, function, function, compute_gradients)
+        return _evaluate_predicate(
+            depends_on_counter, self.function, self.function, lambda _: self._compute_gradients(1)
+        )
 
     def _compute_gradients(
         self, divisor: float, gradient_bound: float = 1.0, rows: slice = slice(None)
     ) -> tuple[Floats, Floats]:
-        weights = add_weight_noise(self.initial_weights)
-        outputs, backward = self.function.forward(weights, self.inputs[rows], is_training=True)
-        gradient = draw_probe_values("gradient", len(self.inputs), outputs.shape[1])
-        return scale_backward(backward, divisor)(gradient_bound * gradient[rows])
+        with self._limit_operator_count():
+            return self._run_passes(self._noisy_weights, divisor, gradient_bound, rows)
 
     def _compute_constrained_weights(self, weights: Floats) -> Floats:
         """Return what the parameters hold after both passes with `weights`."""
-        self._run_bounded_passes(weights, self.inputs)
+        with self._limit_operator_count():
+            self._run_passes(weights)
         return self.function.read_weights()
 
-    def _run_bounded_passes(
-        self, weights: Floats, inputs: Floats, gradient_bound: float = 1.0
+    def _run_passes(
+        self,
+        weights: Floats,
+        divisor: float = 1,
+        gradient_bound: float = 1.0,
+        rows: slice = slice(None),
+        input_factor: float = 1.0,
     ) -> tuple[Floats, Floats]:
-        """Return the gradients, or raise once the module has run `_operator_limit` operators."""
+        inputs = input_factor * self.inputs[rows]
+        outputs, backward = self.function.forward(weights, inputs, is_training=True)
+        gradient = draw_probe_values("gradient", len(self.inputs), outputs.shape[1])
+        return scale_backward(backward, divisor)(gradient_bound * gradient[rows])
+
+    def _limit_operator_count(self) -> AbstractContextManager[None]:
         operator_counter, operator_limit = itertools.count(1), self._operator_limit
 
         def check_operator_count(_result: object) -> None:
             if next(operator_counter) > operator_limit:
                 raise RuntimeError(f"the module ran more than {operator_limit} operators")
 
-        with observe_operators(check_operator_count):
-            outputs, backward = self.function.forward(weights, inputs, is_training=True)
-            return backward(gradient_bound * draw_probe_values("gradient", *outputs.shape))
+        return observe_operators(check_operator_count)
 
     @cached_property
     def _operator_limit(self) -> int:
         operator_counter = itertools.count()
         with observe_operators(lambda _result: next(operator_counter)):
-            self._compute_gradients(1)
+            self._run_passes(self._noisy_weights)
         return _OPERATOR_LIMIT_FACTOR * next(operator_counter)
+
+    @property
+    def _noisy_weights(self) -> Floats:
+        return add_weight_noise(self.initial_weights)
 
 
 def _evaluate_predicate(predicate: Callable[..., bool], *arguments: object) -> bool:
