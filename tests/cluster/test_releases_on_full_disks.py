@@ -1,7 +1,6 @@
 """A node whose disk was full must still remember a release."""
 
 import shutil
-import signal
 import time
 
 import pytest
@@ -91,6 +90,7 @@ def test_halt_waits_for_the_write_of_a_rewound_release(tmp_path):
 def test_delayed_halt_stops_no_other_node(tmp_path):
     with create_private_run(tmp_path) as run:
         halt_on_full_disks(run)
+        run.wait_until(lambda: has_reconnected(run, REFUSING_NAME), "halt of the orchestrator")
         run.stop_nodes(REFUSING_NAME)
         run.nodes[REFUSING_NAME].flags[CONSENT_FLAG] = True
         run.start_nodes(REFUSING_NAME)
@@ -110,14 +110,14 @@ def test_helper_with_a_full_disk_rejoins_a_restored_orchestrator(tmp_path):
             (run.control.directory / "backup" / name).rename(run.get_state_directory(name))
         start_until_step(run, 6, *run.silo_names)
         run.wait_until(lambda: set(map(run.get_reported_step, SERVER_NAMES)) == {2}, "session")
-        run.control.get_full_flag_path("helper").touch()
-        run.signal_node("orchestrator", signal.SIGSTOP)  # The helper must get the hello first.
+        for name in SERVER_NAMES:  # The helper must get the hello before the orchestrator halts.
+            run.control.get_full_flag_path(name).touch()
         run.start_nodes(REFUSING_NAME)
         other_names = [name for name in run.nodes if name != "helper"]
         for name in other_names:
             run.nodes[name].is_supervised = False
         run.wait_for_output("helper", f"{REWOUND_RELEASES_FILE_NAME} is full")
-        run.signal_node("orchestrator", signal.SIGCONT)
+        run.control.get_full_flag_path("orchestrator").unlink()
         assert "The servers lack record" in run.wait_for_failure("orchestrator")
         run.stop_nodes(*other_names)
         shutil.rmtree(directory := run.get_state_directory("orchestrator"))
@@ -126,6 +126,13 @@ def test_helper_with_a_full_disk_rejoins_a_restored_orchestrator(tmp_path):
         run.control.get_full_flag_path("helper").unlink()
         run.wait_until(lambda: run.get_reported_step("helper") == 6, "repair of the helper")
         assert run.finish() == expected
+
+
+def has_reconnected(run, silo_name):
+    """Return whether the silo's process has sent a hello after its first subscription."""
+    events = run.control.find_events(event="send", process_id=run.nodes[silo_name].process.pid)
+    message_types = [event["type"] for event in events]
+    return "SiloHello" in message_types[message_types.index("Subscribe") :]
 
 
 def has_subscriptions(run):
