@@ -36,3 +36,41 @@ def test_standby_is_refused_if_it_exceeds_the_limit_on_open_files(monkeypatch):
         run.stop_node(next(node.name for node in replicas if node.monitor.committed_step))
         run.advance_by(4)
         run.wait_until(lambda: all(node.monitor.committed_step for node in replicas))
+
+
+@pytest.mark.parametrize(
+    ("name", "server_name", "timeout_seconds"),
+    [("bank-002.1", "orchestrator", 3), ("bank-002.0", "helper", 20)],
+)
+def test_servers_that_admit_different_replicas_agree_on_one(
+    monkeypatch, name, server_name, timeout_seconds
+):
+    """The limit covers no standby, and each replica of bank-002 first reaches another server.
+
+    The link from name to server_name stays cut. Only replica 1 must await the other's timeout.
+    """
+    monkeypatch.setattr(resource, "getrlimit", lambda kind: (BASE_FILE_COUNT + 3 + 3,) * 2)
+    with start_run(replica_counts=(1, 1, 2)) as run:
+        run.cut_link("bank-002.0", "helper")
+        run.cut_link("bank-002.1", "orchestrator")
+        run.run_for(1)
+        run.world.network.blocked_until.clear()
+        run.cut_link(name, server_name)
+        run.advance_by(4, timeout_seconds)
+
+
+def test_servers_that_admit_standbys_of_different_banks_agree_on_one(monkeypatch):
+    monkeypatch.setattr(resource, "getrlimit", lambda kind: (BASE_FILE_COUNT + 3 + 3 + 1,) * 2)
+    unreachable_servers = {"bank-001.1": "helper", "bank-002.1": "orchestrator"}
+    with start_run(replica_counts=(1, 2, 2)) as run:
+        for name in unreachable_servers:
+            run.stop_node(name)
+        run.advance_by(2)
+        for name, server_name in unreachable_servers.items():
+            run.cut_link(name, server_name)
+            run.restart_node(name)
+        run.run_for(1)
+        run.world.network.blocked_until.clear()
+        run.cut_link("bank-002.1", "orchestrator")
+        run.wait_until(lambda: run.nodes["bank-001.1"].monitor.committed_step, 3)
+        assert run.list_aborts() == []

@@ -29,6 +29,8 @@ from duotrain.runtime.options import NodeOptions
 from duotrain.training.run_layout import RunLayout
 
 MAX_FEED_DELAY_SECONDS = 0.2
+SUBSCRIPTION_TIMEOUT_SECONDS = 5.0
+"""At capacity, any replica may evict one that has not subscribed this long after its welcome."""
 
 
 class SiloRegistry:
@@ -180,8 +182,9 @@ class SiloRegistry:
         try:
             self._check_capacity(link)
         except ConfigError as error:
-            connection.refuse(str(error))
-            return
+            (self._find_evictable_link(link) or link).connection.refuse(str(error))
+            if connection.is_closed:
+                return
         self._add_link(link)
         try:
             await run_first(self._serve_link(link), connection.wait_closed())
@@ -202,6 +205,26 @@ class SiloRegistry:
         if any(other.hello.replica_index != link.hello.replica_index for other in others):
             node_count = 1 + sum(max(1, len(links)) for links in self.links)
             check_file_limit(node_count, len(self._options.consortium.helper.workers))
+
+    def _find_evictable_link(self, link: SiloLink) -> SiloLink | None:
+        """Return an unsubscribed link that `link` may replace. The other server may have refused
+        that replica and admitted this one, so both servers prefer the lower rank."""
+        expiry_time = asyncio.get_running_loop().time() - SUBSCRIPTION_TIMEOUT_SECONDS
+
+        def get_rank(replica: SiloLink) -> tuple[int, int]:
+            return replica.hello.replica_index, replica.silo_index
+
+        def is_evictable(other: SiloLink) -> bool:
+            has_expired = other.welcome_time is not None and other.welcome_time < expiry_time
+            return not other.is_subscribed and (has_expired or get_rank(link) < get_rank(other))
+
+        may_add_replica = len(self.links[link.silo_index]) < MAX_REPLICA_COUNT
+        candidates: list[SiloLink] = []
+        for silo_index, links in enumerate(self.links):
+            open_links = [other for other in links if not other.connection.is_closed]
+            if silo_index == link.silo_index or (may_add_replica and len(open_links) > 1):
+                candidates += filter(is_evictable, open_links)
+        return max(candidates, key=get_rank, default=None)
 
     async def _check_head(self, link: SiloLink) -> None:
         try:
