@@ -36,6 +36,9 @@ class FailCheck(Interceptor):
     For the servers' check, it adds the limit to the sum of the loss gradients' norms. For the check
     of bank-000, it reveals random words to that bank. Those pass with probability 2**-row_count,
     when every logit agrees with its label.
+
+    A retry has no error. If the orchestrator could replace a late silo, and so drop that attempt
+    before its check, the test must create NO_LATE_ABORTS_FILE_NAME.
     """
 
     def __init__(self, runner: Runner, check_owner: str, step: int = 2) -> None:
@@ -116,6 +119,8 @@ def check_retry_is_refused(cluster: Cluster, deviating_name: str) -> None:
     """An honest orchestrator exits. An honest helper leaves the retry's proposal unanswered."""
     honest_name = PEER_NAMES[deviating_name]
     failure = wait_for_failure(cluster, honest_name)
+    cluster.wait_until(lambda: failure["reason"] in cluster.read_output(honest_name), "log entry")
+    cluster.wait_until(lambda: honest_name in list_failure_holders(cluster), FAILED_CHECK_FILE_NAME)
 
     def list_later_events():
         events = cluster.control.read_history()
@@ -132,6 +137,5 @@ def check_retry_is_refused(cluster: Cluster, deviating_name: str) -> None:
         assert list_started_steps(list_later_events(), HELPER) == []
     else:
         assert cluster.wait_for_exits([ORCHESTRATOR]) == [EXIT_FINAL_FAILURE]
-    assert failure["reason"] in cluster.read_output(honest_name)
     assert honest_name in list_failure_holders(cluster)
     assert cluster.read_results() == []

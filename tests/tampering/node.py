@@ -17,6 +17,7 @@ from duotrain.commit.database import ChainDatabase
 from duotrain.commit.record import decode_record
 from duotrain.commit.silo_head import SiloHeadStore
 from duotrain.coordinator.attempt import CoordinatorAttempt
+from duotrain.coordinator.planner import StragglerPolicy
 from duotrain.monitoring.monitor import Monitor
 from duotrain.net.connection import Connection
 from duotrain.protocol import messages
@@ -30,6 +31,8 @@ from fault_injection.hooks import wrap_function
 from fault_injection.node import PR_SET_PDEATHSIG
 
 UNCHECKED_FILE_NAME = "unchecked"
+NO_LATE_ABORTS_FILE_NAME = "no-late-aborts"
+"""An orchestrator that starts while this file exists aborts no attempt because a silo is late."""
 POLL_SECONDS = 0.01
 
 
@@ -108,6 +111,8 @@ def run_node(directory: Path, name: str, arguments: list[str], interceptor: Inte
         os.dup2(log.fileno(), 2)
     if (directory / UNCHECKED_FILE_NAME).exists():
         remove_attempt_checks()
+    if (directory / NO_LATE_ABORTS_FILE_NAME).exists():
+        wrap_function(StragglerPolicy, "_has_remedy")(lambda *arguments: False)
     interceptor.install(name, Control(directory))
     install_recorders(interceptor.record_event)
     sys.exit(run_command(arguments))

@@ -22,7 +22,7 @@ from tampering.interceptors import (
     list_started_steps,
     wait_for_failure,
 )
-from tampering.node import Interceptor
+from tampering.node import NO_LATE_ABORTS_FILE_NAME, Interceptor
 
 pytestmark = pytest.mark.cluster
 
@@ -115,6 +115,7 @@ def test_no_substitute_continues_for_a_bank_whose_check_failed(
         f"{ORCHESTRATOR}/worker-0": FailCheck(runner, "bank"),
         deviating_name: HideFailure(runner, "bank"),
     }
+    (tmp_path / NO_LATE_ABORTS_FILE_NAME).touch()
     with runner.open_cluster(tmp_path) as cluster:
         cluster.start_nodes(interceptors=interceptors)
         wait_for_failure(cluster, PEER_NAMES[deviating_name])
@@ -149,6 +150,7 @@ class AbortCheckpoint(FailCheck):
 @pytest.mark.parametrize("check_owner", CHECK_OWNERS)
 def test_failed_step_beside_a_checkpoint_is_not_retried(get_runner, tmp_path, check_owner, policy):
     runner = get_runner(SMALL, policy)
+    (tmp_path / NO_LATE_ABORTS_FILE_NAME).touch()
     with runner.open_cluster(tmp_path) as cluster:
         cluster.start_nodes(interceptors={ORCHESTRATOR: AbortCheckpoint(runner, check_owner, 4)})
         assert cluster.wait_for_exits([ORCHESTRATOR, HELPER]) == [EXIT_FINAL_FAILURE] * 2
