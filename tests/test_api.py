@@ -71,9 +71,8 @@ def test_integral_floats_equal_integers(tmp_path):
         digest = api.train_local(*inputs, directory / "run", **counts)["model_digest"]
         batches = [
             batch.tolist()
-            for batch in api.iterate_batches(
-                *inputs, steps=count, replay_directory=directory / "run/helper"
-            )
+            for log_directory in (None, directory / "run/helper")
+            for batch in api.iterate_batches(*inputs, steps=count, replay_directory=log_directory)
         ]
         results.append((inputs[0].read_text(), digest, batches))
     assert results[0] == results[1]

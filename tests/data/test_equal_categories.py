@@ -175,6 +175,12 @@ def test_boolean_is_refused_beside_listed_boolean_words(read_csv, values, text):
     assert read_csv([text], {"values": [*values, "x"]}) == [3]
 
 
+def test_one_listed_boolean_word_refuses_only_its_synonyms(read_csv):
+    assert read_csv(["Y", "N", "false"], {"values": ["Y"]}) == [0, 1, 1]
+    with pytest.raises(DataError, match="resembles 'Y'"):
+        read_csv(["true"], {"values": ["Y"]})
+
+
 def test_boolean_word_is_an_unlisted_code_beside_other_integers(read_csv):
     assert read_csv(["N", "1"], {"values": [0, 1, 2]}) == [3, 1]
 

@@ -100,8 +100,9 @@ def get_canonical_text(cell: object) -> str:
 
 def _is_boolean_list(listed_texts: set[str]) -> bool:
     """In any other list, a letter or digit is as likely to be a code."""
-    is_pair = set(map(str.lower, listed_texts)) in ({"t", "f"}, {"y", "n"}, {"yes", "no"})
-    return is_pair or listed_texts <= {"0", "1"} or not listed_texts.isdisjoint({"true", "false"})
+    pairs = {"0", "1"}, {"t", "f"}, {"y", "n"}, {"yes", "no"}
+    is_within_pair = any(pair.issuperset(map(str.lower, listed_texts)) for pair in pairs)
+    return is_within_pair or not listed_texts.isdisjoint({"true", "false"})
 
 
 def _convert_to_text(cell: object) -> str:
