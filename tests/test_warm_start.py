@@ -391,6 +391,16 @@ def test_holdout_of_setup_version_4_is_inherited_only_where_it_is_reliable(
 
 def test_holdout_of_an_unconfirmed_cut_is_not_inherited(tmp_path):
     bank_rows = {"a": BANK_ROWS["a"], "b": np.r_[BANK_ROWS["c"], BANK_ROWS["b"]]}
+    check_refusal_after_unconfirmed_cut(tmp_path, bank_rows)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the file shows no change")
+def test_holdout_of_a_row_transfer_in_release_0_1_0_is_not_inherited(tmp_path):
+    bank_rows = {"a": BANK_ROWS["a"], "b": np.r_[550:600, 300:500], "c": np.r_[500:550]}
+    check_refusal_after_unconfirmed_cut(tmp_path, bank_rows)
+
+
+def check_refusal_after_unconfirmed_cut(tmp_path, bank_rows):
     first, second = create_runs(tmp_path, HOLDOUT_JOB, HOLDOUT_JOB, bank_rows)
     keep_only_moments(first.run_directory / MODEL_FILE_NAME)
     job = load_job(second.job_path).replace_rules(RunRules(2, 2))

@@ -1,6 +1,6 @@
 # A replicated bank at 2 Mbit/s was still late while it dealt for the sub-bins
 
-**Status.** Fixed. It continues [an earlier bug](late-dealer-on-slow-uplink.md).
+**Status.** Fixed for one class from 1 Mbit/s, and open otherwise. It continues [an earlier bug](late-dealer-on-slow-uplink.md).
 
 **Found by.** The independent `runbook` test.
 
@@ -15,7 +15,12 @@ boundary, so the protocol is the same. The run now takes 40 s, and 72 s at 1 Mbi
 by calculation, the first two messages still exceed the timeout. Answering any partial message was rejected: a bank whose
 link has degraded would no longer be replaced or deferred in ordinary steps.
 
+At 0.25 to 0.5 Mbit/s, the independent `skews` test saw 3 of 6 runs unfinished after 18 minutes. With 3 classes, 2 Mbit/s still
+gave 6 aborts. A trace showed that the retry delay does double, but that attempts grow from 6 s to 60 s, presumably behind the aborted
+attempts' queued material. Removing that material from the send queues was not attempted.
+
 **Cost.** One copy of that material at the dealer, and about 50 more messages per validation. A dealer at 1 to 3 Mbit/s keeps a
 validation even if its standby has a faster link.
 
 **Test.** `test_dealer_with_a_2_megabit_uplink_gets_a_reply_before_it_is_late`.
+`test_dealer_with_a_500_kilobit_uplink_gets_a_reply_before_it_is_late` is expected to fail.

@@ -1,6 +1,6 @@
 # A merged bank was validated on trained rows
 
-**Status.** Fixed. A false refusal at an unchanged total row count is open.
+**Status.** Fixed. At an unchanged total row count, a false refusal and a holdout from 6bd944d are open.
 
 **Found by.** The independent `exports` test.
 
@@ -18,6 +18,8 @@ The independent `mergers` test then found that a new run inherited the holdout t
 151 of 380 rows were trained ones. Such a file does not say who joined after whom, so `remove_unreliable_holdouts` keeps a holdout
 only for banks that joined together with all departed ones. That also refuses an old chain in which a bank joined and left again.
 The first version missed a merged bank's return, and 6bd944d's mergers with an unchanged total, which no fingerprint had confirmed.
+If such a run moved rows and no name left, its file equals that of a first run, so the `markers` test's 234 of 378 trained rows
+remain: `test_holdout_of_a_row_transfer_in_release_0_1_0_is_not_inherited` is expected to fail.
 
 **Still open.** New banks that restore the earlier total and every other bank's offset count as the earlier table under another
 cut, and the row fingerprint then refuses the run. The servers fix the batches before the fingerprint exists, and never learn it, so
