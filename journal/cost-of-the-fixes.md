@@ -51,6 +51,9 @@ before each commit.
 - A job with `cross_entropy` or `validation.interval` needs each bank's `--allow-gradient-sharing`.
 - Under `defer`, the first step after the servers reconnect waits if the absent banks could fill a batch.
 - After a rewind, a private job's release waits for every bank. A rewind's approval depends on the hosts' clocks for a head that has not halted the run.
+- A coordinator with a full disk neither halts nor exits until it has stored a rewound release.
+- A warm start with `validation_fraction` gives no holdout to a bank that joins after another has left, and is refused if no bank has one.
+- A new run is refused for a module with an in-place bound within 16 of its initial weights, even if training would not reach it.
 - A failed range check stops training until every party clears it.
 - A node with another consortium or warm-start file is refused, and so are some new jobs and data directories. The
   [changelog](../CHANGELOG.md#upgrading) lists them.
