@@ -4,7 +4,7 @@ Each file in [bugs/](bugs) has the cost of its own fix. This one has the total.
 
 ## Speed
 
-Commits 3d0e8dc, 378ce42 and 759873f each alternated with 6bd944d on an otherwise idle 32-core AMD EPYC virtual machine. These are all the runs, in steps per
+Commits 3d0e8dc, 378ce42, 759873f and 91ca1bf each alternated with 6bd944d on an otherwise idle 32-core AMD EPYC virtual machine. These are all the runs, in steps per
 minute, and each digest equaled its reference's.
 
 ```bash
@@ -30,7 +30,13 @@ The host was busy during the first pair of that series. A job without silo weigh
 | `fraud-team` | 506, 501, 461 | 507, 519, 477 | 1.01 |
 | Seconds for both commands, with the data and the reference | 45.3, 47.3, 48.8 | 51.1, 48.1, 51.9 | 1.08 |
 
-At 3d0e8dc, the benchmark job's commit takes about 4 ms longer after its last payload is stored. That is where the exchange of record tags and the
+| Job | 6bd944d | 91ca1bf | Ratio of the medians |
+|---|---|---|---|
+| The benchmark job | 762, 764, 780 | 718, 721, 722 | 0.94 |
+| `fraud-team` | 502, 490, 518 | 469, 511, 505 | 1.01, within the noise |
+| Seconds for both commands | 42.2, 44.4, 42.8 | 48.9, 46.1, 45.8 | 1.08 |
+
+The benchmark job's commit takes longer after its last payload is stored: by about 4 ms at 3d0e8dc, and 7 ms at 91ca1bf. That is where the exchange of record tags and the
 third fsync are. No fix was timed alone. Separate machines were not measured, and there the range checks add a round trip to a bank
 before each commit.
 
