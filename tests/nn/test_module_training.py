@@ -126,6 +126,21 @@ class ClippedGradient(ActivationHook):
         return gradient.clamp(-1e-3, 1e-3)
 
 
+class StoredGate(nn.Linear):
+    def forward(self, inputs):
+        outputs = super().forward(inputs)
+        self.gate = outputs.detach().sigmoid()
+        outputs.register_hook(lambda gradient: gradient * self.gate)
+        return outputs
+
+
+class MaskedWeightWithClip(ClippedGradient):
+    def forward(self, inputs):
+        with torch.no_grad():
+            self.weight.tril_()
+        return super().forward(inputs)
+
+
 class ActivationPenalty(ActivationHook):
     def transform_gradient(self, gradient, signs):
         return gradient + 1e-3 * signs
@@ -282,6 +297,17 @@ def test_penalty_on_large_activations_is_scaled(tmp_path):
 @pytest.mark.xfail(strict=True, reason="the probe's activations are below 500")
 def test_penalty_outside_the_probe_range_is_scaled(tmp_path):
     check_penalty_scale(tmp_path, WideRangePenalty)
+
+
+@pytest.mark.parametrize("factory", [StoredGate, MaskedWeightWithClip])
+def test_backward_pass_is_independent_of_a_later_chunk(tmp_path, factory):
+    spec = create_job(tmp_path, factory).model.silo[1]
+    module = TorchModule("silo.1", spec, 1, 0, ParameterLayout(), gradient_divisor=50)
+    weights, inputs, gradient = np.ones(16), np.ones((2, 1)), np.ones((2, 8))
+    expected = module.forward(weights, inputs, True)[1](gradient)
+    _, backward = module.forward(weights, inputs, True)
+    module.forward(weights, -inputs, True)
+    np.testing.assert_equal(backward(gradient), expected)
 
 
 @pytest.mark.parametrize("run_type", [CentralRun, FloatRun])

@@ -105,6 +105,13 @@ class ModuleFunction:
 
         return outputs.detach().numpy().copy(), backward
 
+    def run_passes_atomically(
+        self, weights: Floats, inputs: Floats, gradient: Floats
+    ) -> tuple[Floats, Floats]:
+        """Return the gradients of a training call, with no other call between its two passes."""
+        with _settings_lock:
+            return self.forward(weights, inputs, is_training=True)[1](gradient)
+
     def read_weights(self) -> Floats:
         """Return the weights of the last call, with any change that the module made to them."""
         return flatten_tensors(self._parameters)

@@ -12,7 +12,7 @@ import traceback
 from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
-from functools import cached_property
+from functools import cached_property, partial
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -112,16 +112,24 @@ class TorchModule:
     ) -> tuple[Floats, Backward]:
         """Apply the module with `weights`, which is its own slice of the flat vector."""
         is_scaled = is_training and self._needs_gradient_divisor
+        repeats_forward = is_training and not self._allows_interleaved_calls
         outputs, backward = self._function.forward(weights, inputs, is_training)
+        repeat_passes = partial(self._function.run_passes_atomically, weights, inputs)
+        if repeats_forward:
+            backward = repeat_passes
 
         def run_both_passes(gradient: Floats) -> tuple[Floats, Floats]:
             """An inactive nonlinearity, such as a wide clamp, must not change the rounding."""
-            _, second_backward = self._function.forward(weights, inputs, is_training)
-            scaled = scale_backward(second_backward, self._gradient_divisor)(gradient)
+            scaled = scale_backward(repeat_passes, self._gradient_divisor)(gradient)
             unscaled = backward(gradient)
             return unscaled if all(map(_differs_only_by_rounding, unscaled, scaled)) else scaled
 
         return outputs, run_both_passes if is_scaled else backward
+
+    @cached_property
+    def _allows_interleaved_calls(self) -> bool:
+        """A silo runs the forward passes of several chunks before their backward passes."""
+        return self.training_probe.allows_interleaved_calls()
 
     @cached_property
     def _needs_gradient_divisor(self) -> bool:

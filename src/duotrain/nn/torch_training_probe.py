@@ -73,6 +73,21 @@ class TrainingProbe:
             has_other_gradients, _FLOAT16_GRADIENT_DIVISOR
         )
 
+    def allows_interleaved_calls(self) -> bool:
+        """Return whether a backward pass is unaffected by a later forward pass of other rows."""
+
+        def has_equal_gradients() -> bool:
+            function, weights = self.function, self.initial_weights
+            outputs, backward = function.forward(weights, self.inputs, is_training=True)
+            function.forward(weights, self.inputs[:0:-1].copy(), is_training=True)
+            gradient = draw_probe_values("gradient", *outputs.shape)
+            actual = backward(gradient.copy())
+            expected = function.run_passes_atomically(weights, self.inputs, gradient)
+            return all(map(np.array_equal, actual, expected))
+
+        with apply_torch_settings(self.function.default_dtype):
+            return _evaluate_predicate(has_equal_gradients)
+
     def has_nonadditive_gradients(self, batch_size: int) -> bool:
         """Return whether the gradients of a mean loss depend on how the rows are partitioned."""
 

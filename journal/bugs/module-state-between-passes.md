@@ -1,0 +1,19 @@
+# A module's backward pass used another chunk's tensor
+
+**Status.** Fixed.
+
+**Found by.** The independent `layers` test.
+
+**Symptom.** With a hook that reads a tensor which `forward` stored on the module, the weights were 11% from PyTorch's,
+and `verify` failed. Unequal chunks, or a mask that `forward` applies to a parameter under `no_grad`, ended the run
+instead.
+
+**Cause.** A silo runs the forward passes of several chunks before their backward passes, and so did the second pass for
+a nonlinear hook. No probe used that order.
+
+**Fix.** A probe now does. If its gradients differ or it raises, each backward pass first repeats its forward pass,
+under one lock. That gives the same bits wherever the old order was right, so it applies to stored runs too.
+
+**Cost.** Five passes of 16 rows before a process's first step, and a second forward pass for such modules.
+
+**Test.** `tests/nn/test_module_training.py::test_backward_pass_is_independent_of_a_later_chunk`
