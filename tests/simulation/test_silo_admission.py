@@ -4,6 +4,7 @@ import resource
 
 import pytest
 
+from duotrain.coordinator.silo_registry import SiloRegistry
 from duotrain.runtime.open_files import BASE_FILE_COUNT
 from simulation.scripted import start_run
 from simulation.test_failover import remove_delay_outliers  # noqa: F401
@@ -57,6 +58,29 @@ def test_servers_that_admit_different_replicas_agree_on_one(
         run.world.network.blocked_until.clear()
         run.cut_link(name, server_name)
         run.advance_by(4, timeout_seconds)
+
+
+def test_evicted_replica_does_not_evict_its_successor_on_a_slow_link(monkeypatch):
+    monkeypatch.setattr(resource, "getrlimit", lambda kind: (BASE_FILE_COUNT + 3 + 3,) * 2)
+    with start_run(replica_counts=(1, 1, 2)) as run:
+        add_link, network, links = SiloRegistry._add_link, run.world.network, []
+
+        def record_link(registry, link):
+            add_link(registry, link)
+            if link.hello.replica_index:  # Its Subscribe takes 3 s.
+                network.blocked_until["bank-002.1", "orchestrator"] = network.scheduler.now + 3
+                links.append(link)
+
+        network.timeout_seconds = 6.0
+        run.cut_link("bank-002.0", "helper")
+        run.stop_node("bank-002.1")
+        run.run_for(6)
+        monkeypatch.setattr(SiloRegistry, "_add_link", record_link)
+        run.restart_node("bank-002.1")
+        run.wait_until(lambda: len(links) == 2)
+        run.restart_node("bank-002.0")
+        run.advance_by(4)
+        assert [link.connection.is_closed for link in links] == [False, False]
 
 
 def test_servers_that_admit_standbys_of_different_banks_agree_on_one(monkeypatch):

@@ -81,6 +81,7 @@ class SiloLink:
         self.silo_index = silo_index
         self.hello: messages.SiloHello = connection.hello
         self.welcome_time: float | None = None
+        self.has_evicted_link = False
         self.is_subscribed = False
         self.applied = messages.Applied(-1, 0, False)
         self._source = source

@@ -185,6 +185,7 @@ class SiloRegistry:
             (self._find_evictable_link(link) or link).connection.refuse(str(error))
             if connection.is_closed:
                 return
+            link.has_evicted_link = True
         self._add_link(link)
         try:
             await run_first(self._serve_link(link), connection.wait_closed())
@@ -216,7 +217,9 @@ class SiloRegistry:
 
         def is_evictable(other: SiloLink) -> bool:
             has_expired = other.welcome_time is not None and other.welcome_time < expiry_time
-            return not other.is_subscribed and (has_expired or get_rank(link) < get_rank(other))
+            # An evicted replica can reconnect before its successor's Subscribe arrives.
+            is_outranked = get_rank(link) < get_rank(other) and not other.has_evicted_link
+            return not other.is_subscribed and (has_expired or is_outranked)
 
         may_add_replica = len(self.links[link.silo_index]) < MAX_REPLICA_COUNT
         candidates: list[SiloLink] = []
