@@ -255,11 +255,12 @@ def write_outputs(
     split_history: SplitHistory | None = None,
 ) -> dict[str, object]:
     """Write the model file and then the result file, and return the result."""
-    remove_result(directory)
-    write_model(directory / MODEL_FILE_NAME, job, tensors, statistics, step, split_history)
     result: dict[str, object] = {"steps": step, "model_digest": compute_model_digest(tensors)}
     if metrics:
         result["validation"] = metrics
+    if read_result(directory) != json.loads(msgspec.json.encode(result)):  # NaN is stored as null.
+        remove_result(directory)
+    write_model(directory / MODEL_FILE_NAME, job, tensors, statistics, step, split_history)
     write_result(directory, result)
     return result
 

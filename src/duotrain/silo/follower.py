@@ -284,10 +284,12 @@ class SiloFollower:
             summary = self._last_summary.get(record.index - 1)
             metrics = {} if summary is None else compute_metrics(self._job, summary)
             self.export_hash = b""
-            self._end_file.remove()
+            record_hash = compute_record_hash(record)
+            if (run_end := self._end_file.run_end) and run_end.record_hash != record_hash:
+                self._end_file.remove()
             rules = self._get_export_rules(record)
             model = self.state.decode_export(weights, exported, record.step, rules)
-            with self.releases.replace_outputs(compute_record_hash(record), model):
+            with self.releases.replace_outputs(record_hash, model):
                 self.state.write_export(
                     self._state_directory, weights, exported, record.step, metrics, rules
                 )
