@@ -1,13 +1,16 @@
 """Rewound releases with absent banks and replicas. A silo whose state directory is replaced
 stands for another replica of its bank."""
 
+import contextlib
 import shutil
+import signal
 import time
 
 import pytest
 
 from duotrain.commit.record import SERVER_NAMES
 from duotrain.model_file import RESULT_FILE_NAME, read_result
+from duotrain.monitoring.status_files import read_node_status
 from fault_injection import runner
 from release_harness import (
     CONSENT_FLAG,
@@ -290,3 +293,33 @@ def test_restored_server_needs_no_repeated_consent(tmp_path):
     with create_private_run(tmp_path, steps=8) as run:
         empty_silo_after_consented_release(run, should_restore_orchestrator=True)
         assert request_model(run, 8, REFUSING_NAME, OTHER_NAME)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the silo exits before its hello reaches the helper"
+)
+def test_withdrawal_of_a_finished_bank_reaches_a_paused_helper(tmp_path):
+    with create_private_run(tmp_path, "ignore_consent_at_orchestrator", steps=8) as run:
+        miss_consented_release(run)
+        for name in SERVER_NAMES:
+            (run.get_state_directory(name) / "rewound-releases.v1").unlink()
+
+        def is_helper_listening():
+            status = read_node_status(run.get_state_directory("helper"))
+            is_current = status and status.process_id == run.nodes["helper"].process.pid
+            return is_current and status.waiting_since
+
+        start_until_step(run, 8, *run.silo_names)
+        run.wait_until(is_helper_listening, "start of the helper")
+        run.start_nodes(OTHER_NAME)
+        run.wait_until(lambda: run.nodes[OTHER_NAME].finished_at, "exit with the consent flag")
+        run.signal_node("helper", signal.SIGSTOP)
+        run.nodes[OTHER_NAME].flags[CONSENT_FLAG] = None
+        run.start_nodes(OTHER_NAME)
+        run.wait_until(lambda: run.nodes[OTHER_NAME].finished_at, "exit without the consent flag")
+        run.signal_node("helper", signal.SIGCONT)
+        run.start_nodes(REFUSING_NAME)
+        directory = run.get_state_directory(REFUSING_NAME)
+        with contextlib.suppress(TimeoutError):
+            run.wait_until(lambda: read_result(directory).get("steps") == 8, "second model")
+        assert read_result(directory)["steps"] == 6
