@@ -13,7 +13,8 @@ a nonlinear hook. No probe used that order.
 
 **Fix.** A probe now does. If its gradients differ or it raises, each backward pass first repeats its forward pass,
 under one lock. That gives the same bits wherever the old order was right, so it applies to stored runs too.
+The first version hung on an equilibrium layer, as the independent `chunks` test found, so that backward pass has an operator limit.
 
-**Cost.** Five passes of 16 rows before a process's first step, and a second forward pass for such modules.
+**Cost.** Seven passes of 16 rows before a process's first step, and a second forward pass for such modules.
 
 **Test.** `tests/nn/test_module_training.py::test_backward_pass_is_independent_of_a_later_chunk`

@@ -134,6 +134,20 @@ class StoredGate(nn.Linear):
         return outputs
 
 
+class StoredSolverState(nn.Linear):
+    def forward(self, inputs):
+        outputs = super().forward(inputs)
+        self.state = state = outputs.detach()
+
+        def iterate_until_equal(gradient):
+            while self.state is not state:
+                gradient = gradient / 2
+            return gradient
+
+        outputs.register_hook(iterate_until_equal)
+        return outputs
+
+
 class MaskedWeightWithClip(ClippedGradient):
     def forward(self, inputs):
         with torch.no_grad():
@@ -299,7 +313,7 @@ def test_penalty_outside_the_probe_range_is_scaled(tmp_path):
     check_penalty_scale(tmp_path, WideRangePenalty)
 
 
-@pytest.mark.parametrize("factory", [StoredGate, MaskedWeightWithClip])
+@pytest.mark.parametrize("factory", [StoredGate, StoredSolverState, MaskedWeightWithClip])
 def test_backward_pass_is_independent_of_a_later_chunk(tmp_path, factory):
     spec = create_job(tmp_path, factory).model.silo[1]
     module = TorchModule("silo.1", spec, 1, 0, ParameterLayout(), gradient_divisor=50)

@@ -78,10 +78,12 @@ class TrainingProbe:
 
         def has_equal_gradients() -> bool:
             function, weights = self.function, self.initial_weights
+            operator_limit = self._limit_operator_count()  # This calls the module too.
             outputs, backward = function.forward(weights, self.inputs, is_training=True)
             function.forward(weights, self.inputs[:0:-1].copy(), is_training=True)
             gradient = draw_probe_values("gradient", *outputs.shape)
-            actual = backward(gradient.copy())
+            with operator_limit:
+                actual = backward(gradient.copy())
             expected = function.run_passes_atomically(weights, self.inputs, gradient)
             return all(map(np.array_equal, actual, expected))
 
