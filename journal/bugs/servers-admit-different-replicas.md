@@ -16,6 +16,7 @@ and another bank's only replica, are never evicted. At first an evicted replica 
 independent `admissions` test saw block a bank 300 ms away. A successor now has the whole 5 s.
 
 **Cost.** None below the limit. At the limit, replicas that wait for the other server may reconnect every 5 s.
+With two such replicas, the healthy one took 7 to 28 s to be admitted, against 2 s before.
 
 **Test.** In `tests/simulation/test_silo_admission.py`: `test_servers_that_admit_different_replicas_agree_on_one`,
 `test_servers_that_admit_standbys_of_different_banks_agree_on_one`,
