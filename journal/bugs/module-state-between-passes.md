@@ -1,6 +1,6 @@
 # A module's backward pass used another chunk's tensor
 
-**Status.** Fixed.
+**Status.** Fixed. Open for a hook that is inactive on the probe's inputs, which gave an error of 1.2%.
 
 **Found by.** The independent `layers` test.
 
@@ -14,7 +14,9 @@ a nonlinear hook. No probe used that order.
 **Fix.** A probe now does. If its gradients differ or it raises, each backward pass first repeats its forward pass,
 under one lock. That gives the same bits wherever the old order was right, so it applies to stored runs too.
 The first version hung on an equilibrium layer, as the independent `chunks` test found, so that backward pass has an operator limit.
+It also missed a branch behind a factor that starts at 0, so the weights have noise.
 
 **Cost.** Seven passes of 16 rows before a process's first step, and a second forward pass for such modules.
 
 **Test.** `tests/nn/test_module_training.py::test_backward_pass_is_independent_of_a_later_chunk`
+`test_stored_tensor_outside_the_probe_range_is_independent_of_a_later_chunk` is expected to fail.

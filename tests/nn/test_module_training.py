@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 import torch
 from torch import nn
+from torch.utils._python_dispatch import TorchDispatchMode
 
 from cluster_harness import create_workspace
 from duotrain import api
@@ -131,6 +132,23 @@ class StoredGate(nn.Linear):
         outputs = super().forward(inputs)
         self.gate = outputs.detach().sigmoid()
         outputs.register_hook(lambda gradient: gradient * self.gate)
+        return outputs
+
+
+class ZeroScaledGate(StoredGate):
+    def __init__(self, in_features, out_features):
+        super().__init__(in_features, out_features, bias=False)
+        self.scale = nn.Parameter(torch.zeros(out_features))
+
+    def forward(self, inputs):
+        return self.scale * super().forward(inputs)
+
+
+class LargeInputGate(nn.Linear):
+    def forward(self, inputs):
+        outputs = super().forward(inputs)
+        self.has_large_inputs = (inputs > 1000).any()
+        outputs.register_hook(lambda gradient: gradient / (1 + self.has_large_inputs))
         return outputs
 
 
@@ -313,11 +331,31 @@ def test_penalty_outside_the_probe_range_is_scaled(tmp_path):
     check_penalty_scale(tmp_path, WideRangePenalty)
 
 
-@pytest.mark.parametrize("factory", [StoredGate, StoredSolverState, MaskedWeightWithClip])
+@pytest.mark.parametrize(
+    "factory", [StoredGate, ZeroScaledGate, StoredSolverState, MaskedWeightWithClip]
+)
 def test_backward_pass_is_independent_of_a_later_chunk(tmp_path, factory):
+    check_interleaved_calls(tmp_path, factory)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the probe's inputs are below 2")
+def test_stored_tensor_outside_the_probe_range_is_independent_of_a_later_chunk(tmp_path):
+    check_interleaved_calls(tmp_path, LargeInputGate)
+
+
+@pytest.mark.xfail(
+    not hasattr(TorchDispatchMode, "supports_higher_order_operators"),
+    strict=True,
+    reason="this PyTorch version cannot observe the operators of torch.cond",
+)
+def test_conditional_module_trains(tmp_path):
+    assert "silo.1.weight" in train_tensors(tmp_path, create_job(tmp_path, ConditionalActivation))
+
+
+def check_interleaved_calls(tmp_path, factory):
     spec = create_job(tmp_path, factory).model.silo[1]
     module = TorchModule("silo.1", spec, 1, 0, ParameterLayout(), gradient_divisor=50)
-    weights, inputs, gradient = np.ones(16), np.ones((2, 1)), np.ones((2, 8))
+    weights, inputs, gradient = np.ones(16), np.full((2, 1), 2000.0), np.ones((2, 8))
     expected = module.forward(weights, inputs, True)[1](gradient)
     _, backward = module.forward(weights, inputs, True)
     module.forward(weights, -inputs, True)

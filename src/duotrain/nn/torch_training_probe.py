@@ -77,7 +77,7 @@ class TrainingProbe:
         """Return whether a backward pass is unaffected by a later forward pass of other rows."""
 
         def has_equal_gradients() -> bool:
-            function, weights = self.function, self.initial_weights
+            function, weights = self.function, self._noisy_weights
             operator_limit = self._limit_operator_count()  # This calls the module too.
             outputs, backward = function.forward(weights, self.inputs, is_training=True)
             function.forward(weights, self.inputs[:0:-1].copy(), is_training=True)
