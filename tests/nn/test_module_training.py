@@ -131,7 +131,7 @@ class StoredGate(nn.Linear):
     def forward(self, inputs):
         outputs = super().forward(inputs)
         self.gate = outputs.detach().sigmoid()
-        outputs.register_hook(lambda gradient: gradient * self.gate)
+        outputs.register_hook(lambda gradient: gradient * self.gate if gradient.any() else None)
         return outputs
 
 
