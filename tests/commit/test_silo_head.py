@@ -141,6 +141,18 @@ async def test_a_stale_copy_with_a_half_open_session_does_not_ask_for_a_rewind(p
         await check
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the approval hashes both slots")
+@run_with_pair
+async def test_approval_survives_a_torn_write_of_the_head(pair):
+    head = run_silo(pair, await commit_replay(pair))
+    approve_rewind(get_silo_directory(pair), "00" * 32)
+    assert run_silo(pair) == replace(head, rewind_hash=bytes(32))
+    with (get_silo_directory(pair) / HEAD_FILE_NAME).open("r+b") as file:
+        file.seek(SLOT_SIZE_BYTES)
+        file.write(b"partial slot")
+    assert run_silo(pair).rewind_hash == bytes(32)
+
+
 @run_with_pair
 async def test_an_invalid_approval_is_refused(pair):
     for directory, record_hash, expected_message in [
