@@ -98,10 +98,10 @@ class SiloFollower:
         run_end, head = self._end_file.run_end, self.heads.head
         if run_end is None or head is None or head.rewind_hash is not None:
             return b""
-        if head.record_hash != run_end.record_hash:
-            return b""
-        result = read_verified_result(self._state_directory, run_end.record_hash)
-        return run_end.record_hash if result.get("steps") == run_end.step else b""
+        is_head = head.record_hash == run_end.record_hash
+        result = read_verified_result(self._state_directory, run_end.record_hash) if is_head else {}
+        is_intact = result.get("steps") == run_end.step
+        return run_end.record_hash if is_intact else b""
 
     @property
     def index(self) -> int:
