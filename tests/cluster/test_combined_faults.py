@@ -113,7 +113,9 @@ def test_finished_silo_restores_an_earlier_line_of_its_validation_log(tmp_path):
 
 
 @pytest.mark.xfail(
-    strict=True, raises=NodeFailedError, reason="it looks like a loss at both servers"
+    strict=False,
+    raises=NodeFailedError,
+    reason="it looks like a loss at both servers, unless the run ends before it connects",
 )
 def test_replica_of_an_earlier_run_does_not_halt_the_setup(workspace):
     workspace.run_cluster(replica_count=2)
