@@ -7,7 +7,7 @@ from typing import Annotated
 
 import msgspec
 
-SETUP_VERSION = 5
+SETUP_VERSION = 6
 CATEGORY_VERSION = 3
 
 SetupVersionNumber = Annotated[int, msgspec.Meta(ge=1, le=SETUP_VERSION)]
