@@ -14,6 +14,7 @@ import msgspec
 
 from duotrain.atomic_file import PUBLIC_MODE, open_replacement
 from duotrain.config.job_parser import describe_syntax_remedy
+from duotrain.config.run_table import RunTable
 from duotrain.errors import ConfigError
 
 FORMAT_VERSION = 1
@@ -70,6 +71,7 @@ class Consortium(msgspec.Struct, frozen=True):
     orchestrator: Server
     helper: Server
     silos: tuple[Silo, ...]
+    run: RunTable = RunTable()
 
     def __post_init__(self) -> None:
         sorted_silos = tuple(sorted(self.silos, key=lambda silo: silo.name))
@@ -116,6 +118,7 @@ class _Document(msgspec.Struct, forbid_unknown_fields=True):
     orchestrator: _ServerTable
     helper: _ServerTable
     silos: tuple[Silo, ...] = ()
+    run: RunTable = RunTable()
 
 
 def parse_address(text: str) -> Address:
@@ -160,8 +163,8 @@ def load_consortium(path: Path) -> Consortium:
         if version != FORMAT_VERSION:
             raise ConfigError(f"expected version = {FORMAT_VERSION}, found {version}")
         document = msgspec.convert(tables, _Document)
-        orchestrator = document.orchestrator.parse_addresses()
-        return Consortium(orchestrator, document.helper.parse_addresses(), document.silos)
+        servers = document.orchestrator.parse_addresses(), document.helper.parse_addresses()
+        return Consortium(*servers, document.silos, document.run)
     except OSError as error:
         raise ConfigError(f"cannot read the consortium file {path}: {error.strerror}") from error
     except (tomllib.TOMLDecodeError, RecursionError) as error:
@@ -177,6 +180,9 @@ def write_consortium(path: Path, consortium: Consortium) -> None:
     Certificates are TOML literal strings, which tomllib parses without a loop over characters.
     """
     lines = [f"version = {FORMAT_VERSION}"]
+    if run_fields := msgspec.to_builtins(consortium.run):
+        lines += ["", "[run]"]
+        lines += (f"{key} = {json.dumps(value)}" for key, value in run_fields.items())
     for party, role in consortium.iterate_parties():
         lines += ["", "[[silos]]" if role == "silo" else f"[{role}]"]
         lines.append(f"name = {json.dumps(party.name, ensure_ascii=False)}")

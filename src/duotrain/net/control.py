@@ -6,6 +6,7 @@ from typing import Annotated, TypeVar
 import msgspec
 
 from duotrain.config.consortium import Consortium
+from duotrain.config.run_table import RunTable
 from duotrain.net.connection import Connection
 from duotrain.net.errors import ProtocolError
 from duotrain.ring.types import Words
@@ -17,12 +18,14 @@ class ConsortiumSummary(msgspec.Struct, frozen=True):
     silo_count: int = 0
     worker_count: int = 0
     party_digest: bytes = b""
+    run: RunTable = RunTable()
 
 
 def summarize_consortium(consortium: Consortium) -> ConsortiumSummary:
     parties = [(party.name, role) for party, role in consortium.iterate_parties()]
     party_digest = hashlib.sha256(msgspec.msgpack.encode(parties)).digest()
-    return ConsortiumSummary(len(consortium.silos), len(consortium.helper.workers), party_digest)
+    counts = len(consortium.silos), len(consortium.helper.workers)
+    return ConsortiumSummary(*counts, party_digest, consortium.run)
 
 
 def check_consortium_summary(own: ConsortiumSummary, peer: ConsortiumSummary) -> None:
@@ -34,6 +37,8 @@ def check_consortium_summary(own: ConsortiumSummary, peer: ConsortiumSummary) ->
         subject = "the worker count ({} and {})".format(*worker_counts)
     elif own.party_digest != peer.party_digest:
         subject = "their parties: one has a wrong name or a wrong role"
+    elif difference := own.run.describe_difference(peer.run):
+        subject = difference
     else:
         return
     raise ProtocolError(
