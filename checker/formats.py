@@ -15,19 +15,10 @@ Digest = Annotated[bytes, msgspec.Meta(min_length=32, max_length=32)]
 Fingerprint = Annotated[bytes, msgspec.Meta(max_length=32)]
 AttemptId = Annotated[bytes, msgspec.Meta(max_length=40)]
 Name = Annotated[str, msgspec.Meta(pattern=r"^[\w./-]{1,80}$")]
-ApprovalContext = tuple[Annotated[list[Digest], msgspec.Meta(max_length=256)], float]
-
-
-class Approval(msgspec.Struct, array_like=True, forbid_unknown_fields=True):
-    rewind_hash: Digest
-    approved_at: float
-    tag: Fingerprint
-    context: ApprovalContext | None = None
-
 
 # The checksum, the job hash, the record hash, the keys and a 64-bit step.
 MAX_RUN_END_BYTES = 160
-FIXED_SIZES_BYTES = {"rewind.v1": (32, 40), "state.lock": (0,)}
+FIXED_SIZES_BYTES = {"state.lock": (0,)}
 DATABASE_COLUMNS = {
     "records": ["record_index", "record", "record_hash", "committed_at", "is_confirmed"],
     "retention": ["prune_index"],
@@ -48,8 +39,6 @@ class RewoundReleases(msgspec.Struct, array_like=True, forbid_unknown_fields=Tru
 CHECKED_FILE_TYPES = {
     "deferred-plans.v1": list[tuple[int, list[int], list[int]]],
     "pending-nodes.v1": list[tuple[Name, int]],
-    "rewind-approvals.v1": tuple[Approval, Approval],
-    "rewind-history.v1": tuple[ApprovalContext, dict[Fingerprint, tuple[int, Digest]]],
     "rewound-releases.v1": RewoundReleases,
 }
 # A power loss can leave zeros, or a partial line to which the next one is appended.
@@ -68,8 +57,10 @@ class Record(msgspec.Struct, array_like=True, forbid_unknown_fields=True):
     row_counts: list[int]
     debts: list[int]
     roster: list[tuple[str, Fingerprint]]
-    setup_version: Literal[0, 3, 4, 5] = 0
+    setup_version: Literal[0, 3, 4, 5, 6] = 0
     tags: tuple[Fingerprint, Fingerprint] | None = None
+    rewind_count: int = 0
+    run_id: Name | None = None
 
 
 class RunEnd(msgspec.Struct, tag="RunEnded", forbid_unknown_fields=True):
@@ -139,9 +130,6 @@ def find_format_errors(path, content):
             decode_run_end(content)
         elif path.name in CHECKED_FILE_TYPES:
             decode_checked(content, CHECKED_FILE_TYPES[path.name])
-        elif path.name == "rewind.v1" and len(content) > 40 + 32:
-            decode_checked(content[40:], ApprovalContext)
-            content = content[:40]
         elif path.name == "module-fingerprint":
             if not FINGERPRINT_LINE.fullmatch(remove_checksum(content)):
                 yield "does not hold a fingerprint"

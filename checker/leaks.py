@@ -29,11 +29,11 @@ TEXT_FILE = re.compile(
     r"(events|timing|progress)\.jsonl(\.1)?|fingerprints\.v1\.log|output\.log|\.?status\.json.*"
 )
 BINARY_FILE = re.compile(
-    r"chain\.sqlite(-wal|-shm)?|(rewind|finished|deferred-plans|pending-nodes)\.v1|state\.lock"
-    r"|module-fingerprint|(rewind-approvals|rewind-history|rewound-releases)\.v1"
+    r"chain\.sqlite(-wal|-shm)?|(finished|deferred-plans|pending-nodes)\.v1|state\.lock"
+    r"|module-fingerprint|rewound-releases\.v1"
 )
 SILO_FILE = re.compile(
-    r"(head|snapshot-[01]|table-digest|rewind|finished|deferred-plans)\.v1|state\.lock|cache"
+    r"(head|snapshot-[01]|table-digest|finished|deferred-plans)\.v1|state\.lock|cache"
     r"|(profile|result)\.json|(release|own-metrics)\.v1"
     r"|model(-before-rewind(-\d+){1,2})?\.safetensors|validation(-before-rewind)?\.jsonl"
 )

@@ -16,6 +16,7 @@ from duotrain.commit.record import (
 )
 from duotrain.commit.silo_head import SiloHeadStore
 from duotrain.config.job_file import get_job_hash, parse_job
+from duotrain.config.run_table import DEFAULT_RUN_TABLE
 from duotrain.protocol import messages
 from duotrain.protocol.sharing import draw_released_mask
 from duotrain.ring.prg import Seed
@@ -66,8 +67,8 @@ class FakeChain:
             self.entries.append(ChainEntry(record, releases, masked))
 
     @contextlib.contextmanager
-    def open_follower(self):
-        heads = SiloHeadStore(self.state_directory, get_job_hash(self.model.job))
+    def open_follower(self, run=DEFAULT_RUN_TABLE):
+        heads = SiloHeadStore(self.state_directory, get_job_hash(self.model.job), run=run)
         with contextlib.closing(heads):
             follower = SiloFollower(self.model, heads, self._options)
             follower.state.create_layout({"bank": 100}, 1)

@@ -15,6 +15,7 @@ from duotrain.commit.fingerprints import FingerprintLog
 from duotrain.commit.ledger import Ledger
 from duotrain.commit.messages import LedgerMessage
 from duotrain.commit.record import SERVER_NAMES, RosterEntry, compute_record_tag, compute_seed_hash
+from duotrain.config.run_table import RunTable
 
 JOB_HASH = b"j" * 32
 STORAGE_KEYS = (b"o" * 32, b"h" * 32)
@@ -33,6 +34,7 @@ class LedgerPair:
         self.word_counts = dict(zip(("state", "released"), word_counts, strict=True))
         self.ledgers, self.sessions, self.recoveries = [], [], []
         self.should_drop = lambda message: False
+        self.run = RunTable()
         self._generator = np.random.default_rng(0)
 
     def open(self, storage_keys=STORAGE_KEYS, job_hash=JOB_HASH):
@@ -42,7 +44,9 @@ class LedgerPair:
             def record_recovery(action, detail, name=directory.name):
                 self.recoveries.append((name, action))
 
-            ledger = Ledger(directory, job_hash, storage_keys[index], index, record_recovery)
+            ledger = Ledger(
+                directory, job_hash, storage_keys[index], index, record_recovery, run=self.run
+            )
             self.ledgers.append(ledger)
             with closing(FingerprintLog(directory)) as log:
                 log.generate_seed()

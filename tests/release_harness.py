@@ -5,7 +5,6 @@ import shutil
 
 from cluster_harness import create_workspace
 from duotrain.commit.record import EMPTY_CHAIN_HASH, SERVER_NAMES
-from duotrain.commit.rewind import approve_rewind
 from duotrain.model_file import read_result
 from fault_injection import runner
 
@@ -59,8 +58,7 @@ def rewind_run(run):
             shutil.copytree(backup_directory, directory)
             head_hash = run.read_chain(name).entries[-1].record_hash
     assert head_hash.hex() in expect_halt(run, None, "orchestrator")
-    for name in (*SERVER_NAMES, *run.silo_names):
-        approve_rewind(run.get_state_directory(name), head_hash.hex())
+    run.approve_rewind(head_hash.hex())
 
 
 def list_steps(run, kind):
@@ -101,8 +99,7 @@ def release_after_hidden_rollback(run):
     run.wait_until(lambda: read_result(run.get_state_directory("bank-000")), "the release")
     run.stop_nodes(*run.nodes)
     head_hash = run.read_chain("helper").entries[-1].record_hash
-    for name in (*SERVER_NAMES, REFUSING_NAME):
-        approve_rewind(run.get_state_directory(name), head_hash.hex())
+    run.approve_rewind(head_hash.hex())
     return result
 
 

@@ -7,9 +7,9 @@ from unittest import mock
 import pytest
 
 from cluster_harness import create_table, create_workspace, write_silos
+from duotrain.cli.rewind import approve_rewind
 from duotrain.commit.record import SERVER_NAMES
-from duotrain.commit.rewind import approve_rewind
-from duotrain.commit.silo_head import SiloHead
+from duotrain.commit.silo_head import SiloHead, read_current_slot
 from duotrain.coordinator.process import Coordinator
 from duotrain.errors import HaltError
 from duotrain.launcher.supervisor import NodeFailedError
@@ -71,8 +71,7 @@ def test_model_of_the_same_step_is_kept_after_a_rewind(workspace):
     remove_directories(workspace, *SERVER_NAMES)
     with pytest.raises(NodeFailedError, match="The servers lack record"):
         workspace.run_cluster()
-    for name in (*SERVER_NAMES, "bank-000", "bank-001"):
-        approve_rewind(workspace.run_directory / name, "00" * 32)
+    approve_rewind(record_hash="00" * 32, run_directory=workspace.run_directory)
     write_silos(workspace.data_directory, create_table(sum(ROW_COUNTS), seed=1), ROW_COUNTS)
     workspace.run_cluster()
     assert (directory / "model.safetensors").read_bytes() != expected
@@ -112,12 +111,15 @@ def test_finished_silo_restores_an_earlier_line_of_its_validation_log(tmp_path):
     assert path.read_text().splitlines(keepends=True) == lines
 
 
-@pytest.mark.xfail(
-    strict=False,
-    raises=NodeFailedError,
-    reason="it looks like a loss at both servers, unless the run ends before it connects",
-)
 def test_replica_of_an_earlier_run_does_not_halt_the_setup(workspace):
     workspace.run_cluster(replica_count=2)
-    remove_directories(workspace, *SERVER_NAMES, "bank-000", "bank-001", "bank-001.1")
+    directory = workspace.run_directory
+    remove_directories(workspace, *SERVER_NAMES, "bank-001", "bank-001.1")
+    if not (directory / "bank-000.1" / "result.json").exists():  # The run ended without it.
+        remove_directories(workspace, "bank-000.1")
+        shutil.copytree(directory / "bank-000", directory / "bank-000.1")
+    remove_directories(workspace, "bank-000")
+    earlier_slot = read_current_slot(directory / "bank-000.1")
     assert workspace.run_cluster(replica_count=2)["steps"] == 6
+    kept_directory = directory / f"earlier-run-{earlier_slot.run_id}" / "bank-000.1"
+    assert read_current_slot(kept_directory) == earlier_slot

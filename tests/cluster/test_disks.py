@@ -233,14 +233,25 @@ def test_loss_on_both_servers_halts_until_every_party_approves_a_rewind(workspac
             return re.search(r"--to ([0-9a-f]{64})", lines[0])[1]
 
         record_hash = wait_for_halt()
-        for names in ([*SERVERS, "bank-000"], ["bank-001"]):
-            for name in names:
-                rewind = run_cli("rewind", run.get_state_directory(name), "--to", record_hash)
-                assert rewind.returncode == 0, rewind.stderr
-            event_count = len(run.control.read_history())
-            run.start_nodes(*run.nodes)
-            if names != ["bank-001"]:
-                assert wait_for_halt() == record_hash
+
+        def approve_rewind(name):
+            arguments = "--consortium", run.get_consortium_path(name), "--to", record_hash
+            rewind = run_cli("rewind", run.get_state_directory(name), *arguments)
+            assert rewind.returncode == 0, rewind.stderr
+
+        def is_refused():
+            events = run.read_events("bank-001", "refusal")
+            return any("run.rewind_count (0 and 1)" in event["reason"] for event in events)
+
+        for name in *SERVERS, "bank-000":
+            approve_rewind(name)
+        event_count = len(run.control.read_history())
+        run.start_nodes(*run.nodes)
+        run.wait_until(is_refused, "the refusal of the bank that has not approved")
+        run.wait_until_awaited("bank-001")
+        assert len(workspace.read_log()) == (5 if damage is restore_directory else 0)
+        with run.take_offline("bank-001"):
+            approve_rewind("bank-001")
         # The approval gives up reported steps, which is the one exception to P1.
         run.finish_and_verify(checks_history=False)
         violations = run.find_violations(event_count)

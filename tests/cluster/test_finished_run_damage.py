@@ -5,11 +5,13 @@ import shutil
 
 import pytest
 
-from cluster_harness import create_workspace, run_cli
+from cluster_harness import create_workspace
 from duotrain.commit.audit import audit_directories
 from duotrain.commit.payload_files import get_payload_path
 from duotrain.commit.record import SERVER_NAMES
-from duotrain.runtime.run_end import RUN_END_FILE_NAME
+from duotrain.config.consortium import load_consortium
+from duotrain.config.job_file import get_job_hash
+from duotrain.runtime.run_end import RUN_END_FILE_NAME, RunEndFile
 from fault_injection.runner import start_run
 from ledger_pair import execute_sql
 from release_harness import back_up_servers
@@ -127,6 +129,12 @@ def test_workers_of_a_rewound_run_await_their_coordinators(tmp_path, sees_halt):
             assert not paths[0].exists()
             return
         head_hash = run.read_chain().entries[-1].record_hash.hex()
-        outcome = run_cli("rewind", "--run-dir", run.workspace.run_directory, "--to", head_hash)
-        assert outcome.returncode == 0
-        assert not any(path.exists() for path in paths)
+        run.approve_rewind(head_hash)
+        for name in WORKER_NAMES:
+            table = load_consortium(run.nodes[name].flags["consortium"]).run
+            directory, job_hash = run.get_state_directory(name), get_job_hash(run.job)
+            assert RunEndFile(directory, job_hash).run_end is not None
+            assert RunEndFile(directory, table.bind_job_hash(job_hash)).run_end is None
+        run.control.set_step_limit(None)
+        run.start_nodes(*run.nodes)
+        run.finish_and_verify(checks_history=False)

@@ -5,7 +5,6 @@ import shutil
 import pytest
 
 from cluster_harness import create_workspace
-from duotrain.commit.rewind import approve_rewind, read_rewind_hash
 from fault_injection import runner
 from release_harness import back_up_servers, expect_halt, rewind_run, train_until_step
 
@@ -17,7 +16,7 @@ def replace_directory(directory, backup_directory):
     backup_directory.rename(directory)
 
 
-def test_copied_approval_covers_the_first_loss_and_not_a_second(tmp_path):
+def test_approval_covers_the_first_loss_and_not_a_second(tmp_path):
     with runner.create_run(create_workspace(tmp_path, (200, 100), {})) as run:
         names = "orchestrator", "helper", run.silo_names[0]
         orchestrator_directory, helper_directory, silo_directory = map(
@@ -27,7 +26,6 @@ def test_copied_approval_covers_the_first_loss_and_not_a_second(tmp_path):
         back_up_servers(run)
         train_until_step(run, 6)
         rewind_run(run)
-        rewind_hash = read_rewind_hash(helper_directory)
         shutil.copytree(silo_directory, tmp_path / "late-silo")
         train_until_step(run, 4)
         shutil.copytree(orchestrator_directory, tmp_path / "orchestrator-backup")
@@ -38,6 +36,4 @@ def test_copied_approval_covers_the_first_loss_and_not_a_second(tmp_path):
 
         shutil.rmtree(helper_directory)
         replace_directory(orchestrator_directory, tmp_path / "orchestrator-backup")
-        for name in ("orchestrator", *run.silo_names):
-            approve_rewind(run.get_state_directory(name), rewind_hash.hex())
         assert "The servers lack record" in expect_halt(run, None, "helper")

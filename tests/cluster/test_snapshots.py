@@ -8,7 +8,6 @@ import time
 import pytest
 
 from cluster_harness import create_workspace
-from duotrain.commit.rewind import approve_rewind
 from duotrain.silo.snapshots import MIN_INTERVAL_SECONDS, SLOT_FILE_NAMES
 from fault_injection.runner import start_run
 
@@ -101,8 +100,7 @@ def test_snapshots_of_rewound_steps_are_not_used(workspace, tmp_path):
             shutil.copytree(tmp_path / "backup" / name, run.get_state_directory(name))
         run.start_nodes(*SERVERS, SILO)
         message = run.expect_failures(*SERVERS, SILO)[0]
-        for name in (*SERVERS, *run.silo_names):
-            approve_rewind(run.get_state_directory(name), re.search(r"--to (\w+)", message)[1])
+        run.approve_rewind(re.search(r"--to (\w+)", message)[1])
         run.start_nodes(*run.nodes)
         run.finish_and_verify(checks_history=False)
         assert list_accepted_kinds(run)[0] == "setup"

@@ -12,10 +12,13 @@ from msgspec.structs import replace
 
 from duotrain.commit.audit import audit_directories
 from duotrain.commit.errors import SessionError
-from duotrain.commit.rewind import approve_rewind
+from duotrain.commit.messages import ChainAcknowledgement
 from duotrain.commit.silo_head import HEAD_FILE_NAME, SLOT_SIZE_BYTES, SiloHead, SiloHeadStore
-from duotrain.errors import ConfigError, HaltError, StorageError
+from duotrain.config.run_table import RunTable
+from duotrain.errors import HaltError, StorageError
 from ledger_pair import JOB_HASH, run_with_pair
+
+LOST_HEAD = SiloHead(9, 9, b"x" * 32)
 
 
 def get_silo_directory(pair):
@@ -24,7 +27,7 @@ def get_silo_directory(pair):
 
 def run_silo(pair, records=()):
     """Start a silo, give it `records`, stop it and return its head."""
-    with closing(SiloHeadStore(get_silo_directory(pair), JOB_HASH)) as store:
+    with closing(SiloHeadStore(get_silo_directory(pair), JOB_HASH, run=pair.run)) as store:
         for record in records:
             store.accept_record(record)
         return store.head
@@ -103,12 +106,39 @@ async def test_another_jobs_directory_is_refused_without_loss(pair):
     assert run_silo(pair) == head
 
 
-@pytest.mark.parametrize("approval_order", [(0, 1, 2), (2, 0, 1), (1, 2, 0)])
+async def back_up_servers(pair, suffix=".backup"):
+    pair.close()
+    backups = [shutil.copytree(path, path.with_suffix(suffix)) for path in pair.directories]
+    await pair.restart()
+    return backups
+
+
+async def check_head(ledger, head):
+    ledger.check_run_table()
+    await ledger.check_silo_head(head, "bank-a")
+
+
+async def expect_halt(pair, head, expected_text="which bank-a saw"):
+    """Return the table that the command in both servers' messages writes."""
+    commands = set()
+    for ledger in pair.ledgers:
+        with pytest.raises(HaltError, match=expected_text) as halt:
+            await check_head(ledger, head)
+        commands.add(re.search(r"--to (\w+) --count (\d+)", str(halt.value)).groups())
+    ((record_hash, count),) = commands
+    return RunTable(pair.run.id, int(count), record_hash)
+
+
+async def approve_loss(pair, head):
+    pair.run = await expect_halt(pair, head)
+    await pair.restart()
+    for ledger in pair.ledgers:
+        await check_head(ledger, head)
+
+
 @pytest.mark.parametrize("is_backup_empty", [False, True])
 @run_with_pair
-async def test_restoring_both_servers_halts_until_all_approve(
-    pair, approval_order, is_backup_empty
-):
+async def test_restoring_both_servers_halts_until_the_table_approves(pair, is_backup_empty):
     backups = [directory.with_suffix(".backup") for directory in pair.directories]
     for directory, backup in zip(pair.directories, backups, strict=True):
         backup.mkdir() if is_backup_empty else shutil.copytree(directory, backup)
@@ -118,17 +148,63 @@ async def test_restoring_both_servers_halts_until_all_approve(
     (directories[2] / "fingerprints.v1.log").touch()
     await pair.restart()
     assert [finding.check for finding in audit_directories(directories).findings] == ["silo_head"]
-    for party_index in approval_order:
-        for ledger in pair.ledgers:
-            with pytest.raises(HaltError, match="which bank-a saw") as halt:
-                await ledger.check_silo_head(run_silo(pair), "bank-a")
-        approve_rewind(directories[party_index], re.search(r"--to (\w+)", str(halt.value))[1])
-        await pair.restart()
-    for ledger in pair.ledgers:
-        await ledger.check_silo_head(run_silo(pair))
+    await approve_loss(pair, run_silo(pair))
     run_silo(pair, await commit_replay(pair, *["setup"] * is_backup_empty, "step"))
-    assert (run_silo(pair).step, run_silo(pair).rewind_hash) == (1, None)
+    assert (run_silo(pair).step, run_silo(pair).rewind_count) == (1, 1)
+    assert pair.ledgers[1].head.rewind_count == 1
     assert audit_directories(directories).is_passing
+
+
+@pytest.mark.parametrize("is_backup_after_approval", [False, True])
+@run_with_pair
+async def test_backup_of_an_unused_approval_does_not_cover_a_second_loss(
+    pair, is_backup_after_approval
+):
+    backups = await back_up_servers(pair)
+    await approve_loss(pair, LOST_HEAD)
+    if is_backup_after_approval:
+        backups = await back_up_servers(pair, ".approved")
+    head = run_silo(pair, await commit_replay(pair, "step"))
+    pair.directories = backups
+    await pair.restart()
+    await approve_loss(pair, head)
+    assert pair.run.rewind_count == 2
+
+
+@pytest.mark.parametrize("server_indexes", [(0, 1), (1, 0)])
+@run_with_pair
+async def test_completed_rewind_survives_the_loss_of_one_servers_disk(pair, server_indexes):
+    await approve_loss(pair, LOST_HEAD)
+    await pair.commit_kinds("step")
+    for server_index in server_indexes:
+        pair.close()
+        shutil.rmtree(pair.directories[server_index])
+        await pair.restart()
+        for ledger in pair.ledgers:
+            await check_head(ledger, LOST_HEAD)
+    await expect_halt(pair, replace(LOST_HEAD, rewind_count=1))
+
+
+@run_with_pair
+async def test_approval_does_not_cover_the_loss_of_its_own_record(pair):
+    backups = await back_up_servers(pair)
+    await pair.commit_kinds("step")
+    await approve_loss(pair, LOST_HEAD)
+    pair.directories = backups
+    await pair.restart()
+    table = await expect_halt(pair, LOST_HEAD, "run.rewind_hash")
+    assert (table.rewind_count, table.get_rewind_hash()) == (2, pair.ledgers[0].head_hash)
+
+
+@run_with_pair
+async def test_servers_name_the_same_record_during_a_commit(pair):
+    pair.should_drop = lambda message: isinstance(message, ChainAcknowledgement)
+    record = await pair.stage_record("step")
+    commit = asyncio.create_task(pair.ledgers[0].commit(record))
+    await pair.ledgers[1].commit(record)
+    assert pair.ledgers[0].head_hash != pair.ledgers[1].head_hash
+    assert (await expect_halt(pair, LOST_HEAD)).get_rewind_hash() == record.parent_hash
+    commit.cancel()
 
 
 @run_with_pair
@@ -141,24 +217,50 @@ async def test_a_stale_copy_with_a_half_open_session_does_not_ask_for_a_rewind(p
         await check
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the approval hashes both slots")
 @run_with_pair
 async def test_approval_survives_a_torn_write_of_the_head(pair):
     head = run_silo(pair, await commit_replay(pair))
-    approve_rewind(get_silo_directory(pair), "00" * 32)
-    assert run_silo(pair) == replace(head, rewind_hash=bytes(32))
+    pair.directories = [directory.with_suffix(".empty") for directory in pair.directories]
+    await pair.restart()
+    await approve_loss(pair, head)
     with (get_silo_directory(pair) / HEAD_FILE_NAME).open("r+b") as file:
         file.seek(SLOT_SIZE_BYTES)
         file.write(b"partial slot")
-    assert run_silo(pair).rewind_hash == bytes(32)
+    assert run_silo(pair) == head
+    for ledger in pair.ledgers:
+        await check_head(ledger, run_silo(pair))
+    new_head = run_silo(pair, await commit_replay(pair, "setup"))
+    assert new_head.record_hash == pair.ledgers[0].head_hash
+
+
+@pytest.mark.parametrize(
+    ("table", "expected_text"),
+    [
+        (
+            RunTable("june", 1, "00" * 32),
+            "belongs to run 'm+', and the consortium file to run 'june",
+        ),
+        (RunTable(None, 1, "00" * 32), "consortium file to a run without run.id"),
+        (RunTable("m" * 64), "after rewind 1, and run.rewind_count is 0"),
+    ],
+)
+@run_with_pair
+async def test_state_of_another_run_or_a_later_rewind_is_refused(pair, table, expected_text):
+    pair.directories = [directory.with_suffix(".empty") for directory in pair.directories]
+    pair.run = own_table = RunTable("m" * 64, 1, "00" * 32)
+    await pair.restart()
+    head = run_silo(pair, await commit_replay(pair, "setup", "step"))
+    pair.run = table
+    for start_node in pair.open, lambda: run_silo(pair):
+        with pytest.raises(StorageError, match=expected_text):
+            start_node()
+    pair.run = own_table
+    await pair.restart()
+    assert (run_silo(pair), pair.ledgers[0].head_hash) == (head, head.record_hash)
 
 
 @run_with_pair
-async def test_an_invalid_approval_is_refused(pair):
-    for directory, record_hash, expected_message in [
-        (pair.directories[0], "abc", "not a record hash"),
-        (pair.directories[0], "ab" * 32, "has no record"),
-        (pair.directories[0].parent, "ab" * 32, "not a node's state directory"),
-    ]:
-        with pytest.raises(ConfigError, match=expected_message):
-            approve_rewind(directory, record_hash)
+async def test_emptied_silo_refuses_the_setup_of_another_run(pair):
+    pair.run = RunTable("june")
+    with pytest.raises(HaltError, match=r"another run\.id"):
+        run_silo(pair, await commit_replay(pair))

@@ -24,7 +24,14 @@ from cluster_harness import Workspace, assign_separate_hosts, wait_until
 from duotrain.commit.audit import audit_directories
 from duotrain.commit.history import History, read_history
 from duotrain.commit.record import SERVER_NAMES
-from duotrain.config.consortium import Address, Consortium, Server, Silo, write_consortium
+from duotrain.config.consortium import (
+    Address,
+    Consortium,
+    Server,
+    Silo,
+    load_consortium,
+    write_consortium,
+)
 from duotrain.config.job_file import load_job
 from duotrain.data.files import find_silo_files, find_validation_file
 from duotrain.exit_status import EXIT_FINAL_FAILURE
@@ -217,6 +224,21 @@ class FaultRun:
         assert not [reason for reason in reasons if reason.startswith(error_prefixes)]
         return result
 
+    def get_consortium_path(self, party_name: str) -> Path:
+        return self.control.directory / f"consortium-{party_name}.toml"
+
+    def set_run_table(self, *party_names: str, **fields: Any) -> None:
+        """Change the [run] table in these parties' consortium files, or else in every party's."""
+        for name in party_names or (*SERVER_NAMES, *self.silo_names):
+            consortium = load_consortium(path := self.get_consortium_path(name))
+            table = msgspec.structs.replace(consortium.run, **fields)
+            write_consortium(path, msgspec.structs.replace(consortium, run=table))
+
+    def approve_rewind(self, record_hash: str) -> None:
+        """Approve the next rewind at every party."""
+        table = load_consortium(self.get_consortium_path(SERVER_NAMES[0])).run
+        self.set_run_table(rewind_count=table.rewind_count + 1, rewind_hash=record_hash)
+
     def _find_last_step(self, name: str, event_name: str) -> int:
         event = self.control.find_last_event(name, event_name)
         return (
@@ -247,7 +269,7 @@ class FaultRun:
         if self.proxy is not None:
             servers = [self._route_through_proxy(party.name, s) for s in consortium.servers]
             consortium = Consortium(*servers, consortium.silos)
-        consortium_path = self.control.directory / f"consortium-{party.name}.toml"
+        consortium_path = self.get_consortium_path(party.name)
         write_consortium(consortium_path, consortium)
 
         def add_node(name: str, role: str, **flags: Any) -> None:

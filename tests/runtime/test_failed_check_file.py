@@ -6,9 +6,10 @@ from unittest import mock
 import pytest
 
 from duotrain.commit.files import LOCK_FILE_NAME
+from duotrain.config.run_table import RunId
 from duotrain.protocol.messages import FailedCheck
 from duotrain.runtime import failed_checks
-from duotrain.runtime.failed_checks import FailedCheckFile, RunId, clear_failed_check
+from duotrain.runtime.failed_checks import FailedCheckFile, clear_failed_check
 
 FAILURE = FailedCheck(3, "a weight is too large")
 RUN_ID = RunId(b"j" * 32, b"s" * 32)

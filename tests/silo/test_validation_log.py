@@ -11,8 +11,8 @@ import pytest
 import tomli_w
 
 from cluster_harness import SMALL_JOB
-from duotrain.commit.rewind import write_rewind_hash
 from duotrain.config.job_file import parse_job
+from duotrain.config.run_table import RunTable
 from duotrain.coordinator.metrics_store import MetricsStore
 from duotrain.coordinator.record_stream import ReleaseSource, SiloLink
 from duotrain.nn.metrics import get_summary_size
@@ -65,11 +65,11 @@ def test_torn_entry_is_rewritten(chain, line_index):
 def test_rewinding_silo_requests_every_validation(chain):
     with chain.open_follower() as follower:
         chain.apply_records(follower, range(7))
-    write_rewind_hash(chain.state_directory, chain.entries[5].record.parent_hash)
+    table = RunTable(None, 1, chain.entries[5].record.parent_hash.hex())
     configs = [
         SimpleNamespace(lacks_validation=False, checkpoint_index=0, export_index=0, export_hash=b"")
     ] * 2
-    with chain.open_follower() as follower:
+    with chain.open_follower(table) as follower:
         assert follower.create_subscription(configs).validation_count == 0
 
 

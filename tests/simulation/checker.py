@@ -27,8 +27,8 @@ class Checker:
         self.keys = KeyLog()
         self.reported_records: list[Record] = []
         self.reported_hashes: list[bytes] = []
-        self.required_approvers = []
-        """The nodes that must approve a rewind before another record may be committed."""
+        self.required_approvers = set()
+        """The parties that must approve a rewind before another record may be committed."""
         self.restored_hashes = None
         """The records in both servers' restored backups. Completing one is not a new commit."""
         self._job = job
@@ -38,7 +38,7 @@ class Checker:
         self._fingerprints = set()
         self._sums_by_step = defaultdict(set)
         self._reference_sums = {}
-        self._rewound_steps = range(0)
+        self._rewound_steps = set()
 
     @property
     def reported_step(self):
@@ -65,7 +65,7 @@ class Checker:
         kept_count = len(self.reported_hashes) - len(lost_hashes)
         del self.reported_hashes[kept_count:], self.reported_records[kept_count:]
         if self._job.training.straggler_policy == "defer":  # These may now get other plans.
-            self._rewound_steps = range(self.reported_step + 1, self._job.training.steps + 1)
+            self._rewound_steps.update(range(self.reported_step + 1, self._job.training.steps + 1))
         return lost_hashes
 
     def observe_full_disk(self, process, call):

@@ -9,7 +9,7 @@ from duotrain.commit.record import encode_record, hash_encoded_record
 from duotrain.commit.silo_head import HEAD_FILE_NAME, find_current_slot
 from duotrain.model_file import MODEL_FILE_NAME, RESULT_FILE_NAME
 from simulation.disk_image import DiskImage
-from simulation.scenario import SILO_NAMES
+from simulation.scenario import SERVER_NAMES, SILO_NAMES
 from simulation.seams import EARLY_SUM_EVENT
 from simulation.stored_chain import (
     DATABASE_PATH,
@@ -37,7 +37,7 @@ class Trigger:
 class FaultInjector:
     def __init__(self, world: World, fault_names=()):
         self.world, self.random, self.checker = world, world.random, world.checker
-        self._triggers = {}
+        self._triggers, self._is_stopped = {}, False
         self._point_counts = Counter()
         world.on_point = self._reach_point
         faults = [
@@ -85,6 +85,7 @@ class FaultInjector:
         self.random.choice(self._faults + ([] if self.is_run_ending else self._disk_faults))()
 
     def stop_faults(self):
+        self._is_stopped = True
         self._triggers.clear()
         self.stop_duplicate()
 
@@ -298,9 +299,26 @@ class FaultInjector:
             node.has_finished = True
             self.world.crash_node(node)
 
+    def restore_both_servers_twice(self):
+        """The second loss follows the last party's approval, before or after the next commit."""
+        world, old_table = self.world, self.world.approved_table
+
+        def restore_after_approval():
+            if self.is_run_ending or self._is_stopped:
+                return
+            if old_table in world.run_tables.values():
+                world.scheduler.call_later(self.random.uniform(0, 2), restore_after_approval)
+            else:
+                self.restore_both_servers()
+
+        self.restore_both_servers()
+        if self.checker.required_approvers:
+            restore_after_approval()
+
     def restore_both_servers(self):
         world, checker = self.world, self.checker
-        if checker.restored_hashes is not None:
+        table = world.approved_table
+        if checker.required_approvers or set(world.run_tables.values()) != {table}:
             return
         restored_hashes = set()
         for node in world.coordinators:
@@ -313,15 +331,20 @@ class FaultInjector:
 
         def has_seen_lost_record(node):
             slot = find_current_slot(node.get_image().read_durable_file(HEAD_FILE_NAME))
-            return slot is not None and slot.head.record_hash in lost_hashes
+            return (
+                slot is not None
+                and slot.head.record_hash in lost_hashes
+                and slot.head.rewind_count == table.rewind_count
+            )
 
         # The servers continue once they have heard from one replica of each silo.
         unaware_names = {n.party_name for n in world.silos if not has_seen_lost_record(n)}
-        witnesses = [node for node in world.silos if node.party_name not in unaware_names]
-        if witnesses:
-            names = [node.party_name for node in witnesses]
-            checker.required_approvers += world.coordinators
-            checker.required_approvers += [n for n in witnesses if names.count(n.party_name) == 1]
+        if witness_names := {node.party_name for node in world.silos} - unaware_names:
+            checker.required_approvers |= {*SERVER_NAMES, *witness_names}
+        if table.get_rewind_hash() in lost_hashes:
+            checker.required_approvers |= {*SERVER_NAMES}
+        if table.rewind_count and checker.required_approvers:
+            world.record_event("loss after a rewind")
         world.record_event("both servers restored", f"{len(lost_hashes)} records lost")
 
     def _reach_point(self, process, name):

@@ -285,10 +285,28 @@ MUTANTS = {
         ],
         {"fault_names": ["restore_both_servers"]},
     ),
-    "rewind_without_server_approval": Mutant(
+    "connect_with_another_run_table": Mutant(
         "unapproved rewind",
-        [Edit(_IS_CONSISTENT, "head.rewind_hash != session.machine.rewind_hash", "False")],
+        [
+            Edit(
+                "config.run_table:RunTable.describe_difference", "values[0] != values[1]", "False"
+            ),
+            Edit(_ACCEPT_RECORD, "if known is not None", "if False"),
+        ],
         {"fault_names": ["restore_both_servers"]},
+    ),
+    "let_one_approval_cover_every_loss": Mutant(
+        "unapproved rewind",
+        [
+            Edit(_IS_CONSISTENT, "head.rewind_count <", "0 <"),
+            Edit(_ACCEPT_RECORD, "if known is not None", "if False"),
+        ],
+        {"fault_names": ["restore_both_servers_twice"]},
+    ),
+    "ignore_the_rewind_hash": Mutant(
+        "unapproved rewind",
+        [Edit("commit.ledger:Ledger.check_run_table", "self._check_stored_run()", "return")],
+        {"fault_names": ["restore_both_servers_twice"]},
     ),
     "skip_storage_key_check": Mutant(
         "wrong storage key",

@@ -79,6 +79,7 @@ class SimulatedEndpoint:
         self.name, self.role = identity.name, consortium.get_party(identity.name)[1]
         self.decoder = _get_decoder(message_type)
         self.on_refusal = on_refusal
+        self.run_table = consortium.run
         self.is_closed = False
         self._last_connections = {}
         self._tasks = {}
@@ -92,7 +93,9 @@ class SimulatedEndpoint:
         if previous is not None and isinstance(previous.close_error, PeerRefused):
             await asyncio.sleep(network.random.uniform(0.5, 1) * REFUSAL_BACKOFF_SECONDS)
         await asyncio.sleep(3 * network.draw_latency())
-        while (listener := network.find_listener(self.process, address)) is None:
+        while (
+            listener := network.find_listener(self.process, address)
+        ) is None or self.run_table.describe_difference(listener.run_table):
             await asyncio.sleep(network.random.uniform(0.5, 1) * BACKOFF_SECONDS)
         assert listener.name == expected_name
         assert self.role in listener.allowed_roles

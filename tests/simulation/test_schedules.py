@@ -48,6 +48,10 @@ COVERAGE = {
         ["corrupt output", "halt for rewind", "replay delayed", "run resumed", "slow link"],
         {"is_wide": True},
     ),
+    "rewinds": (
+        ["halt for rewind", "loss after a rewind", "rewind approved"],
+        {"fault_names": ["restore_both_servers_twice", "interrupt_at_point"]},
+    ),
     "repairs": (
         [
             *(f"{repair} on {name}" for repair in REPAIRS for name in SERVER_NAMES),

@@ -9,8 +9,10 @@ from dataclasses import dataclass, field, replace
 from pathlib import Path
 from random import Random
 
+import msgspec
 from blake3 import blake3
 
+from duotrain.config.run_table import RunTable
 from duotrain.coordinator.process import run_coordinator
 from duotrain.errors import HaltError, StorageError
 from duotrain.monitoring.monitor import Monitor
@@ -27,7 +29,7 @@ from simulation.outputs import OutputChecker
 from simulation.process import Process, Scheduler
 from simulation.scenario import SERVER_NAMES, SILO_NAMES, Scenario, get_data_directory
 
-REWIND_PATH = "rewind.v1"
+RUN_ID = "simulation"
 
 
 @dataclass(eq=False)
@@ -91,6 +93,8 @@ class World:
         self.scenario, self.stop_step = scenario, scenario.stop_step
         self.data_directory = get_data_directory(scenario.table_sizes)
         self.job, self.consortium = scenario.create_job(), scenario.create_consortium()
+        self.approved_table = RunTable(RUN_ID)
+        self.run_tables = dict.fromkeys((*SERVER_NAMES, *SILO_NAMES), self.approved_table)
         self.scheduler = Scheduler()
         self.counters, self.trace = Counter(), [str(scenario)]
         self.checker = Checker(self.job, self.record_event)
@@ -159,7 +163,7 @@ class World:
             self.checker.keys.storage_key_owners[storage_key] = node.party_name
         options = NodeOptions(
             self.job,
-            self.consortium,
+            msgspec.structs.replace(self.consortium, run=self.run_tables[node.party_name]),
             Identity(node.party_name, directory, storage_key, ()),
             directory,
             endpoint_type=functools.partial(SimulatedEndpoint, self.network),
@@ -203,30 +207,33 @@ class World:
 
     def _handle_exit(self, node, error):
         """Decide whether a final error was justified, and act as the operator."""
-        rewind_command = re.search(r"--to ([0-9a-f]{64})", str(error))
+        rewind_command = re.search(r"--to ([0-9a-f]{64}) --count (\d+)", str(error))
         has_restored_both = self.checker.restored_hashes is not None
         if isinstance(error, HaltError) and rewind_command and has_restored_both:
             self.record_event("halt for rewind", node.name)
             if node.is_coordinator:
-                self._approve_rewind(bytes.fromhex(rewind_command[1]))
+                self._approve_rewind(RunTable(RUN_ID, int(rewind_command[2]), rewind_command[1]))
         elif isinstance(error, StorageError) and node.has_wrong_key:
             self.record_event("wrong key refused", node.name)
         else:
             self._report_error(node.process, error)
         self.crash_node(node)
 
-    def _approve_rewind(self, rewind_hash):
-        """Approve on only some of the nodes, so that many halts repeat."""
-        for node in self.coordinators + self.silos:
-            if (
-                node.get_image().read_file(REWIND_PATH) != rewind_hash
-                and self.random.random() < 0.6
-            ):
-                self.record_event("rewind approved", node.name)
+    def _approve_rewind(self, table):
+        """Each party installs the table after its own delay, so nodes with both tables meet."""
+        if table.rewind_count > self.approved_table.rewind_count:
+            self.approved_table = table
+            for party_name in self.run_tables:
+                delay_seconds = self.random.choice([0, 0.1, 1, 3]) * self.random.random()
+                self.scheduler.call_later(delay_seconds, self._install_table, party_name)
+
+    def _install_table(self, party_name):
+        self.record_event("rewind approved", party_name)
+        self.run_tables[party_name] = self.approved_table
+        self.checker.required_approvers.discard(party_name)
+        for node in self.get_nodes():
+            if node.party_name == party_name:
                 self.crash_node(node)
-                node.image.write_file(REWIND_PATH, rewind_hash)
-                if node in self.checker.required_approvers:
-                    self.checker.required_approvers.remove(node)
 
     def _report_error(self, process, error):
         self.checker.require(False, f"{process.node.name} failed: {error!r}")

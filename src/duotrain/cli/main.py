@@ -48,7 +48,7 @@ COMMANDS = {
     "worker": ("nodes", "start_worker", _NODES),
     "silo": ("nodes", "start_silo", _NODES),
     "clear-failure": ("records", "clear_failure", _NODES),
-    "rewind": ("records", "approve_rewind", _NODES),
+    "rewind": ("rewind", "approve_rewind", _NODES),
     "status": ("status", "print_status", _INSPECTION),
     "log": ("records", "print_log", _INSPECTION),
     "evidence": ("records", "write_evidence", _INSPECTION),

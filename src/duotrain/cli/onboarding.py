@@ -1,9 +1,11 @@
 """The commands that set up a consortium: `keygen`, `consortium` and `hash`."""
 
+import contextlib
 from datetime import timedelta
 from pathlib import Path
 from typing import Annotated
 
+import msgspec
 from typer import Argument, Option
 
 from duotrain.cli.display import create_console, create_table
@@ -19,6 +21,7 @@ from duotrain.config.consortium import (
     write_consortium,
 )
 from duotrain.config.job_file import get_job_hash, load_job
+from duotrain.config.run_table import RunTable
 from duotrain.errors import ConfigError
 from duotrain.net.certificates import inspect_certificate
 from duotrain.net.identity import (
@@ -80,19 +83,40 @@ def assemble_consortium(
     ] = None,
     output: Annotated[Path, Option(help="The consortium file.")] = DEFAULT_CONSORTIUM,
     show: Annotated[bool, Option("--show", help="List the existing file's parties.")] = False,
+    run_id: Annotated[
+        str | None,
+        Option("--run-id", help="A name that no earlier run had. It resets the run table."),
+    ] = None,
+    release_step: Annotated[
+        int | None,
+        Option("--release-step", min=0, help="Release the model of this step, and end the run."),
+    ] = None,
 ) -> None:
     """Write the consortium file from certificates and server addresses.
 
     Every party that is not a server becomes a silo. A party may have several certificates.
+    An existing file keeps its run table. Without certificates, only that table changes.
     """
+    changes_table = run_id is not None or release_step is not None
+    if show and changes_table:
+        raise ConfigError("--show changes nothing; omit it, or --run-id and --release-step")
     if show:
         consortium = load_consortium(output)
+    elif changes_table and not (certificates or orchestrator or helper):
+        consortium = load_consortium(output)
+        table = _amend_table(consortium.run, run_id, release_step)
+        write_consortium(output, consortium := msgspec.structs.replace(consortium, run=table))
+        print(f"Wrote {output}. Every party must install this run table.")
     elif certificates and orchestrator and helper:
+        table = RunTable()
+        with contextlib.suppress(ConfigError):
+            table = load_consortium(output).run
         certificates_by_name = _read_certificates(certificates)
         consortium = Consortium(
             _pop_server("--orchestrator", orchestrator, certificates_by_name),
             _pop_server("--helper", helper, certificates_by_name),
             tuple(Silo(name, pems) for name, pems in certificates_by_name.items()),
+            _amend_table(table, run_id, release_step),
         )
         write_consortium(output, consortium)
         print(f"Wrote {output}. Each party should confirm its fingerprint:")
@@ -104,6 +128,8 @@ def assemble_consortium(
         for certificate in map(inspect_certificate, party.certificates)
     ]
     create_console().print(create_table(("Party", "Role", "Expires", "Fingerprint"), rows))
+    for key, value in msgspec.to_builtins(consortium.run).items():
+        print(f"run.{key}: {value}")
 
 
 def print_job_hash(job: JobArgument) -> None:
@@ -111,6 +137,15 @@ def print_job_hash(job: JobArgument) -> None:
     content = load_job(job)
     SplitModel(content)  # Refuses a job that does not fit the 64-bit budget.
     print(get_job_hash(content).hex())
+
+
+def _amend_table(table: RunTable, run_id: str | None, release_step: int | None) -> RunTable:
+    """Another run inherits no approval."""
+    if run_id not in (None, table.id):
+        table = RunTable(run_id)
+    if release_step is not None:
+        table = msgspec.structs.replace(table, release_step=release_step)
+    return table
 
 
 def _read_certificates(paths: list[Path]) -> dict[str, tuple[str, ...]]:

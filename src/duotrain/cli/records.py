@@ -1,4 +1,4 @@
-"""The commands on state directories: `log`, `evidence`, `audit`, `rewind` and `report`."""
+"""The commands on state directories: `log`, `evidence`, `audit`, `report`, `clear-failure`."""
 
 from datetime import UTC, datetime
 from pathlib import Path
@@ -7,16 +7,14 @@ from typing import Annotated
 from typer import Argument, Option
 
 from duotrain.cli.display import print_json
-from duotrain.cli.ownership import preserve_ownership
 from duotrain.cli.parameters import JsonOption
-from duotrain.commit import rewind
 from duotrain.commit.audit import audit_directories
 from duotrain.commit.evidence import collect_evidence, has_evidence
 from duotrain.commit.evidence_file import encode_evidence
 from duotrain.errors import ConfigError, HaltError
 from duotrain.inspection.formatting import describe_audit_evidence
 from duotrain.inspection.step_log import iterate_steps
-from duotrain.launcher.run_directory import WORKER_PREFIX, RunDirectory
+from duotrain.launcher.run_directory import RunDirectory
 from duotrain.output_file import replace_file
 
 StateDirectoriesArgument = Annotated[
@@ -54,7 +52,7 @@ def write_evidence(
     output: Annotated[Path, Option("--output", "-o", help="The JSON file to write.")],
 ) -> None:
     """Write what `audit` needs from these nodes: no key, seed, share, weight or row."""
-    directories = _select_directories(state_directories, run_directory)
+    directories = select_directories(state_directories, run_directory)
     for directory in directories:
         if directory in (state_directories or ()) and not has_evidence(directory):
             raise ConfigError(
@@ -81,7 +79,7 @@ def audit_logs(
     as_json: JsonOption = False,
 ) -> None:
     """Check the hash chains, compare the servers' logs, and check that no seed repeats."""
-    result = audit_directories(_select_directories(paths, run_directory))
+    result = audit_directories(select_directories(paths, run_directory))
     if as_json:
         print_json(result)
     else:
@@ -95,31 +93,6 @@ def audit_logs(
             f"the audit has {len(result.findings)} finding(s); keep the state directories "
             "unchanged and follow the recovery runbook"
         )
-
-
-def approve_rewind(
-    state_directories: StateDirectoriesArgument = None,
-    run_directory: AllPartiesOption = None,
-    *,
-    record_hash: Annotated[
-        str, Option("--to", metavar="RECORD_HASH", help="The record that the halt message names.")
-    ],
-) -> None:
-    """Approve continuing from an older record after both servers lost committed steps."""
-    from duotrain.runtime.run_end import remove_run_end
-
-    directories = _select_directories(state_directories, run_directory, is_for_audit=False)
-    for directory in directories:  # A mistyped hash approves nothing.
-        with preserve_ownership(directory):
-            rewind.parse_rewind_hash(directory, record_hash)
-    for directory in directories:
-        with preserve_ownership(directory):
-            rewind.approve_rewind(directory, record_hash)
-    for directory in directories:
-        for path in directory, *directory.glob(f"{WORKER_PREFIX}*/"):
-            if rewind.is_worker_directory(path):  # It has no record that contradicts the old end.
-                remove_run_end(path)
-    print(f"Approved in {len(directories)} state directories. Restart their nodes to rewind.")
 
 
 def write_report(
@@ -150,7 +123,7 @@ def clear_failure(
     """Allow the run to continue after a failed range check. Every party must do this."""
     from duotrain.runtime.failed_checks import clear_failed_check
 
-    directories = _select_directories(state_directories, run_directory, is_for_audit=False)
+    directories = select_directories(state_directories, run_directory, is_for_audit=False)
     count = sum(map(clear_failed_check, directories))
     print(
         f"Cleared a failed range check in {count} of {len(directories)} state directories. "
@@ -158,7 +131,7 @@ def clear_failure(
     )
 
 
-def _select_directories(
+def select_directories(
     state_directories: list[Path] | None, run_directory: Path | None, is_for_audit: bool = True
 ) -> list[Path]:
     directories = list(state_directories or ())

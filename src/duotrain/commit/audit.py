@@ -88,7 +88,11 @@ def _remove_repeated_evidence(nodes: Sequence[NodeEvidence]) -> list[NodeEvidenc
 def _subtract_evidence(earlier: NodeEvidence, later: NodeEvidence) -> NodeEvidence:
     hashes, head, later_head = _list_record_hashes(earlier), earlier.silo_head, later.silo_head
     has_chain = hashes == _list_record_hashes(later)[: len(hashes)]
-    has_head = head and later_head and (head == later_head or head.index < later_head.index)
+    has_head = (
+        head
+        and later_head
+        and (head.record_hash == later_head.record_hash or head.index < later_head.index)
+    )
     is_repeated = np.isin(earlier.fingerprints[:, 0], later.fingerprints[:, 0])
     return dataclasses.replace(
         earlier,

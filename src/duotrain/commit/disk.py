@@ -5,7 +5,6 @@ from pathlib import Path
 from duotrain.commit.database import ChainDatabase
 from duotrain.commit.files import DirectoryLock, quarantine_files, translate_os_errors
 from duotrain.commit.payload_files import PayloadFiles
-from duotrain.commit.rewind import read_rewind_hash
 
 
 class ServerDisk:
@@ -16,9 +15,6 @@ class ServerDisk:
         self._lock = None if is_locked else DirectoryLock(state_directory)
         self.database = ChainDatabase(state_directory)
         self.payloads = PayloadFiles(state_directory)
-
-    def read_rewind_hash(self) -> bytes | None:
-        return read_rewind_hash(self.state_directory)
 
     def quarantine_chain(self) -> None:
         """Move the closed database and its payloads to damaged/, leaving an empty directory."""

@@ -24,9 +24,17 @@ class _Chain(msgspec.Struct, forbid_unknown_fields=True):
     confirmed_count: _Count
 
 
+class _Head(msgspec.Struct):
+    index: int
+    step: int
+    record_hash: bytes
+    rewind_hash: None = None
+    """Unused, but covered by the checksum in every version."""
+
+
 class _Node(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=True):
     name: str
-    silo_head: SiloHead | None
+    silo_head: _Head | None
     chain: _Chain | None
     payload_count: _Count
     fingerprints: bytes
@@ -89,10 +97,10 @@ def _encode_node(node: NodeEvidence) -> _Node:
     chain = None
     if node.chain is not None:
         chain = _Chain([entry.encoded for entry in node.chain.entries], node.chain.confirmed_count)
-    fingerprints = node.fingerprints.tobytes()
+    fingerprints, head = node.fingerprints.tobytes(), node.silo_head
     return _Node(
         node.name,
-        node.silo_head,
+        _Head(head.index, head.step, head.record_hash) if head else None,
         chain,
         node.payload_count,
         fingerprints,
@@ -106,9 +114,10 @@ def _encode_node(node: NodeEvidence) -> _Node:
 
 
 def _decode_node(path: Path, stored: _Node) -> NodeEvidence:
+    head = stored.silo_head
     node = NodeEvidence(
         f"{path} ({stored.name})",
-        silo_head=stored.silo_head,
+        silo_head=SiloHead(head.index, head.step, head.record_hash) if head else None,
         payload_count=stored.payload_count,
         fingerprints=np.frombuffer(stored.fingerprints, np.int64).reshape(-1, 2),
         findings=[Finding(item.check, f"{path}: {item.message}") for item in stored.findings],

@@ -5,6 +5,7 @@
     session = ledger.open_session(connection.send)
     # Pass each LedgerMessage to session.handle_message, and call session.close() on disconnection.
     await ledger.synchronize()
+    ledger.check_run_table()
     # For each attempt, on both servers:
     digests = {"state": await ledger.stage(state), "released": await ledger.stage(released)}
     record = ledger.create_record("step", attempt, digests, seed_hashes, row_counts)
@@ -26,7 +27,6 @@ from typing import SupportsInt
 import msgspec
 import numpy as np
 
-from duotrain.commit.approval_copies import get_approval_id
 from duotrain.commit.chain import Entry, find_retained_payloads, get_head_hash
 from duotrain.commit.disk import ServerDisk
 from duotrain.commit.errors import PrunedPayloadError, SessionError
@@ -36,11 +36,11 @@ from duotrain.commit.payload_store import RecoveryCallback
 from duotrain.commit.pending_writes import PendingWrites
 from duotrain.commit.record import (
     EMPTY_CHAIN_HASH,
-    SERVER_NAMES,
     PayloadName,
     Record,
     RecordKind,
     RosterEntry,
+    compute_record_hash,
     compute_record_tag,
     decode_record,
     encode_record,
@@ -51,7 +51,8 @@ from duotrain.commit.silo_head import SiloHead
 from duotrain.commit.store import Store
 from duotrain.concurrency import create_thread_pool
 from duotrain.config.run_rules import SETUP_VERSION
-from duotrain.errors import HaltError
+from duotrain.config.run_table import DEFAULT_RUN_TABLE, RunId, RunTable
+from duotrain.errors import HaltError, StorageError
 from duotrain.ring.types import Words
 
 PAYLOAD_THREAD_COUNT = 3
@@ -73,7 +74,10 @@ class Ledger:
         server_index: int,
         on_recovery: RecoveryCallback = lambda action, detail: None,
         open_disk: Callable[[Path], ServerDisk] = ServerDisk,
+        run: RunTable = DEFAULT_RUN_TABLE,
     ) -> None:
+        self.run = run
+        self._description = f"The chain for {state_directory}"
         self._loop = asyncio.get_running_loop()
         self._job_hash = job_hash
         self._storage_key = storage_key
@@ -87,6 +91,11 @@ class Ledger:
         self._payload_executor = create_thread_pool(PAYLOAD_THREAD_COUNT, "ledger-payload")
         self._session: Session | None = None
         self.writes = PendingWrites()
+        try:
+            self._check_stored_run()
+        except StorageError:
+            self.close()
+            raise
 
     def close(self) -> None:
         """End the session, finish the write in progress and unlock the state directory."""
@@ -156,6 +165,8 @@ class Ledger:
             debts=debt_counts if any(debt_counts) else (),
             roster=tuple(roster),
             setup_version=SETUP_VERSION if kind == "setup" else 0,
+            rewind_count=self.run.rewind_count,
+            run_id=self.run.id if kind == "setup" else None,
         )
 
     async def add_tags(self, record: Record) -> Record:
@@ -199,9 +210,15 @@ class Ledger:
         """The index of the newest checkpoint record that was passed to `prune`, or 0."""
         return self._store.prune_index
 
-    @property
-    def has_rewind_approval(self) -> bool:
-        return self._get_session().machine.has_rewind_approval
+    def get_run_id(self) -> RunId:
+        setup = self.get_latest("setup")
+        return self.run.get_run_id(self._job_hash, compute_record_hash(setup) if setup else b"")
+
+    def is_other_run(self, setup_hash: bytes) -> bool:
+        """Return whether a silo's chain, which began with `setup_hash`, is another run's."""
+        if not setup_hash or self.has_record(0, setup_hash):
+            return False
+        return self.run.get_run_id(self._job_hash, setup_hash).differs_from(self.get_run_id())
 
     def get_record(self, index: int) -> Record:
         """Return a confirmed record. If it is corrupt on disk, end the session for a repair."""
@@ -266,78 +283,65 @@ class Ledger:
             self._executor, partial(self._store.prune_payloads, checkpoint_index)
         )
 
-    async def check_silo_head(
-        self, head: SiloHead | None, silo_name: str = "a silo", head_time: float = 0.0
-    ) -> None:
-        """Raise HaltError if the silo has seen a record that the servers no longer hold.
+    def check_run_table(self) -> None:
+        """Call after a session's first synchronization, before any silo is served.
+
+        Raises HaltError if the chain lacks the record that survived the approved rewind.
+        """
+        self._check_stored_run()
+        rewind_hash, head = self.run.get_rewind_hash(), self.head
+        if rewind_hash in (None, EMPTY_CHAIN_HASH):
+            return
+        if head is not None and head.rewind_count == self.run.rewind_count:
+            return  # The session that built `head` has passed this check.
+        if rewind_hash not in map(self.get_record_hash, reversed(range(self.record_count))):
+            error = self._create_loss_error(f"{self.run.rewind_hash:.16}, the run.rewind_hash")
+            raise HaltError(f"{error} For a new run, use `duotrain consortium --run-id` instead.")
+
+    async def check_silo_head(self, head: SiloHead | None, silo_name: str = "a silo") -> None:
+        """Raise HaltError if the silo has seen a record that is lost, and no rewind covers it.
 
         Call it before serving the silo. It waits only for the session's first synchronization
-        and, on a contradiction, for one round trip to the peer. `head_time` is the Unix time at
-        which the silo accepted `head`, or 0 if unknown.
+        and, on a contradiction, for one round trip to the peer.
         """
         session = self._get_session()
         await session.wait_until_synchronized(should_settle_commit=False)
-        if head is None or self._is_consistent(head, head_time, session):
+        if head is None or self._is_consistent(head):
             return
         # The peer may have moved on with a second copy of this server, which is no data loss.
-        await session.probe_peer(head.record_hash)
-        if not self._is_consistent(head, head_time, session):
-            own_head = self._store.get_head()
-            message = (
-                f"The servers lack record {head.index} (step {head.step}), which {silo_name} saw "
-                f"committed; restore a newer backup on either server or, to continue from step "
-                f"{0 if own_head is None else own_head.header.step}, run `duotrain rewind "
-                f"STATE_DIR --to {self.head_hash.hex()}` on both servers, their workers and "
-                "every silo."
+        await session.probe_peer()
+        if not self._is_consistent(head):
+            raise self._create_loss_error(
+                f"{head.index} (step {head.step}), which {silo_name} saw committed"
             )
-            causes = self._list_approval_conflicts(head, head_time, session)
-            raise HaltError(" ".join([message, *causes]))
 
-    def _is_consistent(self, head: SiloHead, head_time: float, session: Session) -> bool:
+    def _is_consistent(self, head: SiloHead) -> bool:
+        if head.rewind_count < self.run.rewind_count:
+            return True
         # The helper may release a record that is still pending on the orchestrator.
         pending = self._store.get_pending()
         if pending is not None and pending.record_hash == head.record_hash:
             return True
-        if self.has_record(head.index, head.record_hash):
-            return True
-        if head.rewind_hash is None:
-            return False
-        if self._list_approval_conflicts(head, head_time, session):
-            return False
-        has_copies = all(session.machine.approvals) and head_time > 0
-        if not has_copies and head.rewind_hash != session.machine.rewind_hash:
-            return False
-        hashes = map(self.get_record_hash, reversed(range(self.record_count)))
-        return head.rewind_hash == EMPTY_CHAIN_HASH or head.rewind_hash in hashes
+        return self.has_record(head.index, head.record_hash)
 
-    def _list_approval_conflicts(
-        self, head: SiloHead, head_time: float, session: Session
-    ) -> list[str]:
-        """Describe each server's newest approval that may be of an earlier loss than `head`.
+    def _create_loss_error(self, record_description: str) -> HaltError:
+        """During a commit the servers' heads differ, so both name the session's initial head."""
+        survivor = self._get_session().machine.initial_head
+        return HaltError(
+            f"The servers lack record {record_description}; restore a newer backup on either "
+            f"server or, to continue from step {survivor.header.step if survivor else 0}, run "
+            f"`duotrain rewind --to {get_head_hash(survivor).hex()} --count "
+            f"{self.run.rewind_count + 1}` on every copy of the consortium file, or once with "
+            "the --run-dir of a local run."
+        )
 
-        The clocks decide only if neither the approval's context nor the rewind history does.
-        """
-        if head.rewind_hash is None:
-            return []
-        conflicts = []
-        first_records = self._store.approvals.history.events.first_records
-        for name, approval in zip(SERVER_NAMES, session.machine.approvals, strict=True):
-            first_record = first_records.get(get_approval_id(approval, session.machine.rewind_hash))
-            if approval and head_time != 0 and approval.rewind_hash != head.rewind_hash:
-                conflicts.append(f"The {name}'s approval names another record than the silo's.")
-            elif approval and head.record_hash in approval.context.refused_hashes:
-                continue
-            elif first_record and not self.has_record(*first_record):
-                conflicts.append(
-                    f"The {name}'s approval is older than lost record {first_record[0]}."
-                )
-            elif approval and head_time != 0 and not head_time < approval.approved_at:
-                conflicts.append(
-                    f"By the hosts' clocks, the {name}'s approval is "
-                    f"{head_time - approval.approved_at:.0f} s older than record {head.index}; "
-                    "a new approval covers that record even if a clock is wrong."
-                )
-        return conflicts
+    def _check_stored_run(self) -> None:
+        if newest := self._store.get_pending() or self._store.get_head():
+            record = decode_record(newest.encoded)
+            setup = self.get_latest("setup") or record
+            # A damaged database lacks its setup record until the synchronization.
+            run_id = setup.run_id if setup.kind == "setup" else self.run.id
+            self.run.check_stored_run(run_id, record.rewind_count, self._description)
 
     def _list_retained_payloads(self) -> list[tuple[Entry, PayloadName]]:
         retained = self._store.retained

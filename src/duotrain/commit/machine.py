@@ -12,9 +12,10 @@ commit by copying it.
 
 from typing import NoReturn
 
+from duotrain.commit.chain import Entry
 from duotrain.commit.errors import SessionError
 from duotrain.commit.host import Delivery, Host, Proposal, SynchronizationRequest
-from duotrain.commit.messages import ApprovalPair, ChainAcknowledgement, ChainCommit, ChainSummary
+from duotrain.commit.messages import ChainAcknowledgement, ChainCommit, ChainSummary
 from duotrain.commit.store import Store
 from duotrain.commit.synchronization import Synchronization, create_summary
 from duotrain.errors import HaltError
@@ -26,9 +27,7 @@ class CommitMachine:
     Attributes:
         is_synchronized: The first synchronization of the session has finished.
         served_request_number: The newest SynchronizationRequest that has been completed.
-        rewind_hash: The record hash that both servers' operators approved, if they agree.
-        has_rewind_approval: Either server has approved a rewind at some time.
-        approvals: Each server's newest approval, which only the other server may have kept.
+        initial_head: The head after the first synchronization. It is equal on both servers.
     """
 
     def __init__(self, host: Host, store: Store, is_orchestrator: bool) -> None:
@@ -37,9 +36,7 @@ class CommitMachine:
         self._is_orchestrator = is_orchestrator
         self.is_synchronized = False
         self.served_request_number = 0
-        self.rewind_hash: bytes | None = None
-        self.has_rewind_approval = False
-        self.approvals: ApprovalPair = None, None
+        self.initial_head: Entry | None = None
         self._request_number = 0
         self._proposal: Proposal | None = None
         self._decision: ChainCommit | None = None
@@ -115,15 +112,8 @@ class CommitMachine:
         )
         await synchronization.merge_chains(own, peer)
         self._decision = None
-        self.rewind_hash = own.rewind_hash if own.rewind_hash == peer.rewind_hash else None
-        if self.rewind_hash or any(own.approvals + peer.approvals):
-            self.approvals = await self._host.call_store(
-                self._store.approvals.merge_approvals,
-                own.approvals,
-                peer.approvals,
-                self.rewind_hash,
-            )
-        self.has_rewind_approval = any((own.rewind_hash, peer.rewind_hash, *self.approvals))
+        if not self.is_synchronized:
+            self.initial_head = self._store.get_head()
         self.is_synchronized = True
 
     async def _receive_delivery(self) -> Delivery:

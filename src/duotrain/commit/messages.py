@@ -1,20 +1,15 @@
 """Messages between the two servers' ledgers. All of their content is public or masked."""
 
-import math
 import re
 from typing import Annotated, Any, get_args
 
 import msgspec
 
-from duotrain.commit.record import HASH_SIZE_BYTES, RECORD_TAG_BYTES
-
-MAX_REFUSED_HASH_COUNT = 256
+from duotrain.commit.record import RECORD_TAG_BYTES
 
 PrintableText = Annotated[str, msgspec.Meta(pattern=r"\A[^\x00-\x1f\x7f-\x9f]*\Z")]
 """Text that the receiver prints. A control character could forge a log line."""
 
-_Hash = Annotated[bytes, msgspec.Meta(max_length=HASH_SIZE_BYTES)]
-_Hashes = Annotated[tuple[_Hash, ...], msgspec.Meta(max_length=MAX_REFUSED_HASH_COUNT)]
 _Tag = Annotated[bytes, msgspec.Meta(min_length=RECORD_TAG_BYTES, max_length=RECORD_TAG_BYTES)]
 _UNPRINTABLE_PATTERN = re.compile(r"[\x00-\x1f\x7f-\x9f\ud800-\udfff]")
 
@@ -24,36 +19,6 @@ def escape_reason(message: Any) -> None:
     if message.reason is not None:
         reason = _UNPRINTABLE_PATTERN.sub(lambda match: ascii(match[0])[1:-1], message.reason)
         msgspec.structs.force_setattr(message, "reason", reason)
-
-
-class ApprovalContext(msgspec.Struct, frozen=True, array_like=True):
-    """What a server had seen before its operator approved a rewind.
-
-    Attributes:
-        refused_hashes: The record hashes of the silo heads that the chain had lacked.
-        previous_rank: The greatest rank of this server's earlier approvals, or 0.
-    """
-
-    refused_hashes: _Hashes = ()
-    previous_rank: float = 0.0
-
-
-class RewindApproval(msgspec.Struct, frozen=True, array_like=True):
-    """A server's operator approved rewind_hash at the Unix time approved_at. tag is its MAC."""
-
-    rewind_hash: _Hash
-    approved_at: float
-    tag: _Tag
-    context: ApprovalContext = ApprovalContext()
-
-    @property
-    def rank(self) -> float:
-        """Orders one server's approvals. It equals approved_at unless the clock was set back."""
-        return max(self.approved_at, math.nextafter(self.context.previous_rank, math.inf))
-
-
-ApprovalPair = tuple[RewindApproval | None, RewindApproval | None]
-"""The orchestrator's approval, then the helper's."""
 
 
 class _Message(msgspec.Struct, frozen=True, tag=True):
@@ -66,9 +31,7 @@ class ChainSummary(_Message, frozen=True):
     Attributes:
         head_hash: Hash of the last of the `confirmed_count` confirmed records.
         pending_record: The encoded record after those, if its payloads are intact.
-        rewind_hash: The record from which this server's operator approved to continue.
         refuses_pending: The pending record in the peer's summary lacks this server's tag.
-        approvals: The newest approval of each server that the sender knows.
     """
 
     confirmed_count: int
@@ -76,9 +39,7 @@ class ChainSummary(_Message, frozen=True):
     pending_record: bytes | None
     pending_committed_at: float
     prune_index: int
-    rewind_hash: bytes | None
     refuses_pending: bool = False
-    approvals: ApprovalPair = (None, None)
 
 
 class ChainTag(_Message, frozen=True):
@@ -129,14 +90,10 @@ class ChainAcknowledgement(_Message, frozen=True):
 
 
 class ChainProbe(_Message, frozen=True):
-    """Asks whether this session is still the peer's current one. The reply repeats `number`.
-
-    `refused_hash` is a silo head that the sender's chain lacks. The peer stores it, then replies.
-    """
+    """Asks whether this session is still the peer's current one. The reply repeats `number`."""
 
     number: int
     is_reply: bool
-    refused_hash: _Hash = b""
 
 
 class ChainFailure(_Message, frozen=True):

@@ -76,6 +76,8 @@ class Record(RecordHeader, frozen=True, array_like=True):
         roster: Empty except for "setup".
         setup_version: 0 except for a "setup" of version 3 or later; see `get_setup_version`.
         tags: Each server's `compute_record_tag`, the orchestrator's first. Empty before version 3.
+        rewind_count: That of the `[run]` table under which the record was built.
+        run_id: None except for a "setup" whose `[run]` table has an ID.
     """
 
     row_counts: tuple[int, ...] = ()
@@ -83,8 +85,11 @@ class Record(RecordHeader, frozen=True, array_like=True):
     roster: tuple[RosterEntry, ...] = ()
     setup_version: int = 0
     tags: tuple[bytes, ...] = ()
+    rewind_count: int = 0
+    run_id: str | None = None
 
 
+_REQUIRED_FIELD_COUNT = Record.__struct_fields__.index("setup_version")
 _encoder = msgspec.msgpack.Encoder(order="deterministic")
 _record_decoder = msgspec.msgpack.Decoder(Record)
 _header_decoder = msgspec.msgpack.Decoder(RecordHeader)
@@ -97,10 +102,13 @@ def is_in_roster(setup: Record, name: str, table_digest: bytes) -> bool:
 
 
 def encode_record(record: Record) -> bytes:
-    """Return the canonical encoding, which is what is stored and hashed."""
+    """Return the canonical encoding, which is what is stored and hashed.
+
+    Trailing defaults are omitted, so a record of an earlier format keeps its hash.
+    """
     fields = msgspec.structs.astuple(record)
-    if not record.tags:
-        fields = fields[:-1] if record.setup_version else fields[:-2]
+    while len(fields) > _REQUIRED_FIELD_COUNT and not fields[-1]:
+        fields = fields[:-1]
     return _encoder.encode(fields)
 
 

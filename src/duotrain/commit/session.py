@@ -11,14 +11,12 @@ from duotrain.commit.errors import SessionError
 from duotrain.commit.host import Delivery, Event, Parameters, Result, SynchronizationRequest
 from duotrain.commit.machine import CommitMachine
 from duotrain.commit.messages import (
-    MAX_REFUSED_HASH_COUNT,
     ChainFailure,
     ChainProbe,
     ChainTag,
     LedgerMessage,
 )
 from duotrain.commit.payload_store import RecoveryCallback
-from duotrain.commit.record import HASH_SIZE_BYTES
 from duotrain.commit.store import Store
 from duotrain.errors import DuotrainError, HaltError, quote_claim
 from duotrain.ring.types import Words
@@ -53,8 +51,6 @@ class Session:
         self._events: deque[Event] = deque()
         self._backlog = Backlog()
         self._peer_tags: deque[ChainTag] = deque(maxlen=MAX_PEER_TAG_COUNT)
-        self._peer_probes: deque[ChainProbe] = deque(maxlen=MAX_REFUSED_HASH_COUNT)
-        self._has_probes = asyncio.Event()
         self._has_events = asyncio.Event()
         self._has_changed = asyncio.Event()
         self._error: BaseException | None = None
@@ -63,7 +59,7 @@ class Session:
         self._store = store
         self._tasks = [
             asyncio.create_task(self._fail_on_error(function))
-            for function in (self.machine.run_session, self._check_records, self._answer_probes)
+            for function in (self.machine.run_session, self._check_records)
         ]
 
     def handle_message(self, message: LedgerMessage, payload: Words) -> None:
@@ -78,9 +74,8 @@ class Session:
             case ChainTag():
                 self._peer_tags.append(message)
                 self._has_changed.set()
-            case ChainProbe(is_reply=False):
-                self._peer_probes.append(message)
-                self._has_probes.set()
+            case ChainProbe(number, is_reply=False):
+                self._send(ChainProbe(number, is_reply=True))
             case ChainProbe(number):
                 self._answered_probe_number = number
                 self._has_changed.set()
@@ -124,17 +119,11 @@ class Session:
             lambda: machine.is_synchronized and machine.served_request_number >= number
         )
 
-    async def probe_peer(self, refused_hash: bytes) -> None:
-        """Return once the peer shows that no newer session has replaced this one.
-
-        Both servers have then stored `refused_hash`, because a halt can stop the peer before the
-        silo connects to it.
-        """
-        self.check_open()
-        await self.call_store(self._store.approvals.history.add_refused_hashes, [refused_hash])
+    async def probe_peer(self) -> None:
+        """Return once the peer shows that no newer session has replaced this one."""
         self.check_open()
         number = self._probe_count = self._probe_count + 1
-        self._send(ChainProbe(number, is_reply=False, refused_hash=refused_hash[:HASH_SIZE_BYTES]))
+        self._send(ChainProbe(number, is_reply=False))
         await self.wait_until(lambda: self._answered_probe_number >= number)
 
     async def exchange_tags(self, own: ChainTag) -> bytes:
@@ -175,15 +164,6 @@ class Session:
 
     def report_recovery(self, action: str, detail: str) -> None:
         self._on_recovery(action, detail)
-
-    async def _answer_probes(self) -> None:
-        while True:
-            await self._has_probes.wait()
-            self._has_probes.clear()
-            hashes = [probe.refused_hash for probe in self._peer_probes]
-            reply = ChainProbe(self._peer_probes[-1].number, is_reply=True)
-            await self.call_store(self._store.approvals.history.add_refused_hashes, hashes)
-            self._send(reply)
 
     async def _check_records(self) -> None:
         """Find corrupt old records while the peer still has them."""

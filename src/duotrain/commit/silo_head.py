@@ -13,10 +13,10 @@ from duotrain.atomic_file import sync_path
 from duotrain.commit.errors import DiskFullError
 from duotrain.commit.files import DirectoryLock, translate_os_errors
 from duotrain.commit.record import HASH_SIZE_BYTES, Record, compute_record_hash
-from duotrain.commit.rewind import HEAD_FILE_NAME as HEAD_FILE_NAME
-from duotrain.commit.rewind import read_rewind_hash, remove_rewind_hash
+from duotrain.config.run_table import DEFAULT_RUN_TABLE, RunId, RunTable
 from duotrain.errors import HaltError, StorageError
 
+HEAD_FILE_NAME = "head.v1"
 # Each slot has its own file system block, so a torn write damages only one.
 SLOT_SIZE_BYTES = 4096
 
@@ -25,13 +25,13 @@ class SiloHead(msgspec.Struct, frozen=True):
     """What a silo tells both servers when it connects.
 
     Attributes:
-        rewind_hash: The record from which the silo's operator approved to continue instead.
+        rewind_count: That of the `[run]` table under which the silo accepted the record.
     """
 
     index: int
     step: int
     record_hash: bytes
-    rewind_hash: bytes | None = None
+    rewind_count: int = 0
 
 
 class HeadSlot(msgspec.Struct, frozen=True, array_like=True):
@@ -44,6 +44,7 @@ class HeadSlot(msgspec.Struct, frozen=True, array_like=True):
     setup_hash: bytes = b""
     written_at: float = 0.0
     """The Unix time at which the silo accepted the record, or 0 if unknown."""
+    run_id: str | None = None
 
 
 def encode_slot(slot: HeadSlot) -> bytes:
@@ -59,6 +60,13 @@ def find_current_slot(file_content: bytes) -> HeadSlot | None:
         if rest and blake3(content := rest[1 : 1 + rest[0]]).digest() == checksum:
             slots.append(msgspec.msgpack.decode(content, type=HeadSlot))
     return max(slots, key=lambda slot: slot.write_count, default=None)
+
+
+def read_current_slot(state_directory: Path) -> HeadSlot | None:
+    """Read a silo's head without its lock."""
+    path = state_directory / HEAD_FILE_NAME
+    with translate_os_errors(path):
+        return find_current_slot(path.read_bytes()) if path.is_file() else None
 
 
 class SiloDisk:
@@ -91,12 +99,6 @@ class SiloDisk:
         with translate_os_errors(self._path):
             os.fsync(self._descriptor)
 
-    def read_rewind_hash(self) -> bytes | None:
-        return read_rewind_hash(self._state_directory)
-
-    def remove_rewind_hash(self) -> None:
-        remove_rewind_hash(self._state_directory)
-
     def close(self) -> None:
         self._cleanup.close()
 
@@ -114,7 +116,9 @@ class SiloHeadStore:
         state_directory: Path,
         job_hash: bytes,
         open_disk: Callable[[Path], SiloDisk] = SiloDisk,
+        run: RunTable = DEFAULT_RUN_TABLE,
     ) -> None:
+        self._run = run
         self._job_hash = job_hash
         self._disk = open_disk(state_directory)
         with ExitStack() as cleanup:
@@ -126,13 +130,13 @@ class SiloHeadStore:
                     f"{slot.job_hash.hex()[:16]}, not {job_hash.hex()[:16]}; "
                     "use the original job file or an empty state directory."
                 )
-            self._rewind_hash = self._disk.read_rewind_hash()
+            if slot is not None:
+                subject = f"The state directory {state_directory}"
+                run.check_stored_run(slot.run_id, slot.head.rewind_count, subject)
             cleanup.pop_all()
         self._head = None if slot is None else slot.head
         self.setup_hash = b"" if slot is None else slot.setup_hash
         """The hash of the first record of the head's chain, or empty if unknown."""
-        self.abandoned_head_time = slot.written_at if slot and self._rewind_hash else 0.0
-        """The Unix time at which the silo accepted the head that its approval abandons, or 0."""
         self._write_count = 0 if slot is None else slot.write_count
         # Writes never go to the slot that holds the newest durable head.
         self._slot_index = 0 if slot is None else 1 - slot.slot_index
@@ -143,9 +147,15 @@ class SiloHeadStore:
     @property
     def head(self) -> SiloHead | None:
         """The value to pass to both servers' `Ledger.check_silo_head`."""
-        if self._head is None:
-            return None
-        return msgspec.structs.replace(self._head, rewind_hash=self._rewind_hash)
+        return self._head
+
+    @property
+    def is_rewinding(self) -> bool:
+        """Whether `head` precedes an approved rewind, so that the next record replaces it."""
+        return self._head is not None and self._head.rewind_count < self._run.rewind_count
+
+    def get_run_id(self) -> RunId:
+        return self._run.get_run_id(self._job_hash, self.setup_hash)
 
     def resume_after(self, record: Record) -> None:
         """Expect the successor of the step `record`, whose state the silo has restored locally."""
@@ -158,10 +168,12 @@ class SiloHeadStore:
         A replay may restart at any record other than a step, and may skip to any such record.
         Raises HaltError if the record contradicts a known one, or skips or repeats a step.
         """
-        current = SiloHead(record.index, record.step, compute_record_hash(record))
-        is_rewinding = self._rewind_hash is not None
+        record_hash, is_rewinding = compute_record_hash(record), self.is_rewinding
+        current = SiloHead(record.index, record.step, record_hash, self._run.rewind_count)
         if record.job_hash != self._job_hash:
             raise HaltError(f"Record {record.index} belongs to another job; compare the job files.")
+        if record.kind == "setup" and record.run_id != self._run.id:
+            raise HaltError("The setup record has another run.id; compare the consortium files.")
         for known in (self._previous, None if is_rewinding else self._head):
             if known is not None:
                 _check_against(known, record, current.record_hash)
@@ -176,11 +188,9 @@ class SiloHeadStore:
         if record.kind in ("setup", "step", "checkpoint"):
             self._weight_step = record.step
         if is_rewinding or self._head is None or record.index > self._head.index:
-            self._head, self._rewind_hash = current, None
+            self._head = current
             with suppress(DiskFullError):
                 self._write_head(current, should_sync=is_rewinding or record.kind != "step")
-            if is_rewinding:
-                self._disk.remove_rewind_hash()
 
     def close(self) -> None:
         with suppress(StorageError):
@@ -190,7 +200,13 @@ class SiloHeadStore:
     def _write_head(self, head: SiloHead, should_sync: bool) -> None:
         self._write_count += 1
         slot = HeadSlot(
-            self._write_count, self._slot_index, self._job_hash, head, self.setup_hash, time.time()
+            self._write_count,
+            self._slot_index,
+            self._job_hash,
+            head,
+            self.setup_hash,
+            time.time(),
+            self._run.id,
         )
         self._disk.write_slot(self._slot_index, encode_slot(slot))
         if should_sync:

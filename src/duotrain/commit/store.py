@@ -14,12 +14,10 @@ from itertools import chain
 
 import msgspec
 
-from duotrain.commit.approval_copies import ApprovalCopies
 from duotrain.commit.chain import Entry, StoredChain, create_entry, iterate_linked_entries
 from duotrain.commit.database_errors import is_failed_fsync
 from duotrain.commit.disk import ServerDisk
 from duotrain.commit.errors import DiskFullError, InvalidChainError, SessionError
-from duotrain.commit.messages import ApprovalPair
 from duotrain.commit.payload_store import PayloadStore, RecoveryCallback
 from duotrain.commit.record import check_storage_key, decode_record, is_forged_record
 from duotrain.commit.retention import RetainedEntries
@@ -48,7 +46,6 @@ class Store:
         self._storage_key = storage_key
         self._server_index = server_index
         self._on_recovery = on_recovery
-        self.approvals = ApprovalCopies(disk.state_directory, job_hash, storage_key, server_index)
         self.damage: str | None = None
         self.needs_full_check = False
         with ExitStack() as cleanup:
@@ -219,7 +216,6 @@ class Store:
         entry = self._pending._replace(committed_at=time.time())
         with nullcontext() if is_first else suppress(DiskFullError), self._guard_write():
             self._disk.database.mark_confirmed(entry.header.index, entry.committed_at)
-        self.approvals.history.add_commit(entry.header.index, entry.record_hash)
         self.retained = self.retained.add_entries([entry], self.prune_index)
         self._pending = None
         self._update_retention()
@@ -232,8 +228,8 @@ class Store:
             self._update_retention()
             self.payloads.remove_unreferenced_payloads()
 
-    def begin_synchronization(self) -> tuple[bytes | None, ApprovalPair]:
-        """Suspend the removal of payloads. Return the approved rewind hash and approval copies."""
+    def begin_synchronization(self) -> None:
+        """Suspend the removal of payloads."""
         self._is_synchronized = False
         self._update_retention()
         if not self._disk.database.is_open:  # A full disk has interrupted `replace_chain`.
@@ -243,7 +239,6 @@ class Store:
         if self.needs_full_check:
             self._check_all_entries()
             self.needs_full_check = False
-        return self._disk.read_rewind_hash(), self.approvals.read_approvals()
 
     def finish_synchronization(self) -> None:
         """Note that the peer holds every record of this store."""

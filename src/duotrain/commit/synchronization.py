@@ -41,7 +41,7 @@ Message = TypeVar("Message")
 
 async def create_summary(host: Host, store: Store, peer: ChainSummary | None) -> ChainSummary:
     """Begin a synchronization, after every store call of earlier sessions has finished."""
-    rewind_hash, approvals = await host.call_store(store.begin_synchronization)
+    await host.call_store(store.begin_synchronization)
     pending = store.get_pending()
     if pending is not None:
         digests = pending.header.payload_digests.values()
@@ -53,9 +53,7 @@ async def create_summary(host: Host, store: Store, peer: ChainSummary | None) ->
         pending_record=None if pending is None else pending.encoded,
         pending_committed_at=0.0 if pending is None else pending.committed_at,
         prune_index=store.prune_index,
-        rewind_hash=rewind_hash,
         refuses_pending=bool(peer and peer.pending_record and store.is_forged(peer.pending_record)),
-        approvals=approvals,
     )
 
 

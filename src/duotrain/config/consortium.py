@@ -1,9 +1,12 @@
 """The consortium file: the parties, their roles, their pinned certificates and their addresses."""
 
 import base64
+import contextlib
 import ipaddress
 import json
+import os
 import re
+import stat
 import tomllib
 import unicodedata
 from collections.abc import Iterator
@@ -14,7 +17,7 @@ import msgspec
 
 from duotrain.atomic_file import PUBLIC_MODE, open_replacement
 from duotrain.config.job_parser import describe_syntax_remedy
-from duotrain.config.run_table import RunTable
+from duotrain.config.run_table import DEFAULT_RUN_TABLE, RunTable
 from duotrain.errors import ConfigError
 
 FORMAT_VERSION = 1
@@ -71,7 +74,7 @@ class Consortium(msgspec.Struct, frozen=True):
     orchestrator: Server
     helper: Server
     silos: tuple[Silo, ...]
-    run: RunTable = RunTable()
+    run: RunTable = DEFAULT_RUN_TABLE
 
     def __post_init__(self) -> None:
         sorted_silos = tuple(sorted(self.silos, key=lambda silo: silo.name))
@@ -118,7 +121,7 @@ class _Document(msgspec.Struct, forbid_unknown_fields=True):
     orchestrator: _ServerTable
     helper: _ServerTable
     silos: tuple[Silo, ...] = ()
-    run: RunTable = RunTable()
+    run: RunTable = DEFAULT_RUN_TABLE
 
 
 def parse_address(text: str) -> Address:
@@ -192,10 +195,19 @@ def write_consortium(path: Path, consortium: Consortium) -> None:
         literals = (f"'''\n{pem.strip()}\n'''" for pem in party.certificates)
         lines.append(f"certificates = [{', '.join(literals)}]")
     try:
-        with open_replacement(path, mode=PUBLIC_MODE) as file:
+        with open_replacement(Path(os.path.realpath(path)), mode=PUBLIC_MODE) as file:
+            _copy_permissions(path, file.fileno())
             file.write(("\n".join(lines) + "\n").encode())
     except OSError as error:
         raise ConfigError(f"cannot write the consortium file {path}: {error.strerror}") from error
+
+
+def _copy_permissions(path: Path, descriptor: int) -> None:
+    """A node's user must still read an installed file that root has amended."""
+    with contextlib.suppress(OSError):
+        status = path.stat()
+        os.fchmod(descriptor, stat.S_IMODE(status.st_mode))
+        os.fchown(descriptor, status.st_uid, status.st_gid)
 
 
 def _check_unique_names(names: list[str]) -> None:

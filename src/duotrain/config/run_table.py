@@ -10,7 +10,7 @@ from typing import NamedTuple
 import msgspec
 from blake3 import blake3
 
-from duotrain.errors import ConfigError
+from duotrain.errors import ConfigError, StorageError
 
 MAX_REWIND_COUNT = 2**16 - 1
 MAX_RELEASE_STEP = 2**62
@@ -21,6 +21,14 @@ _HASH_PATTERN = re.compile(r"[0-9a-f]{64}")
 
 class InvalidRunTableError(ConfigError, ValueError):
     """As a ValueError, it also makes msgspec reject a peer's message that has such a table."""
+
+
+def check_record_hash(text: str) -> None:
+    if not _HASH_PATTERN.fullmatch(text):
+        raise InvalidRunTableError(
+            f"{text[:80]!r} is not a record hash of 64 lower-case hexadecimal digits; "
+            "copy it from the halt message"
+        )
 
 
 class RunId(NamedTuple):
@@ -61,11 +69,8 @@ class RunTable(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_def
         ):
             if not 0 <= value <= maximum:
                 raise InvalidRunTableError(f"run.{name} is {value}; use 0 to {maximum}")
-        if self.rewind_hash is not None and not _HASH_PATTERN.fullmatch(self.rewind_hash):
-            raise InvalidRunTableError(
-                f"run.rewind_hash {self.rewind_hash[:80]!r} is not a record hash of 64 lower-case "
-                "hexadecimal digits; copy it from the halt message"
-            )
+        if self.rewind_hash is not None:
+            check_record_hash(self.rewind_hash)
         if bool(self.rewind_count) != bool(self.rewind_hash):
             raise InvalidRunTableError(
                 "run.rewind_count and run.rewind_hash need each other; `duotrain rewind` sets both"
@@ -80,6 +85,26 @@ class RunTable(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_def
             return RunId(job_hash, blake3(self.id.encode()).digest())
         return RunId(job_hash, b"" if self.rewind_count else setup_hash)
 
+    def bind_job_hash(self, job_hash: bytes) -> bytes:
+        """Return the key of a file that is valid only for this run, until its next rewind."""
+        if self.id is None and not self.rewind_count:
+            return job_hash
+        return blake3(msgspec.msgpack.encode((job_hash, self.id, self.rewind_count))).digest()
+
+    def check_stored_run(self, run_id: str | None, rewind_count: int, subject: str) -> None:
+        """Raise StorageError if `subject` was written in another run or after a later rewind."""
+        if run_id != self.id:
+            stored, own = (f"run {x!r}" if x else "a run without run.id" for x in (run_id, self.id))
+            raise StorageError(
+                f"{subject} belongs to {stored}, and the consortium file to {own}; "
+                "use that run's consortium file, or an empty state directory."
+            )
+        if rewind_count > self.rewind_count:
+            raise StorageError(
+                f"{subject} was written after rewind {rewind_count}, and run.rewind_count is "
+                f"{self.rewind_count}; copy the [run] table from another party's consortium file."
+            )
+
     def describe_difference(self, other: "RunTable") -> str | None:
         """Name the first field that differs, and its values. The order of the tables is ignored."""
         for name in self.__struct_fields__:
@@ -88,3 +113,6 @@ class RunTable(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_def
                 texts = sorted("unset" if value is None else repr(value) for value in values)
                 return f"run.{name} ({' and '.join(texts)})"
         return None
+
+
+DEFAULT_RUN_TABLE = RunTable()

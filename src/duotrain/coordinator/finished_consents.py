@@ -11,7 +11,7 @@ class FinishedConsents:
 
     def add_hello(self, silo_name: str, hello: SiloHello) -> None:
         """A restarted silo's hello has export_hash only for a final model, so its head counts."""
-        head_hash = hello.head.record_hash if hello.head and hello.head.rewind_hash is None else b""
+        head_hash = hello.head.record_hash if hello.head else b""
         replicas = self._replicas.setdefault(silo_name, {})
         record_hash = hello.export_hash or head_hash
         replicas[hello.replica_index] = hello.allows_gradient_sharing, record_hash

@@ -16,7 +16,7 @@ from duotrain.commit.errors import DiskFullError, SessionError
 from duotrain.commit.fingerprints import FingerprintLog
 from duotrain.commit.ledger import Ledger
 from duotrain.commit.messages import LEDGER_MESSAGE_TYPES, ChainCommit, LedgerMessage
-from duotrain.commit.record import compute_record_hash, get_setup_version, is_in_roster
+from duotrain.commit.record import get_setup_version, is_in_roster
 from duotrain.concurrency import Notifier, run_first
 from duotrain.config.job_file import get_job_hash
 from duotrain.config.run_rules import SETUP_VERSION
@@ -53,7 +53,6 @@ from duotrain.runtime.disk_space import (
     retry_write_periodically,
     wait_for_disk_space,
 )
-from duotrain.runtime.failed_checks import RunId
 from duotrain.runtime.links import ExclusiveLink, open_endpoint
 from duotrain.runtime.mailbox import Mailboxes
 from duotrain.runtime.module_record import check_module_record
@@ -70,11 +69,11 @@ async def run_coordinator(options: NodeOptions, server_index: int, monitor: Moni
 
     model, job_hash = options.create_model(), get_job_hash(options.job)
     state_directory, storage_key = options.state_directory, options.identity.storage_key
-    open_disk = functools.partial(ServerDisk, is_locked=True)
+    open_disk, run = functools.partial(ServerDisk, is_locked=True), options.consortium.run
     ledger = await retry_while_disk_is_full(
         monitor,
         lambda: Ledger(
-            state_directory, job_hash, storage_key, server_index, record_recovery, open_disk
+            state_directory, job_hash, storage_key, server_index, record_recovery, open_disk, run
         ),
     )
     with contextlib.closing(ledger):
@@ -115,7 +114,7 @@ class Coordinator:
         self._metrics = MetricsStore(options.state_directory)
         self._peer = ExclusiveLink(self._other_server.name)
         self._range_checks = RangeChecks(
-            self._peer, self._mailboxes, self._changes, monitor, self._get_run_id
+            self._peer, self._mailboxes, self._changes, monitor, ledger.get_run_id
         )
         hosts = [address.host for address in self._server.workers]
         self._workers = WorkerPool(
@@ -133,7 +132,7 @@ class Coordinator:
         self._full_disk_deadline = 0.0
         self._full_disk_head_hash: bytes | None = None
         self._silo_connections: set[Connection] = set()
-        self._failure_reports: dict[tuple[str, bytes], Connection] = {}
+        self._failure_reports: dict[tuple[str, bytes, bytes], Connection] = {}
         self._fatal_error: asyncio.Future[None] = asyncio.get_running_loop().create_future()
 
     async def run(self) -> None:
@@ -183,10 +182,6 @@ class Coordinator:
             except DiskFullError:
                 self._record_full_disk()
                 raise
-
-    def _get_run_id(self) -> RunId:
-        setup = self._ledger.get_latest("setup")
-        return RunId(get_job_hash(self._options.job), compute_record_hash(setup) if setup else b"")
 
     async def _check_links(self) -> None:
         while True:
@@ -261,7 +256,8 @@ class Coordinator:
         if connection.hello.export_hash:
             self._changes.notify()
         if connection.hello.failed_check:
-            self._failure_reports[connection.peer_name, connection.hello.table_digest] = connection
+            key = connection.peer_name, connection.hello.table_digest, connection.hello.setup_hash
+            self._failure_reports[key] = connection
             if self._ledger.record_count or self._silos is not None:
                 self._handle_failure_reports()
         try:
@@ -282,7 +278,9 @@ class Coordinator:
     def _handle_failure_reports(self) -> None:
         """An empty chain must be synchronized first. A replica with other data is another run's."""
         setup = self._ledger.get_latest("setup") if self._failure_reports else None
-        for (name, table_digest), connection in self._failure_reports.items():
+        for (name, table_digest, setup_hash), connection in self._failure_reports.items():
+            if self._ledger.is_other_run(setup_hash):
+                continue
             if not setup or is_in_roster(setup, name, table_digest):
                 self._range_checks.handle_result(connection, connection.hello.failed_check)
         self._failure_reports.clear()
@@ -416,6 +414,10 @@ class Coordinator:
         self._monitor.set_state("recovering", [self._other_server.name])
         self._write_rewound_releases()
         await self._synchronize_chains(router)
+        try:
+            self._ledger.check_run_table()
+        except HaltError as error:
+            raise RunHalted(str(error)) from None
         self._handle_failure_reports()
         self._load_setup_version()
         self._shutdown.record_synchronization()

@@ -9,12 +9,13 @@ from collections.abc import Callable, Sequence
 from typing import Literal
 
 from duotrain.concurrency import Notifier
+from duotrain.config.run_table import RunId
 from duotrain.coordinator.record_stream import SiloLink
 from duotrain.monitoring.monitor import Monitor
 from duotrain.net.connection import Connection
 from duotrain.protocol.messages import Attempt, CheckShare, ChecksPassed, FailedCheck
 from duotrain.ring.types import Words
-from duotrain.runtime.failed_checks import FailedCheckFile, RunId
+from duotrain.runtime.failed_checks import FailedCheckFile
 from duotrain.runtime.links import ExclusiveLink
 from duotrain.runtime.mailbox import Mailboxes
 

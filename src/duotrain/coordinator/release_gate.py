@@ -5,9 +5,7 @@ import bisect
 import functools
 from collections.abc import Iterable
 
-from duotrain.commit.approval_copies import APPROVALS_FILE_NAME
 from duotrain.commit.record import EMPTY_CHAIN_HASH, Record, compute_record_hash
-from duotrain.commit.rewind import REWIND_FILE_NAME
 from duotrain.coordinator.attempt import ServerContext
 from duotrain.coordinator.finished_consents import FinishedConsents
 from duotrain.protocol.attempts import get_chain_head
@@ -83,7 +81,7 @@ class ReleaseGate:
 
     def _may_have_rewound_release(self) -> bool:
         """After a rewind, any absent bank may have a model that no present bank remembers."""
-        return not self._has_every_consent and self._context.ledger.has_rewind_approval
+        return not self._has_every_consent and self._context.ledger.run.rewind_count > 0
 
     async def check_delivery(
         self, silo_index: int, record: Record, timeout_seconds: float, consents: FinishedConsents
@@ -217,9 +215,7 @@ class ReleaseGate:
         if required_names := list_required_names():
             reason = (
                 f"after a rewind, the release waits for {', '.join(required_names[:5])}, which may "
-                "have a model that the servers lost; if no release was lost, stop both servers, "
-                f"and delete {REWIND_FILE_NAME} and {APPROVALS_FILE_NAME} in their state "
-                "directories"
+                "have a model that the servers lost"
             )
             self._context.monitor.record_event("warning", reason=reason)
             await wait_until_idle(

@@ -50,7 +50,8 @@ class Shutdown:
         self._workers = workers
         self._changes = changes
         self._monitor = monitor
-        self._file = RunEndFile(options.state_directory, get_job_hash(options.job))
+        end_key = options.consortium.run.bind_job_hash(get_job_hash(options.job))
+        self._file = RunEndFile(options.state_directory, end_key)
         self._run_end = self._file.run_end
         stop_step = get_stop_step(options.job, options.stop_step)
         if self._run_end and not self._run_end.is_final and self._run_end.step != stop_step:

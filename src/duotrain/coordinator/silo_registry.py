@@ -168,6 +168,13 @@ class SiloRegistry:
             )
             _stop_replica(link, reason)
             return
+        if self._ledger.is_other_run(link.hello.setup_hash):
+            reason = (
+                f"the state directory of replica {link.hello.replica_index} of {link.name} belongs "
+                "to a run with another setup record; give that replica an empty one"
+            )
+            _stop_replica(link, reason)
+            return
         if link.hello.release:
             self.rewound_releases.add_release(link.name, link.hello.release)
             if not self.rewound_releases.is_durable.is_set():
@@ -231,10 +238,10 @@ class SiloRegistry:
 
     async def _check_head(self, link: SiloLink) -> None:
         try:
-            await self._ledger.check_silo_head(
-                link.hello.head, link.name, link.hello.abandoned_head_time
-            )
+            await self._ledger.check_silo_head(link.hello.head, link.name)
         except HaltError as error:
+            if self._ledger.has_record(0, link.hello.setup_hash):
+                raise
             raise HaltError(
                 f"{error} If replica {link.hello.replica_index} of {link.name} has the state "
                 "directory of an earlier run, give it an empty one instead."

@@ -10,6 +10,8 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
+import msgspec
+
 from duotrain.atomic_file import PRIVATE_DIRECTORY_MODE, create_directory
 from duotrain.commit.history import read_history_ends
 from duotrain.commit.record import SERVER_NAMES
@@ -39,6 +41,7 @@ from duotrain.launcher.run_directory import (
     RunDirectory,
     get_replica_name,
 )
+from duotrain.launcher.run_table import choose_run_table, move_earlier_replicas
 from duotrain.launcher.status import get_run_status
 from duotrain.launcher.supervisor import Node, Supervisor
 from duotrain.model_file import resolve_run_rules
@@ -151,6 +154,7 @@ class Launcher:
             with ThreadPoolExecutor(MAX_SCAN_THREAD_COUNT) as executor:
                 list(executor.map(self._scan_small_files, self.silo_files))
             consortium = self._create_consortium(addresses, absent_names)
+            move_earlier_replicas(self._run, consortium.run, list(self.silo_files))
             write_consortium(self._run.consortium_path, consortium)
             with self._supervisor.manage_processes(lock_descriptor):
                 if result := self._supervise_nodes(committed_step + 1, on_status):
@@ -251,10 +255,13 @@ class Launcher:
         names = [*SERVER_NAMES, *silo_names]
         with ThreadPoolExecutor() as executor:
             certificates = dict(zip(names, executor.map(get_certificates, names), strict=True))
+        table = choose_run_table(self._run, self.job, silo_names)
+        release_step = None if self.options.stop_step is None else self.stop_step
         return Consortium(
             Server(ORCHESTRATOR, addresses[0], tuple(addresses[2::2]), certificates[ORCHESTRATOR]),
             Server(HELPER, addresses[1], tuple(addresses[3::2]), certificates[HELPER]),
             tuple(Silo(name, certificates[name]) for name in silo_names),
+            msgspec.structs.replace(table, release_step=release_step),
         )
 
     def _create_nodes(self) -> list[Node]:

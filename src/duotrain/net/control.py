@@ -6,7 +6,7 @@ from typing import Annotated, TypeVar
 import msgspec
 
 from duotrain.config.consortium import Consortium
-from duotrain.config.run_table import RunTable
+from duotrain.config.run_table import DEFAULT_RUN_TABLE, RunTable
 from duotrain.net.connection import Connection
 from duotrain.net.errors import ProtocolError
 from duotrain.ring.types import Words
@@ -18,7 +18,7 @@ class ConsortiumSummary(msgspec.Struct, frozen=True):
     silo_count: int = 0
     worker_count: int = 0
     party_digest: bytes = b""
-    run: RunTable = RunTable()
+    run: RunTable = DEFAULT_RUN_TABLE
 
 
 def summarize_consortium(consortium: Consortium) -> ConsortiumSummary:

@@ -21,8 +21,7 @@ from duotrain.commit.errors import InvalidChainError
 from duotrain.commit.files import translate_os_errors
 from duotrain.commit.history import read_history_ends
 from duotrain.commit.record import EMPTY_CHAIN_HASH, SERVER_NAMES, check_storage_key
-from duotrain.commit.rewind import read_rewind_hash
-from duotrain.commit.silo_head import HEAD_FILE_NAME, find_current_slot
+from duotrain.commit.silo_head import read_current_slot
 from duotrain.config.consortium import Address, Server, load_consortium
 from duotrain.config.job import Job
 from duotrain.config.job_file import get_job_hash, load_job
@@ -50,7 +49,7 @@ from duotrain.protocol.data_messages import Message
 from duotrain.protocol.release_policy import check_gradient_sharing, check_plaintext
 from duotrain.ring.types import WORD_BYTES
 from duotrain.runtime.certificate_expiry import EXPIRY_WARNING_PERIOD, describe_expiry
-from duotrain.runtime.failed_checks import RunId, read_failed_check
+from duotrain.runtime.failed_checks import read_failed_check
 from duotrain.runtime.memory import check_process_memory
 from duotrain.runtime.open_files import check_file_limit
 from duotrain.runtime.options import CACHE_DIRECTORY_NAME
@@ -216,13 +215,15 @@ class Preflight:
         check_output_directories(self._job, [options.state_directory])
         state = SiloState(self._model)  # Reads the warm-start file, if any.
         history = state.earlier_history
-        head_path = options.state_directory / HEAD_FILE_NAME
-        slot = find_current_slot(head_path.read_bytes()) if head_path.is_file() else None
+        slot, run = read_current_slot(options.state_directory), self._consortium.run
         if slot:
             self._check_stored_job(slot.job_hash)
+            self._check_stored_run(slot.run_id, slot.head.rewind_count)
             self._setup_hash = slot.setup_hash
         # A rewind to the empty chain starts the run again, with any inputs.
-        has_begun = slot is not None and read_rewind_hash(head_path.parent) != EMPTY_CHAIN_HASH
+        has_begun = slot is not None and (
+            slot.head.rewind_count == run.rewind_count or run.get_rewind_hash() != EMPTY_CHAIN_HASH
+        )
         summary, results = self._scan_files(options.data_path, has_begun)
         yield from results
         if refusal := find_target_refusal(self._job, options.data_path, options.state_directory):
@@ -328,9 +329,14 @@ class Preflight:
         for entry in entries:
             self._setup_hash = entries[0].record_hash
             self._check_stored_job(entry.record.job_hash)
+            self._check_stored_run(entries[0].record.run_id, entry.record.rewind_count)
             if self._role != "silo":
                 server_index = SERVER_NAMES.index(self._role)
                 check_storage_key(self._identity.storage_key, entry.record, server_index, directory)
+
+    def _check_stored_run(self, run_id: str | None, rewind_count: int) -> None:
+        subject = str(self._options.state_directory)
+        self._consortium.run.check_stored_run(run_id, rewind_count, subject)
 
     def _check_disk(self) -> str:
         directory = self._options.state_directory
@@ -367,7 +373,7 @@ class Preflight:
 
     def _check_stored_failure(self) -> Iterator[CheckResult]:
         directory = self._options.state_directory
-        run_id = RunId(self._job_hash, self._setup_hash)
+        run_id = self._consortium.run.get_run_id(self._job_hash, self._setup_hash)
         if stored := read_failed_check(directory, self._identity.name, run_id):
             failure, reporter_name = stored
             message = (

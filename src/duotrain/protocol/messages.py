@@ -147,8 +147,8 @@ class SiloHello(BaseMessage, frozen=True):
     deferred_plans: PlanReport = None
     validation_attempt: bytes = b""
     """The attempt ID of the newest entry of validation.jsonl, or empty."""
-    abandoned_head_time: float = 0.0
-    """If head has a rewind_hash, the Unix time at which the silo accepted head, or 0 if unknown."""
+    setup_hash: bytes = b""
+    """The hash of the first record of the chain of head, or empty if unknown."""
 
 
 class SetupVersion(BaseMessage, frozen=True):

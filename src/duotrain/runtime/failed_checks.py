@@ -20,6 +20,7 @@ from duotrain.commit.files import (
     read_checked_file,
     translate_os_errors,
 )
+from duotrain.config.run_table import RunId
 from duotrain.errors import ConfigError, quote_claim
 from duotrain.monitoring.monitor import Monitor
 from duotrain.protocol.messages import Attempt, FailedCheck
@@ -29,16 +30,6 @@ from duotrain.training.schedule import Kind
 FAILED_CHECK_FILE_NAME = "failed-check.v1"
 _MARKER_SUFFIX = re.compile(r"\.([0-9]+)\.((?:[0-9a-f]{2})*)-((?:[0-9a-f]{2})*)")
 """On a full disk, the name of an empty marker file has the record index and the RunId."""
-
-
-class RunId(NamedTuple):
-    """The hashes of a run's job and of its setup record. Either is empty if it is unknown."""
-
-    job_hash: bytes = b""
-    setup_hash: bytes = b""
-
-    def differs_from(self, other: "RunId") -> bool:
-        return any(a and b and a != b for a, b in zip(self, other, strict=True))
 
 
 class _Content(NamedTuple):
@@ -100,7 +91,7 @@ class FailedCheckFile:
         self._monitor = monitor
         if stored := read_failed_check(state_directory, monitor.party_name, get_run_id()):
             self.failure, self._reporter_name = stored
-        elif get_run_id().setup_hash:
+        elif get_run_id().run_hash:
             # Another run's file would count again if this node lost its chain or head.
             _remove_failure_files(state_directory)
 

@@ -8,7 +8,7 @@ from pathlib import Path
 import msgspec
 
 from duotrain.atomic_file import sync_path
-from duotrain.commit.files import add_checksum, read_checked_file, translate_os_errors
+from duotrain.commit.files import add_checksum, read_checked_file
 from duotrain.protocol.messages import RunEnded
 
 RUN_END_FILE_NAME = "finished.v1"
@@ -43,13 +43,6 @@ class RunEndFile:
             with contextlib.suppress(OSError):
                 self._path.unlink()
                 sync_path(self._path.parent)
-
-
-def remove_run_end(state_directory: Path) -> None:
-    """Unlike `RunEndFile.remove`, this needs no job hash and raises StorageError if it fails."""
-    with translate_os_errors(state_directory):
-        (state_directory / RUN_END_FILE_NAME).unlink(missing_ok=True)
-        sync_path(state_directory)
 
 
 async def wait_until_idle(is_active: Callable[[], object], timeout_seconds: float) -> None:

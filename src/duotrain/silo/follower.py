@@ -77,7 +77,9 @@ class SiloFollower:
         self._early_summary: _EarlySum | None = None
         self._state_directory = state_directory
         self._verified_checkpoint_index = self._subscribed_checkpoint_index = 0
-        self._end_file = RunEndFile(state_directory, get_job_hash(model.job))
+        self._end_file = RunEndFile(
+            state_directory, consortium.run.bind_job_hash(get_job_hash(model.job))
+        )
         self.export_hash = self._find_final_export_hash()
         """The hash of the record whose model is in the silo's files, or empty if unknown."""
         logged_count = self.validations.get_extent()[0]
@@ -86,7 +88,8 @@ class SiloFollower:
         self.setup_sum = b""
         state_bytes = WORD_BYTES * model.get_sum_sizes("checkpoint")[Sum.SILO]
         self._snapshots = SnapshotStore(state_directory, state_bytes, consortium)
-        if snapshot := self._snapshots.load_snapshot(heads.head, heads.setup_hash):
+        valid_head = None if heads.is_rewinding else heads.head
+        if snapshot := self._snapshots.load_snapshot(valid_head, heads.setup_hash):
             heads.resume_after(snapshot.record)
             self.record, self.setup_sum = snapshot.record, snapshot.setup_sum
             self._weight_record = snapshot.record
@@ -96,7 +99,7 @@ class SiloFollower:
 
     def _find_final_export_hash(self) -> bytes:
         run_end, head = self._end_file.run_end, self.heads.head
-        if run_end is None or head is None or head.rewind_hash is not None:
+        if run_end is None or head is None or self.heads.is_rewinding:
             return b""
         is_head = head.record_hash == run_end.record_hash
         result = read_verified_result(self._state_directory, run_end.record_hash) if is_head else {}
@@ -137,12 +140,9 @@ class SiloFollower:
             missing_export_index = config.export_index
         indexes = config.checkpoint_index, missing_export_index
         self._has_lost_validation = all(item.lacks_validation for item in configs)
-        is_replaced = self._is_rewinding() or self._has_lost_validation
+        is_replaced = self.heads.is_rewinding or self._has_lost_validation
         extent = (0, b"") if is_replaced else self.validations.get_extent()
         return messages.Subscribe(self.get_report(), *indexes, *extent)
-
-    def _is_rewinding(self) -> bool:
-        return (head := self.heads.head) is not None and head.rewind_hash is not None
 
     def can_prepare_step(self, step: int) -> bool:
         """A replay that skips the step's record would never compare the prepared sum with it."""
@@ -175,7 +175,7 @@ class SiloFollower:
         record, seeds = releases[0].record, [Seed(release.mask_seed) for release in releases]
         check_mask_seeds(record, seeds)
         self._snapshots.check_successor(record)
-        if self._is_rewinding() or self._has_lost_validation:
+        if self.heads.is_rewinding or self._has_lost_validation:
             self.validations.begin_rewind()
             self._has_lost_validation = False
         if masked is None:

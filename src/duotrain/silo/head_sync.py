@@ -6,8 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from duotrain.atomic_file import sync_path
-from duotrain.commit.rewind import HEAD_FILE_NAME
-from duotrain.commit.silo_head import SiloHeadStore
+from duotrain.commit.silo_head import HEAD_FILE_NAME, SiloHeadStore
 from duotrain.concurrency import Notifier
 
 HEAD_SYNC_INTERVAL_SECONDS = 0.1

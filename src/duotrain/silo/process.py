@@ -41,7 +41,6 @@ from duotrain.protocol.release_policy import check_gradient_sharing, requires_co
 from duotrain.ring.prg import Seed
 from duotrain.ring.types import Words
 from duotrain.runtime.disk_space import retry_while_disk_is_full, retry_write_periodically
-from duotrain.runtime.failed_checks import RunId
 from duotrain.runtime.links import open_endpoint, refuse_message
 from duotrain.runtime.mailbox import MAX_REMEMBERED_ATTEMPTS, Mailbox
 from duotrain.runtime.options import NodeOptions
@@ -103,7 +102,9 @@ async def run_silo(
     )
     check_output_directories(options.job, [options.state_directory])
     open_disk = functools.partial(SiloDisk, is_locked=True)
-    heads = SiloHeadStore(options.state_directory, get_job_hash(options.job), open_disk)
+    heads = SiloHeadStore(
+        options.state_directory, get_job_hash(options.job), open_disk, options.consortium.run
+    )
     with contextlib.closing(heads):
         async with open_endpoint(options, monitor) as endpoint:
 
@@ -150,12 +151,7 @@ class Silo:
         self._has_open_tables = False
         self._has_reached_server = False
         self._announced_indexes: dict[bytes, int] = {}
-        self._checks = CheckOpener(
-            self._model,
-            monitor,
-            self._broadcast,
-            lambda: RunId(get_job_hash(options.job), heads.setup_hash),
-        )
+        self._checks = CheckOpener(self._model, monitor, self._broadcast, heads.get_run_id)
         self._is_exiting = asyncio.Event()
         self._exit_error: Exception | None = None
         self._connections: list[Connection] = []
@@ -193,7 +189,7 @@ class Silo:
                     release=follower.releases.release,
                     validation_attempt=follower.validations.get_extent()[1],
                     deferred_plans=self._plans.get_report() if follower.heads.head else None,
-                    abandoned_head_time=follower.heads.abandoned_head_time,
+                    setup_hash=follower.heads.setup_hash,
                 )
                 with self._delay_errors():
                     await self._run_session(hello, is_finished)

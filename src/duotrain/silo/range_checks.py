@@ -2,11 +2,12 @@
 
 from collections.abc import Callable
 
+from duotrain.config.run_table import RunId
 from duotrain.monitoring.monitor import Monitor
 from duotrain.protocol.failures import ProtocolViolation
 from duotrain.protocol.messages import CheckShare, ChecksPassed, FailedCheck
 from duotrain.ring.types import Words
-from duotrain.runtime.failed_checks import FailedCheckFile, RunId
+from duotrain.runtime.failed_checks import FailedCheckFile
 from duotrain.training.model import SplitModel
 from duotrain.training.programs import find_failed_check
 

@@ -69,7 +69,7 @@ class SnapshotStore:
         The others are removed. Without a head, or after a rewind, they may be of another chain.
         """
         snapshots = {}
-        end_index = head.index if head and head.rewind_hash is None and setup_hash else 0
+        end_index = head.index if head and setup_hash else 0
         for slot_index, path in enumerate(self._paths):
             snapshot = _read_snapshot(path)
             if snapshot and snapshot.record.index < end_index and snapshot.setup_hash == setup_hash:

@@ -74,7 +74,8 @@ class Worker:
         self._key_limit = KeyLimitCounter()
         self._coordinator.get_progress_count = lambda: self._traffic.message_count
         self._connected_links: set[ExclusiveLink] = set()
-        self._end_file = RunEndFile(options.state_directory, get_job_hash(options.job))
+        end_key = options.consortium.run.bind_job_hash(get_job_hash(options.job))
+        self._end_file = RunEndFile(options.state_directory, end_key)
         self._waiting = messages.Waiting([])
         self._has_ended = asyncio.Event()
         if self._end_file.run_end is not None:

@@ -1,0 +1,95 @@
+"""`duotrain rewind`: approves, in the consortium file, a loss of committed steps."""
+
+from pathlib import Path
+from typing import Annotated
+
+import msgspec
+from typer import Argument, Option
+
+from duotrain.cli.ownership import preserve_ownership
+from duotrain.cli.parameters import DEFAULT_CONSORTIUM, ConsortiumOption
+from duotrain.cli.records import select_directories
+from duotrain.commit.database import DATABASE_FILE_NAME, read_chain
+from duotrain.commit.files import LOCK_FILE_NAME
+from duotrain.commit.record import EMPTY_CHAIN_HASH
+from duotrain.config.consortium import load_consortium, write_consortium
+from duotrain.config.run_table import check_record_hash
+from duotrain.errors import ConfigError
+from duotrain.launcher.run_directory import RunDirectory
+
+
+def approve_rewind(
+    state_directories: Annotated[
+        list[Path] | None,
+        Argument(
+            metavar="[STATE_DIR]...", help="Refuse a hash that a server's chain in these lacks."
+        ),
+    ] = None,
+    *,
+    record_hash: Annotated[
+        str, Option("--to", metavar="RECORD_HASH", help="The record that the halt message names.")
+    ],
+    rewind_count: Annotated[
+        int | None,
+        Option("--count", min=1, help="The number that the halt message names. Default: the next."),
+    ] = None,
+    consortium_path: ConsortiumOption = DEFAULT_CONSORTIUM,
+    run_directory: Annotated[
+        Path | None, Option("--run-dir", help="Approve for every party of this local run.")
+    ] = None,
+) -> None:
+    """Approve continuing from an older record after both servers lost committed steps.
+
+    The approval is part of the consortium file, and deletes nothing.
+    """
+    check_record_hash(record_hash := record_hash.lower())
+    if state_directories or run_directory:
+        for directory in select_directories(state_directories, run_directory, is_for_audit=False):
+            _check_chain(directory, bytes.fromhex(record_hash), rewind_count is not None)
+    if run_directory is not None:
+        consortium_path = RunDirectory(run_directory).consortium_path
+    elif not consortium_path.exists():
+        raise ConfigError(
+            f"{consortium_path} does not exist, and a rewind is approved in the consortium file; "
+            "pass the --consortium of this party's nodes"
+        )
+    consortium = load_consortium(consortium_path)
+    table = consortium.run
+    if rewind_count is None:
+        # A party may repeat the command for each of its nodes, and must get the others' table.
+        is_repeated = run_directory is None and table.rewind_hash == record_hash
+        rewind_count = table.rewind_count + (not is_repeated)
+    elif rewind_count < table.rewind_count:
+        raise ConfigError(
+            f"--count is {rewind_count}, but {consortium_path} already approves rewind "
+            f"{table.rewind_count}; copy the command from the newest halt message"
+        )
+    table = msgspec.structs.replace(table, rewind_count=rewind_count, rewind_hash=record_hash)
+    if table == consortium.run:
+        print(
+            f"{consortium_path} already approves rewind {rewind_count} to this record. "
+            "After a further loss, pass the --count of its halt message."
+        )
+        return
+    write_consortium(consortium_path, msgspec.structs.replace(consortium, run=table))
+    print(
+        f"Approved rewind {rewind_count} to record {record_hash[:16]} in {consortium_path}. "
+        "Restart every node that reads this file."
+    )
+
+
+def _check_chain(state_directory: Path, record_hash: bytes, has_count: bool) -> None:
+    """A halt names EMPTY_CHAIN_HASH also if a new setup has committed since the loss."""
+    if not (state_directory / LOCK_FILE_NAME).is_file():
+        raise ConfigError(f"{state_directory} is not a node's state directory; check the path.")
+    if not (state_directory / DATABASE_FILE_NAME).exists():
+        return
+    with preserve_ownership(state_directory):
+        known_hashes = {entry.record_hash for entry in read_chain(state_directory).entries}
+    if has_count or not known_hashes:
+        known_hashes.add(EMPTY_CHAIN_HASH)
+    if record_hash not in known_hashes:
+        raise ConfigError(
+            f"The chain in {state_directory} has no record {record_hash.hex()}; "
+            "copy the hash from the halt message."
+        )
