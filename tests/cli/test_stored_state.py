@@ -10,7 +10,6 @@ import pytest
 
 from cluster_harness import create_table, create_workspace, run_cli, write_silos
 from duotrain import api
-from duotrain.cli.rewind import approve_rewind
 from duotrain.launcher.supervisor import NodeFailedError
 from duotrain.net.identity import generate_identity
 from duotrain.runtime.failed_checks import FAILED_CHECK_FILE_NAME
@@ -78,7 +77,7 @@ def test_check_notices_changed_data_before_the_first_export(invoke, workspace):
     write_silos(workspace.data_directory, create_table(sum(ROW_COUNTS), seed=9), ROW_COUNTS)
     assert "cannot resume" in get_check_failures(invoke, *arguments)
     path = workspace.run_directory / "consortium.toml"
-    approve_rewind(record_hash="00" * 32, consortium_path=path)  # The run starts again.
+    invoke("rewind", "--consortium", path, "--to", "00" * 32)  # The run starts again.
     assert not get_check_failures(invoke, *arguments)
 
 

@@ -239,15 +239,11 @@ def test_loss_on_both_servers_halts_until_every_party_approves_a_rewind(workspac
             rewind = run_cli("rewind", run.get_state_directory(name), *arguments)
             assert rewind.returncode == 0, rewind.stderr
 
-        def is_refused():
-            events = run.read_events("bank-001", "refusal")
-            return any("run.rewind_count (0 and 1)" in event["reason"] for event in events)
-
         for name in *SERVERS, "bank-000":
             approve_rewind(name)
         event_count = len(run.control.read_history())
         run.start_nodes(*run.nodes)
-        run.wait_until(is_refused, "the refusal of the bank that has not approved")
+        run.wait_for_refusal("bank-001", "run.rewind_count (0 and 1)")
         run.wait_until_awaited("bank-001")
         assert len(workspace.read_log()) == (5 if damage is restore_directory else 0)
         with run.take_offline("bank-001"):

@@ -189,6 +189,7 @@ async def test_completed_rewind_survives_the_loss_of_one_servers_disk(pair, serv
 async def test_approval_does_not_cover_the_loss_of_its_own_record(pair):
     backups = await back_up_servers(pair)
     await pair.commit_kinds("step")
+    await pair.restart()
     await approve_loss(pair, LOST_HEAD)
     pair.directories = backups
     await pair.restart()
@@ -198,6 +199,7 @@ async def test_approval_does_not_cover_the_loss_of_its_own_record(pair):
 
 @run_with_pair
 async def test_servers_name_the_same_record_during_a_commit(pair):
+    await pair.restart()
     pair.should_drop = lambda message: isinstance(message, ChainAcknowledgement)
     record = await pair.stage_record("step")
     commit = asyncio.create_task(pair.ledgers[0].commit(record))

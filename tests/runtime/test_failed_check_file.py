@@ -40,7 +40,7 @@ def test_full_disk_keeps_the_stored_failure(tmp_path):
         (RUN_ID, True),
         (RunId(RUN_ID.job_hash), True),
         (RUN_ID._replace(job_hash=b"x" * 32), False),
-        (RUN_ID._replace(setup_hash=b"x" * 32), False),
+        (RUN_ID._replace(run_hash=b"x" * 32), False),
     ],
 )
 def test_failure_on_a_full_disk_is_final_only_for_its_run(tmp_path, run_id, is_final):
