@@ -51,7 +51,7 @@ class LedgerPair:
         while self.ledgers:
             self.ledgers.pop().close()
 
-    async def connect(self):
+    async def connect(self, awaits_backfill=True):
         """Open a session, and raise the error of the server that refused it, if any."""
 
         def send_to(index, message, *arrays):
@@ -69,10 +69,12 @@ class LedgerPair:
             for index, ledger in enumerate(self.ledgers)
         ]
         await asyncio.gather(*(ledger.synchronize() for ledger in self.ledgers))
+        for ledger, session in zip(self.ledgers, sessions, strict=True) if awaits_backfill else ():
+            await session.wait_until(lambda ledger=ledger: not ledger.get_uncopied_record_count())
 
-    async def restart(self, **options):
+    async def restart(self, awaits_backfill=True, **options):
         self.open(**options)
-        await self.connect()
+        await self.connect(awaits_backfill)
 
     async def stage_record(self, kind, row_counts=(3, 1), attempt=None):
         """Stage random payloads on both servers, and return the record that names them."""

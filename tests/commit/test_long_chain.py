@@ -14,7 +14,7 @@ from duotrain.commit.chain import create_entry, find_retained_digests
 from duotrain.commit.database import read_chain
 from duotrain.commit.errors import SessionError
 from duotrain.commit.history import read_commit_times, read_history, read_history_ends
-from duotrain.commit.messages import ChainCommit
+from duotrain.commit.messages import BackfillMessage, ChainCommit
 from duotrain.commit.payload_files import PayloadFiles, get_payload_path
 from duotrain.commit.record import compute_record_hash
 from duotrain.commit.silo_head import SiloHead
@@ -70,7 +70,6 @@ async def test_a_restart_reads_as_many_records_after_any_step_count(pair, monkey
     assert counts[0] == counts[1]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it first copies the whole chain")
 @run_with_pair
 async def test_an_empty_server_awaits_as_many_records_after_any_step_count(pair, monkeypatch):
     """At about 50 microseconds per record, 200,000 steps exceed the 2 s for a recovery."""
@@ -86,8 +85,11 @@ async def test_an_empty_server_awaits_as_many_records_after_any_step_count(pair,
         pair.close()
         shutil.rmtree(pair.directories[1])
         record_counts.append(0)
-        await pair.restart()
+        pair.should_drop = lambda message: isinstance(message, BackfillMessage)
+        await pair.restart(awaits_backfill=False)
         await pair.commit_kinds("step")
+        pair.should_drop = lambda message: False
+        await pair.connect()
     assert record_counts[0] == record_counts[1]
 
 
@@ -246,7 +248,6 @@ async def test_parity_restores_a_page_of_a_small_database(pair, monkeypatch):
         assert [entry.record for entry in read_history(directory).entries[1:]] == records
 
 
-@pytest.mark.xfail(strict=True, raises=HaltError, reason="only a pruning adds parity")
 @run_with_pair
 async def test_records_that_an_earlier_release_pruned_get_parity(pair, monkeypatch):
     monkeypatch.setattr(parity, "BLOCK_RECORD_COUNT", parity.STRIPE_COUNT)
@@ -310,7 +311,6 @@ async def test_commits_intern_no_file_name(pair, monkeypatch):
     assert names == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each file may have been restored")
 @run_with_pair
 async def test_restart_needs_no_fsync_per_old_validation(pair, monkeypatch):
     validation_count, synced_digests = 30, set()

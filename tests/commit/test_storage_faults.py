@@ -71,10 +71,24 @@ async def test_removed_payloads_are_copied_before_the_next_checkpoint(pair, serv
     assert audit_directories(pair.directories).findings == []
 
 
+def restore_directory(directory, is_in_place=False):
+    """Copy a backup without fsync. Files keep their mtime and, if `is_in_place`, their inode."""
+    backup = shutil.copytree(directory, directory.with_name("backup"))
+    if not is_in_place:
+        shutil.rmtree(directory)
+    # The kernel's clock for ctime advances in ticks of several milliseconds.
+    newest_ctime_ns = max(path.stat().st_ctime_ns for path in backup.rglob("*"))
+    while backup.stat().st_ctime_ns <= newest_ctime_ns:
+        backup.touch()
+    shutil.copytree(backup, directory, dirs_exist_ok=True)
+
+
+@pytest.mark.parametrize("is_in_place", [False, True])
 @run_with_pair
-async def test_restored_payloads_are_durable_before_the_first_vote(pair, monkeypatch):
+async def test_restored_payloads_are_durable_before_the_first_vote(pair, monkeypatch, is_in_place):
     await commit_and_prune(pair, "step", "validation")
     pair.close()
+    restore_directory(pair.directories[1], is_in_place)
     recorder = FsyncRecorder(monkeypatch, pair.directories[1])
     await pair.restart()
     assert recorder.list_volatile_paths(pair.directories[1] / "payloads") == []
@@ -85,6 +99,7 @@ async def test_old_validations_have_concurrent_fsyncs_and_one_directory_fsync(pa
     validation_count, directory = 20, pair.directories[1] / "payloads"
     records = await commit_and_prune(pair, *["step", "validation"] * validation_count)
     pair.close()
+    restore_directory(pair.directories[1])
     validations = [record for record in records if record.kind == "validation"]
     names = sorted(record.payload_digests["released"].hex() for record in validations)
     recorder = FsyncRecorder(monkeypatch, pair.directories[1])

@@ -32,6 +32,8 @@ SCALED_CONSTANTS = {
     "duotrain.worker.round_trips.PROBE_INTERVAL_SECONDS": 0.2,
     "duotrain.commit.synchronization.RECORD_BATCH_SIZE_BYTES": 1000,
     "duotrain.commit.synchronization.PAYLOAD_WINDOW_COUNT": 3,
+    "duotrain.commit.backfill.BATCH_RECORD_COUNT": 2,
+    "duotrain.commit.backfill.BATCH_INTERVAL_SECONDS": 0.2,
     "duotrain.silo.snapshots.MIN_STATE_BYTES": 0,
     "duotrain.silo.snapshots.MIN_INTERVAL_SECONDS": 0.1,
 }

@@ -82,6 +82,7 @@ def _render_status(status: RunStatus) -> RenderableType:
         ("Time remaining", "" if remaining_seconds is None else format_duration(remaining_seconds)),
         ("Waiting for", describe_waits(status)),
         ("Dropped attempts", str(status.dropped_attempt_count or "")),
+        ("Old records to copy", str(status.uncopied_record_count or "")),
     ]
     return create_table((), [row for row in rows if row[1]])
 

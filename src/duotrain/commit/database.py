@@ -4,7 +4,8 @@ import shutil
 import sqlite3
 import tempfile
 import threading
-from collections.abc import Callable, Iterable, Iterator
+import time
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import closing, contextmanager, suppress
 from itertools import islice, pairwise
 from pathlib import Path
@@ -16,8 +17,9 @@ from duotrain.atomic_file import create_directory, sync_path
 from duotrain.commit import parity, queries
 from duotrain.commit.chain import Entry, StoredChain
 from duotrain.commit.database_errors import translate_database_errors
-from duotrain.commit.errors import InvalidChainError
+from duotrain.commit.errors import IncompleteChainError, InvalidChainError
 from duotrain.commit.files import (
+    DirectoryLock,
     create_disk_full_error,
     quarantine_files,
     translate_os_errors,
@@ -38,6 +40,9 @@ CACHE_PAGE_COUNT = 32
 # The log shrinks to this size after a large transaction, such as the copy of a whole chain.
 MAX_IDLE_WAL_SIZE_BYTES = 1 << 20
 MAX_INTEGRITY_CHECK_SIZE_BYTES = 1 << 20
+# A reader waits this long for the next batch of a running server's backfill.
+BACKFILL_TIMEOUT_SECONDS = 10.0
+BACKFILL_POLL_SECONDS = 0.2
 
 Result = TypeVar("Result")
 
@@ -87,7 +92,28 @@ def _has_foreign_log(path: Path) -> bool:
 
 def read_chain(state_directory: Path) -> StoredChain:
     """Read and verify a server's whole chain without modifying it. The server may be running."""
-    return read_database(state_directory, queries.select_chain) or StoredChain([], 0, 0)
+
+    def select_chain(connection: sqlite3.Connection) -> StoredChain:
+        try:
+            return queries.select_chain(connection)
+        except InvalidChainError:
+            if indexes := queries.select_uncopied_indexes(connection):
+                raise IncompleteChainError.create(state_directory, indexes) from None
+            raise
+
+    return read_database(state_directory, select_chain) or StoredChain([], 0, 0)
+
+
+def wait_for_backfill(state_directory: Path) -> None:
+    """Return once the server has every record, has stopped or makes no progress in copying them."""
+    previous_indexes, deadline = range(0), 0.0
+    with suppress(StorageError):  # The caller's own read reports it.
+        while indexes := read_database(state_directory, queries.select_uncopied_indexes):
+            if indexes != previous_indexes:
+                previous_indexes, deadline = indexes, time.monotonic() + BACKFILL_TIMEOUT_SECONDS
+            if time.monotonic() >= deadline or DirectoryLock.find_holder(state_directory) is None:
+                return
+            time.sleep(BACKFILL_POLL_SECONDS)
 
 
 def read_database(
@@ -175,10 +201,10 @@ class ChainDatabase:
         """Rebuild a database that failed to load from its own records, if they are all intact."""
         try:
             chain = read_chain(self._path.parent)
-        except InvalidChainError:
+        except (InvalidChainError, IncompleteChainError):
             return False
         if chain.entries:
-            self.replace_chain(*chain)
+            self.replace_chain(chain.entries, chain.confirmed_count, chain.prune_index)
             self.close()
         return bool(chain.entries)
 
@@ -201,6 +227,14 @@ class ChainDatabase:
         with self._read_lock, suppress(InvalidChainError), translate_database_errors(self._path):
             return parity.restore_entry(self._read_connection, index)
         return None
+
+    def read_durable_files(self) -> queries.DurableFiles:
+        """Return what the newest pruning stored, or a value that covers no file."""
+        with self._read_lock, suppress(InvalidChainError), translate_database_errors(self._path):
+            content = queries.select_metadata(self._read_connection, queries.DURABLE_FILES_NAME)
+            if content:
+                return msgspec.msgpack.decode(content, type=queries.DurableFiles)
+        return queries.DurableFiles()
 
     def replace_chain(
         self, entries: Iterable[Entry], confirmed_count: int, prune_index: int
@@ -227,18 +261,39 @@ class ChainDatabase:
         self, start_index: int, entries: Iterable[Entry], is_confirmed: bool, prune_index: int
     ) -> None:
         """Replace the records from `start_index` on, in one durable transaction."""
-        rows = (
-            (entry.header.index, entry.encoded, entry.record_hash, entry.committed_at, is_confirmed)
-            for entry in entries
-        )
         with self._open_transaction("FULL") as connection:
             connection.execute("DELETE FROM records WHERE record_index >= ?", (start_index,))
-            connection.executemany("INSERT INTO records VALUES (?, ?, ?, ?, ?)", rows)
+            self._insert_records(entries, is_confirmed)
             self._update_prune_index(prune_index)
 
-    def write_prune_index(self, prune_index: int) -> None:
-        with self._open_transaction("FULL"):
+    def write_partial_chain(
+        self, entries: Iterable[Entry], prune_index: int, uncopied_indexes: range
+    ) -> None:
+        """Store an excerpt and the confirmed records after it, in one durable transaction."""
+        with self._open_transaction("FULL") as connection:
+            connection.execute("DELETE FROM records WHERE record_index >= 0")
+            self._insert_records(entries, True)
+            queries.register_excerpt(connection, uncopied_indexes)
             self._update_prune_index(prune_index)
+
+    def write_backfill(self, entries: Sequence[Entry], prune_index: int) -> range:
+        """Store the last uncopied records in one durable transaction, and return the others."""
+        start_index, stop_index = entries[0].header.index, entries[-1].header.index + 1
+        uncopied_indexes = range(1, start_index)
+        with self._open_transaction("FULL") as connection:
+            statement = "DELETE FROM records WHERE record_index >= ? AND record_index < ?"
+            connection.execute(statement, (start_index, stop_index))
+            self._insert_records(entries, True)
+            queries.update_uncopied_indexes(connection, uncopied_indexes)
+            parity_stop_index = min(prune_index, stop_index + parity.BLOCK_RECORD_COUNT)
+            parity.advance_parity(connection, start_index, parity_stop_index)
+        return uncopied_indexes
+
+    def write_prune_index(self, prune_index: int, file_fingerprint: int) -> None:
+        content = msgspec.msgpack.encode(queries.DurableFiles(prune_index, file_fingerprint))
+        with self._open_transaction("FULL") as connection:
+            self._update_prune_index(prune_index)
+            queries.update_metadata(connection, queries.DURABLE_FILES_NAME, content)
 
     def mark_confirmed(self, index: int, committed_at: float) -> None:
         """Show a record to readers. Synchronization restores a mark that was not written."""
@@ -314,7 +369,17 @@ class ChainDatabase:
         connection.execute(_METADATA_SCHEMA)
         with self._open_transaction("FULL"):
             indexes = self._update_retained_indexes(queries.select_prune_index(connection))
-        return queries.select_retained_chain(connection, indexes)
+            # This reads records only where parity is corrupt, or an earlier release wrote none.
+            parity.advance_parity(connection, 0, indexes.prune_index)
+        chain = queries.select_retained_chain(connection, indexes)
+        return chain._replace(uncopied_indexes=queries.select_uncopied_indexes(connection))
+
+    def _insert_records(self, entries: Iterable[Entry], is_confirmed: bool) -> None:
+        rows = (
+            (entry.header.index, entry.encoded, entry.record_hash, entry.committed_at, is_confirmed)
+            for entry in entries
+        )
+        self._connection.executemany("INSERT INTO records VALUES (?, ?, ?, ?, ?)", rows)
 
     @contextmanager
     def _open_transaction(self, synchronous: str) -> Iterator[sqlite3.Connection]:

@@ -1,6 +1,8 @@
-"""Errors of the commit package that a node handles instead of exiting."""
+"""Errors of the commit package. A node handles those with a class here instead of exiting."""
 
-from duotrain.errors import DuotrainError, StorageError
+from pathlib import Path
+
+from duotrain.errors import DuotrainError, HaltError, StorageError
 
 
 class SessionError(DuotrainError):
@@ -21,3 +23,33 @@ class PrunedPayloadError(DuotrainError):
 
 class InvalidChainError(StorageError):
     """Stored or received records are undecodable or do not form a hash chain."""
+
+
+class IncompleteChainError(StorageError):
+    """A reader needs every record, and the backfill has yet to copy `uncopied_indexes`."""
+
+    @classmethod
+    def create(cls, state_directory: Path, uncopied_indexes: range) -> "IncompleteChainError":
+        return cls(
+            f"The server of {state_directory} has yet to copy records {uncopied_indexes[0]} to "
+            f"{uncopied_indexes[-1]}; run both servers until it has, or use the other server's "
+            "state directory."
+        )
+
+
+def create_invalid_chain_error(cause: Exception) -> SessionError:
+    return SessionError(f"The peer sent an invalid chain: {cause}.")
+
+
+def create_lost_record_error(index: int) -> HaltError:
+    return HaltError(
+        f"Neither server has an intact copy of record {index}; restore the state "
+        "directory of either server from a backup that has this record."
+    )
+
+
+def create_lost_payload_error(digest: bytes, index: int) -> HaltError:
+    return HaltError(
+        f"Neither server has an intact copy of payload {digest.hex()} of "
+        f"record {index}; restore that file, or both state directories, from a backup."
+    )

@@ -12,7 +12,7 @@ import numpy as np
 from blake3 import blake3
 
 from duotrain.commit.chain import StoredChain, find_retained_digests
-from duotrain.commit.database import DATABASE_FILE_NAME, read_chain
+from duotrain.commit.database import DATABASE_FILE_NAME, read_chain, wait_for_backfill
 from duotrain.commit.files import DirectoryLock, translate_os_errors
 from duotrain.commit.fingerprints import FINGERPRINT_FILE_NAME, read_fingerprints
 from duotrain.commit.payload_files import read_payload_file
@@ -138,6 +138,7 @@ def _read_silo_head(path: Path, node: NodeEvidence) -> None:
 
 
 def _read_server_chain(directory: Path, node: NodeEvidence) -> None:
+    wait_for_backfill(directory)
     node.chain = chain = read_chain(directory)
     node.is_running = DirectoryLock.find_holder(directory) is not None
     if chain.confirmed_count:

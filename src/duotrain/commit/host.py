@@ -3,6 +3,7 @@
 from collections.abc import Awaitable, Callable
 from typing import NamedTuple, ParamSpec, Protocol, TypeVar
 
+from duotrain.commit.errors import SessionError
 from duotrain.commit.messages import LedgerMessage
 from duotrain.ring.types import Words
 
@@ -15,6 +16,14 @@ class Delivery(NamedTuple):
 
     message: LedgerMessage
     payload: Words
+
+    def unpack_as(self, expected_type: type[Result]) -> tuple[Result, Words]:
+        """Return the message and the payload. Raise SessionError for another message type."""
+        if not isinstance(self.message, expected_type):
+            raise SessionError(
+                f"The peer sent {type(self.message).__name__}, expected {expected_type.__name__}."
+            )
+        return self.message, self.payload
 
 
 class Proposal(NamedTuple):
@@ -49,3 +58,5 @@ class Host(Protocol):
     ) -> Awaitable[Result]: ...
 
     def report_recovery(self, action: str, detail: str) -> None: ...
+
+    async def finish_backfill(self) -> None: ...

@@ -106,7 +106,17 @@ class Ledger:
 
     def request_full_check(self) -> None:
         """Make the next synchronization verify and repair every record and validation payload."""
-        self._store.needs_full_check = True
+        self._store.needs_full_check = self._store.is_run_ending = True
+
+    def mark_run_ending(self) -> None:
+        """Make every later synchronization copy the whole chain, because this server may exit."""
+        self._store.is_run_ending = True
+
+    async def complete_chains(self) -> None:
+        """Return once both servers have every record, so that the orchestrator can end the run."""
+        self.mark_run_ending()
+        if self._get_session().machine.has_backfill:
+            await self.synchronize()
 
     async def synchronize(self) -> None:
         """Return once both servers hold the same chain with all its retained payloads.
@@ -184,6 +194,10 @@ class Ledger:
     def record_count(self) -> int:
         return self._store.confirmed_count
 
+    def get_uncopied_record_count(self) -> int:
+        """Return how many old records the backfill has yet to copy from the other server."""
+        return len(self._store.uncopied_indexes)
+
     @property
     def head(self) -> Record | None:
         entry = self._store.get_head()
@@ -204,7 +218,7 @@ class Ledger:
         return self._get_session().machine.has_rewind_approval
 
     def get_record(self, index: int) -> Record:
-        """Return a confirmed record. If it is corrupt on disk, end the session for a repair."""
+        """Return a confirmed record. If it is corrupt or uncopied, end the session to copy it."""
         return decode_record(self._get_entry(index).encoded)
 
     def get_record_hash(self, index: int) -> bytes:
@@ -244,6 +258,7 @@ class Ledger:
 
         A missing or corrupt file ends the session, so that the next one copies it from the peer.
         """
+        await self._wait_until_copied(record.index)
         digest = record.payload_digests[name]
         payload = self._store.payloads.get_cached_payload(digest)
         if payload is None:
@@ -277,6 +292,7 @@ class Ledger:
         """
         session = self._get_session()
         await session.wait_until_synchronized(should_settle_commit=False)
+        await self._wait_until_copied(head.index if head else 0)
         if head is None or self._is_consistent(head, head_time, session):
             return
         # The peer may have moved on with a second copy of this server, which is no data loss.
@@ -338,6 +354,10 @@ class Ledger:
                     "a new approval covers that record even if a clock is wrong."
                 )
         return conflicts
+
+    async def _wait_until_copied(self, index: int) -> None:
+        if index in self._store.uncopied_indexes:
+            await self._get_session().wait_until(lambda: index not in self._store.uncopied_indexes)
 
     def _list_retained_payloads(self) -> list[tuple[Entry, PayloadName]]:
         retained = self._store.retained

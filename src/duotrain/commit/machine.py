@@ -25,6 +25,7 @@ class CommitMachine:
 
     Attributes:
         is_synchronized: The first synchronization of the session has finished.
+        has_backfill: Either server had uncopied records at the end of the newest synchronization.
         served_request_number: The newest SynchronizationRequest that has been completed.
         rewind_hash: The record hash that both servers' operators approved, if they agree.
         has_rewind_approval: Either server has approved a rewind at some time.
@@ -35,7 +36,7 @@ class CommitMachine:
         self._host = host
         self._store = store
         self._is_orchestrator = is_orchestrator
-        self.is_synchronized = False
+        self.is_synchronized = self.has_backfill = False
         self.served_request_number = 0
         self.rewind_hash: bytes | None = None
         self.has_rewind_approval = False
@@ -58,7 +59,7 @@ class CommitMachine:
             if self._proposal is not None:
                 await self._decide_commit(self._proposal)
             if self.served_request_number < self._request_number:
-                if self._decision is not None:
+                if self._decision is not None or (self.has_backfill and self._store.is_run_ending):
                     await self._synchronize_chains(None)
                 self.served_request_number = self._request_number
         elif self._proposal and self._decision and self._proposal.attempt == self._decision.attempt:
@@ -114,6 +115,7 @@ class CommitMachine:
             self._host, self._store, self._receive_delivery, self._is_orchestrator
         )
         await synchronization.merge_chains(own, peer)
+        self.has_backfill = synchronization.has_backfill
         self._decision = None
         self.rewind_hash = own.rewind_hash if own.rewind_hash == peer.rewind_hash else None
         if self.rewind_hash or any(own.approvals + peer.approvals):

@@ -68,6 +68,7 @@ class ChainSummary(_Message, frozen=True):
         pending_record: The encoded record after those, if its payloads are intact.
         rewind_hash: The record from which this server's operator approved to continue.
         refuses_pending: The pending record in the peer's summary lacks this server's tag.
+        needs_whole_chain: Both servers must have every record before this synchronization ends.
         approvals: The newest approval of each server that the sender knows.
     """
 
@@ -79,6 +80,7 @@ class ChainSummary(_Message, frozen=True):
     rewind_hash: bytes | None
     refuses_pending: bool = False
     approvals: ApprovalPair = (None, None)
+    needs_whole_chain: bool = False
 
 
 class ChainTag(_Message, frozen=True):
@@ -89,13 +91,20 @@ class ChainTag(_Message, frozen=True):
 
 
 class ChainRecordsRequest(_Message, frozen=True):
+    """With a `checkpoint_index`, the reply may begin with an excerpt of the records before it."""
+
     start_index: int
+    checkpoint_index: int = 0
 
 
 class ChainRecords(_Message, frozen=True):
-    """The first `size_bytes` of the array are a MessagePack list of (record, committed_at)."""
+    """The first `size_bytes` of the array are a MessagePack list of (record, committed_at).
+
+    The first `excerpt_count` of those are an excerpt, and the others are consecutive.
+    """
 
     size_bytes: int
+    excerpt_count: Annotated[int, msgspec.Meta(ge=0)] = 0
 
 
 class ChainPayloadRequest(_Message, frozen=True):
@@ -110,9 +119,35 @@ class ChainPayload(_Message, frozen=True):
 
 
 class ChainSynchronized(_Message, frozen=True):
-    """The sender durably holds the chain up to `head_hash` and all its retained payloads."""
+    """The sender durably holds the chain up to `head_hash` and all its retained payloads.
+
+    If `needs_backfill`, that excludes the records that an excerpt replaced.
+    """
 
     head_hash: bytes
+    needs_backfill: bool = False
+
+
+class BackfillRecordsRequest(_Message, frozen=True):
+    """Requests the batch of records that ends before `stop_index`."""
+
+    stop_index: int
+
+
+class BackfillRecords(_Message, frozen=True):
+    """Encoded as ChainRecords. It ends before a record of which the sender has no intact copy."""
+
+    size_bytes: int
+
+
+class BackfillPayloadRequest(_Message, frozen=True):
+    digest: _Hash
+
+
+class BackfillPayload(_Message, frozen=True):
+    """Answers the oldest request. The array is the payload, if the sender has an intact copy."""
+
+    is_available: bool
 
 
 class ChainCommit(_Message, frozen=True):
@@ -149,6 +184,9 @@ class ChainFailure(_Message, frozen=True):
         escape_reason(self)
 
 
+BackfillMessage = (
+    BackfillRecordsRequest | BackfillRecords | BackfillPayloadRequest | BackfillPayload
+)
 LedgerMessage = (
     ChainSummary
     | ChainRecordsRequest
@@ -161,5 +199,6 @@ LedgerMessage = (
     | ChainAcknowledgement
     | ChainProbe
     | ChainFailure
+    | BackfillMessage
 )
 LEDGER_MESSAGE_TYPES: tuple[type[msgspec.Struct], ...] = get_args(LedgerMessage)

@@ -7,7 +7,7 @@ Paths that are built for every payload are strings. pathlib interns each file na
 the process grow with the step count (journal/long-chains.md).
 """
 
-# ruff: noqa: PTH104, PTH108, PTH118, PTH202, PTH208
+# ruff: noqa: PTH104, PTH108, PTH116, PTH118, PTH202, PTH208
 
 import os
 import re
@@ -17,6 +17,7 @@ from pathlib import Path
 from uuid import uuid4
 
 import numpy as np
+from blake3 import blake3
 
 from duotrain.atomic_file import create_directory, sync_path
 from duotrain.commit.files import quarantine_files, translate_os_errors
@@ -100,6 +101,18 @@ class PayloadFiles:
         path = get_payload_path(self._state_directory, digest)
         with translate_os_errors(path):
             sync_path(path)
+
+    def read_file_id(self, digest: bytes) -> int:
+        """Return a 64-bit hash of the file's inode, size and ctime, or 0 if it is missing.
+
+        No program can set a ctime, so a file that is copied, restored or rewritten gets another ID.
+        """
+        path = _format_path(self._state_directory, digest.hex())
+        with translate_os_errors(path), suppress(FileNotFoundError):
+            status = os.stat(path)
+            fields = digest, status.st_ino, status.st_size, status.st_ctime_ns
+            return int.from_bytes(blake3(repr(fields).encode()).digest(8), "little")
+        return 0
 
     def sync_directory(self) -> None:
         with translate_os_errors(self.directory):

@@ -9,6 +9,8 @@ from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
+from functools import reduce
+from operator import xor
 from typing import NamedTuple
 
 from duotrain.commit.errors import DiskFullError, SessionError
@@ -45,6 +47,8 @@ class PayloadStore:
         # The stored payloads that this process has verified and knows to be durable.
         self._intact_digests: set[bytes] = set()
         self._unsynced_digests = set(self._stored_digests)
+        # The `read_file_id` of each file at the time of its fsync, by this or an earlier process.
+        self._durable_file_ids: dict[bytes, int] = {}
         self._staged: deque[_StagedPayload] = deque(maxlen=MAX_STAGED_PAYLOAD_COUNT)
         self._cached: deque[_StagedPayload] = deque(maxlen=CACHED_PAYLOAD_COUNT)
         self._appended_record_count = 0
@@ -97,7 +101,7 @@ class PayloadStore:
                 if self._read_file(digest) is None:
                     missing_digests.append(digest)
                 else:
-                    self._files.sync_payload(digest)
+                    self._sync_file(digest)
                     self._files.sync_directory()
                     self._intact_digests.add(digest)
         return missing_digests
@@ -108,7 +112,7 @@ class PayloadStore:
         def sync_file(digest: bytes) -> None:
             with self._lock_digest(digest):
                 if digest in self._stored_digests:
-                    self._files.sync_payload(digest)
+                    self._sync_file(digest)
 
         stored_digests = self._stored_digests.intersection(digests)
         if unsynced_digests := sorted(stored_digests & self._unsynced_digests):
@@ -121,6 +125,17 @@ class PayloadStore:
             self._files.sync_directory()
             self._unsynced_digests.difference_update(unsynced_digests)
         return stored_digests & self._stored_digests
+
+    def compute_file_fingerprint(self, digests: set[bytes]) -> int:
+        """Return the XOR of the IDs that the files of `digests` had when they were fsynced."""
+        return reduce(xor, (self._durable_file_ids.get(digest, 0) for digest in digests), 0)
+
+    def load_durable_files(self, digests: set[bytes], fingerprint: int) -> None:
+        """Exempt the files from fsync if they still have an earlier process's `fingerprint`."""
+        file_ids = {d: self._files.read_file_id(d) for d in digests & self._stored_digests}
+        if reduce(xor, file_ids.values(), 0) == fingerprint:
+            self._durable_file_ids.update(file_ids)
+            self._unsynced_digests.difference_update(file_ids)
 
     def forget_removed_payloads(self, digests: Iterable[bytes]) -> bool:
         """Return whether the file of any of the stored `digests` was removed by another process."""
@@ -162,6 +177,7 @@ class PayloadStore:
                 with self._lock_digest(digest):
                     if digest in self._stored_digests and self._is_removable(digest):
                         self._intact_digests.discard(digest)
+                        self._durable_file_ids.pop(digest, None)
                         self._files.remove_payload(digest)
                         self._stored_digests.discard(digest)
 
@@ -179,12 +195,18 @@ class PayloadStore:
                 return False
             return all(item.digest != digest for item in self._staged)
 
+    def _sync_file(self, digest: bytes) -> None:
+        file_id = self._files.read_file_id(digest)
+        self._files.sync_payload(digest)
+        self._durable_file_ids[digest] = file_id
+
     def _read_file(self, digest: bytes) -> Words | None:
         payload = self._files.read_payload(digest)
         if payload is not None and compute_payload_digest(payload) == digest:
             return payload
         self._intact_digests.discard(digest)
         self._stored_digests.discard(digest)
+        self._durable_file_ids.pop(digest, None)
         if payload is not None:
             self._files.quarantine_payload(digest)
             self._on_recovery("set_aside_payload", f"payload {digest.hex()} is corrupt")
@@ -195,6 +217,7 @@ class PayloadStore:
             if digest not in self._intact_digests:
                 with self.free_space_if_full():
                     self._files.write_payload(digest, payload)
+                self._durable_file_ids[digest] = self._files.read_file_id(digest)
                 self._stored_digests.add(digest)
                 self._intact_digests.add(digest)
 

@@ -10,9 +10,12 @@ import msgspec
 from duotrain.commit.chain import Entry, StoredChain, create_entry, iterate_linked_entries
 from duotrain.commit.errors import InvalidChainError
 from duotrain.commit.files import add_checksum, remove_checksum
+from duotrain.commit.record import decode_header
 from duotrain.commit.retention import RetainedEntries
 
 RETAINED_INDEXES_NAME = "retained_indexes"
+UNCOPIED_INDEXES_NAME = "uncopied_indexes"
+DURABLE_FILES_NAME = "durable_files"
 _MAX_INDEX = 2**62
 
 
@@ -24,6 +27,13 @@ class RetainedIndexes(NamedTuple):
     other_indexes: tuple[int, ...] = ()
 
 
+class DurableFiles(NamedTuple):
+    """The `PayloadStore.compute_file_fingerprint` of the validations before `stop_index`."""
+
+    stop_index: int = 0
+    fingerprint: int = 0
+
+
 def select_metadata(connection: sqlite3.Connection, name: str) -> bytes:
     """Return the content, or nothing if it is missing or fails its checksum."""
     row = connection.execute("SELECT content FROM metadata WHERE name = ?", (name,)).fetchone()
@@ -33,6 +43,33 @@ def select_metadata(connection: sqlite3.Connection, name: str) -> bytes:
 def update_metadata(connection: sqlite3.Connection, name: str, content: bytes) -> None:
     row = name, add_checksum(content)
     connection.execute("INSERT OR REPLACE INTO metadata VALUES (?, ?)", row)
+
+
+def select_uncopied_indexes(connection: sqlite3.Connection) -> range:
+    """Without an intact row, a missing record counts as corrupt, and a repair copies it."""
+    query = "SELECT 1 FROM sqlite_master WHERE name = 'metadata'"
+    has_table = connection.execute(query).fetchone()
+    content = select_metadata(connection, UNCOPIED_INDEXES_NAME) if has_table else b""
+    return range(*msgspec.msgpack.decode(content, type=tuple[int, int])) if content else range(0)
+
+
+def update_uncopied_indexes(connection: sqlite3.Connection, indexes: range) -> None:
+    content = msgspec.msgpack.encode((indexes.start, indexes.stop))
+    update_metadata(connection, UNCOPIED_INDEXES_NAME, content)
+
+
+def register_excerpt(connection: sqlite3.Connection, uncopied_indexes: range) -> None:
+    """Store the metadata of a chain whose records before `uncopied_indexes.stop` are an excerpt."""
+    query = "SELECT record_index, record FROM records WHERE record_index < ? ORDER BY record_index"
+    rows = connection.execute(query, (uncopied_indexes.stop,))
+    kinds = {index: decode_header(encoded).kind for index, encoded in rows}
+    indexes = RetainedIndexes(
+        uncopied_indexes.stop,
+        tuple(index for index, kind in kinds.items() if kind == "validation"),
+        tuple(index for index, kind in kinds.items() if kind != "validation"),
+    )
+    update_metadata(connection, RETAINED_INDEXES_NAME, msgspec.msgpack.encode(indexes))
+    update_uncopied_indexes(connection, uncopied_indexes)
 
 
 def select_unlinked_entries(

@@ -176,8 +176,12 @@ def is_forged_record(storage_key: bytes, record: Record, server_index: int) -> b
     """
     if compute_seed_hash(storage_key, record.attempt) != record.seed_hashes[server_index]:
         return False
+    return not has_valid_tag(storage_key, record, server_index)
+
+
+def has_valid_tag(storage_key: bytes, record: Record, server_index: int) -> bool:
     tag = record.tags[server_index] if len(record.tags) == len(SERVER_NAMES) else b""
-    return not hmac.compare_digest(tag, compute_record_tag(storage_key, record))
+    return hmac.compare_digest(tag, compute_record_tag(storage_key, record))
 
 
 def compute_seed_hash(storage_key: bytes, attempt: bytes) -> bytes:

@@ -51,6 +51,14 @@ class RetainedEntries:
     def list_entries(self) -> list[Entry]:
         return [entry for _, entry in sorted((self.others | self.validations).items())]
 
+    def get_validation_digests(self, stop_index: int) -> set[bytes]:
+        """Return the payload digests of the validations before `stop_index`."""
+        return {
+            entry.header.payload_digests["released"]
+            for index, entry in self.validations.items()
+            if index < stop_index
+        }
+
     def get_digests(self) -> frozenset[bytes]:
         others = list(self.others.values())
         return self.validation_digests.union(find_retained_digests(others, self.prune_index))

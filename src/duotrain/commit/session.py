@@ -7,11 +7,13 @@ from functools import partial
 from typing import Any
 
 from duotrain.backlog import Backlog
+from duotrain.commit.backfill import Backfill
 from duotrain.commit.errors import SessionError
 from duotrain.commit.host import Delivery, Event, Parameters, Result, SynchronizationRequest
 from duotrain.commit.machine import CommitMachine
 from duotrain.commit.messages import (
     MAX_REFUSED_HASH_COUNT,
+    BackfillMessage,
     ChainFailure,
     ChainProbe,
     ChainTag,
@@ -61,9 +63,15 @@ class Session:
         self._request_count = self._probe_count = self._answered_probe_number = 0
         self.machine = CommitMachine(self, store, is_orchestrator)
         self._store = store
+        self._backfill = Backfill(self, store, self._has_changed.set)
         self._tasks = [
             asyncio.create_task(self._fail_on_error(function))
-            for function in (self.machine.run_session, self._check_records, self._answer_probes)
+            for function in (
+                self.machine.run_session,
+                self._check_records,
+                self._answer_probes,
+                self._backfill.serve_requests,
+            )
         ]
 
     def handle_message(self, message: LedgerMessage, payload: Words) -> None:
@@ -84,6 +92,9 @@ class Session:
             case ChainProbe(number):
                 self._answered_probe_number = number
                 self._has_changed.set()
+            case _ if isinstance(message, BackfillMessage):
+                if not self._backfill.accept_delivery(Delivery(message, payload)):
+                    self.fail(SessionError(f"The peer sent too many {type(message).__name__}."))
             case _:
                 self.submit_event(Delivery(message, payload))
 
@@ -176,6 +187,9 @@ class Session:
     def report_recovery(self, action: str, detail: str) -> None:
         self._on_recovery(action, detail)
 
+    async def finish_backfill(self) -> None:
+        await self._backfill.copy_records()
+
     async def _answer_probes(self) -> None:
         while True:
             await self._has_probes.wait()
@@ -186,8 +200,9 @@ class Session:
             self._send(reply)
 
     async def _check_records(self) -> None:
-        """Find corrupt old records while the peer still has them."""
+        """Copy the uncopied records, and then find corrupt ones while the peer still has them."""
         await self.wait_until(lambda: self.machine.is_synchronized)
+        await self.finish_backfill()
         while True:
             await asyncio.sleep(CHECK_BATCH_INTERVAL_SECONDS)
             if await self.call_store(self._store.check_next_entries):

@@ -7,9 +7,11 @@ from itertools import pairwise
 from pathlib import Path
 
 import msgspec
+import numpy as np
 
 from duotrain.commit.chain import Entry, check_links, create_entry
 from duotrain.commit.files import translate_os_errors
+from duotrain.ring.types import Words
 
 MAX_MEMORY_BYTES = 1 << 20
 _batch_decoder = msgspec.msgpack.Decoder(list[tuple[bytes, float]])
@@ -23,6 +25,10 @@ def decode_entries(content: bytes) -> list[Entry]:
     return [create_entry(*row) for row in _batch_decoder.decode(content)]
 
 
+def pad_to_words(content: bytes) -> Words:
+    return np.frombuffer(content + bytes(-len(content) % 8), dtype=np.int64)
+
+
 class RecordSpool:
     """The entries that follow `parent`. Past MAX_MEMORY_BYTES, an anonymous file holds them."""
 
@@ -30,6 +36,7 @@ class RecordSpool:
         self.head = parent
         self.first_hash: bytes | None = None
         self.entry_count = 0
+        self.uncopied_indexes = range(0)
         self._directory = directory
         self._file = tempfile.SpooledTemporaryFile(MAX_MEMORY_BYTES, dir=str(directory))  # noqa: SIM115
         self._batch_offsets = [0]
@@ -41,6 +48,14 @@ class RecordSpool:
     def append_entries(self, entries: Sequence[Entry]) -> None:
         """Add at least one entry. Raise InvalidChainError unless they continue `head`."""
         check_links(self.head, entries)
+        self._write_entries(entries)
+
+    def append_excerpt(self, excerpt: Sequence[Entry]) -> None:
+        """Begin an empty chain with an excerpt that has passed `check_excerpt`."""
+        self._write_entries(excerpt)
+        self.uncopied_indexes = range(1, excerpt[-1].header.index)
+
+    def _write_entries(self, entries: Sequence[Entry]) -> None:
         with translate_os_errors(self._directory):
             self._file.seek(self._batch_offsets[-1])
             self._file.write(encode_entries(entries))

@@ -5,10 +5,11 @@ updates memory only after its write succeeds, so a failed or abandoned call leav
 store. Other threads may read the confirmed entries at any time, because those never change.
 
 A corrupt database sets `damage` and ends the session. The next synchronization repairs it.
+Likewise, a read of an uncopied record ends the session, and the next one awaits the backfill.
 """
 
 import time
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import ExitStack, contextmanager, nullcontext, suppress
 from itertools import chain
 
@@ -21,7 +22,7 @@ from duotrain.commit.disk import ServerDisk
 from duotrain.commit.errors import DiskFullError, InvalidChainError, SessionError
 from duotrain.commit.messages import ApprovalPair
 from duotrain.commit.payload_store import PayloadStore, RecoveryCallback
-from duotrain.commit.record import check_storage_key, decode_record, is_forged_record
+from duotrain.commit.record import check_storage_key, decode_record, has_valid_tag, is_forged_record
 from duotrain.commit.retention import RetainedEntries
 from duotrain.commit.spool import RecordSpool
 from duotrain.errors import StorageError
@@ -33,6 +34,7 @@ class Store:
     """Owns `disk`, which it unlocks on `close` or when it refuses the directory."""
 
     retained: RetainedEntries
+    uncopied_indexes: range
     _pending: Entry | None
 
     def __init__(
@@ -50,7 +52,7 @@ class Store:
         self._on_recovery = on_recovery
         self.approvals = ApprovalCopies(disk.state_directory, job_hash, storage_key, server_index)
         self.damage: str | None = None
-        self.needs_full_check = False
+        self.needs_full_check = self.is_run_ending = self._has_uncopied_read = False
         with ExitStack() as cleanup:
             cleanup.callback(disk.unlock)
             stored_chain = self._load_chain()
@@ -59,6 +61,9 @@ class Store:
                 self.check_ownership(stored_chain.entries[-1])
             self._set_chain(stored_chain)
             self.payloads = PayloadStore(disk.payloads, on_recovery)
+            stop_index, fingerprint = disk.database.read_durable_files()
+            old_digests = self.retained.get_validation_digests(stop_index)
+            self.payloads.load_durable_files(old_digests, fingerprint)
             self._cleanup = cleanup.pop_all()
         self._next_check_index = 0
         # Until the chains are equal, an unreferenced file may belong to a record of the peer.
@@ -71,6 +76,10 @@ class Store:
     @property
     def prune_index(self) -> int:
         return self.retained.prune_index
+
+    @property
+    def needs_whole_chain(self) -> bool:
+        return self.is_run_ending or (self._has_uncopied_read and bool(self.uncopied_indexes))
 
     def get_head(self) -> Entry | None:
         """Return the newest confirmed entry."""
@@ -86,6 +95,9 @@ class Store:
             raise IndexError(f"index {index} is not below confirmed_count {self.confirmed_count}")
         if entry := self.retained.find_entry(index):
             return entry
+        if index in self.uncopied_indexes:
+            self._has_uncopied_read = True
+            raise SessionError(f"Record {index} must first be copied from the other server.")
         if entries := self.read_entries(index, 1):
             return entries[0]
         raise self._create_damage_error()
@@ -93,6 +105,8 @@ class Store:
     def read_entries(self, start_index: int, count: int = READ_BATCH_ENTRY_COUNT) -> list[Entry]:
         """Return up to `count` confirmed entries. They end before one that has no intact copy."""
         stop_index = min(start_index + count, self.confirmed_count)
+        if (uncopied_indexes := self.uncopied_indexes) and start_index < uncopied_indexes.stop:
+            return list(filter(None, [self.retained.find_entry(start_index)]))
         if not 0 <= start_index < stop_index:
             return []
         entries = self._disk.database.read_entries(start_index, stop_index)
@@ -107,6 +121,12 @@ class Store:
         if (entries := self.read_entries(start_index)) or self.damage is None:
             return entries
         return list(filter(None, [self._disk.database.restore_entry(start_index)]))
+
+    def iterate_intact_entries(self, start_index: int) -> Iterator[Entry]:
+        """Yield the confirmed entries from `start_index` to the first that cannot be restored."""
+        while entries := self.read_or_restore_entries(start_index):
+            yield from entries
+            start_index += len(entries)
 
     def check_next_entries(self) -> bool:
         """Verify the next batch of records and validation payloads. Return True after the last."""
@@ -128,7 +148,7 @@ class Store:
 
     def _check_all_entries(self) -> None:
         """Read every record and validation payload, so that the synchronization repairs them."""
-        index = 0
+        index = self.uncopied_indexes.stop if self.uncopied_indexes else 0
         while self.damage is None and (entries := self.read_entries(index)):
             index += len(entries)
         for entry in self.retained.validations.values():
@@ -136,11 +156,7 @@ class Store:
 
     def find_missing_digests(self, digests: Iterable[bytes]) -> list[bytes]:
         """Return the `digests` to copy. The background check reads old validations' files."""
-        old_digests = {
-            entry.header.payload_digests["released"]
-            for index, entry in self.retained.validations.items()
-            if index < self.prune_index
-        }
+        old_digests = self.retained.get_validation_digests(self.prune_index)
         digests = list(digests)
         durable_digests = self.payloads.sync_stored_payloads(old_digests.intersection(digests))
         return self.payloads.find_missing_digests(d for d in digests if d not in durable_digests)
@@ -176,6 +192,13 @@ class Store:
         except (ValueError, msgspec.DecodeError):
             return True
 
+    def has_own_tag(self, entry: Entry) -> bool:
+        """Return whether a tag shows that this server built the record."""
+        with suppress(ValueError, msgspec.DecodeError):
+            record = decode_record(entry.encoded)
+            return has_valid_tag(self._storage_key, record, self._server_index)
+        return False
+
     def append_record(self, encoded: bytes, is_confirmed: bool) -> None:
         """Durably append one record whose payloads are staged.
 
@@ -209,6 +232,20 @@ class Store:
         self._pending = None if is_confirmed else retained.head
         self._update_retention()
 
+    def write_partial_chain(self, spool: RecordSpool, prune_index: int) -> None:
+        """Atomically store a confirmed chain that begins with an excerpt, in an empty store."""
+        retained = self.retained.add_entries(spool, prune_index)
+        with self._guard_write():
+            self._disk.database.write_partial_chain(spool, prune_index, spool.uncopied_indexes)
+        self.uncopied_indexes = spool.uncopied_indexes
+        self.retained, self._pending = retained, None
+        self._update_retention()
+
+    def write_backfill(self, entries: Sequence[Entry]) -> None:
+        """Store entries that have passed `check_backfill`, and whose payloads are durable."""
+        with self._guard_write():
+            self.uncopied_indexes = self._disk.database.write_backfill(entries, self.prune_index)
+
     def confirm_pending(self, is_first: bool = False) -> None:
         """Note that both servers hold the pending record, if any.
 
@@ -226,8 +263,10 @@ class Store:
 
     def prune_payloads(self, checkpoint_index: int) -> None:
         if checkpoint_index > self.prune_index:
+            old_digests = self.retained.get_validation_digests(checkpoint_index)
+            fingerprint = self.payloads.compute_file_fingerprint(old_digests)
             with self._guard_write():
-                self._disk.database.write_prune_index(checkpoint_index)
+                self._disk.database.write_prune_index(checkpoint_index, fingerprint)
             self.retained = self.retained.add_entries([], checkpoint_index)
             self._update_retention()
             self.payloads.remove_unreferenced_payloads()
@@ -278,7 +317,7 @@ class Store:
             return self._disk.database.load_chain()
 
     def _set_chain(self, stored_chain: StoredChain) -> None:
-        entries, confirmed_count, prune_index = stored_chain
+        entries, confirmed_count, prune_index, self.uncopied_indexes = stored_chain
         self._pending = next((e for e in entries if e.header.index >= confirmed_count), None)
         confirmed_entries = (entry for entry in entries if entry is not self._pending)
         self.retained = RetainedEntries().add_entries(confirmed_entries, prune_index)

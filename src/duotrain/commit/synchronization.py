@@ -6,6 +6,9 @@ stores the payloads first, and then writes all the records in one transaction. A
 therefore leaves the old chain with all its payloads. A server that found its database corrupt first
 rewrites it, from its own intact records and the peer's copies of the others. A server accepts only
 a chain whose last record has its own tag, so the peer cannot make it confirm what it never built.
+
+An emptied server receives only an excerpt of a long chain's old records. `backfill.py` copies them
+after the synchronization, or at its end if either server needs the whole chain.
 """
 
 from collections.abc import Awaitable, Callable
@@ -14,10 +17,16 @@ from itertools import islice
 from typing import TypeVar
 
 import msgspec
-import numpy as np
 
 from duotrain.commit.chain import Entry, create_entry, find_retained_digests, get_head_hash
-from duotrain.commit.errors import InvalidChainError, SessionError
+from duotrain.commit.errors import (
+    InvalidChainError,
+    SessionError,
+    create_invalid_chain_error,
+    create_lost_payload_error,
+    create_lost_record_error,
+)
+from duotrain.commit.excerpt import check_excerpt, select_excerpt
 from duotrain.commit.host import Delivery, Host
 from duotrain.commit.messages import (
     ChainPayload,
@@ -27,7 +36,7 @@ from duotrain.commit.messages import (
     ChainSummary,
     ChainSynchronized,
 )
-from duotrain.commit.spool import RecordSpool, decode_entries, encode_entries
+from duotrain.commit.spool import RecordSpool, decode_entries, encode_entries, pad_to_words
 from duotrain.commit.store import Store
 from duotrain.errors import HaltError
 from duotrain.ring.types import Words
@@ -52,6 +61,7 @@ async def create_summary(host: Host, store: Store, peer: ChainSummary | None) ->
         head_hash=get_head_hash(store.get_head()),
         pending_record=None if pending is None else pending.encoded,
         pending_committed_at=0.0 if pending is None else pending.committed_at,
+        needs_whole_chain=store.needs_whole_chain,
         prune_index=store.prune_index,
         rewind_hash=rewind_hash,
         refuses_pending=bool(peer and peer.pending_record and store.is_forged(peer.pending_record)),
@@ -74,6 +84,7 @@ class Synchronization:
         self._store = store
         self._receive_delivery = receive_delivery
         self._peer_head_hash: bytes | None = None
+        self.has_backfill = False
 
     async def merge_chains(self, own: ChainSummary, peer: ChainSummary) -> None:
         host, store = self._host, self._store
@@ -90,9 +101,12 @@ class Synchronization:
         await self._check_prefix(own, peer)
         with closing(store.create_spool(store.get_head())) as spool:
             await self._copy_chain(own, peer, spool)
+        if own.needs_whole_chain or peer.needs_whole_chain:
+            await host.finish_backfill()
 
-        head_hash = get_head_hash(spool.head)
-        host.send_message(ChainSynchronized(head_hash))
+        head_hash, needs_backfill = get_head_hash(spool.head), bool(store.uncopied_indexes)
+        self.has_backfill |= needs_backfill
+        host.send_message(ChainSynchronized(head_hash, needs_backfill))
         while self._peer_head_hash is None:
             if await self._serve_peer() is not None:
                 raise SessionError("The peer sent an unrequested message during synchronization.")
@@ -105,7 +119,9 @@ class Synchronization:
         host, store = self._host, self._store
         while (index := spool.next_index) < store.confirmed_count:
             entries = await host.call_store(store.read_or_restore_entries, index)
-            entries = entries or (await self._fetch_entries(index))[: store.confirmed_count - index]
+            if not entries:
+                _, entries = await self._fetch_entries(index)
+                del entries[store.confirmed_count - index :]
             try:
                 await host.call_store(spool.append_entries, entries)
             except InvalidChainError as error:
@@ -116,7 +132,14 @@ class Synchronization:
 
     async def _check_prefix(self, own: ChainSummary, peer: ChainSummary) -> None:
         """On the server with the longer chain, halt if the peer confirmed a different record."""
-        if 0 < peer.confirmed_count <= own.confirmed_count:
+        uncopied_indexes = self._store.uncopied_indexes
+        if uncopied_indexes and peer.confirmed_count < uncopied_indexes.stop:
+            raise create_lost_record_error(uncopied_indexes[-1])
+        if peer.confirmed_count - 1 in uncopied_indexes:
+            child = await self._host.call_store(self._store.get_entry, peer.confirmed_count)
+            if child.header.parent_hash != peer.head_hash:
+                raise _create_fork_error(peer.confirmed_count - 1)
+        elif 0 < peer.confirmed_count <= own.confirmed_count:
             entry = await self._host.call_store(self._store.get_entry, peer.confirmed_count - 1)
             if entry.record_hash != peer.head_hash:
                 raise _create_fork_error(entry.header.index)
@@ -126,7 +149,7 @@ class Synchronization:
         try:
             await self._fetch_chain(own, peer, spool)
         except InvalidChainError as error:
-            raise _create_invalid_chain_error(error) from error
+            raise create_invalid_chain_error(error) from error
         if spool.head is not None:
             store.check_ownership(spool.head)
             if store.is_forged(spool.head.encoded):
@@ -136,13 +159,19 @@ class Synchronization:
         confirmed_count = max(own.confirmed_count, peer.confirmed_count)
         prune_index = max(own.prune_index, peer.prune_index)
         retained = await host.call_store(store.retained.add_entries, spool, prune_index)
-        entries_by_digest = find_retained_digests(retained.list_entries(), prune_index)
+        uncopied_indexes = spool.uncopied_indexes or store.uncopied_indexes
+        required_entries = [
+            entry
+            for entry in retained.list_entries()
+            if entry.header.kind != "validation" or entry.header.index not in uncopied_indexes
+        ]
+        entries_by_digest = find_retained_digests(required_entries, prune_index)
         if prune_index > own.prune_index:  # Pruning elsewhere would leave no complete replay.
             checkpoint = retained.find_entry(prune_index)
             if checkpoint is None or checkpoint.header.kind != "checkpoint":
                 raise SessionError(f"The peer's prune_index {prune_index} is not a checkpoint.")
             # Only silos can verify a checkpoint, so a server keeps a complete replay of its own.
-            own_digests = sorted(store.retained.get_digests().difference(entries_by_digest))
+            own_digests = sorted(store.retained.get_digests() - retained.get_digests())
             if prune_index <= own.confirmed_count and not await host.call_store(
                 store.find_missing_digests, own_digests
             ):
@@ -161,29 +190,37 @@ class Synchronization:
             await host.call_store(store.confirm_pending, True)
 
     async def _fetch_chain(self, own: ChainSummary, peer: ChainSummary, spool: RecordSpool) -> None:
-        while spool.next_index < peer.confirmed_count:
-            entries = await self._fetch_entries(spool.next_index)
-            await self._host.call_store(spool.append_entries, entries)
+        def append_entries(excerpt: list[Entry], entries: list[Entry]) -> None:
+            if excerpt:
+                check_excerpt(self._store, excerpt, peer.prune_index)
+                spool.append_excerpt(excerpt)
+            spool.append_entries(entries)
+
+        needs_whole_chain = own.needs_whole_chain or peer.needs_whole_chain
+        while (index := spool.next_index) < peer.confirmed_count:
+            checkpoint_index = 0 if index or needs_whole_chain else peer.prune_index
+            excerpt, entries = await self._fetch_entries(index, checkpoint_index)
+            await self._host.call_store(append_entries, excerpt, entries)
         for summary in (own, peer):
             if summary.pending_record is not None:
                 pending = create_entry(summary.pending_record, summary.pending_committed_at)
                 if pending.header.index == spool.next_index:
                     await self._host.call_store(spool.append_entries, [pending])
 
-    async def _fetch_entries(self, start_index: int) -> list[Entry]:
-        """Return at least one of the peer's entries."""
-        self._host.send_message(ChainRecordsRequest(start_index))
+    async def _fetch_entries(
+        self, start_index: int, checkpoint_index: int = 0
+    ) -> tuple[list[Entry], list[Entry]]:
+        """Return the excerpt before `checkpoint_index`, if any, and at least one more entry."""
+        self._host.send_message(ChainRecordsRequest(start_index, checkpoint_index))
         message, payload = await self._receive_reply(ChainRecords)
         try:
             entries = decode_entries(payload.tobytes()[: message.size_bytes])
         except (InvalidChainError, msgspec.DecodeError) as error:
-            raise _create_invalid_chain_error(error) from error
-        if not entries:
-            raise HaltError(
-                f"Neither server has an intact copy of record {start_index}; restore the state "
-                "directory of either server from a backup that has this record."
-            )
-        return entries
+            raise create_invalid_chain_error(error) from error
+        excerpt = entries[: message.excerpt_count if checkpoint_index else 0]
+        if len(entries) == len(excerpt):
+            raise create_lost_record_error(excerpt[-1].header.index + 1 if excerpt else start_index)
+        return excerpt, entries[len(excerpt) :]
 
     async def _fetch_payloads(
         self, entries_by_digest: dict[bytes, Entry], confirmed_count: int
@@ -209,10 +246,7 @@ class Synchronization:
                 # The orchestrator now knows of the damage, and will not offer the record again.
                 raise SessionError(f"A payload of unconfirmed record {index} is corrupt.")
             if not message.is_available:
-                raise HaltError(
-                    f"Neither server has an intact copy of payload {message.digest.hex()} of "
-                    f"record {index}; restore that file, or both state directories, from a backup."
-                )
+                raise create_lost_payload_error(message.digest, index)
             await host.call_store(store.payloads.import_payload, message.digest, payload)
         if missing_digests:
             host.report_recovery("copy_payloads", f"copied {len(missing_digests)} payloads")
@@ -220,7 +254,11 @@ class Synchronization:
     async def _write_chain(self, spool: RecordSpool, is_confirmed: bool, prune_index: int) -> None:
         host, store = self._host, self._store
         pending = store.get_pending()
-        if spool.entry_count or pending is not None or prune_index > store.prune_index:
+        if spool.uncopied_indexes:
+            await host.call_store(store.write_partial_chain, spool, prune_index)
+            detail = f"copying {len(spool.uncopied_indexes)} old records in the background"
+            host.report_recovery("begin_backfill", detail)
+        elif spool.entry_count or pending is not None or prune_index > store.prune_index:
             await host.call_store(store.write_entries, spool, is_confirmed, prune_index)
         if pending is not None and pending.record_hash != spool.first_hash:
             host.report_recovery(
@@ -232,50 +270,45 @@ class Synchronization:
     async def _receive_reply(self, expected_type: type[Message]) -> tuple[Message, Words]:
         while (delivery := await self._serve_peer()) is None:
             pass
-        if not isinstance(delivery.message, expected_type):
-            raise SessionError(
-                f"The peer sent {type(delivery.message).__name__}, "
-                f"expected {expected_type.__name__}."
-            )
-        return delivery.message, delivery.payload
+        return delivery.unpack_as(expected_type)
 
     async def _serve_peer(self) -> Delivery | None:
         """Handle the next message of the peer's own procedure, or return any other message."""
         delivery = await self._receive_delivery()
         match delivery.message:
-            case ChainRecordsRequest(start_index):
-                encoded = await self._host.call_store(self._encode_records, start_index)
-                words = np.frombuffer(encoded + bytes(-len(encoded) % 8), dtype=np.int64)
-                self._host.send_message(ChainRecords(len(encoded)), words)
+            case ChainRecordsRequest() as request:
+                encoded, excerpt_count = await self._host.call_store(self._encode_records, request)
+                reply = ChainRecords(len(encoded), excerpt_count)
+                self._host.send_message(reply, pad_to_words(encoded))
             case ChainPayloadRequest(digest):
                 payload = await self._host.call_store(self._store.payloads.read_payload, digest)
                 arrays = () if payload is None else (payload,)
                 self._host.send_message(ChainPayload(digest, payload is not None), *arrays)
-            case ChainSynchronized(head_hash):
+            case ChainSynchronized(head_hash, needs_backfill):
                 self._peer_head_hash = head_hash
+                self.has_backfill |= needs_backfill
             case _:
                 return delivery
         return None
 
-    def _encode_records(self, start_index: int) -> bytes:
-        """Return the intact records from `start_index` on, up to RECORD_BATCH_SIZE_BYTES."""
-        batch: list[Entry] = []
-        size_bytes = 0
-        while entries := self._store.read_or_restore_entries(start_index + len(batch)):
-            for entry in entries:
-                batch.append(entry)
-                size_bytes += len(entry.encoded)
-                if size_bytes >= RECORD_BATCH_SIZE_BYTES:
-                    return encode_entries(batch)
-        return encode_entries(batch)
+    def _encode_records(self, request: ChainRecordsRequest) -> tuple[bytes, int]:
+        """Return any excerpt and up to RECORD_BATCH_SIZE_BYTES after it, and the excerpt's length.
+
+        Old records that fit in one batch are sent at once, so a short chain needs no backfill.
+        """
+        excerpt = select_excerpt(self._store, request.checkpoint_index, RECORD_BATCH_SIZE_BYTES)
+        start_index = excerpt[-1].header.index + 1 if excerpt else request.start_index
+        batch, size_bytes = list(excerpt), 0
+        for entry in self._store.iterate_intact_entries(start_index):
+            batch.append(entry)
+            size_bytes += len(entry.encoded)
+            if size_bytes >= RECORD_BATCH_SIZE_BYTES:
+                break
+        return encode_entries(batch), len(excerpt)
 
 
 def _is_conflicting(own: ChainSummary, peer: ChainSummary) -> bool:
     return own.confirmed_count == peer.confirmed_count and own.pending_record != peer.pending_record
-
-
-def _create_invalid_chain_error(cause: Exception) -> SessionError:
-    return SessionError(f"The peer sent an invalid chain: {cause}.")
 
 
 def _create_fork_error(index: int) -> HaltError:

@@ -124,6 +124,7 @@ class Coordinator:
         self._shutdown = Shutdown(
             options, server_index, ledger, self._peer, self._workers, self._changes, monitor
         )
+        monitor.get_uncopied_record_count = ledger.get_uncopied_record_count
         self._silos: SiloRegistry | None = None
         self._rewound_releases: RewoundReleases | None = None  # Of the newest session.
         self._is_exit_delayed = False
@@ -467,7 +468,9 @@ class Coordinator:
             orchestrator = Orchestrator(
                 context, inbox, self._options, self._peer, self._attempt_failures
             )
-            self._shutdown.record_end(await orchestrator.run())
+            run_end = await orchestrator.run()
+            await self._ledger.complete_chains()
+            self._shutdown.record_end(run_end)
         else:
             helper = Helper(context, inbox, self._options, self._peer, self._attempt_failures)
             self._shutdown.record_end(await helper.run())

@@ -28,6 +28,7 @@ class RunStatus(msgspec.Struct, kw_only=True):
     waiting_seconds: dict[str, float] = {}
     detail: str = ""
     dropped_attempt_count: int = 0
+    uncopied_record_count: int = 0
 
 
 def get_party_status(state_directory: Path) -> RunStatus:
@@ -74,4 +75,5 @@ def interpret_status(status: NodeStatus, state: str) -> RunStatus:
         waiting_seconds={name: round(now - since, 1) for name, since in waiting_since.items()},
         detail=status.detail,
         dropped_attempt_count=status.dropped_attempt_count,
+        uncopied_record_count=status.uncopied_record_count,
     )

@@ -13,7 +13,8 @@ def get_run_status(run_directory: Path) -> RunStatus:
     run = RunDirectory(run_directory)
     launcher_start_time = run.get_launcher_start_time()
     orchestrator = read_node_status(run.path / ORCHESTRATOR)
-    status = orchestrator or read_node_status(run.path / HELPER)
+    helper = read_node_status(run.path / HELPER)
+    status = orchestrator or helper
     if status is None:
         if not run.lock_path.exists():
             raise ConfigError(f"{run.path} holds no run; pass the --run-dir of `duotrain local`")
@@ -32,4 +33,6 @@ def get_run_status(run_directory: Path) -> RunStatus:
         elif state in ("stopped", "unresponsive", "failed"):
             state = "waiting"
             status.waiting_since = {ORCHESTRATOR: status.updated_at}
+    if helper is not None:
+        status.uncopied_record_count = status.uncopied_record_count or helper.uncopied_record_count
     return interpret_status(status, state)

@@ -15,7 +15,7 @@ import sys
 import threading
 import time
 from collections import Counter, deque
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from pathlib import Path
 from types import TracebackType
 from typing import TYPE_CHECKING, Any, NamedTuple, Self
@@ -103,6 +103,7 @@ class Monitor:
         self.seconds_by_phase: dict[str, float] = {}
         self.bytes_by_link: dict[str, int] = {}
         self.round_count = 0
+        self.get_uncopied_record_count: Callable[[], int] = lambda: 0
         self._metrics_address = metrics_address
         self._write_interval_seconds = write_interval_seconds
         self._started_at = time.time()
@@ -337,6 +338,7 @@ class Monitor:
             started_at=self._started_at,
             updated_at=time.time(),
             dropped_attempt_count=self._dropped_attempt_count,
+            uncopied_record_count=self.get_uncopied_record_count(),
             stalled_since=None if stall_time is None else stall_time + self._clock_offset,
         )
 
@@ -419,7 +421,8 @@ class Monitor:
     def _write_files(self) -> None:
         """Write what has changed. On a full disk, entries are dropped and the node continues."""
         now = time.monotonic()
-        if self._written_state != (state := self._get_effective_state()):
+        state = self._get_effective_state(), self.get_uncopied_record_count()
+        if self._written_state != state:
             self._written_state, self._has_changed = state, True
         if self._has_changed or now - self._status_written_at >= HEARTBEAT_INTERVAL_SECONDS:
             self._has_changed, self._status_written_at = False, now

@@ -58,6 +58,7 @@ class NodeStatus(msgspec.Struct, kw_only=True):
     started_at: float
     updated_at: float
     dropped_attempt_count: int = 0
+    uncopied_record_count: int = 0
     stalled_since: float | None = None
     """The time of the last commit, once the next one is overdue."""
 
