@@ -2,7 +2,7 @@
 
 Run it with the interpreter and the tests of a checkout of that release:
 
-    PYTHONPATH=RELEASE/tests RELEASE/.venv/bin/python create_fixtures.py OUTPUT_DIRECTORY [RUN...]
+    PYTHONPATH=RELEASE/tests:$PWD/.. RELEASE/.venv/bin/python create_fixtures.py DIRECTORY [RUN...]
 
 With names from RUNS, it adds only those runs. Never regenerate the fixtures of an earlier release
 with newer code. The archives contain the keys of the parties, which protect only generated rows.
@@ -47,6 +47,11 @@ def create_linear(out_features, **keys):
     return {"type": "linear", "out_features": out_features, **keys}
 
 
+def create_module_job(factory):
+    layer = {"type": "torch", "factory": f"stored_modules:{factory}", "out_features": 8}
+    return {"data": {"validation_fraction": 0.2}, "model": {"silo": [layer]}}
+
+
 RUNS = {
     "sgd": (
         10,
@@ -86,8 +91,29 @@ RUNS = {
         10,
         {"data": {"categorical": NONCANONICAL}, "model": {"warm_start": "format-1.safetensors"}},
     ),
+    "server_only_finished": (20, {"data": {"validation_fraction": 0.2}, "model": {"silo": []}}),
+    "intermediate_validations": (
+        10,
+        {
+            "data": {"validation_fraction": 0.3},
+            "training": {"export_interval": 8},
+            "validation": {"interval": 4},
+        },
+    ),
+    "holdout_warm_start": (
+        10,
+        {"data": {"validation_fraction": 0.2}, "model": {"warm_start": "format-3.safetensors"}},
+    ),
+    "module": (10, create_module_job("GatedLinear")),
+    "module_with_hook": (10, create_module_job("ClippedLinear")),
+    "rewound": (10, {}),
+    "server_only_rewound": (10, {"model": {"silo": []}}),
 }
 """The stop step and the overrides of SMALL_JOB for each stored run."""
+WARM_START_ARCHIVES = {
+    "format-1.safetensors": "2c5c32f/noncanonical.tar.xz",
+    "format-3.safetensors": "d26514a/sgd.tar.xz",
+}
 
 REFERENCE_JOBS = {
     "sgd_momentum": {},
@@ -214,14 +240,37 @@ def create_run_table(row_count):
     return table.append_column("card", [cards]).append_column("fee", [fees])
 
 
-def copy_format_1_model(path):
-    with tarfile.open(Path(__file__).parent / "2c5c32f" / "noncanonical.tar.xz") as archive:
+def copy_stored_model(path):
+    with tarfile.open(Path(__file__).parent / WARM_START_ARCHIVES[path.name]) as archive:
         path.write_bytes(archive.extractfile("run/model.safetensors").read())
+
+
+def copy_without_logs(source, destination):
+    """The nodes' text logs contain absolute paths."""
+    return shutil.copytree(source, destination, ignore=shutil.ignore_patterns("node.log"))
+
+
+def approve_rollback(workspace, backup_directory):
+    """Release steps 3 and 6, restore both servers to step 3, and approve the rewind."""
+    run_directory = workspace.run_directory
+    workspace.run_cluster(stop_step=3)
+    shutil.copytree(run_directory, backup_directory)
+    workspace.run_cluster(stop_step=6)
+    for name in ("orchestrator", "helper"):
+        shutil.rmtree(run_directory / name)
+        shutil.copytree(backup_directory / name, run_directory / name)
+    head_hash = read_history(run_directory / "helper").entries[-1].record_hash.hex()
+    assert head_hash in run_cli("local", *workspace.get_arguments()).stderr
+    run_cli("rewind", "--run-dir", run_directory, "--to", head_hash).check_returncode()
 
 
 def describe_release(workspace, result, scores_path):
     data_path = workspace.data_directory / "bank-002.parquet"
-    api.predict_file(workspace.run_directory, data_path, scores_path)
+    factories = [
+        x.factory for x in load_job(workspace.job_path).model.silo if hasattr(x, "factory")
+    ]
+    options = {"factories": factories} if factories else {}
+    api.predict_file(workspace.run_directory, data_path, scores_path, **options)
     with scores_path.open() as scores_file:
         header, *rows = csv.reader(scores_file)
     scores = {"header": header, "rows": [list(map(float, row)) for row in rows]}
@@ -236,7 +285,11 @@ def create_run_fixture(directory, output_directory, name):
     workspace = create_workspace(directory / "fixture", row_counts, job, table)
     run_directory, expected = workspace.run_directory, {}
     if warm_start := job.get("model", {}).get("warm_start"):
-        copy_format_1_model(workspace.job_path.with_name(warm_start))
+        copy_stored_model(workspace.job_path.with_name(warm_start))
+    if name.endswith("rewound"):
+        approve_rollback(workspace, directory / "backup")
+        approved = copy_without_logs(run_directory.parent, directory / "approved")
+        write_archive(approved, output_directory / f"{name}_pending_approval.tar.xz")
     if name.endswith("_interrupted"):  # The nodes get SIGTERM, and no model is released.
         with workspace.start_cluster():
             wait_until(lambda: any(run_directory.glob("orchestrator/payloads/*")), "first payload")
@@ -258,10 +311,7 @@ def create_run_fixture(directory, output_directory, name):
     if find_spec("duotrain.commit.evidence"):
         evidence_path = run_directory.with_name("evidence.json")
         run_cli("evidence", "--run-dir", run_directory, "-o", evidence_path).check_returncode()
-    # The nodes' text logs contain absolute paths.
-    stored = shutil.copytree(
-        run_directory.parent, directory / "stored", ignore=shutil.ignore_patterns("node.log")
-    )
+    stored = copy_without_logs(run_directory.parent, directory / "stored")
     result = workspace.run_cluster()
     if is_deferred:
         shutil.copytree(
@@ -323,7 +373,7 @@ def create_cache_fixture(directory, output_directory):
 def create_fixtures(output_directory, run_names):
     output_directory.mkdir(parents=True, exist_ok=True)
     runs_path = output_directory / "runs.json"
-    runs = json.loads(runs_path.read_text()) if run_names else {}
+    runs = json.loads(runs_path.read_text()) if run_names and runs_path.exists() else {}
     with tempfile.TemporaryDirectory() as directory:
         if not run_names:
             jobs = create_job_fixtures(Path(directory, "jobs"), output_directory)

@@ -15,6 +15,7 @@ from duotrain.commit.audit import audit_directories
 from duotrain.config.job_file import get_job_hash, load_job
 from duotrain.config.run_rules import RunRules
 from duotrain.data.cache import get_cache_path
+from duotrain.nn.module_fingerprint import list_factories
 from duotrain.reference import run_reference
 from duotrain.report.page import write_report_page
 from duotrain.training.silo_profile import read_silo_profile
@@ -92,11 +93,17 @@ def test_stored_run_verifies_and_passes_the_audit(name, tmp_path):
 @each_run_with_a_model
 def test_stored_model_predicts_and_exports(name, tmp_path):
     workspace = extract_run(name, tmp_path)
-    api.export_model(workspace.run_directory, tmp_path / "exported.safetensors")
-    api.export_model(workspace.run_directory, tmp_path / "exported.onnx")
+    factories = list_factories(load_job(workspace.job_path))
+    for file_name in ("exported.safetensors", "exported.onnx"):
+        api.export_model(workspace.run_directory, tmp_path / file_name, factories=factories)
     for model_path in (workspace.run_directory, tmp_path / "exported.safetensors"):
         scores_path = tmp_path / "scores.csv"
-        api.predict_file(model_path, workspace.data_directory / "bank-002.parquet", scores_path)
+        api.predict_file(
+            model_path,
+            workspace.data_directory / "bank-002.parquet",
+            scores_path,
+            factories=factories,
+        )
         with scores_path.open() as scores_file:
             header, *rows = csv.reader(scores_file)
         assert header == RUNS[name]["scores"]["header"]
@@ -141,7 +148,7 @@ def test_log_with_a_dominant_bank_in_deferred_steps_replays(name, min_share, tmp
     assert sorted(replayed_rows) == sorted(scheduled_rows)
 
 
-@pytest.mark.parametrize("name", [name for name in RUNS if name.startswith("6bd944d/")])
+@pytest.mark.parametrize("name", [name for name in RUNS if not name.startswith("2c5c32f/")])
 def test_stored_evidence_passes_the_audit(name, tmp_path):
     extract_archive(name, tmp_path)
     result = audit_directories([tmp_path / "evidence.json"])
