@@ -38,11 +38,14 @@ class AuditResult(msgspec.Struct):
 
 def audit_directories(paths: Iterable[Path]) -> AuditResult:
     """Audit state directories of one run, each given itself or as an evidence file."""
+    return audit_evidence(read_evidence(paths))
+
+
+def read_evidence(paths: Iterable[Path]) -> list[NodeEvidence]:
     distinct_paths = remove_duplicate_paths(paths)
     file_paths = [path for path in distinct_paths if path.is_file()]
     nodes = [node for path in file_paths for node in read_evidence_file(path)]
-    nodes += collect_evidence(path for path in distinct_paths if not path.is_file())
-    return audit_evidence(nodes)
+    return nodes + collect_evidence(path for path in distinct_paths if not path.is_file())
 
 
 def audit_evidence(nodes: Sequence[NodeEvidence]) -> AuditResult:

@@ -21,7 +21,9 @@ from duotrain.commit.silo_head import HEAD_FILE_NAME, SiloHead, find_current_slo
 from duotrain.errors import StorageError
 from duotrain.ring.types import Words
 
-CheckName = Literal["directory", "chain", "payload", "agreement", "silo_head", "randomness"]
+CheckName = Literal[
+    "directory", "chain", "payload", "agreement", "silo_head", "randomness", "model"
+]
 
 
 class Finding(msgspec.Struct, frozen=True):

@@ -1,6 +1,5 @@
 """Assembles the report from a party's state directory. The page has no script and no link."""
 
-import contextlib
 import itertools
 from collections import Counter, defaultdict
 from collections.abc import Sequence
@@ -10,18 +9,17 @@ from typing import Any
 from xml.etree.ElementTree import Element, tostring
 
 from duotrain.atomic_file import PUBLIC_MODE
-from duotrain.commit.audit import audit_directories
+from duotrain.commit.audit import AuditResult, audit_evidence, read_evidence
 from duotrain.commit.record import SERVER_NAMES
-from duotrain.errors import ConfigError
 from duotrain.inspection.formatting import describe_audit_evidence, format_metric
 from duotrain.inspection.status import RunStatus, get_party_status
 from duotrain.launcher.run_directory import RunDirectory
-from duotrain.model_file import MODEL_FILE_NAME, compute_model_digest, read_model
 from duotrain.monitoring.status_files import PROGRESS_FILE, read_events, read_json_lines
 from duotrain.output_file import replace_file
 from duotrain.report.charts import Points, create_line_chart
 from duotrain.report.data_profile import create_profile_section
 from duotrain.report.markup import create_element, create_note, create_table
+from duotrain.report.released_model import describe_released_model
 from duotrain.silo.validation_log import VALIDATION_FILE_NAME
 
 MAX_TABLE_ROWS = 40
@@ -65,15 +63,19 @@ def write_report_page(
         other_directories = [run.path / name for name in SERVER_NAMES] if is_local_run else []
     directories = list(dict.fromkeys(p.resolve() for p in [state_directory, *other_directories]))
     events = _read_node_events([path for path in directories if not path.is_file()])
+    nodes = read_evidence(directories)
+    audit = audit_evidence(nodes)
+    model_rows, model_findings = describe_released_model(state_directory, nodes)
+    audit.findings += model_findings
     title = f"Training report for {status.party}"
     sections = {
-        "Run": _create_summary(state_directory, status),
+        "Run": _create_summary(status, model_rows),
         "Data": create_profile_section(state_directory),
         "Validation": _create_validation(state_directory, status.party),
         "Throughput": _create_throughput(state_directory),
         "Stalls by party": _create_stalls(events),
         "Recoveries": _create_recoveries(events),
-        "Audit": _create_audit(directories),
+        "Audit": _create_audit(audit),
     }
     body = create_element("body", create_element("h1", title))
     body.append(create_note(f"Written {_format_time(datetime.now(UTC).timestamp())} UTC"))
@@ -103,21 +105,10 @@ def _read_node_events(directories: Sequence[Path]) -> Events:
     return events
 
 
-def _create_summary(state_directory: Path, status: RunStatus) -> list[Element]:
+def _create_summary(status: RunStatus, model_rows: list[tuple[str, str]]) -> list[Element]:
     rows = [("State", f"{status.state}: {status.detail}" if status.detail else status.state)]
     rows.append(("Committed step", f"{status.committed_step:,}"))
-    with contextlib.suppress(ConfigError):
-        model = read_model(state_directory / MODEL_FILE_NAME)
-        rows += [
-            ("Job", f"{model.job.name} ({model.job.mode} mode)"),
-            ("Label", model.job.data.label),
-            ("Input columns", ", ".join(model.job.data.column_names[:-1])),
-            (
-                "Released model",
-                f"step {model.step:,}, digest {compute_model_digest(model.tensors)}",
-            ),
-        ]
-    return [create_table((), rows)]
+    return [create_table((), rows + model_rows)]
 
 
 def _create_validation(state_directory: Path, party_name: str) -> list[Element]:
@@ -239,8 +230,7 @@ def _create_recoveries(events: Events) -> list[Element]:
     return _create_long_table(headers, sorted(rows, reverse=True))
 
 
-def _create_audit(directories: list[Path]) -> list[Element]:
-    result = audit_directories(directories)
+def _create_audit(result: AuditResult) -> list[Element]:
     outcome = "passed" if result.is_passing else "failed"
     elements = [
         create_element(

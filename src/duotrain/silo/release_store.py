@@ -162,6 +162,11 @@ def _copy_model(directory: Path, step: int) -> None:
     replace_file(path, content)
 
 
+def read_export_hash(state_directory: Path) -> bytes:
+    """Return the hash of the record that the output files are from, or b"" if it is unknown."""
+    return _read_content(state_directory).export_hash
+
+
 def read_verified_result(state_directory: Path, export_hash: bytes) -> dict[str, Any]:
     """Return result.json, or {} unless it and the model file are the intact outputs of the export.
 
