@@ -31,7 +31,7 @@ LAYERS = [
     {"ring", "config"},
     {"backlog"},
     {"atomic_file", "concurrency", "file_locks", "resources"},
-    {"internal_errors"},
+    {"internal_errors", "queued_streams"},
     {"exit_status"},
     {"errors"},
 ]

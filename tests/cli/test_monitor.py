@@ -1,10 +1,13 @@
 """The monitor, its files, its HTTP endpoint and their interpretation by `status`."""
 
 import asyncio
+import contextlib
 import http.client
 import json
+import re
 import subprocess
 import sys
+from pathlib import Path
 
 import msgspec
 import numpy as np
@@ -138,6 +141,14 @@ def test_endpoint_serves_metrics_and_health(tmp_path, monkeypatch):
         assert samples["duotrain_committed_step",] == 3
         assert samples["duotrain_link_bytes_total", "between_servers"] == 200
         assert samples["duotrain_state", "waiting"] == 1
+        page = (Path(__file__).parents[2] / "docs" / "monitoring.md").read_text(encoding="utf-8")
+        table = page.partition("| `event` | Fields")[2].partition("\n\n")[0]
+        event_names = {key[1] for key in samples if key[0] == "duotrain_events_total"}
+        assert event_names == set(re.findall(r"^\| `(\w+)`", table, re.MULTILINE))
+        assert samples["duotrain_events_total", "refusal"] == 0
+        with contextlib.closing(http.client.HTTPConnection(*address)) as connection:
+            connection.request("HEAD", "/health")
+            assert connection.getresponse().status == 200
         assert ("duotrain_waiting_seconds", 'a "quoted" bank') in samples
         assert send_request(address, "/health")[0] == 200
         monkeypatch.setattr(metrics_server, "MAX_HEALTHY_WAIT_SECONDS", 0)

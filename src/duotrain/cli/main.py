@@ -25,6 +25,7 @@ from duotrain.internal_errors import (
     describe_resource_error,
     get_first_error,
 )
+from duotrain.queued_streams import install_queued_streams
 
 _ONE_MACHINE = "On one machine"
 _ONBOARDING = "Setting up a consortium"
@@ -68,6 +69,8 @@ def main() -> NoReturn:
     open_missing_streams()
     if isinstance(sys.stdout, io.TextIOWrapper):  # The locale may lack a character of a name.
         sys.stdout.reconfigure(errors="backslashreplace")
+    if sys.argv[1:] and _is_node(sys.argv[1]) and not {"-h", "--help"} & set(sys.argv):
+        install_queued_streams()
     exit_status = run_command(sys.argv[1:])
     discard_unwritable_errors()
     sys.exit(exit_status)
@@ -105,9 +108,13 @@ def run_command(arguments: Sequence[str]) -> int:
     return exit_status or 0
 
 
+def _is_node(command_name: str | None) -> bool:
+    return command_name in COMMANDS and COMMANDS[command_name][0] == "nodes"
+
+
 def _get_exit_status(command_name: str | None, error: BaseException) -> int:
     """Only nodes run under a supervisor, so only they distinguish a transient failure."""
-    is_node = command_name in COMMANDS and COMMANDS[command_name][0] == "nodes"
+    is_node = _is_node(command_name)
     return EXIT_TRANSIENT_FAILURE if is_node and is_transient_error(error) else EXIT_FINAL_FAILURE
 
 

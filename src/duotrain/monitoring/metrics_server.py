@@ -93,6 +93,9 @@ def serve_metrics(monitor: Monitor, address: Address) -> Iterator[None]:
             else:
                 self.send_error(HTTPStatus.NOT_FOUND)
 
+        def do_HEAD(self) -> None:
+            self.do_GET()
+
         def log_message(self, *arguments: object) -> None:
             """Keep scrapes out of the node's log."""
 
@@ -101,7 +104,8 @@ def serve_metrics(monitor: Monitor, address: Address) -> Iterator[None]:
             self.send_header("Content-Type", content_type)
             self.send_header("Content-Length", str(len(body)))
             self.end_headers()
-            self.wfile.write(body)
+            if self.command != "HEAD":
+                self.wfile.write(body)
 
     class Server(ThreadingHTTPServer):
         address_family = socket.AF_INET6 if ":" in address.host else socket.AF_INET

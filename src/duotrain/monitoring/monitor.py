@@ -18,7 +18,7 @@ from collections import Counter, deque
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from pathlib import Path
 from types import TracebackType
-from typing import TYPE_CHECKING, Any, NamedTuple, Self
+from typing import TYPE_CHECKING, Any, Literal, NamedTuple, Self, get_args
 
 import msgspec
 
@@ -46,6 +46,20 @@ from duotrain.monitoring.status_files import (
 
 if TYPE_CHECKING:
     from duotrain.config.consortium import Address
+
+EventName = Literal[
+    "start",
+    "state",
+    "dropped_attempt",
+    "failed_check",
+    "abort",
+    "caught_up",
+    "waiting",
+    "stall",
+    "refusal",
+    "warning",
+    "recovery",
+]
 
 HEARTBEAT_INTERVAL_SECONDS = 5.0
 RATE_WINDOW_STEPS = 100
@@ -99,7 +113,7 @@ class Monitor:
         self.role = role
         self.state_directory = state_directory
         self.total_steps = total_steps
-        self.event_counts: Counter[str] = Counter()
+        self.event_counts: Counter[str] = Counter(dict.fromkeys(get_args(EventName), 0))
         self.seconds_by_phase: dict[str, float] = {}
         self.bytes_by_link: dict[str, int] = {}
         self.round_count = 0
@@ -272,7 +286,7 @@ class Monitor:
             self._reset_validation_seconds()
         self.head_index = index
 
-    def record_event(self, event: str, **fields: object) -> None:
+    def record_event(self, event: EventName, **fields: object) -> None:
         """Append an entry to events.jsonl. `fields` must not hold a protected value."""
         self.event_counts[event] += 1
         self._queues[EVENTS_FILE].append({"time": time.time(), "event": event, **fields})

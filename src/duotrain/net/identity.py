@@ -17,6 +17,7 @@ import msgspec
 from duotrain.atomic_file import PRIVATE_DIRECTORY_MODE, create_directory, open_replacement
 from duotrain.config.consortium import check_party_name
 from duotrain.errors import ConfigError
+from duotrain.net.key_permissions import is_exposed
 
 STORAGE_KEY_BYTES = 32
 DEFAULT_VALIDITY = timedelta(days=730)
@@ -128,8 +129,11 @@ def _read_credential(key_path: Path) -> Credential:
 
 def _read_private_file(path: Path) -> bytes:
     try:
-        if path.stat().st_mode & 0o077:
-            raise ConfigError(f"{path} is accessible to other users; run `chmod 600` on it")
+        if is_exposed(path):
+            raise ConfigError(
+                f"{path} is accessible to other users; run `chmod 600` on it, "
+                "or give its volume the mode 0440 and this process's group"
+            )
         return path.read_bytes()
     except OSError as error:
         raise ConfigError(

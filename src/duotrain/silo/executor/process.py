@@ -18,6 +18,7 @@ from duotrain.exit_status import is_crash_status
 from duotrain.net.identity import load_identity
 from duotrain.protocol.failures import describe_failure
 from duotrain.protocol.messages import Failure, Ping, Pong
+from duotrain.queued_streams import install_queued_streams
 from duotrain.ring.allocator import tune_allocator
 from duotrain.runtime.links import open_endpoint
 from duotrain.runtime.options import NodeOptions
@@ -181,6 +182,7 @@ async def _run_executor(
 
 if __name__ == "__main__":
     signal.signal(signal.SIGINT, signal.SIG_IGN)  # The parent ends this process.
+    install_queued_streams()
     tune_allocator()
     try:
         uvloop.run(_run_executor(*map(int, sys.argv[1:])))
