@@ -112,7 +112,8 @@ def test_stored_model_predicts_and_exports(name, tmp_path):
 
 @pytest.mark.cluster
 @each_run
-def test_stored_run_resumes(name, tmp_path):
+def test_stored_run_resumes(name, tmp_path, monkeypatch):
+    monkeypatch.setenv("PYTHONPATH", str(FIXTURE_DIRECTORY.parent))  # For stored_modules.py.
     workspace, expected = extract_run(name, tmp_path), RUNS[name]
     result = workspace.run_cluster()
     log = workspace.read_log()
