@@ -10,6 +10,7 @@ from duotrain.cli.ownership import preserve_ownership
 from duotrain.cli.parameters import DEFAULT_CONSORTIUM, ConsortiumOption
 from duotrain.cli.records import select_directories
 from duotrain.commit.database import DATABASE_FILE_NAME, read_chain
+from duotrain.commit.errors import IncompleteChainError
 from duotrain.commit.files import LOCK_FILE_NAME
 from duotrain.commit.record import EMPTY_CHAIN_HASH
 from duotrain.config.consortium import load_consortium, write_consortium
@@ -84,8 +85,11 @@ def _check_chain(state_directory: Path, record_hash: bytes, has_count: bool) -> 
         raise ConfigError(f"{state_directory} is not a node's state directory; check the path.")
     if not (state_directory / DATABASE_FILE_NAME).exists():
         return
-    with preserve_ownership(state_directory):
-        known_hashes = {entry.record_hash for entry in read_chain(state_directory).entries}
+    try:
+        with preserve_ownership(state_directory):
+            known_hashes = {entry.record_hash for entry in read_chain(state_directory).entries}
+    except IncompleteChainError:
+        return  # The servers compare the hash with their chain when they connect.
     if has_count or not known_hashes:
         known_hashes.add(EMPTY_CHAIN_HASH)
     if record_hash not in known_hashes:

@@ -15,10 +15,10 @@ import sys
 import threading
 import time
 from collections import Counter, deque
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from pathlib import Path
 from types import TracebackType
-from typing import TYPE_CHECKING, Any, NamedTuple, Self
+from typing import TYPE_CHECKING, Any, Literal, NamedTuple, Self, get_args
 
 import msgspec
 
@@ -46,6 +46,20 @@ from duotrain.monitoring.status_files import (
 
 if TYPE_CHECKING:
     from duotrain.config.consortium import Address
+
+EventName = Literal[
+    "start",
+    "state",
+    "dropped_attempt",
+    "failed_check",
+    "abort",
+    "caught_up",
+    "waiting",
+    "stall",
+    "refusal",
+    "warning",
+    "recovery",
+]
 
 HEARTBEAT_INTERVAL_SECONDS = 5.0
 RATE_WINDOW_STEPS = 100
@@ -99,10 +113,11 @@ class Monitor:
         self.role = role
         self.state_directory = state_directory
         self.total_steps = total_steps
-        self.event_counts: Counter[str] = Counter()
+        self.event_counts: Counter[str] = Counter(dict.fromkeys(get_args(EventName), 0))
         self.seconds_by_phase: dict[str, float] = {}
         self.bytes_by_link: dict[str, int] = {}
         self.round_count = 0
+        self.get_uncopied_record_count: Callable[[], int] = lambda: 0
         self._metrics_address = metrics_address
         self._write_interval_seconds = write_interval_seconds
         self._started_at = time.time()
@@ -271,7 +286,7 @@ class Monitor:
             self._reset_validation_seconds()
         self.head_index = index
 
-    def record_event(self, event: str, **fields: object) -> None:
+    def record_event(self, event: EventName, **fields: object) -> None:
         """Append an entry to events.jsonl. `fields` must not hold a protected value."""
         self.event_counts[event] += 1
         self._queues[EVENTS_FILE].append({"time": time.time(), "event": event, **fields})
@@ -337,6 +352,7 @@ class Monitor:
             started_at=self._started_at,
             updated_at=time.time(),
             dropped_attempt_count=self._dropped_attempt_count,
+            uncopied_record_count=self.get_uncopied_record_count(),
             stalled_since=None if stall_time is None else stall_time + self._clock_offset,
         )
 
@@ -419,7 +435,8 @@ class Monitor:
     def _write_files(self) -> None:
         """Write what has changed. On a full disk, entries are dropped and the node continues."""
         now = time.monotonic()
-        if self._written_state != (state := self._get_effective_state()):
+        state = self._get_effective_state(), self.get_uncopied_record_count()
+        if self._written_state != state:
             self._written_state, self._has_changed = state, True
         if self._has_changed or now - self._status_written_at >= HEARTBEAT_INTERVAL_SECONDS:
             self._has_changed, self._status_written_at = False, now
