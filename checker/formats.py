@@ -30,16 +30,9 @@ METADATA_TYPES = {
 }
 
 
-class RewoundReleases(msgspec.Struct, array_like=True, forbid_unknown_fields=True):
-    releases: dict[Name, list[dict[Name, int | AttemptId]]]
-    consented_step_hash: Fingerprint
-    recipient_names: frozenset[Name] = frozenset()
-
-
 CHECKED_FILE_TYPES = {
     "deferred-plans.v1": list[tuple[int, list[int], list[int]]],
     "pending-nodes.v1": list[tuple[Name, int]],
-    "rewound-releases.v1": RewoundReleases,
 }
 # A power loss can leave zeros, or a partial line to which the next one is appended.
 FINGERPRINT_LINE = re.compile(rb"[0-9a-f]{0,64}")
@@ -67,6 +60,7 @@ class RunEnd(msgspec.Struct, tag="RunEnded", forbid_unknown_fields=True):
     record_hash: Digest
     step: int
     is_final: bool
+    may_reopen: bool = False
 
 
 def decode_run_end(content):

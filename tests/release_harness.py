@@ -72,6 +72,7 @@ def create_private_run(directory, planted_bug="", row_counts=(200, 100), **train
     job = {"model": {"silo": []}, "data": {"validation_fraction": 0.1}, "training": training}
     workspace = create_workspace(directory, row_counts, job)
     with runner.create_run(workspace, planted_bug=planted_bug) as run:
+        run.control.set_release_minimums()
         run.nodes[REFUSING_NAME].flags[CONSENT_FLAG] = None
         yield run
 

@@ -447,8 +447,6 @@ FILE_CASES = {
     "run-end-checksum": ("finished.v1", bytes(32) + encode_run_end()[32:], "checksum"),
     "run-end-size": ("finished.v1", encode_run_end(ACTIVATIONS.tobytes()), "at most 160"),
     "rewind": ("rewind.v1", bytes(32), "not a documented file"),
-    "recipients": ("rewound-releases.v1", encode_checked([{}, bytes(32), ["bank-00"]]), None),
-    "recipients-suffix": ("rewound-releases.v1", encode_checked([{}, b"", [], 1]), "length 3"),
     "lock-size": ("state.lock", b"a", "expected 0"),
     "fingerprints": ("fingerprints.v1.log", b"abc\0\0" + b"0f" * 16 + b"\n", None),
     "fingerprints-words": ("fingerprints.v1.log", RANDOM_BYTES[:64], "not a fingerprint"),

@@ -6,7 +6,6 @@ import pytest
 
 from cluster_harness import create_table, create_workspace
 from duotrain.errors import RangeError
-from duotrain.training.schedule import describe_last_model
 from fault_injection.runner import create_run
 from scale_harness import list_layers
 
@@ -14,6 +13,7 @@ pytestmark = pytest.mark.cluster
 
 
 def start_without_consent(run):
+    run.control.set_release_minimums()
     for name in run.silo_names:
         run.nodes[name].flags["allow-gradient-sharing"] = None
     run.start_nodes(*run.nodes)
@@ -65,8 +65,3 @@ def test_row_above_the_gradient_limit_ends_the_run_as_in_the_reference(tmp_path)
         assert message in line
         assert "in any bank's part of the batch" in line  # The reporter only opened the check.
         assert [entry.record.kind for entry in run.read_chain("helper").entries] == ["setup"]
-
-
-def test_remedy_cautions_against_releasing_a_model_of_few_steps():
-    has_caution = ["so few steps" in describe_last_model(step) for step in (0, 1, 99, 100)]
-    assert has_caution == [False, True, True, False]

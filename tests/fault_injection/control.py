@@ -29,6 +29,7 @@ class Control:
         self.checkpoint_hold_path = directory / "hold_checkpoints"
         """While this file exists, the orchestrator does not begin to commit a checkpoint."""
         self.straggler_flag_path = directory / "straggler_hooks"
+        self.minimums_path = directory / "release_minimums"
         """A node that starts while this file exists installs the hooks of stragglers.py."""
         self._history_path = directory / "history.jsonl"
         self._kills_path = directory / "kills.jsonl"
@@ -81,6 +82,10 @@ class Control:
                     (self.directory / "claims" / f"{index} {point}").touch(exist_ok=False)
                     return True
         return False
+
+    def set_release_minimums(self, step_count: int = 0, row_count: int = 0) -> None:
+        """Let nodes that start from now on release a small private model without consent."""
+        self.minimums_path.write_text(f"{step_count} {row_count}")
 
     def get_full_flag_path(self, node_name: str) -> Path:
         """While this file exists, every write under the node's state directory gets ENOSPC."""

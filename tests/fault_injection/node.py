@@ -30,6 +30,11 @@ def run_node(control_directory: str, run_directory: str, bug_name: str, *argumen
 
         party_name = Path(arguments[arguments.index("--identity") + 1]).name
         install_straggler_hooks(control.directory, arguments[0], party_name)
+    if control.minimums_path.exists():
+        from duotrain.protocol import release_policy
+
+        minimums = map(int, control.minimums_path.read_text().split())
+        release_policy.MIN_PRIVATE_STEP_COUNT, release_policy.MIN_PRIVATE_ROW_COUNT = minimums
     Hooks(control, node_name).install(role=arguments[0])
     if bug_name:
         from fault_injection.planted_bugs import PLANTED_BUGS

@@ -162,19 +162,11 @@ def ignore_consent_at_orchestrator() -> None:
         if gate._context.server_index:
             original(gate, kind, parent)
 
-    check_delivery = ReleaseGate.check_delivery
 
-    async def check_delivery_at_helper(gate, *arguments, **keywords):
-        if gate._context.server_index:
-            await check_delivery(gate, *arguments, **keywords)
-
-    ReleaseGate.check_delivery = check_delivery_at_helper
-
-
-def omit_absent_silos_after_rewind() -> None:
-    @wrap_function(ReleaseGate, "_may_have_rewound_release")
-    def check_only_at_helper(original, gate):
-        return bool(gate._context.server_index) and original(gate)
+def omit_required_silos() -> None:
+    @wrap_function(ReleaseGate, "list_required_names")
+    def list_only_at_helper(original, gate, step):
+        return original(gate, step) if gate._context.server_index else []
 
 
 def ignore_consent_at_servers() -> None:
@@ -210,7 +202,7 @@ PLANTED_BUGS = {
         upload_wrong_checkpoint,
         ignore_consent_at_orchestrator,
         ignore_consent_at_servers,
-        omit_absent_silos_after_rewind,
+        omit_required_silos,
         end_run_without_export,
     )
 }

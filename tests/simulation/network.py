@@ -80,6 +80,7 @@ class SimulatedEndpoint:
         self.decoder = _get_decoder(message_type)
         self.on_refusal = on_refusal
         self.run_table = consortium.run
+        self.other_table_names = set()
         self.is_closed = False
         self._last_connections = {}
         self._tasks = {}

@@ -31,7 +31,7 @@ from duotrain.errors import ConfigError, DuotrainError
 from duotrain.internal_errors import get_first_error, install_error_handlers
 from duotrain.monitoring.monitor import Monitor
 from duotrain.net.identity import load_identity
-from duotrain.protocol.release_policy import check_plaintext
+from duotrain.protocol.release_policy import check_plaintext, check_steps_option
 from duotrain.ring.allocator import tune_allocator
 from duotrain.runtime.certificate_expiry import schedule_expiry_warnings
 from duotrain.runtime.memory import check_process_memory
@@ -231,13 +231,14 @@ def _load_options(
     stop_step: int | None = None,
     linger_seconds: float = DEFAULT_LINGER_SECONDS,
 ) -> NodeOptions:
+    job, consortium = load_job(job_path), load_consortium(consortium_path)
     return NodeOptions(
-        job=load_job(job_path),
-        consortium=load_consortium(consortium_path),
+        job=job,
+        consortium=consortium,
         identity=load_identity(identity_directory),
         state_directory=state_directory,
         bind=None if bind is None else parse_address(bind),
-        stop_step=stop_step,
+        stop_step=consortium.run.release_step if stop_step is None else stop_step,
         metrics_address=None if metrics is None else _parse_metrics_address(metrics),
         linger_seconds=linger_seconds,
     )
@@ -279,6 +280,7 @@ def _run_node(options: NodeOptions, role: str, run: Callable[[Monitor], Awaitabl
     async def run_with_monitor() -> None:
         async with monitor:
             try:
+                check_steps_option(options.job, options.consortium.run, options.stop_step)
                 get_stop_step(options.job, options.stop_step)  # The status shows a refusal.
                 check_process_memory(options.create_model(), role, len(options.consortium.silos))
                 if role != "silo":

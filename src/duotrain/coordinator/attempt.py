@@ -63,6 +63,8 @@ class ServerContext(NamedTuple):
     changes: Notifier
     fingerprints: FingerprintLog
     monitor: Monitor
+    other_table_names: set[str]
+    """The parties whose newest connection had another `[run]` table."""
 
     def report_state(
         self,

@@ -113,8 +113,9 @@ class Helper:
             return False
         has_silos = not silos.get_unseen_names() or (
             attempt.kind == "export"
-            and not self._gate.needs_every_silo()
             and any(index in silos.hellos for index in attempt.participants)
+            and not self._gate.list_required_names(attempt.step)
+            and not self._gate.needs_every_consent(attempt.step)
         )
         return has_silos and not self._context.workers.get_missing_names()
 

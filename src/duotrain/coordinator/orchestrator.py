@@ -138,7 +138,10 @@ class Orchestrator:
         is_final = self._stop_step == self._job.training.steps or any(
             link.applied.has_stopped for link in context.silos.iterate_links()
         )
-        return messages.RunEnded(context.ledger.head_hash, self._stop_step, is_final)
+        may_reopen = bool(self._waits.absent_names) and self._gate.get_head().is_unvalidated_export
+        return messages.RunEnded(
+            context.ledger.head_hash, self._stop_step, is_final and not may_reopen, may_reopen
+        )
 
     async def _run_attempts(self) -> None:
         context, retries = self._context, RetryPolicy()
@@ -251,7 +254,8 @@ class Orchestrator:
             return None if position.kind == "export" else "export"
         has_validation_rows = any(self._context.silos.validation_counts)
         kind = get_next_kind(self._job, position, self._stop_step, has_validation_rows)
-        if kind == "validation" and position.step >= self._stop_step and self._gate.refuses_rows():
+        is_last_validation = kind == "validation" and position.step >= self._stop_step
+        if is_last_validation and self._gate.refuses_validation(position.step):
             self._skip_to_export("without validation metrics, because a bank refuses further rows")
             return self._get_next_kind(position)
         return kind

@@ -17,20 +17,18 @@ from duotrain.commit.fingerprints import FingerprintLog
 from duotrain.commit.ledger import Ledger
 from duotrain.commit.messages import LEDGER_MESSAGE_TYPES, ChainCommit, LedgerMessage
 from duotrain.commit.record import get_setup_version, is_in_roster
+from duotrain.compatibility.rewound_releases import check_rewound_releases
 from duotrain.concurrency import Notifier, run_first
 from duotrain.config.job_file import get_job_hash
 from duotrain.config.run_rules import SETUP_VERSION
 from duotrain.coordinator.attempt import ServerContext
 from duotrain.coordinator.attempt_failures import AttemptFailures
 from duotrain.coordinator.copy_router import CopyRouter
-from duotrain.coordinator.finished_consents import FinishedConsents
 from duotrain.coordinator.helper import Helper
 from duotrain.coordinator.metrics_store import MetricsStore
 from duotrain.coordinator.orchestrator import Orchestrator
 from duotrain.coordinator.range_checks import RangeChecks
 from duotrain.coordinator.record_stream import ReleaseSource
-from duotrain.coordinator.release_gate import ReleaseGate
-from duotrain.coordinator.rewound_releases import RewoundReleases
 from duotrain.coordinator.shutdown import Shutdown
 from duotrain.coordinator.silo_registry import SiloRegistry
 from duotrain.coordinator.worker_pool import WorkerPool
@@ -47,12 +45,9 @@ from duotrain.net.liveness import SERVER_POLL_SECONDS
 from duotrain.protocol import messages
 from duotrain.protocol.data_messages import ReleasedPart
 from duotrain.protocol.failures import RunHalted
+from duotrain.protocol.release_policy import requires_consent
 from duotrain.ring.types import Words
-from duotrain.runtime.disk_space import (
-    retry_while_disk_is_full,
-    retry_write_periodically,
-    wait_for_disk_space,
-)
+from duotrain.runtime.disk_space import retry_while_disk_is_full, wait_for_disk_space
 from duotrain.runtime.links import ExclusiveLink, open_endpoint
 from duotrain.runtime.mailbox import Mailboxes
 from duotrain.runtime.module_record import check_module_record
@@ -125,9 +120,6 @@ class Coordinator:
         )
         monitor.get_uncopied_record_count = ledger.get_uncopied_record_count
         self._silos: SiloRegistry | None = None
-        self._rewound_releases: RewoundReleases | None = None  # Of the newest session.
-        self._is_exit_delayed = False
-        self._finished_consents = FinishedConsents()
         self._copy_router: CopyRouter | None = None
         self._attempt_failures = AttemptFailures()
         self._full_disk_deadline = 0.0
@@ -141,8 +133,9 @@ class Coordinator:
             ["silo", "orchestrator", "helper"] if self._server_index else ["silo", "orchestrator"]
         )
         await self._endpoint.listen(self._options.bind or self._server.address, roles, self._accept)
+        loops = self._run_sessions(), self._check_links(), self._report_progress()
         try:
-            await self._run_loops()
+            await run_first(self._fatal_error, self._shutdown.run(), *loops)
         except RangeError as error:
             reason = str(error)
             if (head := self._ledger.head) is not None:
@@ -151,38 +144,8 @@ class Coordinator:
             self._broadcast(messages.Finish(reason))
             raise RangeError(reason) from None
         except RunHalted as error:
-            if not self._is_exit_delayed:  # Another party may have removed the cause since then.
-                self._broadcast(messages.Finish(str(error)))
+            self._broadcast(messages.Finish(str(error)))
             raise
-
-    async def _run_loops(self) -> None:
-        """Neither a halt nor the end of the run precedes the write of a rewound release."""
-        writes = retry_write_periodically(self._monitor, self._write_rewound_releases)
-        loops = self._run_sessions(), self._check_links(), self._report_progress(), writes
-        try:
-            await run_first(self._fatal_error, self._shutdown.run(), *loops)
-        except Exception:
-            await self._flush_rewound_releases()
-            raise
-        await self._flush_rewound_releases()
-
-    async def _flush_rewound_releases(self) -> None:
-        """No silo is served during the wait for disk space."""
-        if self._has_unwritten_releases():
-            self._is_exit_delayed = True
-            self._disconnect_silos()
-            await retry_while_disk_is_full(self._monitor, self._write_rewound_releases)
-
-    def _has_unwritten_releases(self) -> bool:
-        return self._rewound_releases is not None and not self._rewound_releases.is_durable.is_set()
-
-    def _write_rewound_releases(self) -> None:
-        if self._rewound_releases is not None:
-            try:
-                self._rewound_releases.write_file()
-            except DiskFullError:
-                self._record_full_disk()
-                raise
 
     async def _check_links(self) -> None:
         while True:
@@ -389,9 +352,7 @@ class Coordinator:
             elif isinstance(message, messages.RunEnded) or message.reason is None:
                 self._shutdown.handle_peer_message(message)
             elif not halt.done():
-                # An exit would wait for disk space, by when the other server may have restarted.
-                error_type = SessionError if self._has_unwritten_releases() else RunHalted
-                halt.set_exception(error_type(quote_claim(connection.peer_name, message.reason)))
+                halt.set_exception(RunHalted(quote_claim(connection.peer_name, message.reason)))
 
         self._peer.set_handler(connection, handle_message)
         try:
@@ -413,10 +374,12 @@ class Coordinator:
         self, connection: Connection, inbox: asyncio.Queue[Any], router: CopyRouter
     ) -> None:
         self._monitor.set_state("recovering", [self._other_server.name])
-        self._write_rewound_releases()
         await self._synchronize_chains(router)
         try:
             self._ledger.check_run_table()
+            if not (requires_consent(self._model) or self._shutdown.has_ended):
+                directory = self._options.state_directory
+                check_rewound_releases(directory, self._ledger.run, self._ledger.head_hash)
         except HaltError as error:
             raise RunHalted(str(error)) from None
         self._handle_failure_reports()
@@ -432,7 +395,7 @@ class Coordinator:
             self._ledger, storage_key, self._server_index, has_silo_weights, self._metrics
         )
         self._silos = silos = SiloRegistry(self._options, source, self._changes)
-        self._rewound_releases = silos.rewound_releases
+        self._shutdown.silos = silos
         silos.on_check_result = self._range_checks.handle_result
         if head and head.kind == "export":
             job = self._options.job  # Only the silos know whether early stopping ended the run.
@@ -453,11 +416,7 @@ class Coordinator:
             self._changes,
             self._fingerprints,
             self._monitor,
-        )
-        source.check_delivery = functools.partial(
-            ReleaseGate(context).check_delivery,
-            timeout_seconds=self._options.absence_timeout_seconds,
-            consents=self._finished_consents,
+            self._endpoint.other_table_names,
         )
         if not self._shutdown.has_ended:
             has_ended = self._changes.wait_until(lambda: self._shutdown.has_ended)

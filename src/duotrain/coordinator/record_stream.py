@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import functools
-from collections.abc import Awaitable, Callable
 from weakref import WeakValueDictionary
 
 import msgspec
@@ -40,8 +39,6 @@ class ReleaseSource:
         self.ledger = ledger
         self.metrics = metrics
         self.workers_send_sums = workers_send_sums
-        self.check_delivery: Callable[[int, Record], Awaitable[None]] | None = None
-        """Called with the silo index. It raises RunHalted if that silo must not get the record."""
         self._storage_key = storage_key
         self._server_index = server_index
         self._halves: dict[int, Words] = {}
@@ -154,8 +151,6 @@ class SiloLink:
             self._wakeup.clear()
             await self._wakeup.wait()
         release = source.get_release(index)
-        if source.check_delivery:
-            await source.check_delivery(self.silo_index, release.record)
         if release.record.kind == "validation":
             ciphertext = await source.metrics.read_metrics(index, self.silo_index)
             release = msgspec.structs.replace(release, encrypted_metrics=ciphertext)

@@ -1,19 +1,26 @@
-"""Applies protocol/release_policy.py to one coordinator's chain and silos, for one session."""
+"""Applies protocol/release_policy.py to one coordinator's chain and silos, for one session.
+
+The gate stores nothing. It decides from the `[run]` table, the chain and the silos' hellos, before
+an attempt is accepted. A committed export is delivered without conditions.
+"""
 
 import asyncio
 import bisect
 import functools
-from collections.abc import Iterable
 
-from duotrain.commit.record import EMPTY_CHAIN_HASH, Record, compute_record_hash
+from duotrain.commit.record import EMPTY_CHAIN_HASH, compute_record_hash
 from duotrain.coordinator.attempt import ServerContext
-from duotrain.coordinator.finished_consents import FinishedConsents
 from duotrain.protocol.attempts import get_chain_head
 from duotrain.protocol.messages import ModelRelease, SiloHello
 from duotrain.protocol.release_policy import (
+    RELEASE_KINDS,
     Ancestors,
+    check_minimums,
+    check_release_step,
     check_rows_after_release,
     check_step_after_validation,
+    describe_shortfall,
+    is_release_step,
     refuse_second_release,
     repeats_release,
     requires_consent,
@@ -30,7 +37,7 @@ class ReleaseGate:
         self._context = context
         export = context.ledger.get_latest("export")
         self._released_step = export.step if export else 0
-        self._has_every_consent = requires_consent(context.model)
+        self._is_private = not requires_consent(context.model)
         self._has_earlier_export = functools.cache(self._search_export)
 
     def get_head(self) -> ChainHead:
@@ -48,86 +55,80 @@ class ReleaseGate:
             kinds = {kind, get_next_kind(job, parent, job.training.steps, True)}
             is_interval_export = kinds == {"export"} and parent.step < job.training.steps
             is_scheduled = kinds <= {"step", "checkpoint"} or (
-                is_interval_export and self._has_every_consent
+                is_interval_export and not self._is_private
             )
             if not is_scheduled or self._list_rewound_releases():
                 silos.require_every_silo()
 
     def check_consent(self, kind: Kind, parent: ChainHead) -> None:
-        """Raise RunHalted if the attempt could lead to a second model, against a bank's will."""
+        """Raise RunHalted if the attempt needs a consent that some bank has not given."""
         if parent.kind == "export":
             self._released_step = parent.step
-        if kind in ROW_KINDS and self.refuses_rows():
+        step = parent.step + (kind == "step")
+        if not self._is_private or 0 < step == self._released_step:
+            return
+        if kind in ROW_KINDS and self._released_step:
             names = self._list_refusing_names()
             check_rows_after_release(self._released_step, self.get_head().step, names)
-        if (kind, parent.kind) == ("step", "validation") and not self._has_every_consent:
+        if (kind, parent.kind) == ("step", "validation"):
             check_step_after_validation(parent.step, self._list_refusing_names())
-        self._check_rewound_releases(kind, parent.step + (kind == "step"), parent.record_index)
+        self._check_rewound_releases(kind, step, parent.record_index)
+        if kind in RELEASE_KINDS:
+            self._check_new_model(step)
+        elif kind == "setup":
+            self._check_minimums(self._context.model.job.training.steps)
 
     def check_stop_step(self, stop_step: int) -> None:
         """Raise RunHalted before the silos send any row toward an export that would be refused."""
-        if any(stop_step < release.step for release in self._list_rewound_releases()):
-            self._check_rewound_releases("export", stop_step, parent_index=None)
+        if self._is_private and stop_step and not self._released_step:
+            if any(stop_step != release.step for release in self._list_rewound_releases()):
+                self._check_rewound_releases("export", stop_step, parent_index=None)
+            self._check_new_model(stop_step)
 
-    def refuses_rows(self) -> bool:
-        """Return whether the chain has a release, after which some bank contributes no rows."""
-        return bool(self._released_step and self._list_refusing_names())
+    def refuses_validation(self, step: int) -> bool:
+        """Return whether some bank contributes no rows at step, because another model exists."""
+        has_other_model = step > self._released_step or self._list_rewound_releases()
+        return bool(self._released_step and has_other_model and self._list_refusing_names())
 
-    def needs_every_silo(self) -> bool:
-        """Return whether even an export needs each bank's hello. A repeated export does not."""
-        if releases := self._list_rewound_releases():
-            return any(item.parent_hash != self._context.ledger.head_hash for item in releases)
-        return self._may_have_rewound_release()
+    def list_required_names(self, step: int) -> list[str]:
+        """Return the absent banks that an export at step waits for.
 
-    def _may_have_rewound_release(self) -> bool:
-        """After a rewind, any absent bank may have a model that no present bank remembers."""
-        return not self._has_every_consent and self._context.ledger.run.rewind_count > 0
-
-    async def check_delivery(
-        self, silo_index: int, record: Record, timeout_seconds: float, consents: FinishedConsents
-    ) -> None:
-        """Raise RunHalted if a committed record would give this bank a second model.
-
-        It may have committed while the bank, or its replica with the first model, was absent. A
-        release that a step follows has had every bank's consent. The orchestrator waits
-        timeout_seconds for the consent of absent banks, and the helper without a limit, unless
-        every bank has already consented to this model. No bank can withdraw its consent to an
-        export that this server has already sent to this bank.
+        A bank with another `[run]` table has not approved it. After a rewind, any bank may have an
+        early model that no present bank remembers. Such a bank has refused the later steps.
         """
-        if record.kind not in ("validation", "export") or self._has_every_consent:
-            return
-        context, silos, job = self._context, self._context.silos, self._context.model.job
-        ledger, silo_name = context.ledger, silos.names[silo_index]
-        if not record.step or record.step < self.get_head().step:
-            return
+        context, names = self._context, self._context.silos.get_unseen_names()
+        if 0 < step == self._released_step:
+            return []
+        is_early = self._is_private and 0 < step < context.model.job.training.steps
+        if is_early and context.ledger.run.rewind_count and not self._list_rewound_releases():
+            return names
+        return [name for name in names if name in context.other_table_names]
 
-        def list_absent_names() -> list[str]:
-            if silos.rewound_releases.has_consent(ancestors.step_hash):
-                return []
-            names = (name for index, name in enumerate(silos.names) if index not in silos.hellos)
-            if self.get_head().kind != "export":
-                return list(names)
-            return [name for name in names if not consents.has_consent(name, ledger.head_hash)]
+    def needs_every_consent(self, step: int) -> bool:
+        """Return whether `check_consent` refuses an export at step while any bank is absent."""
+        context, job = self._context, self._context.model.job
+        if not self._is_private or 0 < step == self._released_step:
+            return False
+        releases = self._list_rewound_releases()
+        return bool(
+            describe_shortfall(job, step, context.silos.layout.stream.training_row_count)
+            or not is_release_step(job, context.ledger.run, step)
+            or any(release.parent_hash != context.ledger.head_hash for release in releases)
+        )
 
-        def is_decided() -> bool:
-            return bool(self._list_refusing_names()) or not list_absent_names()
+    def _check_new_model(self, step: int) -> None:
+        holder_names = {
+            name
+            for name, hello in self._list_hellos()
+            if hello.release and hello.release.step == step
+        }
+        names = [name for name in self._list_refusing_names() if name not in holder_names]
+        check_release_step(self._context.model.job, self._context.ledger.run, step, names)
+        self._check_minimums(step)
 
-        ancestors = self._get_ancestors(record.parent_hash)
-        if silos.rewound_releases.is_recipient(silo_name, ancestors.step_hash):
-            return
-        for release in self._find_rewound_releases([silo_index]):
-            if compute_record_hash(record) == release.parent_hash:
-                continue  # The rewound export had this validation.
-            if repeats_release(job, release, record.kind, record.step, ancestors):
-                continue
-            if context.server_index:
-                await context.changes.wait_until(is_decided)
-            else:
-                await context.changes.wait_with_timeout(is_decided, timeout_seconds)
-            if names := self._list_refusing_names() + list_absent_names():
-                refuse_second_release(job, release, None, names)
-            recipient_names = [silo_name] if record.kind == "export" else []
-            silos.rewound_releases.store_consent(ancestors.step_hash, recipient_names)
+    def _check_minimums(self, step: int) -> None:
+        row_count = self._context.silos.layout.stream.training_row_count
+        check_minimums(self._context.model.job, step, row_count, self._list_refusing_names())
 
     def _get_ancestors(self, parent_hash: bytes) -> Ancestors:
         ledger = self._context.ledger
@@ -139,34 +140,25 @@ class ReleaseGate:
     def _check_rewound_releases(self, kind: Kind, step: int, parent_index: int | None) -> None:
         ledger, job = self._context.ledger, self._context.model.job
         for release in self._list_rewound_releases():
-            names = self._list_refusing_names() + self._context.silos.get_unseen_names()
+            names = self._list_refusing_names()
             is_head = parent_index == ledger.record_count - 1
             ancestors = self._get_ancestors(ledger.head_hash if is_head else EMPTY_CHAIN_HASH)
             if names and not repeats_release(job, release, kind, step, ancestors):
                 refuse_second_release(job, release, ancestors, names)
 
     def _list_rewound_releases(self) -> list[ModelRelease]:
-        """Return none if consent cannot matter."""
-        if self._has_every_consent:
+        """Return the releases of a private job that a silo presents and the chain lacks."""
+        if not self._is_private:
             return []
-        return self._find_rewound_releases(range(len(self._context.silos.names)))
+        releases = dict.fromkeys(hello.release for _, hello in self._list_hellos())
+        return [release for release in releases if release and not self._is_logged(release)]
 
-    def _find_rewound_releases(self, silo_indexes: Iterable[int]) -> list[ModelRelease]:
-        """Return the releases that any replica of these banks has presented and the chain lacks."""
-        ledger, silos = self._context.ledger, self._context.silos
-
-        def is_logged(release: ModelRelease) -> bool:
-            if release.index >= 0:
-                return ledger.has_record(release.index, release.record_hash)
-            if release.step < self._released_step:
-                return self._has_earlier_export(release.step)
-            return release.step == self._released_step
-
-        releases: list[ModelRelease | None] = []
-        for index in silo_indexes:
-            releases += [link.hello.release for link in silos.links[index]]
-            releases += silos.rewound_releases.get_releases(silos.names[index])
-        return [item for item in dict.fromkeys(releases) if item and not is_logged(item)]
+    def _is_logged(self, release: ModelRelease) -> bool:
+        if release.index >= 0:
+            return self._context.ledger.has_record(release.index, release.record_hash)
+        if release.step < self._released_step:
+            return self._has_earlier_export(release.step)
+        return release.step == self._released_step
 
     def _search_export(self, step: int) -> bool:
         """Return whether the chain has an export of step."""
@@ -179,13 +171,17 @@ class ReleaseGate:
         return any(ledger.get_record(index).kind == "export" for index in range(start, end))
 
     def _list_refusing_names(self) -> list[str]:
-        names, hellos = self._context.silos.names, self._list_hellos()
-        return sorted({names[i] for i, hello in hellos if not hello.allows_gradient_sharing})
-
-    def _list_hellos(self) -> list[tuple[int, SiloHello]]:
+        """An absent bank has not consented. A deferred one contributes nothing to the attempt."""
         silos = self._context.silos
-        replica_hellos = ((link.silo_index, link.hello) for link in silos.iterate_links())
-        return [*silos.hellos.items(), *replica_hellos]
+        known_indexes = silos.optional_indexes.union(silos.hellos)
+        names = {name for index, name in enumerate(silos.names) if index not in known_indexes}
+        names |= {name for name, hello in self._list_hellos() if not hello.allows_gradient_sharing}
+        return sorted(names)
+
+    def _list_hellos(self) -> list[tuple[str, SiloHello]]:
+        silos = self._context.silos
+        hellos = [(silos.names[index], hello) for index, hello in silos.hellos.items()]
+        return hellos + [(link.name, link.hello) for link in silos.iterate_links()]
 
     async def wait_for_absent_names(
         self, stop_step: int | None, timeout_seconds: float
@@ -194,8 +190,8 @@ class ReleaseGate:
 
         It never returns unless the session began at stop_step, so no step lacks a silo's head.
         """
-        silos, head = self._context.silos, self._context.ledger.head
-        if head is None or head.step != stop_step:
+        silos, head = self._context.silos, self.get_head()
+        if head.kind is None or head.step != stop_step:
             await asyncio.Event().wait()
         seen_names: set[str] = set()
 
@@ -205,20 +201,15 @@ class ReleaseGate:
             seen_names.update(names)
             return has_arrival or len(names) in (0, len(silos.names))
 
-        def list_required_names() -> list[str]:
-            """With a known rewound release, check_consent decides instead."""
-            may_be_second = self._may_have_rewound_release() and self.get_head().kind != "export"
-            is_unknown = may_be_second and not self._list_rewound_releases()
-            return silos.get_unseen_names() if is_unknown else []
-
         await wait_until_idle(is_waiting_useful, timeout_seconds)
-        if required_names := list_required_names():
-            reason = (
-                f"after a rewind, the release waits for {', '.join(required_names[:5])}, which may "
-                "have a model that the servers lost"
-            )
+        if names := self.list_required_names(head.step):
+            reason = f"the release waits for {', '.join(names[:5])}"
+            if set(names) <= self._context.other_table_names:
+                reason += ", whose consortium file has another [run] table"
+            else:
+                reason = f"after a rewind, {reason}, which may have a model that the servers lost"
             self._context.monitor.record_event("warning", reason=reason)
             await wait_until_idle(
-                lambda: is_waiting_useful() or bool(list_required_names()), timeout_seconds
+                lambda: is_waiting_useful() or self.list_required_names(head.step), timeout_seconds
             )
         return [name for name, links in zip(silos.names, silos.links, strict=True) if not links]

@@ -4,6 +4,9 @@ The orchestrator stores the end and tells the helper, and each coordinator tells
 store it and acknowledge. A server process that has not acknowledged, or a spare replica, is awaited
 for rejoin_timeout_seconds, because it may have exited or be gone for good. Any other wait ends
 after linger_seconds without progress, because the awaited node has probably exited.
+
+A release without a bank omits the validation. Only the orchestrator stores that end, so it alone
+decides after a restart: the run continues if every party connects, and otherwise stays ended.
 """
 
 import asyncio
@@ -60,6 +63,11 @@ class Shutdown:
         head = ledger.head
         if self.has_ended or (head and (head.kind, head.step) == ("export", stop_step)):
             ledger.request_full_check()  # This process exits before the background check is done.
+        self._suspended_end: messages.RunEnded | None = None
+        if self._run_end and self._run_end.may_reopen:
+            self._suspended_end, self._run_end = self._run_end, None
+        self.silos: SiloRegistry | None = None
+        """Those of the newest session."""
         self._initial_head_hash: bytes | None = None
         self._has_peer_message = False
         self._has_progressed = False
@@ -167,7 +175,8 @@ class Shutdown:
             self._workers.set_run_end(self._run_end if self.has_ended else None)
             return self.has_ended and not self._get_awaited_names()
 
-        await run_first(self._changes.wait_until(lambda: self.has_ended), self._track_nodes())
+        has_ended = self._changes.wait_until(lambda: self.has_ended)
+        await run_first(has_ended, self._track_nodes(), self._restore_suspended_end())
         await run_first(
             self._track_nodes(self._options.rejoin_timeout_seconds),
             self._changes.wait_until(is_complete),
@@ -180,6 +189,24 @@ class Shutdown:
             self._monitor.record_event("recovery", action="stop_waiting", detail=detail)
         if self._is_orchestrator:
             self._peer.send(messages.Finish())
+
+    async def _restore_suspended_end(self) -> None:
+        """Run until cancelled. The stored end applies again once some silo or worker has been
+        missing for absence_timeout_seconds, and no further replica has connected."""
+        replica_count = 0
+
+        def can_validate() -> bool:
+            nonlocal replica_count
+            previous_count, replica_count = replica_count, len(self._seen_replicas)
+            has_silos = self.silos is not None and all(self.silos.links)
+            has_every_party = has_silos and not self._workers.get_missing_names()
+            return has_every_party or replica_count > previous_count
+
+        if self._suspended_end is not None:
+            await wait_until_idle(can_validate, self._options.absence_timeout_seconds)
+            self._run_end = self._run_end or self._suspended_end
+            self._changes.notify()
+        await asyncio.Event().wait()
 
     async def _track_nodes(self, timeout_seconds: float = math.inf) -> None:
         """Run until cancelled. After timeout_seconds, no node counts as pending."""

@@ -11,7 +11,6 @@ from duotrain.commit.record import RosterEntry, bind_table_digest, compute_recor
 from duotrain.concurrency import Notifier, run_first
 from duotrain.config.consortium import MAX_REPLICA_COUNT
 from duotrain.coordinator.record_stream import ReleaseSource, SiloLink
-from duotrain.coordinator.rewound_releases import RewoundReleases
 from duotrain.coordinator.standby_delay import delay_standby
 from duotrain.coordinator.warm_start_tags import WarmStartTags
 from duotrain.data.validation_split import resolve_split
@@ -19,7 +18,6 @@ from duotrain.errors import ConfigError, HaltError
 from duotrain.net.connection import Connection
 from duotrain.protocol import messages
 from duotrain.protocol.attempts import AttemptRules, get_chain_head
-from duotrain.protocol.failures import RunHalted
 from duotrain.protocol.release_policy import requires_consent
 from duotrain.protocol.sharing import derive_silo_key
 from duotrain.ring.types import Words
@@ -52,7 +50,6 @@ class SiloRegistry:
         self.on_check_result: Callable[[Connection, Any], None] = lambda connection, result: None
         self._indexes = {name: index for index, name in enumerate(names)}
         self.metrics = source.metrics
-        self.rewound_releases = RewoundReleases(options.state_directory, source.ledger)
         self._source = source
         self._ledger = source.ledger
         self._changes = changes
@@ -175,13 +172,6 @@ class SiloRegistry:
             )
             _stop_replica(link, reason)
             return
-        if link.hello.release:
-            self.rewound_releases.add_release(link.name, link.hello.release)
-            if not self.rewound_releases.is_durable.is_set():
-                # A refused replica would exit, and not present its release to a restarted server.
-                await run_first(self.rewound_releases.is_durable.wait(), connection.wait_closed())
-                if connection.is_closed:
-                    return
         await self._check_head(link)
         if self._has_changed_data(link):
             await self._resolve_changed_data(link)
@@ -375,10 +365,7 @@ class SiloRegistry:
         self.on_message(link, subscription)
         self._changes.notify()
         await self._changes.wait_with_timeout(lambda: self._may_feed, MAX_FEED_DELAY_SECONDS)
-        try:
-            await link.feed_records(subscription)
-        except RunHalted as error:
-            _stop_replica(link, str(error))
+        await link.feed_records(subscription)
 
 
 def _stop_replica(link: SiloLink, reason: str) -> None:

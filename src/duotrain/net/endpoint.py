@@ -76,6 +76,8 @@ class Endpoint:
         worker_index: int | None = None,
     ) -> None:
         self.heartbeats = HeartbeatMonitor()
+        self.other_table_names: set[str] = set()
+        """The clients whose newest connection had another `[run]` table."""
         self._consortium = consortium
         self._credential = select_credential(identity, consortium)
         is_silo = consortium.get_party(identity.name)[1] == "silo"
@@ -247,6 +249,10 @@ class Endpoint:
                 f"this address accepts only {' or '.join(sorted(allowed_roles))}; "
                 "check the identity and the address"
             )
+        if not greeting.is_probe:
+            self.other_table_names.discard(connection.peer_name)
+            if greeting.consortium.run != self._consortium.run:
+                self.other_table_names.add(connection.peer_name)
         self._check_shared_inputs(greeting)
         self.heartbeats.extend_timeout(connection.stream, greeting.starvation_seconds)
         connection.send(self._create_greeting(is_probe=False))

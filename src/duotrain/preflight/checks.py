@@ -46,7 +46,13 @@ from duotrain.preflight.measurements import (
 )
 from duotrain.preflight.prediction import compute_step_bound
 from duotrain.protocol.data_messages import Message
-from duotrain.protocol.release_policy import check_gradient_sharing, check_plaintext
+from duotrain.protocol.release_policy import (
+    MIN_PRIVATE_ROW_COUNT,
+    check_gradient_sharing,
+    check_job_size,
+    check_plaintext,
+    check_steps_option,
+)
 from duotrain.ring.types import WORD_BYTES
 from duotrain.runtime.certificate_expiry import EXPIRY_WARNING_PERIOD, describe_expiry
 from duotrain.runtime.failed_checks import read_failed_check
@@ -175,13 +181,25 @@ class Preflight:
 
     def _check_sharing(self) -> str:
         """This precedes every connection."""
+        job, run = self._job, self._consortium.run
+        check_steps_option(job, run, stop_step=None)
         if self._role != "silo":
             return "only banks decide on gradient sharing"
         check_plaintext(self._job, self._options.allows_plaintext)
         check_gradient_sharing(self._model, self._options.allows_gradient_sharing)
         if self._options.allows_gradient_sharing:
             return "this bank allows other banks to receive gradients, logits and early models"
-        return "other banks receive no gradient, and no model before the run ends"
+        step = job.training.steps if run.release_step is None else run.release_step
+        message = "other banks receive no gradient, and no model before the run ends"
+        if (row_count := self._options.total_row_count) is not None:
+            row_count = round(row_count * (1 - job.data.validation_fraction))
+        elif step:
+            message += (
+                f"; the banks need {MIN_PRIVATE_ROW_COUNT:,} training rows in all, "
+                "which --total-rows checks"
+            )
+        check_job_size(job, step, row_count)
+        return message
 
     def _check_certificates(self) -> Iterator[CheckResult]:
         """A run needs every party, so any party's expired certificate is a failure."""

@@ -223,13 +223,15 @@ class Finished(BaseMessage, frozen=True):
     """Silo to orchestrator: it has received Finish, so the servers may exit."""
 
 
-class RunEnded(BaseMessage, frozen=True):
+class RunEnded(BaseMessage, frozen=True, omit_defaults=True):
     """Every silo has the export with record_hash. Unless is_final, a later --steps may resume the
     run. Between the coordinators and to workers, which send it back as an acknowledgement."""
 
     record_hash: bytes
     step: int
     is_final: bool
+    may_reopen: bool = False
+    """A bank was absent, so a restart with every party adds the omitted validation."""
 
 
 # Between the coordinators

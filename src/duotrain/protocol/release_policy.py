@@ -4,6 +4,7 @@ from collections.abc import Sequence
 from typing import NamedTuple, NoReturn
 
 from duotrain.config.job import Job
+from duotrain.config.run_table import RunTable
 from duotrain.errors import ConfigError
 from duotrain.protocol.failures import RunHalted
 from duotrain.protocol.messages import ModelRelease
@@ -12,6 +13,14 @@ from duotrain.training.schedule import ChainHead, Kind, get_next_kind
 
 SHARING_OPTION = "--allow-gradient-sharing"
 PLAINTEXT_OPTION = "--allow-plaintext"
+
+MIN_PRIVATE_STEP_COUNT = 1_000
+MIN_PRIVATE_ROW_COUNT = 100_000
+"""With fewer steps or distinct training rows, a model minus its initial weights is close to one
+gradient, so its release needs every bank's consent. See journal/release-minimums.md."""
+
+RELEASE_KINDS = ("validation", "export")
+"""A bank that chooses its validation rows can compute the weights from the metrics."""
 
 
 def trains_silo_weights(model: SplitModel) -> bool:
@@ -35,16 +44,11 @@ def check_plaintext(job: Job, is_allowed: bool) -> None:
 
 
 def requires_consent(model: SplitModel) -> bool:
-    """Return whether no bank can run the job without SHARING_OPTION."""
-    try:
-        check_gradient_sharing(model, is_allowed=False)
-    except ConfigError:
-        return True
-    return False
+    """Return whether the job discloses values during training. Otherwise it is private."""
+    return bool(_list_disclosures(model))
 
 
-def check_gradient_sharing(model: SplitModel, is_allowed: bool) -> None:
-    """Raise ConfigError if the job needs a consent that this bank has not given."""
+def _list_disclosures(model: SplitModel) -> list[str]:
     disclosures = []
     if trains_silo_weights(model):
         disclosures.append("the summed gradient of the silo layers in every step")
@@ -52,12 +56,91 @@ def check_gradient_sharing(model: SplitModel, is_allowed: bool) -> None:
         disclosures.append("their rows' logits in every step")
     if (interval := model.job.training.export_interval) is not None:
         disclosures.append(f"the model every {interval} step(s)")
-    if disclosures and not is_allowed:
+    return disclosures
+
+
+def check_gradient_sharing(model: SplitModel, is_allowed: bool) -> None:
+    """Raise ConfigError if the job needs a consent that this bank has not given."""
+    if is_allowed:
+        return
+    if disclosures := _list_disclosures(model):
         raise ConfigError(
             f"this job gives the other banks {' and '.join(disclosures)}, from which they can "
             "recover this bank's rare rows, such as its fraud rows; use a job with model.silo = [] "
             "and without export_interval, validation.interval or cross_entropy, or pass "
             f"{SHARING_OPTION} if this bank accepts it"
+        )
+    check_job_size(model.job, model.job.training.steps)
+
+
+def describe_shortfall(job: Job, step: int, training_row_count: int | None) -> str | None:
+    """Return why the model of step is below the minimums, or None. That of step 0 is public.
+
+    training_row_count is the total of all banks, or None if it is unknown.
+    """
+    row_count = step * job.training.batch_size
+    if training_row_count is not None:
+        row_count = min(row_count, training_row_count)
+    if not step or (step >= MIN_PRIVATE_STEP_COUNT and row_count >= MIN_PRIVATE_ROW_COUNT):
+        return None
+    return (
+        f"a model of {step:,} step(s) and at most {row_count:,} distinct rows is below the "
+        f"minimum of {MIN_PRIVATE_STEP_COUNT:,} steps and {MIN_PRIVATE_ROW_COUNT:,} rows"
+    )
+
+
+def check_job_size(job: Job, step: int, training_row_count: int | None = None) -> None:
+    """Raise ConfigError if a bank without SHARING_OPTION must not train toward the model of step."""
+    if shortfall := describe_shortfall(job, step, training_row_count):
+        raise ConfigError(
+            f"{shortfall}, so the other banks could recover this bank's rare rows from it; train "
+            f"with more steps or rows, or pass {SHARING_OPTION} if this bank accepts it"
+        )
+
+
+def check_minimums(
+    job: Job, step: int, training_row_count: int, refusing_names: Sequence[str]
+) -> None:
+    """Raise RunHalted if the model of step is below the minimums, and some banks do not consent."""
+    if refusing_names and (shortfall := describe_shortfall(job, step, training_row_count)):
+        raise RunHalted(
+            f"{shortfall}, so it would expose rows of {', '.join(refusing_names[:5])} to the other "
+            f"banks; train with more steps or rows, or have every bank connect with {SHARING_OPTION}"
+        )
+
+
+def check_steps_option(job: Job, run: RunTable, stop_step: int | None) -> None:
+    """Raise ConfigError if run.release_step contradicts the job or a server's --steps."""
+    if run.release_step is None:
+        return
+    if run.release_step > job.training.steps:
+        raise ConfigError(
+            f"run.release_step is {run.release_step}, but the job has {job.training.steps} steps; "
+            "lower or remove it in every party's consortium file"
+        )
+    if stop_step not in (None, run.release_step):
+        raise ConfigError(
+            f"--steps is {stop_step}, but run.release_step is {run.release_step}; omit --steps, or "
+            f"have every party run `duotrain consortium --release-step {stop_step}`"
+        )
+
+
+def is_release_step(job: Job, run: RunTable, step: int) -> bool:
+    """Return whether the table approves the model of step. Without a table, the servers decide."""
+    if run.release_step is not None:
+        return step == run.release_step
+    return run == RunTable() or step in (0, job.training.steps)
+
+
+def check_release_step(job: Job, run: RunTable, step: int, refusing_names: Sequence[str]) -> None:
+    """Raise RunHalted if a private job must not release the model of step.
+
+    Every bank's consent overrides the default of run.release_step, but not an explicit value.
+    """
+    if not is_release_step(job, run, step) and (refusing_names or run.release_step is not None):
+        raise RunHalted(
+            f"the [run] table does not approve a release at step {step}; omit the servers' --steps, "
+            f"or have every party run `duotrain consortium --release-step {step}`"
         )
 
 

@@ -23,6 +23,9 @@ from duotrain.protocol.attempts import (
     refuse_attempt,
 )
 from duotrain.protocol.release_policy import (
+    RELEASE_KINDS,
+    check_minimums,
+    check_release_step,
     check_rows_after_release,
     refuse_second_release,
     repeats_release,
@@ -286,20 +289,26 @@ class SiloAttempt:
 
     def _check_release(self) -> None:
         """This silo sends no rows after early stopping, and without its consent contributes
-        nothing to a second model."""
+        nothing to a second model, or to one that the minimums or the table forbid."""
         attempt, follower, options = self.attempt, self._context.follower, self._context.options
         if self._row_executors and follower.state.has_stopped:
             refuse_attempt(attempt, "early stopping has ended the run")
-        release, names = follower.releases.release, [options.identity.name]
-        if release is None or options.allows_gradient_sharing:
+        if options.allows_gradient_sharing:
             return
-        if release.record_hash == follower.logged_export_hash:
-            if self._row_executors:  # Any later step of this chain had every bank's consent.
+        job, release, names = options.job, follower.releases.release, [options.identity.name]
+        if release and release.record_hash == follower.logged_export_hash:
+            # Any later step of this chain had every bank's consent.
+            if self._row_executors and attempt.step > release.step:
                 check_rows_after_release(release.step, follower.state.step, names)
             return
-        ancestors = follower.get_ancestors()
-        if not repeats_release(options.job, release, attempt.kind, attempt.step, ancestors):
-            refuse_second_release(options.job, release, ancestors, names)
+        if release:
+            ancestors = follower.get_ancestors()
+            if not repeats_release(job, release, attempt.kind, attempt.step, ancestors):
+                refuse_second_release(job, release, ancestors, names)
+        elif attempt.kind in RELEASE_KINDS:
+            check_release_step(job, options.consortium.run, attempt.step, names)
+        step = attempt.step if attempt.kind in RELEASE_KINDS else job.training.steps
+        check_minimums(job, step, self._context.layout.stream.training_row_count, names)
 
     def _get_term(self, name: Sum) -> Words:
         context, kind = self._context, self.attempt.kind

@@ -60,7 +60,7 @@ class SiloFollower:
         """The record that `state` follows. One that a replay sends out of order leaves both."""
         state_directory, consortium = options.state_directory, options.consortium
         self.validations = ValidationLog(model.job, state_directory)
-        self.releases = ReleaseStore(state_directory, model.job)
+        self.releases = ReleaseStore(state_directory, model.job, heads.get_run_id)
         self.logged_export_hash: bytes | None = None
         """The hash of the newest export that both servers are known to hold."""
         self.setup_attempt = b""

@@ -37,7 +37,7 @@ from duotrain.net.liveness import SILO_PING_LIMITS
 from duotrain.protocol import messages
 from duotrain.protocol.attempts import AttemptRules, refuse_attempt
 from duotrain.protocol.failures import ProtocolViolation, describe_failure
-from duotrain.protocol.release_policy import check_gradient_sharing, requires_consent
+from duotrain.protocol.release_policy import check_gradient_sharing
 from duotrain.ring.prg import Seed
 from duotrain.ring.types import Words
 from duotrain.runtime.disk_space import retry_while_disk_is_full, retry_write_periodically
@@ -76,8 +76,6 @@ from duotrain.silo.validation_sums import SUMMARY_KEY
 from duotrain.training.plan_history import PlanHistory
 from duotrain.training.silo_data import DataSummary
 from duotrain.training.warm_start import check_output_directories
-
-MAX_HELPER_WAIT_SECONDS = 10.0
 
 
 async def run_silo(
@@ -192,7 +190,7 @@ class Silo:
                     setup_hash=follower.heads.setup_hash,
                 )
                 with self._delay_errors():
-                    await self._run_session(hello, is_finished)
+                    await self._run_session(hello)
 
         def is_needed() -> bool:
             roles = [connection.peer_role for connection in self._connections]
@@ -274,7 +272,7 @@ class Silo:
                 await run_until_replaced(self._context)
         await asyncio.Event().wait()
 
-    async def _run_session(self, hello: messages.SiloHello, is_finished: bool) -> None:
+    async def _run_session(self, hello: messages.SiloHello) -> None:
         servers, connections, inbox = self._options.consortium.servers, self._connections, Mailbox()
 
         async def serve_connection(index: int) -> None:
@@ -292,8 +290,6 @@ class Silo:
                 else:
                     self._handle_message(connection, message)
 
-            if is_finished and index == 0:
-                await self._wait_for_helper_connection()
             server = servers[index]
             connection = await self._endpoint.connect(server.address, server.name, hello)
             connections.insert(index, connection)
@@ -318,12 +314,6 @@ class Silo:
             self._checks.discard_shares()
             for attempt_id in list(self._attempts):
                 self._close_attempt(attempt_id)
-
-    async def _wait_for_helper_connection(self) -> None:
-        """The orchestrator ends a finished silo at once, and the helper may need its consent."""
-        if self._options.allows_gradient_sharing and not requires_consent(self._model):
-            timeout_seconds = min(MAX_HELPER_WAIT_SECONDS, self._options.linger_seconds / 2)
-            await self._changes.wait_with_timeout(lambda: self._connections, timeout_seconds)
 
     async def _follow_log(self, inbox: Mailbox) -> None:
         follower = self._follower

@@ -1,7 +1,7 @@
 """A silo's durable memory of the released model, and the verification of its output files."""
 
 import contextlib
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
@@ -12,6 +12,7 @@ from duotrain.commit.files import add_checksum, read_checked_file, translate_os_
 from duotrain.commit.record import Record, compute_record_hash
 from duotrain.config.job import Job
 from duotrain.config.job_file import get_job_hash
+from duotrain.config.run_table import RunId
 from duotrain.errors import ConfigError
 from duotrain.model_file import (
     MODEL_FILE_NAME,
@@ -31,8 +32,8 @@ RELEASE_FILE_NAME = "release.v1"
 class _Content(msgspec.Struct, frozen=True):
     """The output files were written from the record export_hash, and result.json has result.
 
-    validation_count is the number of validations before the newest export. Earlier releases
-    stored no job_hash.
+    validation_count is the number of validations before the newest export. job_hash and run_hash
+    form a RunId.
     """
 
     release: ModelRelease | None = None
@@ -40,13 +41,17 @@ class _Content(msgspec.Struct, frozen=True):
     result: bytes = b""
     validation_count: int = 0
     job_hash: bytes = b""
+    run_hash: bytes = b""
 
 
 class ReleaseStore:
-    def __init__(self, state_directory: Path, job: Job | None = None) -> None:
-        """With `job`, ignore another job's release, which a restore in place can leave."""
+    def __init__(
+        self, state_directory: Path, job: Job | None = None, get_run_id: Callable[[], RunId] = RunId
+    ) -> None:
+        """With `job`, ignore another run's release, which a restore in place can leave."""
         self._state_directory = state_directory
-        self._content = _read_content(state_directory, job)
+        self._get_run_id = get_run_id
+        self._content = _read_content(state_directory, job, get_run_id().run_hash)
         if job:
             self._content = msgspec.structs.replace(self._content, job_hash=get_job_hash(job))
         self._is_dirty = False
@@ -124,7 +129,9 @@ class ReleaseStore:
         self._store_fields(export_hash=export_hash, result=result)
 
     def _set_fields(self, **fields: Any) -> None:
-        content = msgspec.structs.replace(self._content, **fields)
+        content = msgspec.structs.replace(
+            self._content, run_hash=self._get_run_id().run_hash, **fields
+        )
         self._is_dirty |= content != self._content
         self._content = content
 
@@ -185,15 +192,16 @@ def read_verified_result(state_directory: Path, export_hash: bytes) -> dict[str,
     return {}
 
 
-def _read_content(state_directory: Path, job: Job | None = None) -> _Content:
-    """If the file is missing, corrupt or not of `job`, result.json gives the released step."""
+def _read_content(state_directory: Path, job: Job | None = None, run_hash: bytes = b"") -> _Content:
+    """If the file is missing, corrupt or of another run, result.json gives the released step."""
     path, result = state_directory / RELEASE_FILE_NAME, read_result(state_directory)
     with translate_os_errors(path), contextlib.suppress(FileNotFoundError, msgspec.DecodeError):
         content = msgspec.msgpack.decode(read_checked_file(path), type=_Content)
-        if job is None or content.job_hash in (b"", get_job_hash(job)):
+        stored_id = RunId(content.job_hash, content.run_hash)
+        if job is None or not stored_id.differs_from(RunId(get_job_hash(job), run_hash)):
             return content
         if content.result == msgspec.json.encode(result):
-            return _Content()  # Unlike the model file, job_hash shows a warm start.
+            return _Content()  # The model file shows neither a warm start nor the run.
     if not isinstance(step := result.get("steps"), int) or step <= 0:
         return _Content()
     with contextlib.suppress(ConfigError):

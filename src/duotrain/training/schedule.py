@@ -64,17 +64,10 @@ def get_stop_step(job: Job, requested_step: int | None) -> int:
     return requested_step
 
 
-_MIN_UNCAUTIONED_STEP = 100
-
-
 def describe_last_model(step: int) -> str:
     """Return the remedy that every range error ends with."""
-    caution = ""
-    if 0 < step < _MIN_UNCAUTIONED_STEP:
-        caution = "a model of so few steps shows every bank those steps' gradients; "
     return (
         "a changed job needs a new run, without a warm start if training has diverged; otherwise "
         "it can warm-start from the last completed step, and `duotrain check` says if that needs a "
-        f"larger weight limit; {caution}"
-        f"to get that model, keep the job and start again with --steps {step}"
+        f"larger weight limit; to get that model, keep the job and start again with --steps {step}"
     )
