@@ -11,6 +11,12 @@ from fault_injection import runner
 REFUSING_NAME = "bank-001"
 CONSENT_FLAG = "allow-gradient-sharing"
 DEFER_SETTINGS = {"straggler_policy": "defer", "min_contributing_silos": 2}
+REFUSING_NODES = [
+    ("", "orchestrator"),
+    ("ignore_consent_at_orchestrator", "helper"),
+    ("ignore_consent_at_servers", REFUSING_NAME),
+]
+"""Each planted bug, and the node that must then refuse by itself."""
 
 
 def start_until_step(run, step, *absent_names):
@@ -104,9 +110,9 @@ def release_after_hidden_rollback(run):
     return result
 
 
-def interrupt_release(run, step):
-    """Stop every node between the validation and the export."""
-    run.control.add_kill("orchestrator", "before store record export")
+def interrupt_release(run, step, kind="export"):
+    """Stop every node before the release's record of that kind."""
+    run.control.add_kill("orchestrator", f"before store record {kind}")
     start_until_step(run, step)
     run.nodes["orchestrator"].is_supervised = False
     run.wait_until(lambda: run.nodes["orchestrator"].process.poll(), "kill")

@@ -3,35 +3,72 @@
 import pytest
 
 from cluster_harness import create_workspace
-from duotrain.runtime.run_end import RUN_END_FILE_NAME
+from duotrain.commit.record import SERVER_NAMES
+from duotrain.model_file import read_result
 from fault_injection import runner
+from release_harness import (
+    REFUSING_NAME,
+    create_private_run,
+    interrupt_release,
+    list_steps,
+    release_model,
+    start_until_step,
+)
 
 pytestmark = pytest.mark.cluster
 
+WORKER_NAMES = [f"{name}/worker-0" for name in SERVER_NAMES]
 
-@pytest.fixture
-def workspace(tmp_path):
-    """A run whose last step has been released without bank-000, whose data is back."""
-    job = {"data": {"validation_fraction": 0.1}, "training": {"steps": 3}}
+
+@pytest.mark.parametrize(("step_count", "stop_step"), [(3, None), (20, 3)])
+def test_repeated_release_with_every_bank_adds_the_omitted_validation(
+    tmp_path, step_count, stop_step
+):
+    job = {"data": {"validation_fraction": 0.1}, "training": {"steps": step_count}}
     workspace = create_workspace(tmp_path, (200, 100), job)
-    with runner.start_run(workspace) as run:
-        run.control.add_kill("orchestrator", "before store record validation")
-        run.nodes["orchestrator"].is_supervised = False
-        run.control.set_step_limit(None)
-        run.wait_until(lambda: run.nodes["orchestrator"].process.poll(), "kill")
+    with runner.create_run(workspace) as run:
+        interrupt_release(run, 3, "validation")
     data_path = workspace.data_directory / "bank-000.parquet"
     moved_path = data_path.rename(tmp_path / data_path.name)
     assert "validation" not in workspace.run_cluster(stop_step=3)
     moved_path.rename(data_path)
-    return workspace
+    assert "validation" in (expected := workspace.run_reference(3))
+    for _ in range(2):
+        assert workspace.run_cluster(stop_step=stop_step).items() >= expected.items()
+        assert list_steps(run, "validation") == [3]
 
 
-@pytest.mark.xfail(strict=True, raises=KeyError, reason="a run that has ended stays ended")
-def test_repeated_release_with_every_bank_adds_the_omitted_validation(workspace):
-    assert workspace.run_cluster()["validation"] == workspace.run_reference()["validation"]
+def release_without_bank(run):
+    interrupt_release(run, 3, "validation")
+    run.nodes["orchestrator"].flags |= {"absence-timeout": 1, "linger": 1}
+    start_until_step(run, 3, REFUSING_NAME)
+    run.wait_until(lambda: run.nodes["orchestrator"].finished_at, "the end of the run")
+    run.stop_nodes(*run.nodes)
+    assert (list_steps(run, "validation"), list_steps(run, "export")) == ([], [3])
 
 
-def test_omitted_validation_is_added_after_the_removal_of_the_run_end_files(workspace):
-    for path in list(workspace.run_directory.rglob(RUN_END_FILE_NAME)):
-        path.unlink()
-    assert workspace.run_cluster().items() >= workspace.run_reference().items()
+@pytest.mark.parametrize(
+    "absent_names",
+    [["bank-000", *WORKER_NAMES], ["bank-000"], WORKER_NAMES[:1], WORKER_NAMES[1:]],
+    ids=["only-coordinators", "other-bank", "orchestrator-worker", "helper-worker"],
+)
+def test_late_silo_finishes_without_every_party_and_a_validation_can_follow(tmp_path, absent_names):
+    """The validation needs no consent, because the banks already have that model."""
+    with create_private_run(tmp_path, steps=3) as run:
+        release_without_bank(run)
+        run.nodes["orchestrator"].flags["linger"] = 600
+        start_until_step(run, None, *absent_names)
+        run.wait_until(lambda: run.nodes[REFUSING_NAME].finished_at, "the exit of the late silo")
+        run.stop_nodes(*run.nodes)
+        expected = run.workspace.run_reference()
+        result = read_result(run.get_state_directory(REFUSING_NAME))
+        assert result == {"steps": 3, "model_digest": expected["model_digest"]}
+        run.nodes["orchestrator"].flags["absence-timeout"] = "inf"
+        assert release_model(run, None) == expected
+
+
+def test_restarted_orchestrator_exits_without_any_other_party(tmp_path):
+    with create_private_run(tmp_path, steps=3) as run:
+        release_without_bank(run)
+        run.start_nodes("orchestrator")
+        assert run.wait_until(lambda: run.nodes["orchestrator"].finished_at, "an exit with 0")

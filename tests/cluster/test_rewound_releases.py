@@ -1,27 +1,24 @@
 """Rewound releases with absent banks and replicas. A silo whose state directory is replaced
 stands for another replica of its bank."""
 
-import contextlib
 import shutil
-import signal
-import time
 
 import pytest
 
 from duotrain.commit.record import SERVER_NAMES
+from duotrain.compatibility.rewound_releases import REWOUND_RELEASES_FILE_NAME
 from duotrain.model_file import RESULT_FILE_NAME, read_result
-from duotrain.monitoring.status_files import read_node_status
 from fault_injection import runner
 from release_harness import (
     CONSENT_FLAG,
     DEFER_SETTINGS,
     REFUSING_NAME,
+    REFUSING_NODES,
     back_up_servers,
     create_private_run,
     expect_halt,
     interrupt_release,
     list_steps,
-    release_after_hidden_rollback,
     release_and_rewind,
     release_model,
     rewind_run,
@@ -32,6 +29,7 @@ from release_harness import (
 pytestmark = pytest.mark.cluster
 
 OTHER_NAME = "bank-000"
+TABLE_REFUSAL = "does not approve a release at step 2"
 
 
 @pytest.fixture(autouse=True)
@@ -59,34 +57,87 @@ def request_model(run, step, silo_name, *absent_names):
     return has_model()
 
 
-@pytest.mark.parametrize(
-    ("bug", "node_name"), [("", "orchestrator"), ("ignore_consent_at_orchestrator", "helper")]
-)
-def test_restarted_server_refuses_a_second_model_to_spare_replicas(tmp_path, bug, node_name):
-    with create_private_run(tmp_path, bug) as run:
+def restore_servers_and_empty_silos(run):
+    """No state directory then has evidence of the release or of the rewind."""
+    delete_state(run, *SERVER_NAMES, *run.silo_names)
+    backup_directory = run.control.directory / "backup"
+    shutil.copytree(backup_directory, run.workspace.run_directory, dirs_exist_ok=True)
+
+
+@pytest.mark.parametrize(("bug", "node_name"), REFUSING_NODES)
+def test_rollback_that_only_absent_nodes_remember_releases_no_second_model(
+    tmp_path, bug, node_name
+):
+    with create_private_run(tmp_path, bug, steps=6) as run:
         result = release_and_rewind(run)
-        assert "second model" in expect_halt(run, 2, node_name)
+        restore_servers_and_empty_silos(run)
+        assert TABLE_REFUSAL in expect_halt(run, 2, node_name)
+        assert list_steps(run, "validation") == list_steps(run, "export") == []
+        assert release_model(run, None) == result
+
+
+def test_release_step_outlives_the_loss_of_every_state_directory(tmp_path):
+    with create_private_run(tmp_path) as run:
+        run.set_run_table(release_step=6)
+        train_until_step(run, 2)
+        back_up_servers(run)
+        assert (result := release_model(run, None)) == run.workspace.run_reference(6)
+        restore_servers_and_empty_silos(run)
+        for step, name in (2, "orchestrator"), (20, "helper"):
+            assert f"--steps is {step}, but run.release_step is 6" in expect_halt(run, step, name)
+        assert release_model(run, None) == result
+
+
+@pytest.mark.parametrize(("bug", "node_name"), REFUSING_NODES)
+def test_another_release_step_needs_every_consent(tmp_path, bug, node_name):
+    with create_private_run(tmp_path, bug) as run:
+        release_and_rewind(run)
+        run.set_run_table(release_step=5)
+        assert "second model" in expect_halt(run, None, node_name)
+        assert list_steps(run, "validation") == list_steps(run, "export") == []
+        run.nodes[REFUSING_NAME].flags[CONSENT_FLAG] = True
+        assert release_model(run, None) == run.workspace.run_reference(5)
+
+
+@pytest.mark.parametrize(("bug", "node_name"), REFUSING_NODES[:2])
+def test_rewound_release_survives_a_kill_on_a_full_disk(tmp_path, bug, node_name):
+    """The replicas with the model connect once, while neither server can write."""
+    with create_private_run(tmp_path, bug, steps=6) as run:
+        release_and_rewind(run)
+        start_until_step(run, 2, *run.silo_names)
+        run.wait_until(lambda: set(map(run.get_reported_step, SERVER_NAMES)) == {2}, "session")
+        flag_paths = [run.control.get_full_flag_path(name) for name in SERVER_NAMES]
+        for path in flag_paths:
+            path.touch()
+        run.start_nodes(*run.silo_names)
+        for node in run.nodes.values():
+            node.is_supervised = False
+        assert "second model" in run.wait_for_failure(node_name)
+        run.stop_nodes(*run.nodes)
+        for path in flag_paths:
+            path.unlink()
         delete_state(run, *run.silo_names)
-        assert "second model" in expect_halt(run, 2, node_name)
-        assert release_model(run, 6) == result
+        assert TABLE_REFUSAL in expect_halt(run, 2, node_name)
+        assert list_steps(run, "validation") == list_steps(run, "export") == []
 
 
-def test_committed_second_model_is_refused_to_every_replica_of_a_bank(tmp_path):
+def test_result_file_shows_a_model_without_a_release_file(tmp_path):
     with create_private_run(tmp_path) as run:
-        release_after_hidden_rollback(run)
-        assert "keep that model" in expect_halt(run, 2, REFUSING_NAME, OTHER_NAME)
-        delete_state(run, REFUSING_NAME)
-        assert not request_model(run, 2, REFUSING_NAME, OTHER_NAME)
+        train_until_step(run, 2)
+        (run.get_state_directory(REFUSING_NAME) / RESULT_FILE_NAME).write_text('{"steps": 3}')
+        assert "the model of step 3" in expect_halt(run, 6, "orchestrator")
+        assert list_steps(run, "step") == [1, 2]
 
 
-def test_later_export_does_not_account_for_a_model_without_a_release_file(tmp_path):
-    with create_private_run(tmp_path) as run:
-        release_model(run, 6)
-        delete_state(run, REFUSING_NAME)
-        (directory := run.get_state_directory(REFUSING_NAME)).mkdir()
-        (directory / RESULT_FILE_NAME).write_text('{"steps": 3}')
-        assert not request_model(run, 6, REFUSING_NAME, OTHER_NAME)
-        assert "the model of step 3" in run.read_output(REFUSING_NAME)
+def test_rewound_release_that_an_earlier_version_stored_asks_for_one_rewind(tmp_path):
+    with create_private_run(tmp_path, steps=6) as run:
+        train_until_step(run, 2)
+        (run.get_state_directory("helper") / REWOUND_RELEASES_FILE_NAME).touch()
+        head_hash = run.read_chain("helper").entries[-1].record_hash.hex()
+        assert f"rewind --to {head_hash} --count 1" in expect_halt(run, 2, "helper")
+        run.approve_rewind(head_hash)
+        assert TABLE_REFUSAL in expect_halt(run, 2, "orchestrator")
+        assert release_model(run, None) == run.workspace.run_reference()
 
 
 def miss_consented_release(run):
@@ -131,103 +182,49 @@ def test_export_is_repeated_after_a_rewind_to_its_validation_under_defer(tmp_pat
         assert release_model(run, 2) == result
 
 
-def start_release_without_bank_after_rewind(run):
-    """The rewind loses no release. Return once the orchestrator has explained its wait."""
-    train_until_step(run, 2)
-    back_up_servers(run)
-    train_until_step(run, 5)
-    rewind_run(run)
-    train_until_step(run, 6)
-    run.nodes["orchestrator"].flags["absence-timeout"] = 1
-    start_until_step(run, 6, REFUSING_NAME)
-    run.wait_for_output("orchestrator", f"after a rewind, the release waits for {REFUSING_NAME}")
-
-
-def test_wait_for_a_bank_after_a_rewind_names_a_working_remedy(tmp_path):
+def test_early_release_after_a_rewind_waits_for_a_departed_bank(tmp_path):
+    """The rewind loses no release, but only that bank can tell."""
     with create_private_run(tmp_path) as run:
-        start_release_without_bank_after_rewind(run)
-        run.stop_nodes(*run.nodes)
-        for file_name in ("rewind.v1", "rewind-approvals.v1"):
-            assert file_name in run.read_output("orchestrator")
-            for name in SERVER_NAMES:
-                (run.get_state_directory(name) / file_name).unlink()
+        train_until_step(run, 2)
+        back_up_servers(run)
+        train_until_step(run, 5)
+        rewind_run(run)
+        train_until_step(run, 6)
+        run.set_run_table(release_step=6)
+        run.nodes["orchestrator"].flags["absence-timeout"] = 1
+        start_until_step(run, None, REFUSING_NAME)
+        warning = f"after a rewind, the release waits for {REFUSING_NAME}"
+        run.wait_for_output("orchestrator", warning)
+        run.wait_until_awaited(REFUSING_NAME)
+        assert list_steps(run, "export") == []
+        run.start_nodes(REFUSING_NAME)
+        assert run.finish() == run.workspace.run_reference(6)
+        assert list_steps(run, "validation") == list_steps(run, "export") == [6]
+
+
+def test_departed_bank_does_not_delay_the_last_step_after_a_rewind(tmp_path):
+    with create_private_run(tmp_path, steps=6) as run:
+        train_until_step(run, 2)
+        back_up_servers(run)
+        train_until_step(run, 5)
+        rewind_run(run)
+        interrupt_release(run, 6)
+        run.nodes["orchestrator"].flags["absence-timeout"] = 1
         assert request_model(run, 6, OTHER_NAME, REFUSING_NAME)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="the servers cannot know that the rewind lost no release",
-)
-def test_departed_bank_does_not_delay_a_release_after_a_rewind(tmp_path):
-    with create_private_run(tmp_path) as run:
-        start_release_without_bank_after_rewind(run)
-        time.sleep(3)  # Longer than absence-timeout and an export.
-        assert list_steps(run, "export") == [6]
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="no connected party has evidence of the first release",
-)
-def test_rollback_that_only_absent_nodes_remember_releases_no_second_model(tmp_path):
-    with create_private_run(tmp_path) as run:
-        release_and_rewind(run)
-        delete_state(run, *SERVER_NAMES, *run.silo_names)
-        backup_directory = run.control.directory / "backup"
-        shutil.copytree(backup_directory, run.workspace.run_directory, dirs_exist_ok=True)
-        assert not request_model(run, 2, REFUSING_NAME)
-
-
-@pytest.mark.parametrize("bug", ["", "ignore_consent_at_orchestrator"])
-def test_finished_bank_allows_a_second_model_only_with_the_consent_flag(tmp_path, bug):
+@pytest.mark.parametrize(("bug", "node_name"), REFUSING_NODES[:2])
+def test_each_server_honors_a_withdrawal_until_the_release_is_accepted(tmp_path, bug, node_name):
     with create_private_run(tmp_path, bug, steps=8) as run:
-        miss_consented_release(run)
-        for name in SERVER_NAMES:
-            (run.get_state_directory(name) / "rewound-releases.v1").unlink()
-        directory = run.get_state_directory(REFUSING_NAME)
+        result = release_and_rewind(run)
+        run.nodes[REFUSING_NAME].flags[CONSENT_FLAG] = True
+        train_until_step(run, 7)
         run.nodes[OTHER_NAME].flags[CONSENT_FLAG] = None
-        start_until_step(run, 8, REFUSING_NAME)
-        run.wait_until(lambda: run.nodes[OTHER_NAME].finished_at, "exit of the finished silo")
-        run.start_nodes(REFUSING_NAME)
-        if bug:
-            time.sleep(5)  # The helper waits for consent without a timeout.
-        else:
-            assert "second model" in run.wait_for_failure(REFUSING_NAME)
-        run.stop_nodes(REFUSING_NAME)
-        assert read_result(directory)["steps"] == 6
-        run.nodes[OTHER_NAME].flags[CONSENT_FLAG] = True
-        run.start_nodes(OTHER_NAME)
-        run.wait_until(lambda: run.nodes[OTHER_NAME].finished_at, "exit of the finished silo")
-        run.start_nodes(REFUSING_NAME)
-        run.wait_until(lambda: read_result(directory).get("steps") == 8, "second model")
+        assert f"second model would expose rows of {OTHER_NAME}" in expect_halt(run, 7, node_name)
+        assert list_steps(run, "validation") == list_steps(run, "export") == []
+        assert read_result(run.get_state_directory(REFUSING_NAME)) == result
 
 
-def test_banks_can_repeat_in_turn_their_consent_to_an_intermediate_model(tmp_path):
-    with create_private_run(tmp_path, row_counts=(200, 100, 150), steps=12) as run:
-        miss_consented_release(run)
-        (run.get_state_directory("helper") / "rewound-releases.v1").unlink()
-        start_until_step(run, 8, *run.silo_names)
-        for name in OTHER_NAME, "bank-002":
-            run.start_nodes(name)
-            run.wait_until(lambda name=name: run.nodes[name].finished_at, f"exit of {name}")
-        run.start_nodes(REFUSING_NAME)
-        directory = run.get_state_directory(REFUSING_NAME)
-        run.wait_until(lambda: read_result(directory).get("steps") == 8, "second model")
-
-
-def test_finished_banks_can_repeat_a_consent_that_the_servers_lack(tmp_path):
-    with create_private_run(tmp_path, steps=8) as run:
-        miss_consented_release(run)
-        for name in SERVER_NAMES:
-            (run.get_state_directory(name) / "rewound-releases.v1").unlink()
-        assert request_model(run, 8, REFUSING_NAME)
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="it looks like the chain before an all-zero rewind"
-)
 def test_restore_in_place_ignores_the_release_of_another_run_of_the_job(tmp_path):
     with create_private_run(tmp_path) as run:
         names = *SERVER_NAMES, *run.silo_names
@@ -241,7 +238,7 @@ def test_restore_in_place_ignores_the_release_of_another_run_of_the_job(tmp_path
 
 
 def test_backup_from_before_an_all_zero_rewind_releases_no_second_model(tmp_path):
-    """No file tells this single run from two runs of the job."""
+    """Only run.rewind_count tells this single run from two runs of the job."""
     with create_private_run(tmp_path) as run:
         train_until_step(run, 2)
         for name in (*SERVER_NAMES, *run.silo_names):
@@ -279,47 +276,7 @@ def test_emptied_silo_gets_the_second_model_that_its_bank_received(tmp_path):
         assert request_model(run, 8, REFUSING_NAME, OTHER_NAME)
 
 
-def test_restored_server_accepts_the_repeated_consent_of_a_finished_bank(tmp_path):
-    with create_private_run(tmp_path, steps=8) as run:
-        empty_silo_after_consented_release(run, should_restore_orchestrator=True)
-        run.nodes["orchestrator"].flags["absence-timeout"] = 60
-        assert request_model(run, 8, REFUSING_NAME)
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a server takes consent only from the banks"
-)
 def test_restored_server_needs_no_repeated_consent(tmp_path):
     with create_private_run(tmp_path, steps=8) as run:
         empty_silo_after_consented_release(run, should_restore_orchestrator=True)
         assert request_model(run, 8, REFUSING_NAME, OTHER_NAME)
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the silo exits before its hello reaches the helper"
-)
-def test_withdrawal_of_a_finished_bank_reaches_a_paused_helper(tmp_path):
-    with create_private_run(tmp_path, "ignore_consent_at_orchestrator", steps=8) as run:
-        miss_consented_release(run)
-        for name in SERVER_NAMES:
-            (run.get_state_directory(name) / "rewound-releases.v1").unlink()
-
-        def is_helper_listening():
-            status = read_node_status(run.get_state_directory("helper"))
-            is_current = status and status.process_id == run.nodes["helper"].process.pid
-            return is_current and status.waiting_since
-
-        start_until_step(run, 8, *run.silo_names)
-        run.wait_until(is_helper_listening, "start of the helper")
-        run.start_nodes(OTHER_NAME)
-        run.wait_until(lambda: run.nodes[OTHER_NAME].finished_at, "exit with the consent flag")
-        run.signal_node("helper", signal.SIGSTOP)
-        run.nodes[OTHER_NAME].flags[CONSENT_FLAG] = None
-        run.start_nodes(OTHER_NAME)
-        run.wait_until(lambda: run.nodes[OTHER_NAME].finished_at, "exit without the consent flag")
-        run.signal_node("helper", signal.SIGCONT)
-        run.start_nodes(REFUSING_NAME)
-        directory = run.get_state_directory(REFUSING_NAME)
-        with contextlib.suppress(TimeoutError):
-            run.wait_until(lambda: read_result(directory).get("steps") == 8, "second model")
-        assert read_result(directory)["steps"] == 6

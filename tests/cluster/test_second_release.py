@@ -6,13 +6,20 @@ import time
 
 import pytest
 
-from duotrain.model_file import MODEL_FILE_NAME, RESULT_FILE_NAME, read_result
+from duotrain.model_file import (
+    MODEL_FILE_NAME,
+    RESULT_FILE_NAME,
+    compute_model_digest,
+    read_model,
+    read_result,
+)
 from duotrain.monitoring.status_files import read_node_status
 from fault_injection import runner
 from release_harness import (
     CONSENT_FLAG,
     DEFER_SETTINGS,
     REFUSING_NAME,
+    REFUSING_NODES,
     back_up_servers,
     create_private_run,
     expect_halt,
@@ -34,14 +41,7 @@ def keep_finished_nodes_down(monkeypatch):
     monkeypatch.setattr(runner, "FINISHED_RESTART_DELAY_SECONDS", float("inf"))
 
 
-@pytest.mark.parametrize(
-    ("bug", "node_name"),
-    [
-        ("", "orchestrator"),
-        ("ignore_consent_at_orchestrator", "helper"),
-        ("ignore_consent_at_servers", REFUSING_NAME),
-    ],
-)
+@pytest.mark.parametrize(("bug", "node_name"), REFUSING_NODES)
 def test_rewind_allows_only_the_same_model(tmp_path, bug, node_name):
     with create_private_run(tmp_path, bug) as run:
         result = release_and_rewind(run)
@@ -187,11 +187,12 @@ def test_absent_bank_has_not_consented_to_a_second_model(tmp_path):
         assert list_steps(run, "export") == []
 
 
-@pytest.mark.parametrize("bug", ["", "omit_absent_silos_after_rewind"])
+@pytest.mark.parametrize("bug", ["", "omit_required_silos"])
 def test_release_after_a_rewind_waits_for_the_only_bank_with_a_model(tmp_path, bug):
     with create_private_run(tmp_path, bug) as run:
         result = release_and_rewind(run)
         shutil.rmtree(run.get_state_directory("bank-000"))
+        run.set_run_table(release_step=2)
         run.nodes["orchestrator"].flags["absence-timeout"] = 1
         start_until_step(run, 2, REFUSING_NAME)
 
@@ -206,22 +207,19 @@ def test_release_after_a_rewind_waits_for_the_only_bank_with_a_model(tmp_path, b
         time.sleep(5)  # Longer than absence-timeout and an export.
         run.stop_nodes(*run.nodes)
         assert list_steps(run, "export") == []
+        run.set_run_table(release_step=6)
         assert release_model(run, 6) == result
 
 
-@pytest.mark.parametrize("bug", ["", "ignore_consent_at_orchestrator"])
-def test_bank_with_a_model_is_not_sent_one_that_committed_in_its_absence(tmp_path, bug):
-    """No party that is present at the second release has any evidence of the rollback."""
-    with create_private_run(tmp_path, bug) as run:
+def test_bank_keeps_its_model_beside_one_that_committed_in_its_absence(tmp_path):
+    """Without a [run] table, no party at the second release has any evidence of the rollback."""
+    with create_private_run(tmp_path) as run:
         result = release_after_hidden_rollback(run)
-        assert "keep that model" in expect_halt(run, 2, REFUSING_NAME, "bank-000")
-        assert read_result(run.get_state_directory(REFUSING_NAME)) == result
-        run.nodes[REFUSING_NAME].flags[CONSENT_FLAG] = True
-        if not bug:
-            assert "rows of bank-000" in expect_halt(run, 2, REFUSING_NAME, "bank-000")
         run.nodes["orchestrator"].flags["absence-timeout"] = 600
-        start_until_step(run, 2)
-        assert run.finish()["steps"] == 2
+        assert release_model(run, 2)["steps"] == 2
+        assert list_steps(run, "validation") == []
+        path = run.get_state_directory(REFUSING_NAME) / "model-before-rewind-6.safetensors"
+        assert compute_model_digest(read_model(path).tensors) == result["model_digest"]
 
 
 def test_release_of_step_0_does_not_erase_the_memory_of_a_trained_model(tmp_path):

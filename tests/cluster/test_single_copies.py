@@ -5,14 +5,14 @@ import shutil
 import pytest
 
 from cluster_harness import create_workspace
+from duotrain.model_file import read_result
 from fault_injection.runner import start_run
-from release_harness import back_up_servers, list_steps, start_until_step
+from release_harness import back_up_servers, expect_halt, start_until_step
 
 pytestmark = pytest.mark.cluster
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no present party has the evidence")
-def test_release_notices_a_rollback_that_only_an_absent_bank_remembers(tmp_path):
+def test_release_warns_of_a_rollback_that_only_an_absent_bank_could_show(tmp_path):
     with start_run(create_workspace(tmp_path, (200, 100))) as run:
         run.advance_to(2)
         with run.take_offline(*run.nodes):
@@ -30,4 +30,11 @@ def test_release_notices_a_rollback_that_only_an_absent_bank_remembers(tmp_path)
             node.is_supervised = False
         result_path = run.get_state_directory("bank-001") / "result.json"
         run.wait_until(lambda: result_path.exists() or orchestrator.process.poll(), "outcome")
-        assert list_steps(run, "export") == []
+        run.stop_nodes(*run.nodes)
+        expected_digest = run.workspace.compute_reference_digest(2)
+        assert read_result(result_path.parent) == {"steps": 2, "model_digest": expected_digest}
+        warning = run.read_events("orchestrator", "warning")[-1]["reason"]
+        assert "released without bank-000" in warning
+        assert "only the banks that are present have confirmed" in warning
+        orchestrator.flags["absence-timeout"] = "inf"
+        assert "which bank-000 saw committed" in expect_halt(run, 2, "orchestrator")

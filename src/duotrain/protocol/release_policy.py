@@ -90,7 +90,7 @@ def describe_shortfall(job: Job, step: int, training_row_count: int | None) -> s
 
 
 def check_job_size(job: Job, step: int, training_row_count: int | None = None) -> None:
-    """Raise ConfigError if a bank without SHARING_OPTION must not train toward the model of step."""
+    """Raise ConfigError if a bank without SHARING_OPTION refuses the model of step."""
     if shortfall := describe_shortfall(job, step, training_row_count):
         raise ConfigError(
             f"{shortfall}, so the other banks could recover this bank's rare rows from it; train "
@@ -105,7 +105,7 @@ def check_minimums(
     if refusing_names and (shortfall := describe_shortfall(job, step, training_row_count)):
         raise RunHalted(
             f"{shortfall}, so it would expose rows of {', '.join(refusing_names[:5])} to the other "
-            f"banks; train with more steps or rows, or have every bank connect with {SHARING_OPTION}"
+            f"banks; use more steps or rows, or have every bank connect with {SHARING_OPTION}"
         )
 
 
@@ -139,7 +139,7 @@ def check_release_step(job: Job, run: RunTable, step: int, refusing_names: Seque
     """
     if not is_release_step(job, run, step) and (refusing_names or run.release_step is not None):
         raise RunHalted(
-            f"the [run] table does not approve a release at step {step}; omit the servers' --steps, "
+            f"the [run] table does not approve a release at step {step}; omit --steps, "
             f"or have every party run `duotrain consortium --release-step {step}`"
         )
 
