@@ -61,18 +61,16 @@ def test_setup_record_identifies_a_run_without_a_table(workspace, tmp_path):
         run.finish_and_verify(checks_history=False)
 
 
-def test_spare_replica_alone_keeps_an_unfinished_local_run_from_starting_again(workspace):
+def test_spare_replica_alone_keeps_an_unfinished_local_run_from_starting_again(tmp_path):
+    """The job is so long that the replica connects before its end."""
+    workspace = create_workspace(tmp_path, (100, 100), {"training": {"steps": 100_000}})
     workspace.run_cluster(stop_step=3)
     directory = workspace.run_directory
     (directory / SILO).rename(directory / f"{SILO}.1")
     for name in *SERVER_NAMES, "bank-001":
         shutil.rmtree(directory / name)
-    with (
-        pytest.raises(NodeFailedError, match="The servers lack record"),
-        workspace.start_cluster(replica_count=2) as cluster,
-        cluster.take_offline(SILO),
-    ):
-        cluster.wait_for_result()
+    with pytest.raises(NodeFailedError, match="The servers lack record"):
+        workspace.run_cluster(replica_count=2)
 
 
 def test_local_run_recovers_its_table_from_its_state_directories(workspace):

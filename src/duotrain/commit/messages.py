@@ -5,11 +5,12 @@ from typing import Annotated, Any, get_args
 
 import msgspec
 
-from duotrain.commit.record import RECORD_TAG_BYTES
+from duotrain.commit.record import HASH_SIZE_BYTES, RECORD_TAG_BYTES
 
 PrintableText = Annotated[str, msgspec.Meta(pattern=r"\A[^\x00-\x1f\x7f-\x9f]*\Z")]
 """Text that the receiver prints. A control character could forge a log line."""
 
+_Hash = Annotated[bytes, msgspec.Meta(max_length=HASH_SIZE_BYTES)]
 _Tag = Annotated[bytes, msgspec.Meta(min_length=RECORD_TAG_BYTES, max_length=RECORD_TAG_BYTES)]
 _UNPRINTABLE_PATTERN = re.compile(r"[\x00-\x1f\x7f-\x9f\ud800-\udfff]")
 
