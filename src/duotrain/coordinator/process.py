@@ -216,9 +216,6 @@ class Coordinator:
     async def _serve_silo(self, connection: Connection) -> None:
         self._silo_connections.add(connection)
         self._shutdown.add_replica(connection)
-        self._finished_consents.add_hello(connection.peer_name, connection.hello)
-        if connection.hello.export_hash:
-            self._changes.notify()
         if connection.hello.failed_check:
             key = connection.peer_name, connection.hello.table_digest, connection.hello.setup_hash
             self._failure_reports[key] = connection
