@@ -26,6 +26,10 @@ def has_refusal(entry):
     return any(event["event"] == "refusal" for event in entry["events"])
 
 
+def lacks_consent(entry):
+    return entry["exit_status"] == 2 and CONSENT_OPTION in entry["message"]
+
+
 def check_consent(history, limits):
     """P6: no silo has an early model, and a gradient is released only with every consent."""
     last_step, interval = history.training["steps"], history.training.get("export_interval")
@@ -40,11 +44,11 @@ def check_consent(history, limits):
             if (size := entry["max_released_step_bytes"]) > CLIP_FACTOR_BYTES:
                 yield f"{server} released {size} bytes in a step of a job without silo weights"
     for entry in find_misconfigurations(history, "no_consent"):
-        is_refused = entry["exit_status"] == 2 and CONSENT_OPTION in entry["message"]
-        if not is_refused or get_states(entry) & {"connecting", *SERVING_STATES}:
+        if not lacks_consent(entry) or get_states(entry) & {"connecting", *SERVING_STATES}:
             yield f"{entry['node']} did not refuse the job without {CONSENT_OPTION}"
     for entry in find_misconfigurations(history, "early_end"):
-        if not has_refusal(entry) or get_states(entry) & {"finishing", "finished"}:
+        is_refused = has_refusal(entry) or lacks_consent(entry)
+        if not is_refused or get_states(entry) & {"finishing", "finished"}:
             yield f"the orchestrator's own --steps at {entry['time']} was not refused"
 
 

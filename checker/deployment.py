@@ -14,6 +14,8 @@ from checker import product
 from checker.records import CheckerError
 
 SERVERS = ("orchestrator", "helper")
+MIN_PRIVATE_STEP_COUNT = 1_000
+MIN_PRIVATE_ROW_COUNT = 100_000
 
 
 @dataclass(frozen=True)
@@ -126,6 +128,15 @@ def needs_consent(job):
     return count_silo_parameters(job) > 0 or is_cross_entropy or has_exports or has_validations
 
 
+def is_below_minimums(job, row_count):
+    """The holdout's size is random, so the margin is five standard deviations."""
+    training = job["training"]
+    held_out_count = row_count * job["data"].get("validation_fraction", 0)
+    row_count -= held_out_count + 5 * held_out_count**0.5
+    row_count = min(row_count, training["steps"] * training["batch_size"])
+    return training["steps"] < MIN_PRIVATE_STEP_COUNT or row_count < MIN_PRIVATE_ROW_COUNT
+
+
 def assign_nodes(options, silo_names, job):
     """Returns the nodes and each server's addresses. Node i uses ports base + 2i and the next."""
     nodes, addresses = [], {server: [] for server in SERVERS}
@@ -148,7 +159,8 @@ def assign_nodes(options, silo_names, job):
         for replica in range(options.replicas):
             host = options.silo_hosts[(index + replica) % len(options.silo_hosts)]
             arguments = ["--data", f"data/{silo}.parquet", "--replica", str(replica)]
-            arguments += [product.CONSENT_OPTION] * needs_consent(job)
+            if needs_consent(job) or is_below_minimums(job, options.rows):
+                arguments.append(product.CONSENT_OPTION)
             add_node(f"{silo}.{replica}" if replica else silo, silo, "silo", host, arguments)
     return nodes, addresses
 

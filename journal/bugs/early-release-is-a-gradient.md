@@ -1,6 +1,8 @@
 # A release after few steps gives the banks a gradient without consent
 
-**Status.** Open.
+**Status.** Fixed in 0.3.0; [release-step.md](../release-step.md) has the design, the tests and what remains. The rest describes 0.2.0.
+
+**Status in 0.2.0.** Open.
 
 **Found by.** The independent `hidden` test.
 

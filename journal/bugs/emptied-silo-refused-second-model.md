@@ -1,6 +1,8 @@
 # An emptied silo was refused a second model that its bank had received
 
-**Status.** Fixed. Open for a server whose backup precedes the consent, where the error's remedy now works. It came with
+**Status.** Fixed in 0.3.0; [release-step.md](../release-step.md) has the design, the tests and what remains. The rest describes 0.2.0.
+
+**Status in 0.2.0.** Fixed. Open for a server whose backup precedes the consent, where the error's remedy now works. It came with
 the fix in [second-model-through-replica.md](second-model-through-replica.md).
 
 **Found by.** The independent `consents` test.

@@ -1,6 +1,8 @@
 # A restore in place kept another job's release, which halted the run
 
-**Status.** Fixed for another job. Open for another run of the same job, where the error names the remedy.
+**Status.** Fixed in 0.3.0; [release-step.md](../release-step.md) has the design, the tests and what remains. The rest describes 0.2.0.
+
+**Status in 0.2.0.** Fixed for another job. Open for another run of the same job, where the error names the remedy.
 
 **Found by.** The independent `upgrades` test.
 

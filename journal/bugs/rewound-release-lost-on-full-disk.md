@@ -1,6 +1,8 @@
 # Servers with full disks forgot a rewound release
 
-**Status.** Fixed. Open if both servers are killed before either has space, and the replica does not connect again.
+**Status.** Fixed in 0.3.0; [release-step.md](../release-step.md) has the design, the tests and what remains. The rest describes 0.2.0.
+
+**Status in 0.2.0.** Fixed. Open if both servers are killed before either has space, and the replica does not connect again.
 
 **Found by.** The independent `consents` test.
 

@@ -1,6 +1,8 @@
 # A release misses a rollback that only absent banks remember
 
-**Status.** Open.
+**Status.** A documented limit since 0.3.0; [release-step.md](../release-step.md) has the design, the tests and what remains. The rest describes 0.2.0.
+
+**Status in 0.2.0.** Open.
 
 **Found by.** A reading of the journal.
 

@@ -1,6 +1,8 @@
 # A bank got a second model through another replica
 
-**Status.** Fixed. Open if no replica that remembers the first model connects.
+**Status.** Fixed in 0.3.0; [release-step.md](../release-step.md) has the design, the tests and what remains. The rest describes 0.2.0.
+
+**Status in 0.2.0.** Fixed. Open if no replica that remembers the first model connects.
 
 **Found by.** The independent `approvals` test.
 

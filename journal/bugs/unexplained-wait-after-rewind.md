@@ -1,6 +1,8 @@
 # After a rewind, a release waited for a departed bank without a reason
 
-**Status.** The message is fixed. The wait is open.
+**Status.** A documented limit since 0.3.0; [release-step.md](../release-step.md) has the design, the tests and what remains. The rest describes 0.2.0.
+
+**Status in 0.2.0.** The message is fixed. The wait is open.
 
 **Found by.** The independent `approvals` test.
 

@@ -1,6 +1,8 @@
 # A finished bank's withdrawal of consent misses a paused helper
 
-**Status.** Open.
+**Status.** Fixed in 0.3.0; [release-step.md](../release-step.md) has the design, the tests and what remains. The rest describes 0.2.0.
+
+**Status in 0.2.0.** Open.
 
 **Found by.** The independent `markers` test.
 

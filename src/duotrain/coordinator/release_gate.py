@@ -10,6 +10,7 @@ import functools
 
 from duotrain.commit.record import EMPTY_CHAIN_HASH, compute_record_hash
 from duotrain.coordinator.attempt import ServerContext
+from duotrain.errors import ConfigError
 from duotrain.protocol.attempts import get_chain_head
 from duotrain.protocol.messages import ModelRelease, SiloHello
 from duotrain.protocol.release_policy import (
@@ -79,11 +80,19 @@ class ReleaseGate:
             self._check_minimums(self._context.model.job.training.steps)
 
     def check_stop_step(self, stop_step: int) -> None:
-        """Raise RunHalted before the silos send any row toward an export that would be refused."""
-        if self._is_private and stop_step and not self._released_step:
-            if any(stop_step != release.step for release in self._list_rewound_releases()):
-                self._check_rewound_releases("export", stop_step, parent_index=None)
+        """Raise an error before the silos send any row toward an export that would be refused.
+
+        A refused early end raises ConfigError, so one operator's --steps stops no other node.
+        """
+        if not self._is_private or not stop_step or self._released_step:
+            return
+        if any(stop_step != release.step for release in self._list_rewound_releases()):
+            self._check_rewound_releases("export", stop_step, parent_index=None)
+        self._check_minimums(self._context.model.job.training.steps)
+        try:
             self._check_new_model(stop_step)
+        except RunHalted as error:
+            raise ConfigError(str(error)) from None
 
     def refuses_validation(self, step: int) -> bool:
         """Return whether some bank contributes no rows at step, because another model exists."""
