@@ -56,6 +56,12 @@ CHECKED_FILE_TYPES = {
 FINGERPRINT_LINE = re.compile(rb"[0-9a-f]{0,64}")
 
 
+class RosterEntry(msgspec.Struct, array_like=True, forbid_unknown_fields=True):
+    name: str
+    table_digest: Fingerprint
+    held_out_count: int = 0
+
+
 class Record(msgspec.Struct, array_like=True, forbid_unknown_fields=True):
     job_hash: Digest
     index: int
@@ -67,7 +73,7 @@ class Record(msgspec.Struct, array_like=True, forbid_unknown_fields=True):
     seed_hashes: tuple[Fingerprint, Fingerprint]
     row_counts: list[int]
     debts: list[int]
-    roster: list[tuple[str, Fingerprint]]
+    roster: list[RosterEntry]
     setup_version: Literal[0, 3, 4, 5] = 0
     tags: tuple[Fingerprint, Fingerprint] | None = None
 

@@ -16,14 +16,15 @@ import numpy as np
 
 from duotrain.commit.database import DATABASE_FILE_NAME
 from duotrain.commit.files import LOCK_FILE_NAME, translate_os_errors
+from duotrain.compatibility.positional_split import resolve_split
 from duotrain.config.job import Job
 from duotrain.config.job_file import load_job
 from duotrain.config.run_rules import SETUP_VERSION
 from duotrain.data.batches import BatchStream
 from duotrain.data.files import find_silo_files
+from duotrain.data.holdout import concatenate_holdouts
 from duotrain.data.statistics import ALL_NULL_STD
 from duotrain.data.table import scan_table
-from duotrain.data.validation_split import resolve_split
 from duotrain.errors import ConfigError, StorageError
 from duotrain.inspection.status import RunStatus
 from duotrain.inspection.step_log import read_plans, read_setup_version
@@ -42,6 +43,7 @@ from duotrain.nn.module_fingerprint import list_factories
 from duotrain.nn.torch_model import restore_thread_count
 from duotrain.ring.types import Words
 from duotrain.training.schedule import get_stop_step
+from duotrain.training.warm_start import find_holdout_refusal
 
 PathLike = str | os.PathLike[str]
 Arithmetic = Literal["fixed", "float64"]
@@ -176,24 +178,29 @@ def iterate_batches(
     silo_files = find_silo_files(Path(data_directory), is_new_run=replay_directory is None)
     plans = None
     with tempfile.TemporaryDirectory(prefix="duotrain-") as cache_directory:
-        row_counts = [
-            scan_table(job, path, Path(cache_directory), isolate=False).row_count
+        summaries = [
+            scan_table(job, path, Path(cache_directory), isolate=False)
             for path in silo_files.values()
         ]
+    row_counts = [summary.row_count for summary in summaries]
     if replay_directory is not None:
         plans = read_plans(Path(replay_directory), job, list(silo_files), steps, row_counts)
         steps = len(plans)
     history = read_split_history(job) if job.data.validation_fraction else None
     split = resolve_split(job, dict(zip(silo_files, row_counts, strict=True)), history)
-    if plans is None and split.refusal:
-        raise ConfigError(split.refusal)
-    stream = BatchStream(job, row_counts, split.segments)
+    if job.model.warm_start is not None and job.data.validation_fraction:
+        refusal = find_holdout_refusal(job, read_model(Path(job.model.warm_start)))
+        if refusal:
+            raise ConfigError(refusal)
+    training_counts = [each.row_count - each.holdout.held_out_count for each in summaries]
+    stream = BatchStream(job, training_counts, split.segments)
+    holdout = concatenate_holdouts([summary.holdout for summary in summaries], row_counts)
     debts = np.zeros(len(row_counts), dtype=np.int64)
     for step in range(1, 1 + get_stop_step(job, steps)):
         wait_counts = stream.get_wait_counts(step)
         counts = wait_counts if plans is None else np.array(plans[step - 1], dtype=np.int64)
         is_on_schedule = not debts.any() and np.array_equal(counts, wait_counts)
-        yield (
+        yield holdout.find_training_rows(
             stream.get_stream_rows(step)
             if is_on_schedule
             else stream.get_batch(step, debts, counts)

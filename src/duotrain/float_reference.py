@@ -50,10 +50,7 @@ class FloatRun(CentralRun):
 
     async def train_step(self, step: int, debts: Sequence[int], counts: Sequence[int]) -> None:
         self.layout.check_counts(step, debts, counts, is_logged=True)
-        stream, training = self.layout.stream, self._job.training
-        indexes = stream.get_batch(step, self.layout.expand_debts(debts), np.array(counts))
-        silo_indexes = np.repeat(np.arange(len(counts)), counts)
-        chunk = self._read_chunk(silo_indexes, indexes - stream.offsets[silo_indexes])
+        chunk, training = self._read_batch(step, debts, counts), self._job.training
         with np.errstate(over="ignore", invalid="ignore"):
             gradient_sum = self._float_model.compute_gradient(
                 self._state[0],

@@ -19,10 +19,10 @@ import safetensors.numpy
 
 from duotrain.atomic_file import sync_path
 from duotrain.commit.files import translate_os_errors
+from duotrain.compatibility.positional_split import SplitHistory, remove_unreliable_holdouts
 from duotrain.config.job import Job
 from duotrain.config.run_rules import CATEGORY_VERSION, RunRules
 from duotrain.data.statistics import Statistics
-from duotrain.data.validation_split import SplitHistory, remove_unreliable_holdouts
 from duotrain.errors import ConfigError
 from duotrain.nn.module_fingerprint import (
     compute_module_fingerprint,
@@ -33,7 +33,7 @@ from duotrain.nn.module_fingerprint import (
 from duotrain.output_file import replace_file
 from duotrain.ring.types import Floats
 
-FORMAT_VERSION = 3
+FORMAT_VERSION = 4
 MODEL_FILE_NAME = "model.safetensors"
 RESULT_FILE_NAME = "result.json"
 
@@ -55,7 +55,7 @@ class Model:
     module_fingerprint: str = ""
     """Of the `torch` layers with these weights. Empty without such a layer, and in format 1."""
     split_history: SplitHistory | None = None
-    """The rows that training held out. None in format 1, and after a warm start from it."""
+    """The rows that a run of setup version 2 to 5 held out. From 6, `job.data` determines them."""
     tied_tensors: dict[str, str] = field(default_factory=dict)
     """Maps further names to those in `tensors`. The file has copies, for `load_state_dict`."""
 
@@ -234,8 +234,8 @@ def resolve_run_rules(job: Job, setup_version: int) -> Job:
 
 
 def read_split_history(job: Job) -> SplitHistory | None:
-    """Return the history in the warm-start file, if the job has a file that records one."""
-    if job.model.warm_start is None:
+    """Return the history in the warm-start file, if it has one and the run splits by position."""
+    if job.model.warm_start is None or job.get_rules().hashes_holdout:
         return None
     model = read_model(Path(job.model.warm_start))
     if model.split_history is not None and model.job.setup_version < 5 <= job.setup_version:

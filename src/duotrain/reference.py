@@ -13,9 +13,9 @@ import numpy as np
 
 from duotrain.atomic_file import create_directory
 from duotrain.commit.files import translate_os_errors
+from duotrain.compatibility.positional_split import list_holdout_warnings
 from duotrain.config.job import Job
 from duotrain.data.files import find_silo_files, find_validation_file, get_table_size
-from duotrain.data.validation_split import list_holdout_warnings
 from duotrain.errors import ConfigError, RangeError
 from duotrain.model_file import resolve_run_rules
 from duotrain.mpc.plain import PlainEngine, run_immediately
@@ -73,15 +73,16 @@ class CentralRun:
         self._executor = executor
         summaries = list(executor.map(SiloData.scan_files, self._silos))
         row_counts = {name: item.row_count for name, item in zip(silos, summaries, strict=True)}
-        self.layout = self.silo_state.create_layout(row_counts, 1)
+        held_out_counts = [summary.held_out_count for summary in summaries]
+        self.layout = self.silo_state.create_layout(row_counts, held_out_counts, 1)
         self._summaries = dict(zip(silos, summaries, strict=True))
         terms = [self.silo_state.create_setup_term(*item) for item in self._summaries.items()]
         summed_terms: Words = np.sum(terms, axis=0)
         self._setup_sum = run_immediately(reduce_setup_sum(PlainEngine(), job, summed_terms))
         self.silo_state.apply_setup(self._setup_sum)
         list(executor.map(lambda silo: silo.open_tables(self.silo_state.statistics), self._silos))
-        self.has_validation_rows = any(summary.validation_row_count for summary in summaries)
-        self.has_validation_rows |= bool(np.any(self.layout.stream.get_validation_counts()))
+        file_row_counts = [summary.validation_row_count for summary in summaries]
+        self.has_validation_rows = any(self.layout.count_validation_rows(file_row_counts))
 
     def get_input_digests(self) -> InputDigests:
         return {
@@ -110,12 +111,7 @@ class CentralRun:
 
     async def train_step(self, step: int, debts: Sequence[int], counts: Sequence[int]) -> None:
         self.layout.check_counts(step, debts, counts, is_logged=True)
-        stream, silo_debts = self.layout.stream, self.layout.expand_debts(debts)
-        indexes = [
-            stream.get_rows(step, index, int(silo_debts[index]), count) - stream.offsets[index]
-            for index, count in enumerate(counts)
-        ]
-        port = await self._run_pass("step", step, indexes)
+        port = await self._run_pass("step", step, self._list_batch_rows(step, debts, counts))
         self._stored, self._step = port.get_step_values(), step
         self.silo_state.apply_step(port.get_released(), step)
 
@@ -130,7 +126,7 @@ class CentralRun:
         return self.silo_state.write_outputs(directory, exported.ravel(), step)
 
     async def _run_pass(self, kind: Kind, step: int, local_indexes: Sequence[Words]) -> PlainPort:
-        silo_weights, offsets = self.silo_state.encode_weights(), self.layout.stream.offsets
+        silo_weights, offsets = self.silo_state.encode_weights(), self.layout.table_offsets
         silo_indexes = np.repeat(np.arange(len(self._silos)), list(map(len, local_indexes)))
         row_indexes = np.concatenate(local_indexes)
         key_arrays: list[Words] = []
@@ -165,12 +161,22 @@ class CentralRun:
         await port.run_tasks(step)
         return port
 
-    def _read_wait_batch(self, step: int) -> Chunk:
+    def _list_batch_rows(
+        self, step: int, debts: Sequence[int], counts: Sequence[int]
+    ) -> list[Words]:
+        """Return the local indexes of each silo's rows."""
         stream = self.layout.stream
-        counts = stream.get_wait_counts(step)
-        silo_indexes = np.repeat(np.arange(len(counts)), counts)
-        indexes = stream.get_batch(step, np.zeros_like(counts), counts)
-        return self._read_chunk(silo_indexes, indexes - stream.offsets[silo_indexes])
+        batch = stream.get_batch(step, self.layout.expand_debts(debts), np.array(counts))
+        ranks = batch - np.repeat(stream.offsets[:-1], counts)
+        spans = zip(self._silos, pairwise(accumulate(counts, initial=0)), strict=True)
+        return [silo.holdout.find_training_rows(ranks[start:stop]) for silo, (start, stop) in spans]
+
+    def _read_batch(self, step: int, debts: Sequence[int], counts: Sequence[int]) -> Chunk:
+        row_indexes = np.concatenate(self._list_batch_rows(step, debts, counts))
+        return self._read_chunk(np.repeat(np.arange(len(counts)), counts), row_indexes)
+
+    def _read_wait_batch(self, step: int) -> Chunk:
+        return self._read_batch(step, (), self.layout.stream.get_wait_counts(step).tolist())
 
     def _split_rows(self, row_counts: Sequence[int]) -> list[slice]:
         """Return the chunks of a pass, given each silo's row count.
@@ -189,7 +195,7 @@ class CentralRun:
 
     def _read_chunk(self, silo_indexes: Words, row_indexes: Words) -> Chunk:
         """silo_indexes must be in ascending order."""
-        offsets = self.layout.stream.offsets
+        offsets = self.layout.table_offsets
         indexes, starts = np.unique(silo_indexes, return_index=True)
         parts = zip(indexes, np.split(row_indexes, starts[1:]), strict=True)
         return Chunk.concatenate([self._silos[i].read_chunk(rows, offsets[i]) for i, rows in parts])

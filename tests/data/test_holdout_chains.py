@@ -7,7 +7,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from data_fixtures import create_split_job
-from duotrain.data.validation_split import iterate_held_out_rows, resolve_split
+from duotrain.compatibility.positional_split import iterate_held_out_rows, resolve_split
 
 
 def list_held_out_rows(split, rows, fraction):

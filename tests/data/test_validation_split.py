@@ -5,8 +5,8 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from data_fixtures import create_split_job
+from duotrain.compatibility.positional_split import resolve_split
 from duotrain.data.batches import BatchStream
-from duotrain.data.validation_split import resolve_split
 
 ROW_COUNTS = {"a": 400, "b": 100, "c": 100, "d": 100, "e": 37}
 

@@ -38,6 +38,8 @@ class RosterEntry(msgspec.Struct, frozen=True, array_like=True):
 
     name: str
     table_digest: bytes
+    held_out_count: int = 0
+    """Rows that the silo holds out by their hash. `encode_record` omits a 0."""
 
 
 def bind_table_digest(table_digest: bytes, setup_attempt: bytes) -> bytes:
@@ -93,12 +95,16 @@ _header_decoder = msgspec.msgpack.Decoder(RecordHeader)
 def is_in_roster(setup: Record, name: str, table_digest: bytes) -> bool:
     """Return whether the run began with this table. Older runs stored the digest unchanged."""
     digests = bind_table_digest(table_digest, setup.attempt), table_digest
-    return any(RosterEntry(name, digest) in setup.roster for digest in digests)
+    return any(entry.name == name and entry.table_digest in digests for entry in setup.roster)
 
 
 def encode_record(record: Record) -> bytes:
     """Return the canonical encoding, which is what is stored and hashed."""
-    fields = msgspec.structs.astuple(record)
+    roster = [
+        entry if entry.held_out_count else (entry.name, entry.table_digest)
+        for entry in record.roster
+    ]
+    fields = msgspec.structs.astuple(msgspec.structs.replace(record, roster=roster))
     if not record.tags:
         fields = fields[:-1] if record.setup_version else fields[:-2]
     return _encoder.encode(fields)

@@ -85,8 +85,14 @@ class DataSpec(_Spec, frozen=True):
     standardize: bool = True
     validation_fraction: Annotated[float, Meta(ge=0, le=0.9)] = 0.0
     categorical: dict[Name, CategoricalSpec] = {}
+    split_key: Name | msgspec.UnsetType = msgspec.UNSET
 
     def __post_init__(self) -> None:
+        _require_true(
+            (self.split_key or "").strip().casefold() != self.label.strip().casefold()
+            or not self.split_key,
+            "split_key names the label, which would hold out whole classes; name an identifier",
+        )
         # Surrounding spaces do not count when a name is matched to a file's column.
         _require_distinct(
             map(str.strip, self.column_names), "among label, numeric and categorical, the column"

@@ -20,3 +20,8 @@ class RunRules(msgspec.Struct, frozen=True):
     setup_version: SetupVersionNumber = SETUP_VERSION
     category_version: CategoryVersionNumber = CATEGORY_VERSION
     """Selects the mapping of cells to category indexes. A warm start keeps that of its file."""
+
+    @property
+    def hashes_holdout(self) -> bool:
+        """Whether a row is held out by the hash of its split key, instead of by its index."""
+        return self.setup_version >= 6

@@ -4,17 +4,15 @@ import asyncio
 from collections.abc import Callable, Iterator
 from typing import Any
 
-import numpy as np
-
 from duotrain.commit.errors import SessionError
 from duotrain.commit.record import RosterEntry, bind_table_digest, compute_record_hash, is_in_roster
+from duotrain.compatibility.positional_split import resolve_split
 from duotrain.concurrency import Notifier, run_first
 from duotrain.config.consortium import MAX_REPLICA_COUNT
 from duotrain.coordinator.record_stream import ReleaseSource, SiloLink
 from duotrain.coordinator.rewound_releases import RewoundReleases
 from duotrain.coordinator.standby_delay import delay_standby
 from duotrain.coordinator.warm_start_tags import WarmStartTags
-from duotrain.data.validation_split import resolve_split
 from duotrain.errors import ConfigError, HaltError
 from duotrain.net.connection import Connection
 from duotrain.protocol import messages
@@ -109,7 +107,8 @@ class SiloRegistry:
         self._allows_early_welcome = True
         if self._setup_roster and self.hellos and not self._may_welcome.is_set():
             sizes = list(self._ledger.get_record(0).row_counts)
-            self._create_layout(sizes, next(iter(self.hellos.values())))
+            held_out_counts = [entry.held_out_count for entry in self._setup_roster]
+            self._create_layout(sizes, held_out_counts, next(iter(self.hellos.values())))
 
     def allow_feeds(self) -> None:
         """Call when an attempt opens. Behind a replay, its announcement would delay the dealers."""
@@ -127,8 +126,12 @@ class SiloRegistry:
 
     def get_roster(self, setup_attempt: bytes) -> list[RosterEntry]:
         return [
-            RosterEntry(name, bind_table_digest(self.hellos[i].table_digest, setup_attempt))
-            for i, name in enumerate(self.names)
+            RosterEntry(
+                self.names[index],
+                bind_table_digest(hello.table_digest, setup_attempt),
+                hello.held_out_count,
+            )
+            for index, hello in sorted(self.hellos.items())
         ]
 
     def iterate_links(self) -> Iterator[SiloLink]:
@@ -280,23 +283,25 @@ class SiloRegistry:
         )
         if len(self.hellos) == len(self.names) and not self._is_complete.is_set():
             hellos = [self.hellos[index] for index in range(len(self.names))]
-            self._create_layout([hello.row_count for hello in hellos], hellos[0])
+            held_out_counts = [hello.held_out_count for hello in hellos]
+            self._create_layout([hello.row_count for hello in hellos], held_out_counts, hellos[0])
             file_counts = [hello.validation_row_count for hello in hellos]
-            held_out_counts = self.layout.stream.get_validation_counts()
-            self.validation_counts = np.add(held_out_counts, file_counts).tolist()
+            self.validation_counts = self.layout.count_validation_rows(file_counts)
             self._is_complete.set()
         elif self._allows_early_welcome or self._has_required_hellos:
             self.allow_early_welcome()
         self._changes.notify()
 
-    def _create_layout(self, sizes: list[int], hello: messages.SiloHello) -> None:
+    def _create_layout(
+        self, sizes: list[int], held_out_counts: list[int], hello: messages.SiloHello
+    ) -> None:
         if self._may_welcome.is_set():
             return
         self._table_sizes = sizes
         worker_count = len(self._options.consortium.helper.workers)
         job, row_counts = self._options.job, dict(zip(self.names, sizes, strict=True))
         split = resolve_split(job, row_counts, hello.split_history)
-        self.layout = RunLayout(job, sizes, worker_count, split.segments)
+        self.layout = RunLayout(job, sizes, worker_count, split.segments, held_out_counts)
         self.rules = AttemptRules(self._options.create_model(), self.layout)
         self._largest_first = sorted(range(len(sizes)), key=sizes.__getitem__, reverse=True)
         self._may_welcome.set()
@@ -346,7 +351,13 @@ class SiloRegistry:
         release = link.hello.release
         has_release = bool(release and self._ledger.has_record(release.index, release.record_hash))
         connection.send(
-            messages.SessionConfig(*settings, *export_fields, lacks_validation, has_release)
+            messages.SessionConfig(
+                *settings,
+                *export_fields,
+                lacks_validation,
+                has_release,
+                held_out_counts=self.layout.held_out_counts,
+            )
         )
         subscription, _ = await connection.receive()
         if not isinstance(subscription, messages.Subscribe):

@@ -1,26 +1,23 @@
-"""Virtual batches: which global row indexes each step trains on.
+"""Virtual batches: which rows each step trains on.
 
-Global indexes number the silos' rows in order of silo name. The stream is one keyed permutation
-of the training rows per epoch, and step t takes positions [(t-1)*B, t*B) of it. That is the
-"wait" schedule. It depends on the seed and the total row count, never on the cut.
+Stream indexes number the silos' training rows in order of silo name. Only a silo can map them to
+its file's rows, with its `Holdout`. The stream is one keyed permutation of these indexes per epoch,
+and step t takes positions [(t-1)*B, t*B) of it. That is the "wait" schedule. It depends on the seed
+and the total training row count, never on the cut.
 
 Each silo's rows in that schedule form its own queue: by step, then by index. A plan only says how
 many rows each silo takes from its queue, so deferral can neither lose nor repeat a row.
 """
 
 from bisect import bisect_left
-from collections.abc import Iterator, Sequence
-from functools import cached_property, lru_cache
+from collections.abc import Sequence
+from functools import lru_cache
 
 import numpy as np
 
+from duotrain.compatibility.positional_holdout import PositionalHoldout
+from duotrain.compatibility.positional_split import Segment
 from duotrain.config.job import Job
-from duotrain.data.validation_split import (
-    Segment,
-    count_held_out_rows,
-    create_segments,
-    iterate_held_out_rows,
-)
 from duotrain.errors import ConfigError
 from duotrain.ring.keyed import derive_key, permute_indexes
 from duotrain.ring.types import Words
@@ -29,9 +26,9 @@ _MAX_EXTENSION_STEP_COUNT = 16
 
 
 class BatchStream:
-    """Steps start at 1. Silo i holds global indexes `offsets[i]` up to `offsets[i + 1]`.
+    """Steps start at 1. Silo i has the stream indexes `offsets[i]` up to `offsets[i + 1]`.
 
-    segments determines the held-out rows. The default is that of a run without a warm start.
+    Before setup version 6, `row_counts` includes the held-out rows, which `segments` determines.
     """
 
     def __init__(
@@ -41,21 +38,13 @@ class BatchStream:
         self.row_counts = np.array(row_counts, dtype=np.int64)
         self.offsets = np.concatenate(([0], np.cumsum(self.row_counts)))
         self.row_count = int(self.offsets[-1])
-        fraction, own_segments = job.data.validation_fraction, create_segments(job, self.row_count)
-        self._segments = list(segments) or own_segments
-        self.validation_row_count = count_held_out_rows(self.row_count, fraction)
-        self._preceding_training_counts: Words | None = None
-        """For each held-out row, the training rows before it. None if the split is this run's."""
-        if fraction and self._segments != own_segments:
-            rows = np.concatenate([np.empty(0, np.int64), *self._iterate_held_out_rows()])
-            self._preceding_training_counts = np.sort(rows) - np.arange(len(rows))
-            self.validation_row_count = len(rows)
-        if self.validation_row_count == self.row_count:
+        if self.row_count == 0:
             raise ConfigError(
-                "model.warm_start: its file holds out every row; lower data.validation_fraction"
+                "data.validation_fraction holds out every row of every silo; lower it, or set "
+                "data.split_key to a column with more distinct values"
             )
-        self.training_row_count = self.row_count - self.validation_row_count
-        self._split_key = derive_key(job.seed, "validation")
+        self._positional_holdout = PositionalHoldout(job, self.row_count, segments)
+        self.training_row_count = self.row_count - self._positional_holdout.held_out_count
         can_defer = job.training.straggler_policy == "defer"
         self._get_wait_batch = lru_cache(64 if can_defer else 8)(self._compute_wait_batch)
         self._totals = _RunningTotals(self, 4 * job.training.max_deferred_steps + 8)
@@ -80,7 +69,7 @@ class BatchStream:
         self._totals.extend_range(first_step - 1, step, last_step)
 
     def get_rows(self, step: int, silo_index: int, debt: int, count: int) -> Words:
-        """Return the global indexes of the silo's next `count` rows.
+        """Return the stream indexes of the silo's next `count` rows.
 
         Before `step` the silo is `debt` rows behind the "wait" schedule, or ahead if negative.
         """
@@ -118,43 +107,13 @@ class BatchStream:
             key = derive_key(self.job.seed, "epoch", epoch)
             parts.append(permute_indexes(key, np.arange(start, stop), self.training_row_count))
             position += stop - start
-        ranks = np.concatenate(parts)
-        if self.validation_row_count == 0:
-            return ranks
-        if self._preceding_training_counts is not None:
-            return ranks + np.searchsorted(self._preceding_training_counts, ranks, side="right")
-        return permute_indexes(self._split_key, ranks + self.validation_row_count, self.row_count)
+        return self._positional_holdout.find_training_rows(np.concatenate(parts))
 
-    def get_validation_rows(self, silo_index: int) -> Words:
-        """Return the global indexes that the silo holds out, in ascending order."""
-        start, stop = self.offsets[silo_index : silo_index + 2]
-        is_held_out = np.unpackbits(
-            self._validation_bits[start // 8 : (stop + 7) // 8], bitorder="little"
-        )[start % 8 :][: stop - start]
-        rows: Words = np.flatnonzero(is_held_out) + start
+    def list_skipped_rows(self, silo_index: int) -> Words:
+        """Return the local indexes that the silo holds out in a run before setup version 6."""
+        start, stop = self.offsets[silo_index : silo_index + 2].tolist()
+        rows: Words = self._positional_holdout.list_held_out_rows(start, stop) - start
         return rows
-
-    def get_validation_counts(self) -> Words:
-        if self.validation_row_count == 0:
-            return np.zeros_like(self.row_counts)
-        return self._validation_counts.copy()
-
-    @cached_property
-    def _validation_counts(self) -> Words:
-        counts = [len(self.get_validation_rows(index)) for index in range(len(self.row_counts))]
-        return np.array(counts, dtype=np.int64)
-
-    @cached_property
-    def _validation_bits(self) -> np.typing.NDArray[np.uint8]:
-        """One bit per global index."""
-        bits = np.zeros((self.row_count + 7) // 8, dtype=np.uint8)
-        for rows in self._iterate_held_out_rows():
-            # The rows are distinct, so adding bits sets them; NumPy's add.at is the fast one.
-            np.add.at(bits, rows >> 3, (1 << (rows & 7)).astype(np.uint8))
-        return bits
-
-    def _iterate_held_out_rows(self) -> Iterator[Words]:
-        return iterate_held_out_rows(self._segments, self.job.data.validation_fraction)
 
     def _compute_wait_batch(self, step: int) -> tuple[Words, Words]:
         """Return the sorted batch, and where each silo's rows begin in it."""

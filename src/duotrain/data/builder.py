@@ -15,9 +15,11 @@ from duotrain.data.build_request import BuildRequest
 from duotrain.data.cache import RowFormat, Scan, replace_cache_file, write_scan
 from duotrain.data.features import ValueBatch, prepare_rows
 from duotrain.data.files import create_change_error, get_file_signature, list_table_files
+from duotrain.data.holdout_selector import HoldoutSelector
 from duotrain.data.input_summary import InputSummary
 from duotrain.data.profiler import TableProfiler
 from duotrain.data.reader import read_values
+from duotrain.data.repeated_rows import RepeatedRowFinder
 from duotrain.data.row_samples import RowSampler
 from duotrain.data.silo_names import find_holdout_entry
 from duotrain.data.statistics import Statistics, encode_moments
@@ -61,13 +63,18 @@ class _ContentHasher:
 def _scan_file(request: BuildRequest, path: Path) -> Scan:
     job = request.job
     hasher = _ContentHasher(job)
-    profiler, sampler = TableProfiler(job), RowSampler()
+    profiler, sampler, repeated_rows = TableProfiler(job), RowSampler(), RepeatedRowFinder()
     inputs = InputSummary()
     kept_batches: list[ValueBatch] = []
-    for batch in read_values(job, path, profiler=profiler, signature=request.file_signature):
+    # With data.split_key, an earlier setup version must not accept a file that lacks the column.
+    is_hashed = job.get_rules().hashes_holdout or job.data.split_key
+    selector = HoldoutSelector(job.data) if is_hashed and job.data.validation_fraction else None
+    signature = request.file_signature
+    for batch in read_values(job, path, profiler=profiler, selector=selector, signature=signature):
         hasher.add_batch(batch)
         for index, column in enumerate(batch.values):
             profiler.add_column(job.data.column_names[index], column)
+        repeated_rows.add_batch(batch)
         if request.samples_rows:
             sampler.add_rows(batch.values)
         inputs = inputs.add_values(job, batch.values)
@@ -81,10 +88,25 @@ def _scan_file(request: BuildRequest, path: Path) -> Scan:
     row_count, profile = profiler.row_count, profiler.create_profile()
     moments = [profiler.moments[name] for name in job.data.numeric if job.data.standardize]
     encoded_moments = encode_moments(row_count, moments).tobytes()
-    suspects = profiler.find_suspect_cells(find_holdout_entry(path, list_table_files(path)))
+    part_paths = list_table_files(path)
+    if len(part_paths) != len(signature):
+        raise create_change_error(path)
+    # MessagePack cannot encode the surrogates of a name that is not UTF-8.
+    part_names = [os.fsencode(p.relative_to(path)).decode(errors="replace") for p in part_paths]
+    suspects = profiler.find_suspect_cells(
+        find_holdout_entry(path, part_paths), repeated_rows.find_repetition(part_names)
+    )
     findings = profile, suspects, sampler.hashes.tobytes()
     return Scan(
-        row_count, content_digest, encoded_moments, *findings, values, row_numbers, inputs=inputs
+        row_count,
+        content_digest,
+        encoded_moments,
+        *findings,
+        values,
+        row_numbers,
+        inputs=inputs,
+        holdout_bitmap=selector.create_bitmap() if selector else b"",
+        holdout_profile=selector.create_profile() if selector else None,
     )
 
 

@@ -19,7 +19,7 @@ from numpy.typing import NDArray
 from duotrain.atomic_file import open_replacement
 from duotrain.config.job import Job
 from duotrain.data.input_summary import InputSummary
-from duotrain.data.profile import SuspectCells, TableProfile
+from duotrain.data.profile import HoldoutProfile, SuspectCells, TableProfile
 from duotrain.data.rows import Rows
 from duotrain.errors import StorageError
 from duotrain.file_locks import translate_lock_errors
@@ -27,7 +27,7 @@ from duotrain.ring.silo_kernels import compute_checksums, read_records
 from duotrain.ring.types import Words
 
 # Part of every cache key. Increase it when a file's layout or the meaning of a cell changes.
-_FORMAT_VERSION = 6
+_FORMAT_VERSION = 7
 _KEY_BYTES = 32
 
 
@@ -47,6 +47,8 @@ class Scan(msgspec.Struct, frozen=True):
     values: bytes | None
     row_numbers: bytes | None
     inputs: InputSummary = InputSummary()
+    holdout_bitmap: bytes = b""
+    holdout_profile: HoldoutProfile | None = None
 
 
 def compute_cache_key(*inputs: object) -> bytes:

@@ -37,6 +37,7 @@ class CellBatch:
     columns: Sequence[pa.ChunkedArray | pa.Array]
     row_numbers: Words
     decimal_mark: str | None = "."
+    part_index: int = 0
 
 
 def fold_name(name: str) -> str:

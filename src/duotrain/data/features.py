@@ -25,12 +25,13 @@ class ValueBatch:
 
     values: Floats
     row_numbers: Words
+    part_index: int = 0
 
     def __len__(self) -> int:
         return len(self.row_numbers)
 
     def __getitem__(self, rows: slice) -> "ValueBatch":
-        return ValueBatch(self.values[:, rows], self.row_numbers[rows])
+        return ValueBatch(self.values[:, rows], self.row_numbers[rows], self.part_index)
 
 
 @dataclass(frozen=True, slots=True, repr=False, eq=False)

@@ -62,7 +62,8 @@ def read_parquet_cells(
                     fills_nulls,
                 ):
                     row_count = len(columns[0])
-                    yield CellBatch(columns, np.arange(next_number, next_number + row_count))
+                    row_numbers = np.arange(next_number, next_number + row_count)
+                    yield CellBatch(columns, row_numbers, part_index=part_index)
                     next_number += row_count
         except (OSError, pa.ArrowException) as error:
             raise create_read_error(part_path, error) from error

@@ -42,17 +42,48 @@ class TableProfile(msgspec.Struct, frozen=True):
     label_counts: list[int]
 
 
+class HoldoutProfile(msgspec.Struct, frozen=True):
+    """`distinct_key_count` is None if there are too many split keys to count."""
+
+    null_key_count: int
+    distinct_key_count: int | None
+
+
+class ExtremeValues(msgspec.Struct, frozen=True):
+    """Values of a column that raise its standard deviation by the factor `std_ratio`."""
+
+    value_count: int
+    row_count: int
+    std_ratio: float
+
+
+class RepeatedPart(msgspec.Struct, frozen=True, tag=True):
+    """`share` of the rows of the part file `name` are in other parts too, most in `other_name`."""
+
+    name: str
+    other_name: str
+    share: float
+
+
+class RepeatedRange(msgspec.Struct, frozen=True, tag=True):
+    """Each sampled row from `first_row` to `last_row` equals the one `distance` rows before it."""
+
+    first_row: int
+    last_row: int
+    distance: int
+
+
 class SuspectCells(msgspec.Struct, frozen=True):
     """Valid cells that are probably not what the bank meant. Each key is a column name.
 
-    `form_counts` counts the rows of hashed columns by form. `extremes` holds the row count of an
-    extreme value, and the factor by which it raises the standard deviation. `holdout_entry` is a
+    `form_counts` counts the rows of hashed columns by form. `holdout_entry` is a
     name like `split=test` inside a directory of part files.
     """
 
     form_counts: dict[str, dict[SuspectForm, int]]
-    extremes: dict[str, tuple[int, float]]
+    extremes: dict[str, ExtremeValues]
     holdout_entry: str | None
+    repetition: RepeatedPart | RepeatedRange | None
 
 
 def summarize_moments(row_count: int, moments: ColumnMoments) -> NumberProfile:

@@ -6,7 +6,16 @@ A warning holds shares and ratios but no cell value, because it is written to lo
 import math
 from collections.abc import Iterator, Mapping
 
-from duotrain.data.profile import NumberProfile, SuspectCells, TableProfile, format_share
+from duotrain.config.job import DataSpec
+from duotrain.data.profile import (
+    HoldoutProfile,
+    NumberProfile,
+    RepeatedPart,
+    RepeatedRange,
+    SuspectCells,
+    TableProfile,
+    format_share,
+)
 
 _NULL_SHARE_LIMIT = 0.99
 _UNLISTED_SHARE_LIMIT = 0.25
@@ -20,6 +29,8 @@ _MAX_NAMED_LABEL_COUNT = 10
 # The difference between the values 0 and 1, without and with log1p.
 _FLAG_STEPS = (1, math.log(2))
 _FORM_SHARE_LIMIT = 0.01
+_NULL_KEY_SHARE_LIMIT = 0.01
+_ROWS_PER_INPUT_LIMIT = 4
 _FORM_TEXTS = {
     "rounded": (
         "rounded identifiers",
@@ -78,14 +89,61 @@ def find_anomalies(table: TableProfile, suspects: SuspectCells, file_kind: str) 
                 description, remedy = _FORM_TEXTS[form]
                 share = format_share(count, total)
                 yield f"{share} of column {name!r} is {description} {location}, {remedy}"
-    for name, (count, ratio) in suspects.extremes.items():
-        subject = (
-            f"an extreme value that {count:,} rows repeat" if count > 1 else "one extreme value"
-        )
+    for name, extremes in suspects.extremes.items():
+        subject = "one extreme value dominates"
+        if extremes.value_count > 1:
+            subject = (
+                f"{extremes.value_count} extreme values in {extremes.row_count:,} rows dominate"
+            )
+        elif extremes.row_count > 1:
+            subject = f"an extreme value that {extremes.row_count:,} rows repeat dominates"
         yield (
-            f"{subject} dominates the standard deviation of column {name!r} {location}, making it "
-            f"{ratio:,.0f} times larger; leave the cell empty if the value is a code for "
-            "'missing', or else add the column to data.log1p"
+            f"{subject} the standard deviation of column {name!r} {location}, making it "
+            f"{extremes.std_ratio:,.0f} times larger; leave the cell empty if the value is a code "
+            "for 'missing', or else add the column to data.log1p"
+        )
+    match suspects.repetition:
+        case RepeatedPart(name, other_name, repeated_share):
+            yield (
+                f"about {repeated_share:.0%} of the part {name!r} repeats rows of other parts "
+                f"{location}, such as {other_name!r}; if an earlier export left a part, empty the "
+                "directory and export the table again"
+            )
+        case RepeatedRange(first_row, last_row, distance):
+            yield (
+                f"rows {first_row:,} to {last_row:,} repeat rows {first_row - distance:,} to "
+                f"{last_row - distance:,} {location}; if it joins parts of two exports, export "
+                "the table again"
+            )
+
+
+def find_holdout_anomalies(
+    spec: DataSpec, holdout: HoldoutProfile, row_count: int, held_out_count: int
+) -> Iterator[str]:
+    """Yield the reasons for which the held-out rows may not represent the training file."""
+    if holdout.null_key_count >= _NULL_KEY_SHARE_LIMIT * row_count:
+        yield (
+            f"data.split_key {spec.split_key!r} is null in "
+            f"{format_share(holdout.null_key_count, row_count)} of the rows, so their inputs "
+            "decide whether they are held out; check that the export fills it"
+        )
+    expected_count = spec.validation_fraction * row_count
+    variance = expected_count * (1 - spec.validation_fraction)
+    is_uneven = abs(held_out_count - expected_count) > max(3 + 5 * variance**0.5, variance / 2)
+    subject = f"data.validation_fraction holds out {format_share(held_out_count, row_count)}"
+    if spec.split_key:
+        if is_uneven and held_out_count in (0, row_count):
+            yield (
+                f"{subject} of the rows, because data.split_key {spec.split_key!r} has few "
+                "distinct values; choose a column with more"
+            )
+    elif is_uneven or (
+        row_count >= MIN_COMPARED_COUNT
+        and row_count >= _ROWS_PER_INPUT_LIMIT * (holdout.distinct_key_count or row_count)
+    ):
+        yield (
+            f"{subject} of the rows, and many rows have equal inputs, which are all held out or "
+            "all trained on; set data.split_key to an identifier of the transaction or customer"
         )
 
 

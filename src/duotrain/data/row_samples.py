@@ -16,6 +16,15 @@ _STANDARD_ERROR_COUNT = 4
 _PAIR_COUNT_MARGIN = 2
 
 
+def hash_rows(columns: Floats) -> NDArray[np.uint64]:
+    hashes = np.ones(columns.shape[1], np.uint64)
+    for column in columns.view(np.uint64):
+        hashes += column
+        hashes ^= hashes >> 32  # A whole number differs only in its high bits.
+        hashes *= _MULTIPLIER
+    return hashes
+
+
 class RowSampler:
     """`hashes` holds the SAMPLE_SIZE smallest row hashes in ascending order."""
 
@@ -23,11 +32,7 @@ class RowSampler:
         self.hashes: NDArray[np.uint64] = np.zeros(0, np.uint64)
 
     def add_rows(self, columns: Floats) -> None:
-        hashes = np.ones(columns.shape[1], np.uint64)
-        for column in columns.view(np.uint64):
-            hashes += column
-            hashes ^= hashes >> 32  # A whole number differs only in its high bits.
-            hashes *= _MULTIPLIER
+        hashes = hash_rows(columns)
         hashes = np.sort(np.append(self.hashes, hashes[hashes <= _get_limit(self.hashes)]))
         is_kept = np.ones(len(hashes), np.bool_)
         is_kept[_MAX_COPY_COUNT:] = hashes[_MAX_COPY_COUNT:] != hashes[:-_MAX_COPY_COUNT]

@@ -29,8 +29,9 @@ from duotrain.data.cache import (
 )
 from duotrain.data.features import ValueBatch, prepare_rows
 from duotrain.data.files import TableSignature, get_file_signature
+from duotrain.data.holdout import Holdout
 from duotrain.data.input_summary import InputSummary
-from duotrain.data.profile import SuspectCells, TableProfile
+from duotrain.data.profile import HoldoutProfile, SuspectCells, TableProfile
 from duotrain.data.rows import Rows
 from duotrain.data.statistics import Statistics, clear_untrained_categories
 from duotrain.errors import DataError, StorageError
@@ -50,6 +51,8 @@ class TableSummary:
     profile: TableProfile
     suspects: SuspectCells
     row_sample: bytes
+    holdout: Holdout
+    holdout_profile: HoldoutProfile | None
 
 
 class Table:
@@ -126,6 +129,8 @@ def scan_table(
         scan.profile,
         scan.suspects,
         scan.row_sample,
+        Holdout(scan.holdout_bitmap),
+        scan.holdout_profile,
     )
 
 

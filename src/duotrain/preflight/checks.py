@@ -27,7 +27,6 @@ from duotrain.config.consortium import Address, Server, load_consortium
 from duotrain.config.job import Job
 from duotrain.config.job_file import get_job_hash, load_job
 from duotrain.config.run_rules import SETUP_VERSION
-from duotrain.data.validation_split import predict_refusal
 from duotrain.errors import ConfigError, DataError, DuotrainError, StorageError, quote_claim
 from duotrain.exit_status import is_transient_error
 from duotrain.file_locks import check_lock_support
@@ -215,7 +214,6 @@ class Preflight:
             raise ConfigError("a silo needs its data file; pass --data")
         check_output_directories(self._job, [options.state_directory])
         state = SiloState(self._model)  # Reads the warm-start file, if any.
-        history = state.earlier_history
         head_path = options.state_directory / HEAD_FILE_NAME
         slot = find_current_slot(head_path.read_bytes()) if head_path.is_file() else None
         if slot:
@@ -235,9 +233,7 @@ class Preflight:
             "validation file; every declared cell is valid"
         )
         yield CheckResult("data", "ok", message)
-        refusal = state.model_refusal or predict_refusal(
-            self._job, self._identity.name, summary.row_count, options.total_row_count, history
-        )
+        refusal = state.model_refusal
         if refusal and not has_begun:  # Only the setup is refused.
             yield CheckResult("data", "failed", f"{refusal}. {REJOIN_REMEDY}")
         profile = restore_baseline(summary.profile, options.state_directory)

@@ -40,7 +40,8 @@ class AttemptRules:
         self._model = model
         self._layout = layout
         self._chunk_row_counts = list_chunk_row_counts(model.job)
-        run = PROTOCOL_VERSION, get_job_hash(model.job), layout.table_sizes, model.worker_count
+        sizes = layout.table_sizes, layout.held_out_counts
+        run = PROTOCOL_VERSION, get_job_hash(model.job), sizes, model.worker_count
         self._run_digest = blake3(msgspec.msgpack.encode(run)).digest()
 
     def bind_proposal(self, proposal: Attempt, helper_nonce: bytes) -> Attempt:

@@ -11,8 +11,8 @@ import msgspec
 from duotrain.commit.messages import LedgerMessage, PrintableText, escape_reason
 from duotrain.commit.record import Record
 from duotrain.commit.silo_head import SiloHead
+from duotrain.compatibility.positional_split import SplitHistory
 from duotrain.config.run_rules import SETUP_VERSION, SetupVersionNumber
-from duotrain.data.validation_split import SplitHistory
 from duotrain.ring.prg import SEED_BYTES
 from duotrain.training.plan_history import PlanReport
 from duotrain.training.schedule import Kind
@@ -137,7 +137,9 @@ class SiloHello(BaseMessage, frozen=True):
     export_hash: bytes = b""
     applied_index: int = -1
     split_history: SplitHistory | None = None
-    """From the warm-start file, if the job holds out rows. It determines the batches."""
+    """From the warm-start file, if a run before setup version 6 holds out rows."""
+    held_out_count: int = 0
+    """The part of row_count that the silo holds out by their hash."""
     allows_gradient_sharing: bool = False
     release: ModelRelease | None = None
     """The release that the silo remembers, which a rewind may have removed from the chain."""
@@ -363,6 +365,7 @@ class SessionConfig(BaseMessage, frozen=True):
     """The validation_attempt of the silo's hello is not in the chain."""
     has_release: bool = False
     """The record of the release in the silo's hello is in the chain."""
+    held_out_counts: list[int] = []
 
 
 class Applied(BaseMessage, frozen=True):

@@ -222,7 +222,8 @@ class SiloAttempt:
         if attempt.kind == "step":
             debt, count = attempt.debts[silo_index] if attempt.debts else 0, attempt.row_counts
             indexes = layout.stream.get_rows(attempt.step, silo_index, debt, count[silo_index])
-            return indexes - int(layout.stream.offsets[silo_index])
+            ranks = indexes - int(layout.stream.offsets[silo_index])
+            return context.data.holdout.find_training_rows(ranks)
         if attempt.kind == "validation":
             indexes = context.data.get_validation_indexes(layout.stream, silo_index)
             if attempt.row_counts[silo_index] != len(indexes):

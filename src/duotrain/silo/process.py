@@ -16,6 +16,7 @@ import msgspec
 
 from duotrain.commit.fingerprints import FingerprintLog
 from duotrain.commit.silo_head import SiloDisk, SiloHeadStore
+from duotrain.compatibility.positional_split import list_holdout_warnings
 from duotrain.concurrency import (
     Notifier,
     create_thread_pool,
@@ -25,7 +26,6 @@ from duotrain.concurrency import (
 )
 from duotrain.config.job_file import get_job_hash
 from duotrain.config.run_rules import SETUP_VERSION
-from duotrain.data.validation_split import list_holdout_warnings
 from duotrain.errors import DataError, HaltError, RangeError, StorageError, quote_claim
 from duotrain.exit_status import is_transient_error
 from duotrain.model_file import resolve_run_rules
@@ -66,7 +66,7 @@ from duotrain.silo.profile_log import ProfileLog
 from duotrain.silo.range_checks import CheckOpener
 from duotrain.silo.release_reader import ReleaseReader
 from duotrain.silo.released_sums import ReleasedSums
-from duotrain.silo.session_configs import check_session_configs
+from duotrain.silo.session_configs import check_session_configs, get_table_counts
 from duotrain.silo.setup_version import (
     OtherSetupVersion,
     run_with_setup_version,
@@ -166,7 +166,7 @@ class Silo:
         self._monitor.set_state("preparing")
         self._follower.state.model_refusal = setup_refusal or self._follower.state.model_refusal
         summary = await run_in_daemon_thread(self._scan_files)
-        self._summary, self._row_count = summary, summary.row_count
+        self._summary = summary
         self._profile_log = ProfileLog(self._options.job, self._options.state_directory, summary)
         await run_in_daemon_thread(self._profile_log.publish_profile)
         digests = summary.content_digest, self._follower.state.warm_start_digest
@@ -187,6 +187,7 @@ class Silo:
                     follower.get_complete_export_hash(),
                     follower.index,
                     split_history=follower.state.earlier_history if holds_out_rows else None,
+                    held_out_count=summary.held_out_count,
                     setup_version=self._options.job.setup_version,
                     allows_gradient_sharing=self._options.allows_gradient_sharing,
                     failed_check=self._checks.file.failure,
@@ -334,17 +335,16 @@ class Silo:
         configs = [(await inbox.get(index))[0] for index in range(2)]
         if not all(isinstance(config, messages.SessionConfig) for config in configs):
             raise ProtocolViolation("a server sent a record before its SessionConfig")
-        if follower.heads.head is None and configs[0].table_sizes != configs[1].table_sizes:
+        table_counts = get_table_counts(configs[0])
+        if follower.heads.head is None and table_counts != get_table_counts(configs[1]):
             # Each server has seen another replica of some silo. One of them will end the session.
             reason = "the servers' table_sizes differ; give all replicas of a silo the same data"
             self._monitor.record_event("refusal", reason=reason)
             await asyncio.Event().wait()
-        pinned_sizes = (
-            self._context.layout.table_sizes if self._context and follower.record else None
-        )
-        check_session_configs(configs, self._settings, self._row_count, pinned_sizes)
-        if self._context is None or self._context.layout.table_sizes != configs[0].table_sizes:
-            self._context = self._create_context(configs[0].table_sizes)
+        pinned_layout = self._context.layout if self._context and follower.record else None
+        check_session_configs(configs, self._settings, self._summary, pinned_layout)
+        if self._context is None or get_table_counts(self._context.layout) != table_counts:
+            self._context = self._create_context(*table_counts)
             self._changes.notify()
         self._context.silo_keys[:] = (Seed(config.silo_key) for config in configs)
         subscription = follower.create_subscription(configs)
@@ -375,11 +375,13 @@ class Silo:
         digest = self._follower.state.warm_start_digest
         return first_key.derive("warm start", second_key.key, digest).get_fingerprint()
 
-    def _create_context(self, table_sizes: list[int]) -> SiloContext:
+    def _create_context(self, table_sizes: list[int], held_out_counts: list[int]) -> SiloContext:
         options, silo_index = self._options, self._settings.silo_index
         names = [silo.name for silo in options.consortium.silos]
         layout = self._follower.state.create_layout(
-            dict(zip(names, table_sizes, strict=True)), len(options.consortium.helper.workers)
+            dict(zip(names, table_sizes, strict=True)),
+            held_out_counts,
+            len(options.consortium.helper.workers),
         )
         executors = ExecutorGroup(
             self._settings,

@@ -4,10 +4,10 @@ from collections.abc import Sequence
 
 import numpy as np
 
+from duotrain.compatibility.positional_split import Segment
 from duotrain.config.job import Job
 from duotrain.data.batches import BatchStream
 from duotrain.data.deferral import check_plan, plan_repayment
-from duotrain.data.validation_split import Segment
 from duotrain.errors import HaltError
 from duotrain.ring.types import Words
 from duotrain.training.topology import assign_routes
@@ -20,11 +20,23 @@ class RunLayout:
         table_sizes: Sequence[int],
         worker_count: int,
         segments: Sequence[Segment] = (),
+        held_out_counts: Sequence[int] = (),
     ) -> None:
         self.job = job
         self.table_sizes = list(table_sizes)
-        self.stream = BatchStream(job, table_sizes, segments)
+        self.table_offsets: Words = np.cumsum([0, *table_sizes])
+        """The global index of each silo's first row."""
+        self.held_out_counts = list(held_out_counts) or [0] * len(table_sizes)
+        """The size of each silo's `Holdout`."""
+        self.stream = BatchStream(job, np.subtract(table_sizes, self.held_out_counts), segments)
         self.routes = assign_routes(table_sizes, job.training.batch_size, worker_count)
+
+    def count_validation_rows(self, file_row_counts: Sequence[int]) -> list[int]:
+        """Return each silo's count of held-out rows plus that of its validation file."""
+        return [
+            count + self.held_out_counts[index] + len(self.stream.list_skipped_rows(index))
+            for index, count in enumerate(file_row_counts)
+        ]
 
     def expand_debts(self, debts: Sequence[int]) -> Words:
         """Records and attempts leave debts empty when all are zero."""

@@ -1,4 +1,4 @@
-"""The words of the setup sum: the moments, then a flag per column, then the row fingerprints.
+"""The words of the setup sum: the moments, a flag per column, and any row fingerprints.
 
 The servers reduce the summed flags and hashes on shares, so the silos receive only values that do
 not depend on how the table is cut. Runs of setup versions 1 and 2 have only the moments.
@@ -6,12 +6,18 @@ not depend on how the table is cut. Runs of setup versions 1 and 2 have only the
 
 from collections.abc import Mapping, Sequence
 from dataclasses import replace
-from itertools import takewhile
 
 import numpy as np
 
+from duotrain.compatibility.row_fingerprints import (
+    DISCARDED_BITS,
+    FINGERPRINT_BITS,
+    count_fingerprints,
+    decode_fingerprint,
+    list_fingerprint_terms,
+)
 from duotrain.config.job import Job
-from duotrain.data.input_summary import get_null_values, shift_row_hash
+from duotrain.data.input_summary import get_null_values
 from duotrain.data.statistics import (
     Statistics,
     compute_statistics,
@@ -23,15 +29,12 @@ from duotrain.ring.types import Words
 from duotrain.training.setup_sums import normalize_moments
 from duotrain.training.silo_data import DataSummary
 
-# Terms of this width sum to less than 2**62, the limit of `truncate`, for 2**14 silos.
-_TERM_BITS = 48
-# Without the low bits, two runs' fingerprints do not give the hash of a joining silo's table.
-_DISCARDED_BITS = 28
-_FINGERPRINT_BITS = _TERM_BITS - _DISCARDED_BITS
+# A sum of flags is below 2 to this power.
+_FLAG_SUM_BITS = 28
 
 
 def count_setup_words(job: Job) -> int:
-    return _get_flag_span(job).stop + _count_fingerprints(job)
+    return _get_flag_span(job).stop + count_fingerprints(job)
 
 
 def create_setup_term(
@@ -41,18 +44,10 @@ def create_setup_term(
     row_counts: Mapping[str, int],
     compared_names: Sequence[str],
 ) -> Words:
-    """The first fingerprint covers all silos, and that of a warm start `compared_names`."""
-
-    def compute_hash_term(names: Sequence[str]) -> int:
-        if silo_name not in names:
-            return 0
-        # With the total in the exponent, tables of different sizes keep unrelated bits.
-        offset = sum(row_counts[name] for name in [*takewhile(silo_name.__ne__, names), *names])
-        return shift_row_hash(summary.inputs.row_hash, offset) % (1 << _TERM_BITS)
-
     flags = [name in summary.inputs.populated_columns for name in _list_flagged_columns(job)]
-    hashes = [compute_hash_term(list(row_counts)), compute_hash_term(compared_names)]
-    words = np.array([*flags, *hashes[: _count_fingerprints(job)]], np.int64)
+    row_hash = summary.inputs.row_hash
+    hashes = list_fingerprint_terms(job, silo_name, row_hash, row_counts, compared_names)
+    words = np.array([*flags, *hashes], np.int64)
     return np.concatenate([summary.moments[: get_released_moment_count(job)], words])
 
 
@@ -63,11 +58,11 @@ async def reduce_setup_sum(engine: Engine[T], job: Job, summed_terms: T) -> T:
     if span:
         counts = summed_terms[span.start : span.stop]
         # `truncate` rounds to nearest, and this makes it round up.
-        raised_counts = engine.add_constant(counts, 2 ** (_DISCARDED_BITS - 1) - 1)
-        parts.append(await engine.truncate(raised_counts, _DISCARDED_BITS))
-    if _count_fingerprints(job):
-        quotients = await engine.truncate(summed_terms[span.stop :], _DISCARDED_BITS)
-        parts.append(quotients * 2 ** (64 - _FINGERPRINT_BITS))  # The carries overflow.
+        raised_counts = engine.add_constant(counts, 2 ** (_FLAG_SUM_BITS - 1) - 1)
+        parts.append(await engine.truncate(raised_counts, _FLAG_SUM_BITS))
+    if count_fingerprints(job):
+        quotients = await engine.truncate(summed_terms[span.stop :], DISCARDED_BITS)
+        parts.append(quotients * 2 ** (64 - FINGERPRINT_BITS))  # The carries overflow.
     return engine.concatenate(parts)
 
 
@@ -85,20 +80,7 @@ def decode_statistics(job: Job, released: Words, earlier: Statistics | None) -> 
         if not is_populated and (earlier is None or name in (earlier.untrained_columns or ()))
     )
     statistics = mark_untrained_columns(job, statistics, untrained_columns)
-    fingerprint = _decode_fingerprint(released[span.stop]) if _count_fingerprints(job) else None
-    return replace(statistics, row_fingerprint=fingerprint)
-
-
-def decode_compared_fingerprint(job: Job, released: Words) -> int | None:
-    """Return the fingerprint of the `compared_names` of `create_setup_term`, if there is one.
-
-    It is 0 in a stored setup that compared no silo.
-    """
-    return (_decode_fingerprint(released[-1]) or None) if _count_fingerprints(job) == 2 else None
-
-
-def _decode_fingerprint(word: int) -> int:
-    return int(word) % 2**64 >> (64 - _FINGERPRINT_BITS)
+    return replace(statistics, row_fingerprint=decode_fingerprint(job, released))
 
 
 def _list_flagged_columns(job: Job) -> list[str]:
@@ -108,9 +90,3 @@ def _list_flagged_columns(job: Job) -> list[str]:
 def _get_flag_span(job: Job) -> range:
     start = get_released_moment_count(job)
     return range(start, start + len(_list_flagged_columns(job)))
-
-
-def _count_fingerprints(job: Job) -> int:
-    if job.setup_version < 3 or not job.data.validation_fraction:
-        return 0
-    return 1 if job.model.warm_start is None else 2

@@ -6,10 +6,12 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from duotrain.config.job import Job
 from duotrain.data.batches import BatchStream
+from duotrain.data.holdout import Holdout
 from duotrain.data.input_summary import InputSummary
 from duotrain.data.rows import Rows
 from duotrain.data.statistics import Statistics
@@ -47,6 +49,7 @@ class DataSummary(NamedTuple):
     moments: Words
     profile: SiloProfile
     inputs: InputSummary
+    held_out_count: int
 
 
 class SiloData:
@@ -63,24 +66,27 @@ class SiloData:
         cache_directory: Path,
         isolate: bool = True,
     ) -> None:
-        self._isolate = isolate
+        self._job, self._isolate = job, isolate
         self.file_digests: list[bytes] = []
         """The content that `open_tables` requires. A process that does not scan must set it."""
-        self._job = job
-        self._files = [(path, cache_directory / "training")]
+        self.holdout: Holdout
+        """Of the training file. `scan_files` sets it."""
+        self._files = [(job, path, cache_directory / "training")]
         if validation_path is not None:
-            self._files.append((validation_path, cache_directory / "validation"))
+            unsplit_job = replace(job, data=replace(job.data, validation_fraction=0.0))
+            self._files.append((unsplit_job, validation_path, cache_directory / "validation"))
         self._tables: list[Table] = []
 
     def scan_files(self) -> DataSummary:
         training, *others = summaries = [
-            scan_table(self._job, *file, isolate=self._isolate, samples_rows=len(self._files) > 1)
+            scan_table(*file, isolate=self._isolate, samples_rows=len(self._files) > 1)
             for file in self._files
         ]
         self.file_digests = [summary.content_digest for summary in summaries]
-        digest = hashlib.sha256(b"".join(self.file_digests)).digest()
+        self.holdout = training.holdout
+        digest = hashlib.sha256(b"".join([*self.file_digests, self.holdout.bitmap])).digest()
         validation_row_count = sum(summary.row_count for summary in others)
-        profile = create_silo_profile(*summaries)
+        profile = create_silo_profile(self._job, *summaries)
         return DataSummary(
             training.row_count,
             validation_row_count,
@@ -88,15 +94,16 @@ class SiloData:
             training.moments,
             profile,
             training.inputs,
+            self.holdout.held_out_count,
         )
 
     def open_tables(self, statistics: Statistics) -> None:
         tables = [
-            open_table(self._job, path, statistics, cache, isolate=self._isolate)
-            for path, cache in self._files
+            open_table(job, path, statistics, cache, isolate=self._isolate)
+            for job, path, cache in self._files
         ]
         expected = zip(self._files, self.file_digests, strict=True)
-        for table, ((path, _), digest) in zip(tables, expected, strict=True):
+        for table, ((_, path, _), digest) in zip(tables, expected, strict=True):
             if table.content_digest != digest:
                 raise DataError(
                     f"{path} changed while this silo was running; restore it and restart"
@@ -105,9 +112,9 @@ class SiloData:
 
     def get_validation_indexes(self, stream: BatchStream, silo_index: int) -> Words:
         """Return the local indexes of the held-out rows and of the validation file's rows."""
-        held_out = stream.get_validation_rows(silo_index) - stream.offsets[silo_index]
+        held_out = self.holdout.list_held_out_rows(), stream.list_skipped_rows(silo_index)
         end = sum(table.row_count for table in self._tables)
-        return np.concatenate([held_out, np.arange(self._tables[0].row_count, end)])
+        return np.concatenate([*held_out, np.arange(self._tables[0].row_count, end)])
 
     def read_chunk(self, local_indexes: Words, global_offset: int) -> Chunk:
         if len(self._tables) == 1:

@@ -19,7 +19,7 @@ from duotrain.data.profile import (
     iterate_column_descriptions,
     summarize_moments,
 )
-from duotrain.data.profile_warnings import find_anomalies, find_differences
+from duotrain.data.profile_warnings import find_anomalies, find_differences, find_holdout_anomalies
 from duotrain.data.row_samples import estimate_repeated_share
 from duotrain.data.statistics import ALL_NULL_STD, Statistics, decode_moments
 from duotrain.data.table import TableSummary
@@ -45,9 +45,12 @@ class SiloProfile(msgspec.Struct, frozen=True):
 
 
 def create_silo_profile(
-    training: TableSummary, validation: TableSummary | None = None
+    job: Job, training: TableSummary, validation: TableSummary | None = None
 ) -> SiloProfile:
     warnings = list(find_anomalies(training.profile, training.suspects, "training"))
+    if training.holdout_profile is not None:
+        counts = training.row_count, training.holdout.held_out_count
+        warnings += find_holdout_anomalies(job.data, training.holdout_profile, *counts)
     if validation is None:
         return SiloProfile(FORMAT_VERSION, training.profile, None, warnings)
     warnings += find_anomalies(validation.profile, validation.suspects, "validation")

@@ -1,14 +1,15 @@
 """The state that every silo derives from the log, and the model's initial and released weights."""
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 
 import msgspec
 import numpy as np
 
+from duotrain.compatibility.positional_split import Split, describe_changed_rows, resolve_split
+from duotrain.compatibility.row_fingerprints import decode_compared_fingerprint
 from duotrain.config.run_rules import RunRules
 from duotrain.data.statistics import Statistics
-from duotrain.data.validation_split import Split, describe_changed_rows, resolve_split
 from duotrain.errors import ConfigError
 from duotrain.model_file import (
     Model,
@@ -23,13 +24,14 @@ from duotrain.nn.torch_refusal import find_module_refusal
 from duotrain.ring.types import Floats, Words
 from duotrain.training.model import STOPPING_WORDS, SplitModel
 from duotrain.training.run_layout import RunLayout
-from duotrain.training.setup_results import (
-    create_setup_term,
-    decode_compared_fingerprint,
-    decode_statistics,
-)
+from duotrain.training.setup_results import create_setup_term, decode_statistics
 from duotrain.training.silo_data import DataSummary
-from duotrain.training.warm_start import complete_statistics, find_model_difference, read_warm_start
+from duotrain.training.warm_start import (
+    complete_statistics,
+    find_holdout_refusal,
+    find_model_difference,
+    read_warm_start,
+)
 
 
 class SiloState:
@@ -47,6 +49,7 @@ class SiloState:
         if job.model.warm_start is not None:
             earlier_model = read_model(Path(job.model.warm_start))
             self.model_refusal = self.model_refusal or find_model_difference(job, earlier_model)
+            self.model_refusal = self.model_refusal or find_holdout_refusal(job, earlier_model)
             self._warm_statistics = statistics = complete_statistics(job, earlier_model)
             self.warm_start_digest += statistics.mean.tobytes() + statistics.std.tobytes()
             if job.setup_version >= 3:
@@ -76,7 +79,9 @@ class SiloState:
         self.statistics: Statistics
         self.metrics: dict[str, float] = {}
 
-    def create_layout(self, row_counts: Mapping[str, int], worker_count: int) -> RunLayout:
+    def create_layout(
+        self, row_counts: Mapping[str, int], held_out_counts: Sequence[int], worker_count: int
+    ) -> RunLayout:
         """Set `split`, which the model file records. row_counts is in order of silo name."""
         job = self._model.job
         split = resolve_split(job, row_counts, self.earlier_history)
@@ -86,7 +91,8 @@ class SiloState:
             if self._expected_fingerprint is None:
                 refusal = refusal or split.unconfirmed_refusal
         self.split, self._row_counts = split._replace(refusal=refusal), row_counts
-        return RunLayout(job, list(row_counts.values()), worker_count, self.split.segments)
+        table_sizes = list(row_counts.values())
+        return RunLayout(job, table_sizes, worker_count, split.segments, held_out_counts)
 
     def create_setup_term(self, silo_name: str, summary: DataSummary) -> Words:
         """Call after `create_layout`."""

@@ -88,6 +88,32 @@ def find_model_difference(job: Job, model: Model) -> str | None:
     return f"{prefix} a module that computes other values; install the code that its run used"
 
 
+def find_holdout_refusal(job: Job, model: Model) -> str | None:
+    """Return a refusal unless every row that `job` holds out was held out from `model` too.
+
+    Each run of a chain of warm starts has passed this test, so the newest file decides.
+    """
+    spec, trained_spec = job.data, model.job.data
+    if not spec.validation_fraction or not job.get_rules().hashes_holdout:
+        return None
+    remedy = "set data.validation_fraction = 0 and give the silos validation files of new rows"
+    if not model.job.get_rules().hashes_holdout:
+        reason = "the file's run began before release 0.3.0 and did not hold out rows by their hash"
+    elif not trained_spec.validation_fraction:
+        reason = "the file's run held out no rows"
+    elif spec.split_key != trained_spec.split_key:
+        key = trained_spec.split_key
+        reason = f"the file's run held out rows by {repr(key) if key else 'their inputs'}"
+        correction = f"set data.split_key = {key!r}" if key else "remove data.split_key"
+        remedy = f"{correction}, or {remedy}"
+    elif spec.validation_fraction > trained_spec.validation_fraction:
+        reason = f"data.validation_fraction exceeds the file's {trained_spec.validation_fraction}"
+        remedy = f"lower it, or {remedy}"
+    else:
+        return None
+    return f"model.warm_start: validation could use rows of training, as {reason}; {remedy}"
+
+
 def complete_statistics(job: Job, model: Model) -> Statistics:
     """Return the file's statistics with `untrained_columns`, which earlier releases did not store.
 

@@ -54,7 +54,7 @@ class ExecutorGroup:
         worker_indexes = layout.routes[settings.silo_index]
         # With weights, any worker may get any work.
         any_indexes = list(range(model.worker_count)) * is_balanced(settings.consortium)
-        offset = int(layout.stream.offsets[settings.silo_index])
+        offset = int(layout.table_offsets[settings.silo_index])
         self.route_count = len(worker_indexes)
         self.shares_uplink = is_remote(settings.consortium) and model.has_server_layers
         """Whether material that is sent ahead competes with rows for a link."""

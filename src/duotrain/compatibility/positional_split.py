@@ -1,4 +1,4 @@
-"""Which rows a run holds out, such that no earlier run of its warm-start chain trained on them.
+"""Which rows a run before setup version 6 holds out, given the runs of its warm-start chain.
 
 A run without a warm start holds out the first entries of a keyed permutation of its global
 indexes. Those indexes shift when a silo joins or leaves, so a model file records each silo's rows
@@ -71,6 +71,8 @@ def count_held_out_rows(row_count: int, fraction: float) -> int:
 
 def resolve_split(job: Job, row_counts: Mapping[str, int], earlier: SplitHistory | None) -> Split:
     """row_counts is in order of silo name. earlier is the history in the warm-start file."""
+    if job.get_rules().hashes_holdout:
+        return Split([], None)
     fraction = job.data.validation_fraction
     new_segments = create_segments(job, sum(row_counts.values()))
     if job.model.warm_start is None:
@@ -162,21 +164,6 @@ def describe_changed_rows() -> str:
         f"{refusal}, or restore the rows; then start a new run, with another --run-dir or "
         "empty state directories"
     )
-
-
-def predict_refusal(
-    job: Job, name: str, row_count: int, total_row_count: int | None, earlier: SplitHistory | None
-) -> str | None:
-    """Return the refusal that follows from one silo's row count, if the other silos are unchanged.
-
-    A total_row_count equal to the earlier total may be the same table cut differently.
-    """
-    if earlier is None:
-        return resolve_split(job, {name: row_count}, None).refusal
-    counts = {other: _count_rows(rows) for other, rows in earlier.silos.items()}
-    if total_row_count == sum(counts.values()) and name in counts:
-        row_count = counts[name]
-    return resolve_split(job, dict(sorted((counts | {name: row_count}).items())), earlier).refusal
 
 
 def iterate_held_out_rows(segments: Sequence[Segment], fraction: float) -> Iterator[Words]:

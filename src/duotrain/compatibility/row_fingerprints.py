@@ -1,0 +1,81 @@
+"""The hash of all silos' inputs in order, which confirms a positional split in a warm start.
+
+The setup sum of versions 3 to 5 ends with one fingerprint, or two in a warm start.
+"""
+
+from collections.abc import Mapping, Sequence
+from itertools import takewhile
+
+import numpy as np
+
+from duotrain.config.job import Job
+from duotrain.ring.types import Floats, Words
+
+_HASH_MODULUS = 2**64
+_HASH_BASE = 0x9E3779B97F4A7C15  # It is 5 modulo 8, so its order is maximal.
+_MIXING_FACTOR = np.uint64(0xBF58476D1CE4E5B9)
+# Terms of this width sum to less than 2**62, the limit of `truncate`, for 2**14 silos.
+_TERM_BITS = 48
+# Without the low bits, two runs' fingerprints do not give the hash of a joining silo's table.
+DISCARDED_BITS = 28
+FINGERPRINT_BITS = _TERM_BITS - DISCARDED_BITS
+
+
+def count_fingerprints(job: Job) -> int:
+    if job.setup_version < 3 or job.get_rules().hashes_holdout or not job.data.validation_fraction:
+        return 0
+    return 1 if job.model.warm_start is None else 2
+
+
+def extend_row_hash(row_hash: int, row_count: int, columns: Floats) -> int:
+    """Return the hash of a table of `row_count` rows after appending the rows of `columns`.
+
+    It is the sum of each row's hash times _HASH_BASE ** row_index.
+    """
+    hashes = np.ones(columns.shape[1], np.uint64)
+    for column in columns:
+        hashes += column.view(np.uint64)
+        hashes ^= hashes >> np.uint64(32)
+        hashes *= _MIXING_FACTOR
+    hashes ^= hashes >> np.uint64(32)
+    powers = np.full_like(hashes, _HASH_BASE)
+    powers[:1] = 1
+    return (row_hash + _shift_row_hash(int(hashes @ powers.cumprod()), row_count)) % _HASH_MODULUS
+
+
+def list_fingerprint_terms(
+    job: Job,
+    silo_name: str,
+    row_hash: int,
+    row_counts: Mapping[str, int],
+    compared_names: Sequence[str],
+) -> list[int]:
+    """The first fingerprint covers all silos, and that of a warm start `compared_names`."""
+
+    def compute_term(names: Sequence[str]) -> int:
+        if silo_name not in names:
+            return 0
+        # With the total in the exponent, tables of different sizes keep unrelated bits.
+        offset = sum(row_counts[name] for name in [*takewhile(silo_name.__ne__, names), *names])
+        return _shift_row_hash(row_hash, offset) % (1 << _TERM_BITS)
+
+    return list(map(compute_term, [list(row_counts), compared_names][: count_fingerprints(job)]))
+
+
+def decode_fingerprint(job: Job, released: Words) -> int | None:
+    """Return the fingerprint of all silos in the released setup sum, if the run has one."""
+    return _decode_word(released[-count]) if (count := count_fingerprints(job)) else None
+
+
+def decode_compared_fingerprint(job: Job, released: Words) -> int | None:
+    """Return the fingerprint of `compared_names`. It is 0 in a setup that compared no silo."""
+    return (_decode_word(released[-1]) or None) if count_fingerprints(job) == 2 else None
+
+
+def _decode_word(word: int) -> int:
+    return int(word) % 2**64 >> (64 - FINGERPRINT_BITS)
+
+
+def _shift_row_hash(row_hash: int, row_offset: int) -> int:
+    """Return the hash of the same rows if the first has the index `row_offset`."""
+    return row_hash * pow(_HASH_BASE, row_offset, _HASH_MODULUS) % _HASH_MODULUS

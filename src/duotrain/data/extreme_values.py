@@ -1,0 +1,76 @@
+"""Finds the few values, such as codes for "missing", that dominate a column's variance."""
+
+import numpy as np
+
+from duotrain.data.profile import ExtremeValues
+from duotrain.data.profile_warnings import MIN_COMPARED_COUNT, STD_RATIO_LIMIT
+from duotrain.data.statistics import ColumnMoments
+from duotrain.ring.types import Floats, Words
+
+_MAX_CODE_COUNT = 16
+# Several values of one tail count as codes only beyond a gap of this many ranges of the others.
+_MIN_GAP_RATIO = 3
+
+
+class _TailCounter:
+    """The smallest distinct values of `sign` times a column, with their counts."""
+
+    def __init__(self, sign: int) -> None:
+        self._sign = sign
+        self.values: Floats = np.empty(0)
+        self.counts: Words = np.empty(0, np.int64)
+
+    def add_values(self, values: Floats) -> None:
+        limit = self.values[-1] if len(self.values) > _MAX_CODE_COUNT else np.inf
+        values = values[values <= limit if self._sign > 0 else values >= -limit]
+        if len(values):
+            values, counts = np.unique(self._sign * values, return_counts=True)
+            kept = slice(_MAX_CODE_COUNT + 1)
+            values, groups = np.unique(np.append(self.values, values[kept]), return_inverse=True)
+            totals = np.bincount(groups, np.append(self.counts, counts[kept]))
+            self.values, self.counts = values[kept], totals[kept].astype(np.int64)
+
+    def list_extremes(self, value_count: int) -> list[tuple[float, int]]:
+        values, counts = self._sign * self.values[:value_count], self.counts[:value_count]
+        return list(zip(values.tolist(), counts.tolist(), strict=True))
+
+
+class ExtremeValueFinder:
+    def __init__(self) -> None:
+        self._low, self._high = _TailCounter(1), _TailCounter(-1)
+
+    def add_values(self, values: Floats) -> None:
+        self._low.add_values(values)
+        self._high.add_values(values)
+
+    def find_extremes(self, moments: ColumnMoments) -> ExtremeValues | None:
+        """Return the fewest values that raise the standard deviation by STD_RATIO_LIMIT."""
+        for low_count, high_count in sorted(self._list_candidates(), key=sum):
+            extremes = self._low.list_extremes(low_count) + self._high.list_extremes(high_count)
+            if (ratio := _compute_std_ratio(moments, extremes)) >= STD_RATIO_LIMIT:
+                return ExtremeValues(len(extremes), sum(count for _, count in extremes), ratio)
+        return None
+
+    def _list_candidates(self) -> list[list[int]]:
+        """Return pairs of how many of the smallest and of the largest values may be codes."""
+        lows, negated_highs = self._low.values[:, None], self._high.values[None, :]
+        rest_ranges = -negated_highs - lows
+        is_candidate = rest_ranges > 0
+        is_candidate[2:] &= np.diff(lows[1:], axis=0) >= _MIN_GAP_RATIO * rest_ranges[2:]
+        is_candidate[:, 2:] &= np.diff(negated_highs[:, 1:]) >= _MIN_GAP_RATIO * rest_ranges[:, 2:]
+        return list(np.argwhere(is_candidate).tolist())
+
+
+def _compute_std_ratio(moments: ColumnMoments, extremes: list[tuple[float, int]]) -> float:
+    """Return the standard deviation over that without `extremes`, or 1 if small or unknown."""
+    rest = ColumnMoments(moments.count, moments.total, moments.square_total)
+    rest.count -= sum(count for _, count in extremes)
+    mean, std = moments.compute_mean_and_std()
+    square_sum = sum(count * (value - mean) ** 2 for value, count in extremes)
+    if rest.count < MIN_COMPARED_COUNT or square_sum < 0.9 * rest.count * std**2:
+        return 1.0
+    for value, count in extremes:
+        (single := ColumnMoments()).add_values(np.array([value]))
+        rest.total -= count * single.total
+        rest.square_total -= count * single.square_total
+    return std / rest_std if (rest_std := rest.compute_mean_and_std()[1]) else 1.0

@@ -1,0 +1,50 @@
+"""Selects a table's held-out rows during its scan, each by its own cells alone."""
+
+import numpy as np
+from numpy.typing import NDArray
+
+from duotrain.config.job import DataSpec
+from duotrain.data.profile import HoldoutProfile
+from duotrain.data.split_hashes import NULL_KEY_HASH, Hashes, encode_input, hash_inputs
+from duotrain.ring.types import Floats
+
+_MAX_COUNTED_KEY_COUNT = 1000
+
+
+class HoldoutSelector:
+    """A row's key is its `data.split_key` cell, or its inputs if that is unset or null."""
+
+    def __init__(self, spec: DataSpec) -> None:
+        self._threshold = np.uint64(int(spec.validation_fraction * 2**64))
+        self._bitmap = bytearray()
+        self._unpacked_flags: NDArray[np.bool_] = np.empty(0, np.bool_)
+        self._null_key_count = 0
+        self._distinct_hashes: Hashes = np.empty(0, np.uint64)
+
+    def add_rows(self, inputs: dict[str, Floats], key_hashes: Hashes | None) -> None:
+        """`inputs` has each input column's numbers before log1p, or its category indexes."""
+        hashes = key_hashes
+        if hashes is None or NULL_KEY_HASH in hashes:
+            hashes = hash_inputs([encode_input(inputs[name]) for name in sorted(inputs)])
+        if key_hashes is not None:
+            is_null = key_hashes == NULL_KEY_HASH
+            self._null_key_count += int(np.count_nonzero(is_null))
+            hashes = np.where(is_null, hashes, key_hashes)
+        if len(self._distinct_hashes) <= _MAX_COUNTED_KEY_COUNT:
+            self._distinct_hashes = np.union1d(self._distinct_hashes, hashes)
+        flags = np.concatenate([self._unpacked_flags, hashes < self._threshold])
+        flags, self._unpacked_flags = np.split(flags, [len(flags) // 8 * 8])
+        self._bitmap += _pack_flags(flags)
+
+    def create_bitmap(self) -> bytes:
+        """Return the bitmap of a `Holdout`."""
+        return bytes(self._bitmap) + _pack_flags(self._unpacked_flags)
+
+    def create_profile(self) -> HoldoutProfile:
+        key_count = len(self._distinct_hashes)
+        is_counted = key_count <= _MAX_COUNTED_KEY_COUNT
+        return HoldoutProfile(self._null_key_count, key_count if is_counted else None)
+
+
+def _pack_flags(flags: NDArray[np.bool_]) -> bytes:
+    return np.packbits(flags, bitorder="little").tobytes()
