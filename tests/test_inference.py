@@ -257,6 +257,7 @@ def test_format_1_gives_the_same_scores(model_path, table):
             del document[key]
         document["format_version"] = 1
 
+    rewrite_metadata(model_path, lambda document: document["rules"].update(category_version=3))
     expected = predict_table(model_path, table)
     rewrite_metadata(model_path, convert_to_format_1)
     np.testing.assert_equal(predict_table(model_path, table), expected)

@@ -1,192 +1,139 @@
-"""For any raw value, the ONNX graph gives the result that `predict` gives, or it fails."""
+"""For any raw value, the ONNX graph gives the result of `predict`, or marks that row alone."""
 
-import contextlib
 import random
 import unicodedata
 
-import mmh3
 import numpy as np
-import onnx
-import onnxruntime
 import pytest
 from onnx.reference import ReferenceEvaluator
-from onnxruntime.capi.onnxruntime_pybind11_state import InvalidArgument
 
-from duotrain.config.category_text import NORMALIZER_BY_VERSION, normalize_category, normalize_code
-from duotrain.config.job_file import parse_job
-from duotrain.config.run_rules import RunRules
+from category_spellings import AMBIGUOUS_TEXTS, COMMON_SPELLINGS, RARE_SPELLINGS, list_pairs
+from duotrain import exact_math
+from duotrain.config.category_values import CategoryError
 from duotrain.data.categories import CategoryEncoder
 from duotrain.data.statistics import Statistics
 from duotrain.errors import DataError
+from duotrain.inference.onnx_folding import MAX_TEXT_LENGTH
 from duotrain.inference.onnx_graph import build_onnx_model
 from duotrain.inference.predict import iterate_scores
 from duotrain.model_file import Model
+from onnx_fixtures import create_category_graph, create_job, create_session
 
-HASHED = "buckets = 4093, embedding_dim = 1"
+HASHED = "buckets = 65521"
 LISTED = (
-    'values = ["pos", "007", "1", "1.5", "Café", "NA", "a.b*", "2024-01-05"], embedding_dim = 1'
+    'values = ["pos", "007", "1", "1.1", "1.10", "Café", "NA", "a.", "2024-03-01", '
+    '"b", "B", "9:30"]'
 )
-NORMALIZED_TEXTS = [
-    *("", "  ", " pos ", "a  b ", "02134", "+7", "7.00", " -007.0", "-0", "0" * 30 + "7", "9" * 18),
-    *("FALSE", "fal\u017fe", "NA", " null", "\\N", "#N/A", "nan", "12E3", "1.5", "-0.25", "1" * 40),
-    *("Café", "東京", "서울", "दिल्ली", "กรุงเทพฯ", "Hà Nội", "2024-01-05", "2024-01-05 10:00:00.5"),
-    "123e4567-e89b-12d3-a456-426614174000",
-]
-REFUSED_TEXTS = [
-    *("1.50", ".5", "1e-05", "0E-10", "0" + "1" * 30, "\tpos", "pos\xa0", "pos\n", "Cafe\u0301"),
-    *("\u212b", "\u1100\u1161", "2024-01-05T10:00:00Z", "2024-01-05 00:00:00", "10:00:00.000"),
-    "123E4567-E89B-12D3-A456-426614174000",
-]
+COLUMNS = {
+    "hashed": HASHED,
+    "listed": LISTED,
+    "listed_words": 'values = ["pos", "Joe\'s Bar", "Null"]',
+    "listed_booleans": 'values = ["Y", "N"]',
+    "listed_codes": 'values = ["Y", "N", "U"]',
+    "listed_integers": 'values = [5411, 7], type = "integer"',
+    "listed_texts": 'values = ["007", "7"], type = "text"',
+    "hashed_with_case": f"{HASHED}, case_sensitive = true",
+    "listed_with_case": f"{LISTED}, case_sensitive = true",
+    "text_with_case": f'{HASHED}, type = "text", case_sensitive = true',
+    **{name: f'{HASHED}, type = "{name}"' for name in ("text", "integer", "boolean", "date")},
+}
 
 
-def create_job(columns, silo):
-    return parse_job(f"""
-        model = {{ silo = [{silo}], server = [] }}
-        training = {{ batch_size = 8, steps = 1 }}
-        data = {{ label = "is_fraud", {columns} }}
-    """)
+def create_graph(column):
+    compute_indexes, spec = create_category_graph(f"{column}, embedding_dim = 1")
+    return compute_indexes, CategoryEncoder(spec)
 
 
-def create_session(model):
-    graph = build_onnx_model(model)
-    onnx.checker.check_model(graph, full_check=True)
-    options = onnxruntime.SessionOptions()
-    options.intra_op_num_threads, options.log_severity_level = 1, 4
-    return onnxruntime.InferenceSession(graph.SerializeToString(), options)
+@pytest.fixture(scope="module")
+def hashed_graph():
+    return create_graph(HASHED)
 
 
-def create_index_function(column, **rules):
-    """Return a graph whose logit is the category index, and the encoder that `predict` uses."""
-    layer = '{ type = "linear", out_features = 1, bias = false }'
-    job = create_job(f"categorical.code = {{ {column} }}", layer)
-    spec = job.data.categorical["code"]
-    tensors = {
-        "embeddings.code.weight": np.arange(float(spec.category_count))[:, None],
-        "silo.0.weight": np.ones((1, 1)),
-    }
-    job = job.replace_rules(RunRules(**rules))
-    session = create_session(Model(job, tensors, Statistics(np.zeros(0), np.ones(0)), 1))
-
-    def compute_indexes(texts):
-        inputs = {"categorical": np.array(texts, dtype=object).reshape(-1, 1)}
-        return session.run(["logits"], inputs)[0][:, 0].tolist()
-
-    return compute_indexes, CategoryEncoder(spec, job.category_version)
+def find_index(encoder, text):
+    try:
+        return encoder.encode_text(text)[0]
+    except CategoryError:
+        return None
 
 
-@pytest.fixture(scope="module", params=[HASHED, LISTED], ids=["hashed", "listed"])
-def graph_and_encoder(request):
-    return create_index_function(request.param)
+def generate_texts(count, seed=0):
+    """Return known spellings, mutations of them, and random sequences of their parts."""
+    generator = random.Random(seed)
+    texts = [text for _, text in list_pairs(COMMON_SPELLINGS) + list_pairs(RARE_SPELLINGS)]
+    texts += [*AMBIGUOUS_TEXTS, *COMMON_SPELLINGS, "POS", "1.100", "NA", "2023-02-29"]
+    parts = [*"000123569.,+-eE T:Z/\t'\"\\`{bBPDHMSi\2\3", "", "pos", " days", "\u0307", "\u017f"]
+    composed = [each for each in map(chr, range(0x1F800)) if unicodedata.decomposition(each)]
+    marks = [each for each in map(chr, range(0x2000)) if unicodedata.combining(each)]
+    for text in generator.choices(texts, k=count):
+        mutant = text
+        for _ in range(generator.randint(1, 2)):
+            start = generator.randint(0, len(mutant))
+            stop = start + generator.randint(0, 2)
+            mutant = mutant[:start] + generator.choice(parts) + mutant[stop:]
+        character = generator.choice(composed)
+        letters = [character, *unicodedata.normalize("NFD", character), generator.choice(marks)]
+        texts.append(mutant)
+        texts += [
+            "".join(generator.choices(each, k=generator.randint(1, 5))) for each in (parts, letters)
+        ]
+    return texts
 
 
-def test_graph_normalizes_spaces_integers_booleans_and_nulls(graph_and_encoder):
-    compute_indexes, encoder = graph_and_encoder
-    assert compute_indexes(NORMALIZED_TEXTS) == encoder.encode_cells(NORMALIZED_TEXTS)
-    for text in NORMALIZED_TEXTS:
-        assert compute_indexes([text]) == encoder.encode_cells([text])
+def test_graph_rewrites_common_spellings(hashed_graph):
+    compute_indexes, encoder = hashed_graph
+    canonical_texts, texts = zip(*list_pairs(COMMON_SPELLINGS), strict=True)
+    expected = encoder.encode_cells(canonical_texts)
+    assert compute_indexes(texts) == compute_indexes(canonical_texts) == expected
+    assert [compute_indexes([text])[0] for text in texts] == expected
     assert compute_indexes([]) == []
 
 
-@pytest.mark.parametrize("text", REFUSED_TEXTS)
-def test_graph_fails_on_other_forms_and_its_remedy_works(graph_and_encoder, text):
-    compute_indexes, encoder = graph_and_encoder
-    with pytest.raises(InvalidArgument, match=r"column 'code' .* cannot normalize"):
-        compute_indexes(["pos", text])
-    assert compute_indexes([normalize_category(text)]) == encoder.encode_cells([text])
+def test_odd_text_marks_only_its_row(hashed_graph):
+    compute_indexes, encoder = hashed_graph
+    texts = [*AMBIGUOUS_TEXTS, "a" * (MAX_TEXT_LENGTH + 1), "a" * 10**6]
+    clean_texts = ["web", "\xc9" * MAX_TEXT_LENGTH]
+    expected = [None] * len(texts) + encoder.encode_cells(clean_texts)
+    assert compute_indexes(texts + clean_texts) == expected
 
 
-@pytest.mark.parametrize("text", ["POS", "pos.", "CAFÉ", "1,5", "True", "A.B*"])
-def test_graph_refuses_a_misspelled_listed_value_like_predict(text):
-    compute_indexes, encoder = create_index_function(LISTED)
-    assert encoder.find_misspelled_value(text) is not None
-    with pytest.raises(InvalidArgument, match=r"column 'code' .* resembles a listed value"):
-        compute_indexes([text])
+def test_rare_notation_is_marked_and_its_canonical_text_is_scored(hashed_graph):
+    compute_indexes, encoder = hashed_graph
+    for canonical, text in list_pairs(RARE_SPELLINGS):
+        assert compute_indexes([text, canonical]) == [None, find_index(encoder, text)], text
 
 
-@pytest.mark.parametrize("text", ["t", "F", "Yes", "n"])
-def test_graph_refuses_an_unlisted_boolean_word_unless_the_run_accepted_it(text):
-    column = 'values = ["true", "false"], embedding_dim = 1'
-    compute_indexes, _ = create_index_function(column)
-    assert compute_indexes(["TRUE", "false", "tf", "none", "\xe9"]) == [0, 1, 2, 2, 2]
-    with pytest.raises(InvalidArgument, match=r"column 'code' .* resembles a listed value"):
-        compute_indexes([text])
-    compute_indexes, _ = create_index_function(column, setup_version=4)
-    assert compute_indexes([text]) == [2]
-
-
-@pytest.mark.parametrize("text", ["true", "FALSE", "1", "t"])
-def test_graph_refuses_a_boolean_beside_listed_boolean_words(text):
-    compute_indexes, _ = create_index_function('values = ["Y", "N"], embedding_dim = 1')
-    assert compute_indexes(["Y", "N", "U", "2", ""]) == [0, 1, 2, 2, 2]
-    with pytest.raises(InvalidArgument, match=r"column 'code' .* resembles a listed value"):
-        compute_indexes([text])
-
-
-def test_format_1_model_hashes_the_text_that_it_was_trained_on():
-    compute_indexes, _ = create_index_function(HASHED, category_version=1)
-    texts = ["1.50", "Cafe\u0301", " 007", "2024-01-05 00:00:00"]
-    expected = [mmh3.hash(normalize_code(text), signed=False) % 4093 for text in texts]
-    assert compute_indexes(texts) == expected
-    for text in ("\tpos", "0" + "1" * 30):
-        with pytest.raises(InvalidArgument, match="normalize_code"):
-            compute_indexes([text])
-
-
-@pytest.mark.parametrize("version", [2, 3])
-@pytest.mark.parametrize(
-    "column", [HASHED, 'values = ["9:30", "09:30:00", "10:30", "30 days"], embedding_dim = 1']
-)
-def test_time_gets_the_index_of_predict_raw_or_after_the_remedy(column, version):
-    compute_indexes, encoder = create_index_function(column, category_version=version)
-    generator = random.Random(version)
-    dates = ["0000-00-00", "0000-01-01", "2023-02-29", "2024-02-29", "1900-02-29", "2000-02-29"]
-    times = ["00:00:00", "24:00:00", "24:00", "24:30", "23:59:60", "10:61", "10:30:00,50"]
-    zones = ["", "", "Z", " UTC", "+01", "-0530", "+23:60", "+24:00"]
-    pieces = [*dates, "2024-04-31", "2024-13-01", "2024-12-31"], " T", times, zones
-    texts = ["".join(map(generator.choice, pieces)) for _ in range(500)]
-    texts += ["0001-01-01T00:00:00+01:00", "9999-12-31T23:59:59-05:00", "9999-12-31T24:00:00Z"]
-    texts += ["0 days 00:01:00", "-1 days +23:59:59.5", "\ufeff10:30", "a\0 \x1a", "10:30:00,0"]
-    accepted = ["0000-00-00 00:00:00", "9:30", "09:30", "9:30:00", "10:30", "24:00", "030 days"]
-    assert compute_indexes(accepted) == encoder.encode_cells(accepted)
-    if version == 2 and column != HASHED:  # Such a text counts as resembling a listed time.
-        texts = [text for text in texts if "," not in text]
-    for text in texts:
-        expected = encoder.encode_cells([text])
-        assert compute_indexes([NORMALIZER_BY_VERSION[version](text)]) == expected, text
-        with contextlib.suppress(InvalidArgument):
-            assert compute_indexes([text]) == expected, text
-
-
-def test_misspelled_value_is_found_in_a_long_list(capfd):
-    values = [f"merchant number {index}" for index in range(3000)]
-    compute_indexes, _ = create_index_function(f"values = {values}, embedding_dim = 1")
-    assert compute_indexes([values[-1], "other"]) == [2999, 3000]
-    with pytest.raises(InvalidArgument, match="resembles a listed value"):
-        compute_indexes([values[-1].upper()])
-    assert compute_indexes(["\u6771\u4eac"]) == [3000]
+@pytest.mark.parametrize("column", COLUMNS.values(), ids=COLUMNS)
+def test_no_text_gets_another_index_than_in_predict(column, capfd):
+    compute_indexes, encoder = create_graph(column)
+    texts = generate_texts(3000)
+    indexes, expected = compute_indexes(texts), [find_index(encoder, text) for text in texts]
+    rows = zip(texts, indexes, expected, strict=True)
+    assert [text for text, index, each in rows if index not in (None, each)] == []
+    assert len(texts) - indexes.count(None) > 0.8 * (len(texts) - expected.count(None))
     assert capfd.readouterr().err == ""  # RE2 logs each match of a pattern that is too large.
 
 
-def test_random_text_never_gets_another_index(graph_and_encoder):
-    compute_indexes, encoder = graph_and_encoder
-    generator = random.Random(0)
-    typed_parts = [*"00157.+-eE T:Z\t", "00", "pos", "true", "NA", "2024-01-05", "10:00:00", "UTC"]
-    composed = [each for each in map(chr, range(0x11A00)) if unicodedata.decomposition(each)]
-    marks = [each for each in map(chr, range(0x1000)) if unicodedata.combining(each)]
-    accepted_count = 0
-    for _ in range(3000):
-        character = generator.choice(composed)
-        unicode_parts = [character, *unicodedata.normalize("NFD", character)]
-        unicode_parts += [generator.choice(marks), generator.choice("\u0301\u0323\u0327")]
-        for parts in (typed_parts, unicode_parts):
-            text = "".join(generator.choices(parts, k=generator.randint(1, 4)))
-            try:
-                indexes = compute_indexes([text])
-            except InvalidArgument:
-                continue
-            assert indexes == encoder.encode_cells([text]), ascii(text)
-            accepted_count += 1
-    assert accepted_count > 3000
+@pytest.mark.parametrize(("values", "text"), [([5411, 5812], "5999."), (["Grosshandel"], "Groß")])
+def test_unlisted_text_that_predict_scores_does_not_fail(values, text):
+    compute_indexes, encoder = create_graph(f"values = {values}")
+    assert compute_indexes([text]) == encoder.encode_cells([text]) == [len(values)]
+
+
+def test_log1p_has_the_bits_of_predict():
+    generator = np.random.default_rng(0)
+    boundaries = np.ldexp([[1.0], [2 * exact_math.SQRT_HALF]], np.r_[0:60, 1020:1024]).ravel() - 1
+    magnitudes = [boundaries, *(np.nextafter(boundaries, limit) for limit in (0, np.inf))]
+    magnitudes += [10 ** generator.uniform(-20, 20, 2000), [np.finfo(float).max]]
+    values = np.concatenate(magnitudes)
+    values[::2] *= -1
+    names = [f"x{index}" for index in range(len(values))]
+    job = create_job(f"numeric = {names}, log1p = {names}", '{ type = "linear", out_features = 1 }')
+    # With this mean and standard deviation, any other bit pattern is an outlier.
+    expected = np.copysign(exact_math.log1p(np.abs(values)), values)
+    statistics = Statistics(expected, np.full(len(values), 1e-100))
+    tensors = {"silo.0.weight": np.ones((1, len(values))), "silo.0.bias": np.zeros(1)}
+    session = create_session(Model(job, tensors, statistics, 1))
+    assert session.run(["logits"], {"numeric": values[None]})[0].tolist() == [[0]]
 
 
 def test_layer_norm_is_float64_in_the_reference_evaluator():
@@ -202,38 +149,8 @@ def test_layer_norm_is_float64_in_the_reference_evaluator():
     )
 
 
-@pytest.mark.parametrize("category_version", [1, 2, 3])
-def test_graph_scores_no_listed_column_text_that_predict_refuses(category_version):
-    values = ["pos", "fish", "Straße", "Café", "1", "1.5", "70", "\u30ac\u30b9", "a b", "İzmir"]
-    compute_indexes, encoder = create_index_function(
-        f"values = {[*values, '2024-01-05', 'false']}, embedding_dim = 1",
-        category_version=category_version,
-    )
-    spellings = [*values, "\ufb01sh", "STRASSE", "\uff76\uff9e\uff7d", "1,50", "+01", "7e+1", "0"]
-    spellings += ["true", "a\xa0b", "2024-01-05 00:00", "\xb9", "po\u017f", "other", "2,5"]
-    generator, refused_count = random.Random(0), 0
-
-    def vary_character(character):
-        wide = chr(ord(character) + 0xFEE0) if "!" <= character <= "~" else character
-        return generator.choice([character] * 4 + [character.upper(), character.lower(), wide])
-
-    for _ in range(3000):
-        text = generator.choice(spellings) + generator.choice(["", "", "", ".", " .", "\u2026"])
-        text = "".join(map(vary_character, text))
-        try:
-            indexes = compute_indexes([text])
-        except InvalidArgument:
-            refused_count += 1
-            continue
-        assert encoder.find_misspelled_value(text) is None, ascii(text)
-        assert indexes == encoder.encode_cells([text]), ascii(text)
-    assert 1000 < refused_count < 2800
-    unlisted = ["Großbritannien", "Spaß", "shop\xa0b", "\uff57\uff45\uff42", "東京", "2.5"]
-    assert compute_indexes(unlisted) == [len(values) + 2] * len(unlisted)
-
-
 @pytest.mark.parametrize("column_index", range(3), ids=["plain", "log1p", "null_in_training"])
-def test_graph_refuses_exactly_the_numbers_that_predict_refuses(tmp_path, column_index):
+def test_graph_marks_exactly_the_numbers_that_predict_refuses(tmp_path, column_index):
     job = create_job(
         'numeric = ["a", "b", "c"], log1p = ["b"]', '{ type = "linear", out_features = 1 }'
     )
@@ -245,59 +162,15 @@ def test_graph_refuses_exactly_the_numbers_that_predict_refuses(tmp_path, column
         rows = np.ones((2, 3))
         rows[1, column_index] = value
         np.savetxt(path, rows, delimiter=",", header="a,b,c", comments="")
+        scores, is_valid = session.run(["scores", "is_valid"], {"numeric": rows})
         try:
             ((_, expected),) = iterate_scores(model, path)
         except DataError:
-            with pytest.raises(InvalidArgument, match=f"numeric value.* idx={column_index + 1} "):
-                session.run(["scores"], {"numeric": rows})
+            assert is_valid.tolist() == np.isfinite(scores[:, 0]).tolist() == [True, False]
             outcomes.add("refused")
         else:
-            np.testing.assert_allclose(session.run(["scores"], {"numeric": rows})[0], expected)
+            np.testing.assert_allclose(scores, expected)
+            assert is_valid.all()
             outcomes.add("scored")
     assert outcomes == {"refused", "scored"}
     assert session.run(["scores"], {"numeric": np.zeros((0, 3))})[0].shape == (0, 1)
-
-
-@pytest.mark.parametrize("version", [2, 3])
-def test_hashed_comma_text_gets_the_index_of_predict(version):
-    compute_indexes, encoder = create_index_function(HASHED, category_version=version)
-    texts = ["3,7", "3.7", " 3,0", "-0,05", "-0,0", "3,10", "03,1", "1,2,3", ",", "a,0", ""]
-    indexes = compute_indexes(texts)
-    assert indexes == encoder.encode_cells(texts)
-    assert (indexes[0] == indexes[1]) == (version == 3)
-
-
-@pytest.mark.parametrize(
-    ("values", "unlisted", "misspelled"),
-    [
-        (
-            ["Θεσσαλονίκη", "Πάτρα", "Βόλος", "7"],
-            ["Πειραιάς", "Πάρος", "Πάρος…"],
-            ["βόλος", "ϐόλος", "Πάτρα…"],
-        ),
-        (["ลำปาง", "ลำพูน", "กำแพงเพชร"], ["ลำนาง"], ["ล\u0e4d\u0e32ปาง", "ลำปาง."]),
-        (["東京1区", "大阪2区"], ["京阪\uff11区"], ["東京\uff11区"]),
-    ],
-    ids=["greek", "thai", "japanese"],
-)
-def test_unlisted_non_latin_text_fails_only_if_predict_refuses_it(values, unlisted, misspelled):
-    compute_indexes, encoder = create_index_function(f"values = {values}, embedding_dim = 1")
-    assert compute_indexes(unlisted) == [len(values)] * len(unlisted)
-    for text in misspelled:
-        assert encoder.find_misspelled_value(text) is not None
-        with pytest.raises(InvalidArgument, match="resembles a listed value"):
-            compute_indexes([text])
-
-
-@pytest.mark.parametrize("value", [".", "..."])
-def test_null_does_not_resemble_a_listed_value_of_points(value):
-    compute_indexes, _ = create_index_function(f'values = ["web", "{value}"], embedding_dim = 1')
-    assert compute_indexes(["web", value, "", "other"]) == [0, 1, 2, 2]
-
-
-@pytest.mark.xfail(strict=True, raises=InvalidArgument, reason="the patterns match a few others")
-@pytest.mark.parametrize(("values", "text"), [([5411, 5812], "5999."), (["Grosshandel"], "Groß")])
-def test_unlisted_text_that_predict_scores_does_not_fail(values, text):
-    compute_indexes, encoder = create_index_function(f"values = {values}, embedding_dim = 1")
-    assert encoder.find_misspelled_value(text) is None
-    assert compute_indexes([text]) == [len(values)]

@@ -227,7 +227,7 @@ def resolve_run_rules(job: Job, setup_version: int) -> Job:
     if setup_version < 3:
         category_version = setup_version
     elif job.model.warm_start is None:
-        category_version = CATEGORY_VERSION
+        category_version = CATEGORY_VERSION if setup_version >= 6 else 3
     else:
         category_version = read_model(Path(job.model.warm_start)).job.category_version
     return job.replace_rules(RunRules(setup_version, category_version))

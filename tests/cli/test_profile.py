@@ -12,6 +12,7 @@ import pyarrow.parquet
 import pytest
 
 from duotrain.config.job_file import parse_job
+from duotrain.config.run_rules import RunRules
 from duotrain.data.statistics import compute_statistics
 from duotrain.training.silo_data import SiloData
 from duotrain.training.silo_profile import add_baseline, read_silo_profile
@@ -31,7 +32,8 @@ JOB = """
 """
 LOG1P_JOB = JOB.replace("[model]", 'log1p = ["amount"]\n[model]')
 ROW_COUNT = 400
-HOSTILE_TEXT = "<img src=x>\x1b[2J\u202e"
+HOSTILE_CELL = "<img src=x>\x1b[2J\u2067"
+HOSTILE_TEXT = "<img src=x>[2j\u2067"
 NULLS = pa.nulls(ROW_COUNT, pa.float64())
 
 
@@ -98,17 +100,9 @@ AMOUNTS = create_columns(1)["amount"]
         ({"label": [1] * ROW_COUNT}, JOB, "no row with label 0"),
         ({"label": [0] * 4 + [1] * 396}, JOB, "99% of the rows have label 1"),
         ({"shop": ["4.12346E+14", "7"] * 200}, JOB, "50% of column 'shop' is rounded identifiers"),
-        ({"shop": ["4,1e+11", "4E+14"] * 200}, JOB, "100% of column 'shop' is rounded identifiers"),
+        ({"shop": ["4.1e+11", "4E+14"] * 200}, JOB, "100% of column 'shop' is rounded identifiers"),
         ({"shop": [4.1e18, 4.1e15] * 200}, JOB, "50% of column 'shop' is rounded identifiers"),
         ({"shop": np.float32([2e7, 1e7] * 200)}, JOB, "50% of column 'shop' is rounded"),
-        *(
-            ({"shop": [text, "2024-03-14"] * 200}, JOB, "50% of column 'shop' is dates in a")
-            for text in ("14/03/2024", "2.3.2024 10:00", "2024/03/14", "14-Mar-2024", "May 2, 2024")
-        ),
-        *(
-            ({"shop": [text, "a b\xa0\xa0"] * 200}, JOB, "50% of column 'shop' is texts with a")
-            for text in ("a\xa0b", "a\0b", "a\ufeffb", "\u200ba")
-        ),
         ({"amount": AMOUNTS * 100}, JOB, "times larger"),
         ({"amount": AMOUNTS / 100}, JOB, "times smaller"),
         ({"amount": AMOUNTS * 100}, LOG1P_JOB, "standard deviations higher"),
@@ -119,6 +113,25 @@ AMOUNTS = create_columns(1)["amount"]
 def test_outlier_is_named(find_warnings, changes, job_text, expected):
     (warning,) = find_warnings(changes, job_text)
     assert expected in warning
+
+
+@pytest.mark.parametrize(
+    ("texts", "expected"),
+    [
+        (
+            ["14/03/2024", "2.3.2024 10:00", "2024/03/14", "14-Mar-2024", "May 2, 2024"],
+            "dates in a",
+        ),
+        (["a\xa0b", "a\0b", "a\ufeffb", "\u200ba"], "texts with a"),
+        (["5411.", "+005411.", "t", "Joe\u2019s", "(null)"], "texts in one database's notation"),
+        (["4,1e+11"], "rounded identifiers"),
+    ],
+)
+def test_run_of_category_version_3_warns_of_unmatched_notations(scan_columns, texts, expected):
+    cells = texts * (200 // len(texts)) + ["2024-03-14", "a b\xa0\xa0"] * 100
+    job = parse_job(JOB).replace_rules(RunRules(5, 3))
+    (warning,) = scan_columns(job, create_columns(0) | {"shop": cells}).profile.warnings
+    assert f"50% of column 'shop' is {expected}" in warning
 
 
 def test_validation_file_is_compared_with_the_training_file(scan_columns):
@@ -230,7 +243,7 @@ def test_labels_of_other_losses_are_profiled(scan_columns):
 
 def test_run_check_and_report_show_the_profile_as_text(invoke, tmp_path):
     (tmp_path / "job.toml").write_text(JOB)
-    changes = {"amount": AMOUNTS * 100, "shop": [HOSTILE_TEXT] * ROW_COUNT, "age": NULLS}
+    changes = {"amount": AMOUNTS * 100, "shop": [HOSTILE_CELL] * ROW_COUNT, "age": NULLS}
     write_table(tmp_path / "data/a.parquet", create_columns(0) | {"age": NULLS})
     write_table(tmp_path / "data/b.parquet", create_columns(1) | changes)
     outcome = invoke("local", "job.toml", "--data-dir", "data", "--run-dir", "run")

@@ -11,38 +11,53 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from data_fixtures import create_job
+from category_spellings import AMBIGUOUS_TEXTS, COMMON_SPELLINGS, RARE_SPELLINGS, list_pairs
+from data_fixtures import create_job, load_rows
+from duotrain.config.category_folding import fold_text
 from duotrain.config.category_text import normalize_category
+from duotrain.config.job_file import get_job_hash
 from duotrain.config.run_rules import RunRules
+from duotrain.data.extension_types import decode_intervals
+from duotrain.data.features import ColumnLocation
 from duotrain.data.reader import read_values
-from duotrain.errors import DataError
+from duotrain.errors import ConfigError, DataError
 
 HASHED = {"buckets": 2**20, "embedding_dim": 1}
 
 
-def read_indexes(path, column):
-    batches = read_values(create_job(data={"categorical": {"c": column}}), path)
+# These tests pin the refusals that stored runs and models of release 0.2.0 keep.
+with_version_3 = pytest.mark.parametrize("rules", [RunRules(5, 3)], ids=["version_3"])
+
+
+@pytest.fixture
+def rules():
+    return RunRules()
+
+
+def read_indexes(path, column, rules=None):
+    job = create_job(data={"categorical": {"c": column}}).replace_rules(rules or RunRules())
+    batches = read_values(job, path)
     return [index for batch in batches for index in batch.values[1].tolist()]
 
 
 @pytest.fixture
-def read_parquet(tmp_path):
-    def read_cells(cells, metadata=None):
+def read_parquet(tmp_path, rules):
+    def read_cells(cells, metadata=None, column=HASHED):
         cells = pa.array(cells)
         table = pa.table({"x": [1] * len(cells), "y": [0] * len(cells)})
         table = table.append_column(pa.field("c", cells.type, metadata=metadata), cells)
         pq.write_table(table, tmp_path / "bank.parquet")
-        return read_indexes(tmp_path / "bank.parquet", HASHED)
+        return read_indexes(tmp_path / "bank.parquet", column, rules)
 
     return read_cells
 
 
 @pytest.fixture
-def read_csv(tmp_path):
+def read_csv(tmp_path, rules):
     def read_texts(texts, column=HASHED, amount="1"):
         rows = "".join(f"{text};{amount};0\n" for text in texts)
         (tmp_path / "bank.csv").write_text(f"c;x;y\n{rows}", "utf-8")
-        return read_indexes(tmp_path / "bank.csv", column)
+        return read_indexes(tmp_path / "bank.csv", column, rules)
 
     return read_texts
 
@@ -68,12 +83,14 @@ def test_comma_text_does_not_depend_on_the_numeric_cells(read_csv, read_parquet,
     assert read_csv(texts, amount=amount) == read_parquet(texts) == read_parquet([3, 3.7, 0, -0.05])
 
 
+@with_version_3
 def test_different_comma_texts_stay_different_categories(read_parquet):
     texts = ["3,1", "3,10", "03,1", "3,01", "1,0", "1,000", "0,0", "-0,0"]
     assert len(set(read_parquet(texts))) == len(texts)
 
 
 @pytest.mark.parametrize("text", ["1,20", "1,000", "3,00"])
+@with_version_3
 def test_ambiguous_comma_is_refused_and_the_remedy_works(read_csv, read_parquet, text):
     with pytest.raises(DataError, match=f"row 3, column 'c': '{text}' may be text or a number"):
         read_csv(["1", text])
@@ -161,6 +178,7 @@ def test_earlier_category_version_keeps_an_ambiguous_comma_as_text(tmp_path, ver
 
 @pytest.mark.parametrize("values", [["true", "false"], ["True", "False", "unknown"], [0, 1]])
 @pytest.mark.parametrize("text", ["t", "f", "Y", "no"])
+@with_version_3
 def test_unlisted_boolean_word_is_refused_in_a_boolean_column(read_csv, values, text):
     with pytest.raises(DataError, match=f"row 2, column 'c': '{text}' is not a listed value"):
         read_csv([text], {"values": values})
@@ -169,12 +187,14 @@ def test_unlisted_boolean_word_is_refused_in_a_boolean_column(read_csv, values, 
 
 @pytest.mark.parametrize("values", [["t", "f"], ["Y", "N"], ["Yes", "No"]])
 @pytest.mark.parametrize("text", ["true", "FALSE", "1", "0.0"])
+@with_version_3
 def test_boolean_is_refused_beside_listed_boolean_words(read_csv, values, text):
     with pytest.raises(DataError, match="is not a listed value"):
         read_csv([text], {"values": values})
     assert read_csv([text], {"values": [*values, "x"]}) == [3]
 
 
+@with_version_3
 def test_one_listed_boolean_word_refuses_only_its_synonyms(read_csv):
     assert read_csv(["Y", "N", "false"], {"values": ["Y"]}) == [0, 1, 1]
     with pytest.raises(DataError, match="resembles 'Y'"):
@@ -185,21 +205,15 @@ def test_boolean_word_is_an_unlisted_code_beside_other_integers(read_csv):
     assert read_csv(["N", "1"], {"values": [0, 1, 2]}) == [3, 1]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the file does not name its writer")
 @pytest.mark.parametrize(
     ("text", "value"), [(r'"A, B\\C"', r"A, B\C"), ("720:00:00", timedelta(days=30))]
 )
 def test_notation_of_another_writer_is_the_same_category_or_refused(
     read_csv, read_parquet, text, value
 ):
-    expected = read_parquet([value])
-    with contextlib.suppress(DataError):
-        assert read_csv([text]) == expected
+    assert read_csv([text]) == read_parquet([value])
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="these are hashed as they are spelled"
-)
 @pytest.mark.parametrize(
     ("text", "value"), [("31.03.2024", date(2024, 3, 31)), ("Joe\u2019s", "Joe's"), ("t", True)]
 )
@@ -207,3 +221,183 @@ def test_regional_spelling_is_the_same_category_or_refused(read_csv, read_parque
     expected = read_parquet([value])
     with contextlib.suppress(DataError):
         assert read_csv([text]) == expected
+
+
+def compute_buckets(texts):
+    return [mmh3.hash(text, signed=False) % HASHED["buckets"] for text in texts]
+
+
+@pytest.mark.parametrize("spellings", [COMMON_SPELLINGS, RARE_SPELLINGS], ids=["common", "rare"])
+def test_every_spelling_is_hashed_as_its_canonical_text(read_parquet, spellings):
+    canonical_texts, texts = zip(*list_pairs(spellings), strict=True)
+    assert [read_parquet([text])[0] for text in texts] == compute_buckets(canonical_texts)
+    assert read_parquet(list(spellings)) == compute_buckets(spellings)
+
+
+@pytest.mark.parametrize("text", AMBIGUOUS_TEXTS)
+def test_ambiguous_text_is_refused_unless_the_type_is_text(read_csv, text):
+    with pytest.raises(DataError, match=r"row 3, column 'c': .* set type = \"text\""):
+        read_csv(["a", text])
+    assert read_csv([text], HASHED | {"type": "text"}) == compute_buckets([fold_text(text)])
+    assert read_csv([text], {"values": [1, text]}) == read_csv([text], {"values": ["pos"]}) == [1]
+
+
+def test_file_with_decimal_commas_decides_on_commas_and_refuses_a_point_as_separator(read_csv):
+    assert read_csv(["5,411", "5411,00", ",5"], amount="1,5") == read_csv([5.411, 5411, 0.5])
+    with pytest.raises(DataError, match="thousands separator"):
+        read_csv(["5.411"], amount="1,5")
+
+
+def test_letter_case_matters_only_if_the_job_says_so(read_csv):
+    texts = ["web", "WEB", "TRUE", "Null"]
+    assert read_csv(texts) == compute_buckets(["web", "web", "1", ""])
+    with_case = {"case_sensitive": True}
+    assert read_csv(texts, HASHED | with_case) == compute_buckets(["web", "WEB", "1", ""])
+    assert read_csv(texts, {"values": ["Web"]}) == [0, 0, 1, 1]
+    assert read_csv(texts, {"values": ["web"]} | with_case) == [0, 1, 1, 1]
+    assert read_csv(texts, {"values": ["web", "WEB"]}) == [0, 1, 2, 2]
+    with pytest.raises(DataError, match="'Web' is not a listed value, but resembles"):
+        read_csv(["Web"], {"values": ["web", "WEB"]})
+
+
+@pytest.mark.parametrize("values", [["false", "true", "other"], [0, 1], ["N", "Y"], ["f", "t"]])
+def test_listed_booleans_match_every_spelling(read_csv, values):
+    assert read_csv(["F", "t", "no", "Y", "0.0", "TRUE"], {"values": values}) == [0, 1] * 3
+
+
+def test_listed_codes_are_not_booleans(read_csv):
+    assert read_csv(["f", "N", "0"], {"values": ["M", "F"]}) == [1, 2, 2]
+    with pytest.raises(DataError, match="'true' is not a listed value, but resembles 'Y'"):
+        read_csv(["true"], {"values": ["Y", "N", "U"]})
+
+
+def test_hashed_codes_that_would_merge_as_booleans_are_refused(read_csv):
+    assert len(set(read_csv(["Y", "N", "U"]))) == 3
+    with pytest.raises(DataError, match=r"row 3, column 'c': 'N' and 'f' .* type = \"text\""):
+        read_csv(["F", "N", "A"])
+    assert len(set(read_csv(["F", "N", "A"], HASHED | {"type": "text"}))) == 3
+
+
+@pytest.mark.parametrize(
+    ("category_type", "canonical_by_text", "refused_texts"),
+    [
+        ("text", {"007": "007", "7.0": "7.0", "T": "t", " A  b": "a b"}, []),
+        (
+            "integer",
+            {"+005411.": "5411", "5.411E3": "5411", "20240301": "20240301"},
+            ["5411.5", "true", "abc", "9:30", "5,411", "4.12346E+14"],
+        ),
+        ("boolean", {"t": "1", "-1": "1", "Off": "0", "0.0": "0"}, ["2", "maybe", "0:00"]),
+        (
+            "date",
+            {"20240301": "2024-03-01", "2024-03-01T00:00:00Z": "2024-03-01"},
+            ["2023-02-29", "2024-03-01 10:30", "01/03/2024", "45352", "soon"],
+        ),
+    ],
+)
+def test_declared_type_is_parsed_strictly(
+    read_csv, category_type, canonical_by_text, refused_texts
+):
+    column = HASHED | {"type": category_type}
+    expected = compute_buckets([*canonical_by_text.values(), ""])
+    assert read_csv([*canonical_by_text, "NULL"], column) == expected
+    for text in refused_texts:
+        with pytest.raises(DataError, match="row 3, column 'c'"):
+            read_csv(["NULL", text], column)
+
+
+def test_text_type_refuses_storage_that_has_several_texts(read_parquet):
+    column = HASHED | {"type": "text"}
+    assert read_parquet([7, None], column=column) == compute_buckets(["7", ""])
+    assert read_parquet([np.nan], column=column) == read_parquet([None], column=column) == [0]
+    with pytest.raises(DataError, match="row 2, column 'c': '7' is a double"):
+        read_parquet([None, 7.0], column=column)
+
+
+def test_new_keys_change_the_job_hash_unless_they_are_defaults():
+    def get_hash(**keys):
+        return get_job_hash(create_job(data={"categorical": {"c": {"values": ["a"], **keys}}}))
+
+    assert get_hash() == get_hash(case_sensitive=False)
+    assert len({get_hash(), get_hash(case_sensitive=True), get_hash(type="text")}) == 3
+    with pytest.raises(ConfigError, match="'a' is not of type integer"):
+        get_hash(type="integer")
+    with pytest.raises(ConfigError, match="use one of boolean, date, integer, text"):
+        get_hash(type="string")
+
+
+@pytest.mark.parametrize("column", [HASHED, HASHED | {"type": "date"}])
+@pytest.mark.parametrize(
+    ("date_format", "text"),
+    [
+        ("%d.%m.%Y", "01.03.2024"),
+        ("%m/%d/%Y %I:%M %p", "3/1/2024 12:00 AM"),
+        ("%d-%b-%y", "01-MAR-24"),
+        ("%d%m%Y", "1032024"),
+    ],
+)
+def test_bank_names_its_date_format(tmp_path, read_csv, column, date_format, text):
+    (tmp_path / "bank.csv.toml").write_text(f'date_formats.c = "{date_format}"')
+    assert read_csv([text, "NULL"], column) == compute_buckets(["2024-03-01", ""])
+    with pytest.raises(DataError, match="row 3, column 'c': '13/13/2024' does not have the date"):
+        read_csv([text, "13/13/2024"], column)
+
+
+def test_changed_date_format_replaces_the_cached_rows(tmp_path):
+    job = create_job(data={"categorical": {"c": {"values": ["2024-03-01", "2024-01-03"]}}})
+    (path := tmp_path / "bank.csv").write_text("c,x,y\n01/03/2024,1,0\n")
+    for index, date_format in enumerate(["%d/%m/%Y", "%m/%d/%Y"]):
+        (tmp_path / "bank.csv.toml").write_text(f'date_formats.c = "{date_format}"')
+        assert load_rows(job, path)[1].categories.tolist() == [[index]]
+
+
+@pytest.mark.parametrize(
+    "line", ['date_formats.c = "DD.MM.YYYY"', 'date_formats.c = "%d.%d.%Y"', "c = 1", "%d"]
+)
+def test_invalid_date_format_names_its_file(tmp_path, read_csv, line):
+    (tmp_path / "bank.csv.toml").write_text(line)
+    with pytest.raises(DataError, match=r'bank\.csv\.toml: .*"%d\.%m\.%Y"'):
+        read_csv(["01.03.2024"])
+
+
+def test_parquet_durations_of_spark_and_fastparquet_are_those_of_pandas(tmp_path, read_parquet):
+    expected, microseconds = read_parquet([timedelta(days=30)]), [30 * 86400 * 10**6]
+    assert read_parquet(pa.array(microseconds, pa.time64("us"))) == expected
+    schema = '{"type": "struct", "fields": [{"name": "c", "type": "interval day to second"}]}'
+    metadata = {"org.apache.spark.sql.parquet.row.metadata": schema}
+    table = pa.table({"c": microseconds, "x": [1], "y": [0]}, metadata=metadata)
+    pq.write_table(table, tmp_path / "spark.parquet")
+    assert read_indexes(tmp_path / "spark.parquet", HASHED) == expected
+
+
+def test_parquet_interval_is_a_duration_unless_it_has_months(tmp_path):
+    location = ColumnLocation(tmp_path / "bank.parquet", "c", np.array([1]))
+
+    def decode_fields(*fields):
+        cells = pa.array([np.array(fields, "<u4").tobytes(), None], pa.binary(12))
+        return decode_intervals(cells, location).to_pylist()
+
+    assert decode_fields(0, 30, 1500) == [timedelta(days=30, seconds=1.5), None]
+    with pytest.raises(DataError, match="intervals of months"):
+        decode_fields(1, 0, 0)
+
+
+def test_folded_text_is_that_of_python_3_11():
+    text = "".join(f" \u0301{chr(code)}" for code in range(sys.maxunicode // 8))
+    content = (fold_text(text) + fold_text(text, case_sensitive=True)).encode(
+        errors="surrogatepass"
+    )
+    assert hashlib.sha256(content).hexdigest()[:16] == "be45992c32e52254"
+
+
+@pytest.mark.parametrize("version", [1, 2, 3])
+def test_earlier_model_keeps_its_categories_and_warns_of_a_trailing_point(
+    tmp_path, caplog, version
+):
+    job = create_job(data={"categorical": {"c": HASHED}}).replace_rules(RunRules(version, version))
+    for texts, warning_count in (["5411", "Web"], 0), (["5411", "5411.", "742."], 1):
+        (path := tmp_path / "bank.csv").write_text("x,c\n" + "".join(f"1,{t}\n" for t in texts))
+        (batch,) = read_values(job, path, has_labels=False)
+        assert batch.values[1].tolist() == compute_buckets(texts)
+        assert len(caplog.messages) == warning_count
+    assert "row 3, column 'c': '5411.'" in caplog.text

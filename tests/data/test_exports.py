@@ -14,6 +14,7 @@ from hypothesis import strategies as st
 
 from data_fixtures import create_job, load_rows
 from duotrain.config.category_text import normalize_category
+from duotrain.config.run_rules import RunRules
 from duotrain.data import csv_rows
 from duotrain.data.files import CODEC_BY_SUFFIX
 from duotrain.data.reader import read_values
@@ -93,7 +94,11 @@ def test_category_of_a_decimal_depends_only_on_its_value(digits, exponent, zero_
 
 def test_two_listed_spellings_stay_apart(tmp_path):
     text = "x,c,y\n1,1.1,0\n1,1.10,0\n1,1.100,0\n"
-    assert read_categories(tmp_path, text, create_listed_job("1.10", "1.1")) == [1, 0, 1]
+    job = create_listed_job("1.10", "1.1")
+    assert read_categories(tmp_path, text, job.replace_rules(RunRules(5, 3))) == [1, 0, 1]
+    assert read_categories(tmp_path, text.replace("1.100", "1.2"), job) == [1, 0, 2]
+    with pytest.raises(DataError, match=r"row 4, column 'c': '1\.100' is not a listed value"):
+        read_categories(tmp_path, text, job)
 
 
 def test_decimal_comma_applies_to_categories(tmp_path):
@@ -101,10 +106,10 @@ def test_decimal_comma_applies_to_categories(tmp_path):
     assert read_categories(tmp_path, text, create_listed_job(1, "2.5", "3,5")) == [0, 1, 2]
 
 
-@pytest.mark.parametrize("cell", ["1,0", "true"])
+@pytest.mark.parametrize("cell", ["1,00", "true"])
 def test_cell_that_may_be_a_listed_number_is_refused(tmp_path, cell):
-    with pytest.raises(DataError, match="resembles '1'"):
-        read_categories(tmp_path, f"x;c;y\n2;{cell};0\n", create_listed_job(0, 1))
+    with pytest.raises(DataError, match=f"row 2, column 'c': '{cell}'"):
+        read_categories(tmp_path, f"x;c;y\n2;{cell};0\n", create_listed_job(0, 1, 2))
 
 
 @pytest.mark.parametrize(

@@ -113,7 +113,7 @@ def test_cache_of_an_earlier_version_is_replaced(tmp_path, monkeypatch):
     path = write_table(tmp_path / "bank.parquet")
     with monkeypatch.context() as patch:
         patch.setattr(cache, "_FORMAT_VERSION", 1)
-        patch.setattr("duotrain.data.categories._hash_text", lambda text: 1)
+        patch.setattr("duotrain.data.categories.hash_text", lambda text: 1)
         misread_digest, _ = load_rows(JOB, path)
     assert load_rows(JOB, path)[0] != misread_digest
     assert len(list((tmp_path / "cache").glob("*.scan"))) == 1

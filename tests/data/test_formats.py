@@ -150,7 +150,7 @@ CSV_ERRORS = {
     "row 3, column 'note': the cell's opening quote": CLEAN.replace(",b", ',"b'),
     "row 10, column 'age': 'x' is not": "Export\n" + CLEAN + " \n\n,\n1,x,1,pos,0,e\n",
     "row 3, column 'channel': the text is not UTF-8": CLEAN.replace("web", "é").encode("cp1252"),
-    "row 3, column 'channel': 'WEB' is not a listed value": CLEAN.replace("web", "WEB"),
+    "row 3, column 'channel': 'web.' is not a listed value": CLEAN.replace("web", "web."),
     "row 1 is not UTF-8": CLEAN.encode("utf-16"),
     "row 1 is not UTF-8 text": ("\n" + CLEAN).encode("utf-16"),
     "the header has no column 'amount' (it has 'Amt')": CLEAN.replace("amount", "Amt"),

@@ -127,9 +127,12 @@ def test_unnamed_index_before_the_only_column_is_another_column(tmp_path):
 
 def test_quotes_are_removed_only_once(tmp_path):
     (path := tmp_path / "bank.csv").write_text('x,c,y\n1," ""A""",0\n\n1, "A",0\n1,"=""07""",0\n')
-    assert read_column(path, 1) == read_column(write_table(tmp_path / "a.pq", ['"A"', "A", "7"]), 1)
-    earlier_indexes = read_column(path, 1, JOB.replace_rules(RunRules(2, 2)))
-    assert earlier_indexes == read_column(write_table(tmp_path / "b.pq", ["A", "A", "7"]), 1)
+    for rules, text in (RunRules(), '"A"'), (RunRules(5, 3), '"A"'), (RunRules(2, 2), "A"):
+        job, expected_path = (
+            JOB.replace_rules(rules),
+            write_table(tmp_path / "a.pq", [text, "A", "7"]),
+        )
+        assert read_column(path, 1, job) == read_column(expected_path, 1, job)
 
 
 def test_listed_null_text_is_refused_where_quoting_makes_it_null(tmp_path):

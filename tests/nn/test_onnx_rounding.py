@@ -24,7 +24,6 @@ def test_huge_regression_scores_are_within_the_absolute_tolerance():
     check_scores(create_polynomial_layer, 'type = "mse"', values)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Log differs in the last bit")
 def test_log1p_at_a_rounding_boundary_is_within_the_tolerance():
     job = parse_job("""
         model.silo = [{ type = "linear", out_features = 1, bias = false }]

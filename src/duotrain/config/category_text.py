@@ -1,7 +1,7 @@
-"""The canonical text of a category: one text per value, whichever way a file stores it.
+"""The canonical text of a category in models of releases up to 0.2.0.
 
 `normalize_code`, `normalize_category` and `normalize_cell` are the category versions 1, 2 and 3.
-Released models depend on each, so a new rule needs a new version.
+Users' scoring code imports them from this module. `category_values` has the current version.
 """
 
 import re
@@ -9,6 +9,7 @@ import unicodedata
 from collections.abc import Callable, Iterable
 from datetime import UTC, datetime, timedelta
 from decimal import Decimal
+from typing import Literal
 
 _INTEGER_TEXT = re.compile(r"([+-]?)([0-9]+)(?:\.0+)?")
 # Exports write an exponent with a sign or after a fraction. Without both, "12E3" is a code.
@@ -67,7 +68,7 @@ def normalize_category(value: str | int) -> str:
     """Return the text that identifies a category, whatever its type, scale, unit or notation."""
     text = normalize_code(value)
     if not text.isascii():
-        return _normalize_unicode(text)
+        return normalize_unicode(text, "NFC")
     if text.isalnum():
         return text
     if _NUMBER_TEXT.fullmatch(text):
@@ -130,10 +131,10 @@ def _trim_fraction(fraction: str) -> str:
     return fraction.rstrip("0").rstrip(".")
 
 
-def _normalize_unicode(text: str) -> str:
-    """Return the NFC form in Unicode 14, on every Python version."""
+def normalize_unicode(text: str, form: Literal["NFC", "NFD"]) -> str:
+    """Return the normalization form in Unicode 14, on every Python version."""
     pieces = NEWER_NFC_CHARACTER.split(text)
-    pieces[::2] = [unicodedata.normalize("NFC", piece) for piece in pieces[::2]]
+    pieces[::2] = [unicodedata.normalize(form, piece) for piece in pieces[::2]]
     return "".join(pieces)
 
 

@@ -13,8 +13,10 @@ from typing import Annotated, Literal
 import msgspec
 from msgspec import Meta
 
+from duotrain.config.category_folding import fold_text
 from duotrain.config.category_text import normalize_category as normalize_category
 from duotrain.config.category_text import normalize_code
+from duotrain.config.category_values import CategoryError, CategoryType, normalize_value
 from duotrain.config.run_rules import RunRules
 
 MAX_WIDTH = 4096
@@ -58,12 +60,24 @@ class CategoricalSpec(_Spec, frozen=True):
     buckets: Annotated[int, Meta(ge=2, le=MAX_CATEGORY_COUNT)] | None = None
     values: Annotated[tuple[str | int, ...], Meta(min_length=1)] | None = None
     embedding_dim: Width | None = None
+    # UNSET keeps a default out of the job hash.
+    type: CategoryType | msgspec.UnsetType = msgspec.UNSET
+    case_sensitive: bool | msgspec.UnsetType = msgspec.UNSET
 
     def __post_init__(self) -> None:
         _require_true(
             (self.buckets is None) != (self.values is None), "set exactly one of buckets and values"
         )
-        values = [normalize_code(value) for value in self.values or ()]
+        if self.case_sensitive is False:
+            msgspec.structs.force_setattr(self, "case_sensitive", msgspec.UNSET)
+        values = [str(value).strip() for value in self.values or ()]
+        for value in values if self.type else ():
+            try:
+                normalize_value(fold_text(value), self.type or None)
+            except CategoryError:
+                raise ValueError(f"{value!r} is not of type {self.type}; correct values") from None
+        if self.type != "text":
+            values = [normalize_code(value) for value in values]
         _require_true("" not in values, "values contains empty text, which is null; remove it")
         _require_distinct(values, "without leading zeros and spaces, the value")
 

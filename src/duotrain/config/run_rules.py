@@ -8,7 +8,7 @@ from typing import Annotated
 import msgspec
 
 SETUP_VERSION = 6
-CATEGORY_VERSION = 3
+CATEGORY_VERSION = 4
 
 SetupVersionNumber = Annotated[int, msgspec.Meta(ge=1, le=SETUP_VERSION)]
 CategoryVersionNumber = Annotated[int, msgspec.Meta(ge=1, le=CATEGORY_VERSION)]
@@ -20,3 +20,8 @@ class RunRules(msgspec.Struct, frozen=True):
     setup_version: SetupVersionNumber = SETUP_VERSION
     category_version: CategoryVersionNumber = CATEGORY_VERSION
     """Selects the mapping of cells to category indexes. A warm start keeps that of its file."""
+
+    @property
+    def folds_categories(self) -> bool:
+        """Whether letter case, typography and a writer's notation leave a category unchanged."""
+        return self.category_version >= 4

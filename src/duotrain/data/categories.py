@@ -1,118 +1,119 @@
 """Maps the cells of a categorical column to category indexes."""
 
-import math
-import unicodedata
 from collections.abc import Iterable
+from contextlib import suppress
 
 import mmh3
 
-from duotrain.config.category_text import (
-    NORMALIZER_BY_VERSION,
-    index_listed_values,
-    normalize_cell,
-    normalize_code,
-    normalize_hashed_cell,
+from duotrain.config.category_folding import fold_text
+from duotrain.config.category_values import (
+    DIGIT_BY_BOOLEAN_WORD,
+    NULL_TEXT,
+    VALUE_TEXT,
+    CategoryError,
+    normalize_value,
 )
 from duotrain.config.job import CategoricalSpec
-from duotrain.config.run_rules import CATEGORY_VERSION, SETUP_VERSION
 
-# How spreadsheets, databases, R and pandas write a missing value, in lower case.
-NULL_TEXTS = frozenset({"", "na", "n/a", "#n/a", "<na>", "nan", "null", "none", "\\n"})
-DIGIT_BY_BOOLEAN_WORD = {
-    **dict.fromkeys(("true", "t", "yes", "y"), "1"),
-    **dict.fromkeys(("false", "f", "no", "n"), "0"),
-}
+AMBIGUOUS_INDEX = -1
+_WORD_PAIRS = {"t", "f"}, {"y", "n"}, {"yes", "no"}
 
 
 class CategoryEncoder:
-    """The versions are those of the run or model; see `RunRules`."""
+    """Implements the current category version.
 
-    def __init__(
-        self,
-        spec: CategoricalSpec,
-        category_version: int = CATEGORY_VERSION,
-        setup_version: int = SETUP_VERSION,
-    ) -> None:
-        self.category_version = category_version
-        self.uses_canonical_text = category_version > 1
-        self._normalize = NORMALIZER_BY_VERSION[category_version]
-        self.has_listed_values = spec.buckets is None
-        self._buckets = spec.buckets
-        values = spec.values or ()
-        self._other_index = len(values)
-        self.listed_indexes = (
-            index_listed_values(values, self._normalize)
-            if self.uses_canonical_text
-            else {normalize_code(value): index for index, value in enumerate(values)}
+    A listed column looks up a cell's exact, folded and canonical text in that order, which keeps
+    two listed spellings like "1.1" and "1.10" apart. `AMBIGUOUS_INDEX` refuses the cell.
+    """
+
+    def __init__(self, spec: CategoricalSpec) -> None:
+        self.spec = spec
+        self._values = [str(value).strip() for value in spec.values or ()]
+        folded_values = {fold_text(value) for value in self._values}
+        self.merges_booleans = not spec.type and (not spec.values or is_boolean_list(folded_values))
+        self.exact_indexes = {value: index for index, value in enumerate(self._values)}
+        self.folded_indexes: dict[str, int] = {}
+        self.canonical_indexes = {"": len(self._values)}
+        self._resembled_values: dict[str, str] = {}
+        for index, value in enumerate(self._values):
+            self._add_listed_value(index, value)
+        # Otherwise, no notation of a number or date can denote a listed value.
+        self.parses_values = bool(spec.type or spec.buckets) or any(
+            map(VALUE_TEXT.fullmatch, [*folded_values, *self.canonical_indexes])
         )
-        self.listed_by_folded_text = {self._fold_text(text): text for text in self.listed_indexes}
-        if setup_version >= 5 and _is_boolean_list(set(self.listed_indexes)):
-            pairs = list(DIGIT_BY_BOOLEAN_WORD.items())
-            for text, synonym in pairs + [(digit, word) for word, digit in pairs]:
-                if listed_text := self.listed_by_folded_text.get(text):
-                    self.listed_by_folded_text.setdefault(synonym, listed_text)
-
-    def is_listed(self, text: str) -> bool:
-        return self._find_listed_index(text) != self._other_index
-
-    def find_misspelled_value(self, cell: object) -> str | None:
-        """Return the listed value that an unlisted `cell` differs from only in form."""
-        text = _convert_to_text(cell) if self.listed_indexes else ""
-        if not text or self.is_listed(text):
-            return None
-        return self.listed_by_folded_text.get(
-            self._fold_text(self._normalize(text) if self.category_version > 2 else text)
-        )
+        for value in self._values if not spec.type else ():
+            for text in self._list_resembling_texts(value, folded_values):
+                self.canonical_indexes.setdefault(text, AMBIGUOUS_INDEX)
+                self._resembled_values.setdefault(text, value)
 
     def encode_cells(self, cells: Iterable[object]) -> list[int]:
         """Return the category index of each cell, where None is null."""
-        if self._buckets is None:
-            return [self._find_listed_index(text) for text in map(_convert_to_text, cells)]
-        normalize = normalize_hashed_cell if self.category_version > 2 else self._normalize
-        # An integer's text is canonical already, and integer IDs are most of the distinct cells.
-        texts = (
-            str(cell) if type(cell) is int else normalize(_convert_to_text(cell)) for cell in cells
-        )
-        return [_hash_text(text) % self._buckets for text in texts]
+        return [self.encode_text("" if cell is None else str(cell))[0] for cell in cells]
 
-    def _find_listed_index(self, text: str) -> int:
-        index = self.listed_indexes.get(normalize_code(text))
+    def encode_text(self, text: str, has_decimal_commas: bool = False) -> tuple[int, str]:
+        """Return the index and the listed or canonical text, or raise CategoryError."""
+        if self.spec.buckets:
+            canonical = self.normalize_text(text, has_decimal_commas)
+            return hash_text(canonical) % self.spec.buckets, canonical
+        key = self._fold_text(text)
+        index = self.exact_indexes.get(text.strip(), self.folded_indexes.get(key))
         if index is None:
-            return self.listed_indexes.get(self._normalize(text), self._other_index)
-        return index
+            if self.parses_values or NULL_TEXT.fullmatch(key.lower()):
+                key = self.normalize_text(text, has_decimal_commas)
+            index = self.canonical_indexes.get(key, len(self._values))
+        if index == AMBIGUOUS_INDEX:
+            raise CategoryError(
+                f"is not a listed value, but resembles {self._resembled_values[key]!a}; "
+                "spell it as listed, or list it too"
+            )
+        return index, self._values[index] if index < len(self._values) else key
+
+    def normalize_text(self, text: str, has_decimal_commas: bool = False) -> str:
+        """Return the canonical text, which is "" for null, or raise CategoryError."""
+        folded = fold_text(text)
+        if self.merges_booleans and folded in DIGIT_BY_BOOLEAN_WORD:
+            return DIGIT_BY_BOOLEAN_WORD[folded]
+        value = normalize_value(folded, self.spec.type or None, has_decimal_commas)
+        if value is not None:
+            return value
+        return self._fold_text(text) if self.spec.case_sensitive else folded
 
     def _fold_text(self, text: str) -> str:
-        """Remove the differences that may or may not make two texts different categories."""
-        if not self.uses_canonical_text:
-            return fold_characters(normalize_code(text)).rstrip(".")
-        folded = fold_characters(text).rstrip(".").replace(",", ".")
-        return {"true": "1", "false": "0"}.get(folded) or self._normalize(folded)
+        return fold_text(text, bool(self.spec.case_sensitive))
+
+    def _add_listed_value(self, index: int, value: str) -> None:
+        keys = [(self.folded_indexes, self._fold_text(value))]
+        with suppress(CategoryError):
+            keys.append((self.canonical_indexes, self.normalize_text(value)))
+        if NULL_TEXT.fullmatch(fold_text(value)):  # Beside a listed "Nan", "NaN" may be null.
+            index = AMBIGUOUS_INDEX
+        for indexes, key in keys:
+            if key:
+                indexes[key] = AMBIGUOUS_INDEX if key in indexes else index
+                self._resembled_values[key] = value
+
+    def _list_resembling_texts(self, value: str, folded_values: set[str]) -> list[str]:
+        """Return the canonical texts that may or may not denote the listed `value`."""
+        stem = self._fold_text(value).rstrip(".")
+        texts = [stem, f"{stem}."]
+        digit = DIGIT_BY_BOOLEAN_WORD.get(stem, stem)
+        if digit in ("0", "1") and any(pair <= folded_values for pair in _WORD_PAIRS):
+            texts += [
+                digit,
+                *(word for word, each in DIGIT_BY_BOOLEAN_WORD.items() if each == digit),
+            ]
+        elif stem in ("0", "1"):
+            texts.append("true" if stem == "1" else "false")
+        return texts
 
 
-def fold_characters(text: str) -> str:
-    """Remove letter case, character width, ligatures and other compatibility forms."""
-    return unicodedata.normalize("NFKC", text).casefold()
-
-
-def get_canonical_text(cell: object) -> str:
-    return normalize_cell(_convert_to_text(cell))
-
-
-def _is_boolean_list(listed_texts: set[str]) -> bool:
+def is_boolean_list(listed_texts: set[str]) -> bool:
     """In any other list, a letter or digit is as likely to be a code."""
-    pairs = {"0", "1"}, {"t", "f"}, {"y", "n"}, {"yes", "no"}
+    pairs = {"0", "1"}, *_WORD_PAIRS
     is_within_pair = any(pair.issuperset(map(str.lower, listed_texts)) for pair in pairs)
     return is_within_pair or not listed_texts.isdisjoint({"true", "false"})
 
 
-def _convert_to_text(cell: object) -> str:
-    if cell is None or (isinstance(cell, float) and math.isnan(cell)):
-        return ""
-    if isinstance(cell, float) and cell.is_integer():
-        return str(int(cell))
-    return str(cell).strip()
-
-
-def _hash_text(text: str) -> int:
+def hash_text(text: str) -> int:
     """Return MurmurHash3, which ONNX Runtime can also compute."""
-    return mmh3.hash("" if text.lower() in NULL_TEXTS else text, 0, signed=False)
+    return mmh3.hash(text, 0, signed=False)

@@ -1,30 +1,26 @@
-"""Converts Arrow columns of any storage type to numbers and to category indexes."""
+"""Converts Arrow columns of any storage type to numbers, or to simpler types."""
 
 import re
 import unicodedata
 from collections.abc import Sequence
 from dataclasses import dataclass
-from decimal import Decimal
 from difflib import get_close_matches
 from pathlib import Path
 from uuid import UUID
 
-import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from duotrain.config.category_text import SHORTEST_COMMA_NUMBER_TEXT, normalize_cell
-from duotrain.data.categories import DIGIT_BY_BOOLEAN_WORD, NULL_TEXTS, CategoryEncoder
-from duotrain.data.category_forms import find_suspect_forms
+from duotrain.config.category_values import DIGIT_BY_BOOLEAN_WORD
 from duotrain.data.features import ColumnLocation
-from duotrain.data.profiler import CategoryCounter
 from duotrain.errors import DataError
 from duotrain.ring.types import Floats, Words
 
+# How spreadsheets, databases, R and pandas write a missing number, in lower case.
+NULL_TEXTS = frozenset({"", "na", "n/a", "#n/a", "<na>", "nan", "null", "none", "\\n"})
 NUMBER_WITH_MARK = r"[+-]?[0-9]*[.,][0-9]+(?:[eE][+-]?[0-9]+)?"
 _NUMBER_PATTERN = r"^[+-]?(inf|infinity|nan|([0-9]+\.?[0-9]*|\.[0-9]+)(e[+-]?[0-9]+)?)$"
 _NUMBER_BY_WORD = dict.fromkeys(NULL_TEXTS, "nan") | DIGIT_BY_BOOLEAN_WORD
-_EXPONENT_BY_TIME_UNIT = {"s": 0, "ms": -3, "us": -6, "ns": -9}
 
 
 @dataclass(frozen=True, slots=True, repr=False, eq=False)
@@ -86,7 +82,7 @@ def decode_numbers(
     is_label: bool = False,
 ) -> Floats:
     """Return the column as float64 with NaN for null."""
-    column = _simplify_type(column, location)
+    column = simplify_type(column, location)
     if pa.types.is_temporal(column.type):
         raise location.create_error(0, f"the type {column.type} is not numeric; store a number")
     if pa.types.is_string(column.type):
@@ -95,99 +91,7 @@ def decode_numbers(
     return numbers
 
 
-def decode_categories(
-    column: pa.ChunkedArray,
-    encoder: CategoryEncoder,
-    location: ColumnLocation,
-    decimal_mark: str | None = ".",
-    counter: CategoryCounter | None = None,
-) -> Words:
-    stored_type = column.type.value_type if pa.types.is_dictionary(column.type) else column.type
-    column = _simplify_type(column, location)
-    distinct_cells = pc.unique(column)
-    if encoder.uses_canonical_text:
-        cells = _convert_cells(distinct_cells, stored_type, encoder.category_version)
-    elif pa.types.is_temporal(stored_type):
-        cells = distinct_cells.cast(pa.string()).to_pylist()
-    else:
-        cells = distinct_cells.to_pylist()
-    positions: Words = pc.index_in(column, value_set=distinct_cells).to_numpy(zero_copy_only=False)
-    # A listed column refuses a comma for a point below, as a misspelled value.
-    if decimal_mark is None and (encoder.category_version < 3 or encoder.has_listed_values):
-        decimal_mark = "."
-    if decimal_mark != "." and encoder.uses_canonical_text:
-        _replace_decimal_commas(cells, positions, encoder, location, decimal_mark)
-    for position, cell in enumerate(cells if encoder.has_listed_values else ()):
-        if (listed_value := encoder.find_misspelled_value(cell)) is not None:
-            raise location.create_error(
-                int(np.argmax(positions == position)),
-                f"{cell!a} is not a listed value, but resembles {listed_value!a}; "
-                "spell it as listed, or list it too",
-            )
-    indexes = np.array(encoder.encode_cells(cells), dtype=np.int64)
-    if counter is not None:
-        counter.add_cells(cells, indexes, positions)
-        for form, found_positions in find_suspect_forms(distinct_cells, stored_type):
-            if found_positions and not encoder.has_listed_values:  # Those count unlisted cells.
-                counter.form_counts[form] += int(np.isin(positions, found_positions).sum())
-    return indexes[positions]
-
-
-def _replace_decimal_commas(
-    cells: list[object],
-    positions: Words,
-    encoder: CategoryEncoder,
-    location: ColumnLocation,
-    decimal_mark: str | None,
-) -> None:
-    """Give the numbers among the distinct `cells` a decimal point, in place."""
-    for position, cell in enumerate(cells):
-        text = cell.strip() if isinstance(cell, str) and "," in cell else ""
-        if text and encoder.category_version > 2:
-            text = normalize_cell(text)
-        if not text or not re.fullmatch(NUMBER_WITH_MARK, text) or encoder.is_listed(text):
-            continue
-        if not (decimal_mark or SHORTEST_COMMA_NUMBER_TEXT.fullmatch(text)):
-            raise location.create_error(
-                int(np.argmax(positions == position)),
-                f"{text!r} may be text or a number with a decimal comma, and no numeric column "
-                "shows which; write one numeric cell with the file's decimal mark, like 1,0 "
-                "or 1.0, or save the file as Parquet",
-            )
-        cells[position] = text.replace(",", ".")
-
-
-def _convert_cells(
-    cells: pa.Array, stored_type: pa.DataType, category_version: int
-) -> list[object]:
-    """Return Python values whose text does not depend on the unit or width of `stored_type`."""
-    if pa.types.is_duration(stored_type):
-        exponent = _EXPONENT_BY_TIME_UNIT[stored_type.unit]
-        counts = cells.cast(pa.int64()).to_pylist()
-        return [None if count is None else Decimal(f"{count}e{exponent}") for count in counts]
-    if pa.types.is_timestamp(stored_type):
-        # Removing the zone leaves the time in UTC.
-        cells = cells.cast(pa.timestamp(stored_type.unit))
-    if pa.types.is_temporal(stored_type):
-        cells = cells.cast(pa.string())
-    if pa.types.is_floating(stored_type) and category_version > 2:
-        # CSV writers give the shortest text, also for a whole number with more exact digits.
-        numbers = cells.to_numpy(zero_copy_only=False).astype(f"float{stored_type.bit_width}")
-        return [
-            None if np.isnan(number) else np.format_float_positional(number, trim="-")
-            for number in numbers
-        ]
-    if pa.types.is_floating(stored_type) and stored_type.bit_width < 64:
-        # The shortest text in the stored width is "0.1", where float64 gives 0.10000000149.
-        narrow_type = np.dtype(f"float{stored_type.bit_width}").type
-        return [
-            cell if cell is None or cell.is_integer() else float(str(narrow_type(cell)))
-            for cell in cells.to_pylist()
-        ]
-    return list(cells.to_pylist())
-
-
-def _simplify_type(column: pa.ChunkedArray, location: ColumnLocation) -> pa.ChunkedArray:
+def simplify_type(column: pa.ChunkedArray, location: ColumnLocation) -> pa.ChunkedArray:
     """Return the column as integers, float64, booleans, times or strings."""
     if pa.types.is_dictionary(column.type):
         column = column.cast(column.type.value_type)

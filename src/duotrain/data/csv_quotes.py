@@ -10,8 +10,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from duotrain.data.categories import NULL_TEXTS
-from duotrain.data.cells import is_number_text
+from duotrain.data.cells import NULL_TEXTS, is_number_text
 from duotrain.data.csv_rows import (
     ENCLOSED_ROWS_MESSAGE,
     Header,

@@ -1,6 +1,8 @@
 """Converts the Arrow types whose stored integers are not their values."""
 
 import base64
+import re
+from contextlib import suppress
 
 import msgspec
 import numpy as np
@@ -22,10 +24,46 @@ _UNIT_BY_FREQUENCY = {
     "N": "ns",
 }
 _EPOCH_YEAR = 1970
+_SPARK_DURATION = re.compile("interval (day|hour|minute|second)")
 
 
 class _PeriodMetadata(msgspec.Struct):
     freq: str
+
+
+class _SparkField(msgspec.Struct):
+    name: str
+    type: object
+
+
+class _SparkSchema(msgspec.Struct):
+    fields: list[_SparkField]
+
+
+def find_intervals(metadata: pq.FileMetaData) -> set[str]:
+    """Return the columns of Parquet's and Spark's interval types, which Arrow does not decode."""
+    names = {column.path for column in metadata.schema if column.logical_type.type == "INTERVAL"}
+    with suppress(msgspec.DecodeError):
+        text = (metadata.metadata or {}).get(b"org.apache.spark.sql.parquet.row.metadata", b"")
+        fields = msgspec.json.decode(text, type=_SparkSchema).fields
+        names |= {field.name for field in fields if _SPARK_DURATION.match(str(field.type))}
+    return names
+
+
+def decode_intervals(column: pa.Array, location: ColumnLocation) -> pa.Array:
+    """Return durations for Spark's microseconds, or for Parquet's months, days and milliseconds."""
+    if pa.types.is_int64(column.type):
+        return column.cast(pa.duration("us"))
+    if column.type != pa.binary(12):  # Another program converted it and kept Spark's metadata.
+        return column
+    content = b"".join(column.fill_null(bytes(12)).to_pylist())
+    months, days, milliseconds = np.frombuffer(content, "<i4").astype(np.int64).reshape(-1, 3).T
+    if months.any():
+        raise location.create_error(
+            0, "the column has intervals of months, whose length varies; store them as numbers"
+        )
+    is_null = column.is_null().to_numpy(zero_copy_only=False)
+    return pa.array(days * 86_400_000 + milliseconds, pa.duration("ms"), mask=is_null)
 
 
 def find_encoded_durations(metadata: pq.FileMetaData) -> dict[str, pa.DataType]:

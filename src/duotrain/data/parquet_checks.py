@@ -10,7 +10,7 @@ import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
 from duotrain.config.category_text import normalize_category
-from duotrain.data.categories import NULL_TEXTS
+from duotrain.data.cells import NULL_TEXTS
 from duotrain.errors import DataError
 
 _MAGIC = b"PAR1"

@@ -9,7 +9,12 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from duotrain.data.cells import CellBatch, find_columns, fold_name
-from duotrain.data.extension_types import decode_extension, find_encoded_durations
+from duotrain.data.extension_types import (
+    decode_extension,
+    decode_intervals,
+    find_encoded_durations,
+    find_intervals,
+)
 from duotrain.data.features import ColumnLocation
 from duotrain.data.file_opening import open_data_file
 from duotrain.data.files import (
@@ -36,11 +41,13 @@ def read_parquet_cells(
     *,
     numeric_names: Collection[str],
     fills_nulls: bool,
+    reads_intervals: bool,
 ) -> Iterator[CellBatch]:
     """Yield batches whose row numbers start at 1 and continue from one part file to the next.
 
     In the columns `extension_names`, an extension type gives its values and not its storage.
     With `fills_nulls`, a directory `name=value` supplies the nulls of the stored column `name`.
+    With `reads_intervals`, the intervals of Spark and DuckDB are durations and not their storage.
     """
     check_ancestors(path)
     next_number = 1
@@ -60,6 +67,7 @@ def read_parquet_cells(
                     batch_row_count,
                     numeric_names,
                     fills_nulls,
+                    reads_intervals,
                 ):
                     row_count = len(columns[0])
                     yield CellBatch(columns, np.arange(next_number, next_number + row_count))
@@ -96,6 +104,7 @@ def _read_columns(
     batch_row_count: int,
     numeric_names: Collection[str],
     fills_nulls: bool,
+    reads_intervals: bool,
 ) -> Iterator[list[pa.Array]]:
     with pq.ParquetFile(
         source,
@@ -114,6 +123,7 @@ def _read_columns(
         fields = {field.name: field for field in file.schema_arrow}
         decoded_names = {found_names[names.index(name)] for name in extension_names}
         duration_types = find_encoded_durations(file.metadata)
+        interval_names = find_intervals(file.metadata) if reads_intervals else set()
         found_numeric_names = {found_names[names.index(name)] for name in numeric_names}
         directory_values = {fold_name(name): value for name, value in partition.items()}
         fill_values = {
@@ -131,6 +141,8 @@ def _read_columns(
                 if is_category and name in duration_types and pa.types.is_int64(column.type):
                     column = column.cast(duration_types[name])
                 location = ColumnLocation(path, name, np.array([1]))
+                if is_category and name in interval_names:
+                    column = decode_intervals(column, location)
                 column = decode_extension(
                     column, fields[name], location, name in found_numeric_names
                 )

@@ -7,7 +7,7 @@ import msgspec
 
 from duotrain.data.statistics import ColumnMoments
 
-SuspectForm = Literal["rounded", "regional date", "invisible"]
+SuspectForm = Literal["rounded", "regional date", "invisible", "notation"]
 
 
 class NumberProfile(msgspec.Struct, frozen=True):

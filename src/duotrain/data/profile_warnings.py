@@ -36,6 +36,10 @@ _FORM_TEXTS = {
         "texts with a no-break space or an invisible character",
         "which do not match the plain texts; replace those characters",
     ),
+    "notation": (
+        "texts in one database's notation, such as 5411. or t,",
+        "which this run's category version takes as spelled; use the other banks' notation",
+    ),
 }
 
 

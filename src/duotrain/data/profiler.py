@@ -1,12 +1,11 @@
 """Accumulates a file's profile during its scan. Only the process that reads files imports this."""
 
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 import numpy as np
 
 from duotrain.config.job import CategoricalSpec, Job, MseSpec
-from duotrain.data.categories import NULL_TEXTS, get_canonical_text
 from duotrain.data.profile import (
     CategoryProfile,
     SuspectCells,
@@ -35,18 +34,18 @@ class CategoryCounter:
         self._null_count = self._null_index_count = 0
         self._counts: Counter[str] = Counter()
 
-    def add_cells(self, cells: Sequence[object], indexes: Words, positions: Words) -> None:
-        """Count rows that hold `cells[position]`, whose category is `indexes[position]`."""
-        counts = np.bincount(positions, minlength=len(cells))
+    def add_cells(self, get_text: Callable[[int], str], indexes: Words, positions: Words) -> None:
+        """Count rows with the canonical text `get_text(position)` and `indexes[position]`."""
+        counts = np.bincount(positions, minlength=len(indexes))
         for position in np.flatnonzero(indexes == self._null_index).tolist():
             self._null_index_count += int(counts[position])
-            if get_canonical_text(cells[position]).lower() in NULL_TEXTS:
+            if not get_text(position):
                 self._null_count += int(counts[position])
                 counts[position] = 0
-        candidates = np.argpartition(-counts, min(_CANDIDATE_COUNT, len(cells)) - 1)
+        candidates = np.argpartition(-counts, min(_CANDIDATE_COUNT, len(indexes)) - 1)
         for position in candidates[:_CANDIDATE_COUNT].tolist():
             if counts[position]:
-                self._counts[get_canonical_text(cells[position])] += int(counts[position])
+                self._counts[get_text(position)] += int(counts[position])
         if len(self._counts) > 2 * _MAX_TRACKED_COUNT:
             self._counts = Counter(dict(self._counts.most_common(_MAX_TRACKED_COUNT)))
 

@@ -1,6 +1,6 @@
 """Streams a Parquet or CSV file as checked values. Silos import this only in a child process."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
@@ -8,10 +8,12 @@ from pathlib import Path
 import numpy as np
 import pyarrow as pa
 
+from duotrain.compatibility.categories import LegacyDecoder, LegacyEncoder
 from duotrain.config.job import Job
-from duotrain.data.categories import CategoryEncoder
-from duotrain.data.cells import CellBatch, decode_categories, decode_numbers
+from duotrain.data.category_cells import CategoryDecoder
+from duotrain.data.cells import CellBatch, decode_numbers
 from duotrain.data.csv_reader import read_csv_cells
+from duotrain.data.date_formats import read_date_formats
 from duotrain.data.features import (
     ColumnLocation,
     ValueBatch,
@@ -47,19 +49,13 @@ def read_values(
     With a `signature`, each file that is opened must match it.
     """
     names = job.data.column_names if has_labels else job.data.column_names[:-1]
-    encoders = {
-        name: CategoryEncoder(spec, job.category_version, job.setup_version)
-        for name, spec in job.data.categorical.items()
-    }
+    decoders = _create_category_decoders(job, path, profiler, has_labels)
 
     def decode_column(cells: CellBatch, batch: ValueBatch, index: int) -> None:
         name, column = names[index], cells.columns[index]
         location = ColumnLocation(path, name, cells.row_numbers)
-        if name in encoders:
-            counter = None if profiler is None else profiler.category_counters[name]
-            batch.values[index] = decode_categories(
-                column, encoders[name], location, cells.decimal_mark, counter
-            )
+        if name in decoders:
+            batch.values[index] = decoders[name].decode_column(column, location, cells.decimal_mark)
         elif name == job.data.label:
             labels = decode_numbers(column, cells.decimal_mark, location, is_label=True)
             batch.values[index] = labels + 0.0
@@ -85,6 +81,23 @@ def read_values(
         raise DataError(f"{path}: the file has no rows; add at least one row or remove the file")
 
 
+def _create_category_decoders(
+    job: Job, path: Path, profiler: TableProfiler | None, is_training: bool
+) -> Mapping[str, CategoryDecoder | LegacyDecoder]:
+    rules, specs = job.get_rules(), job.data.categorical.items()
+    counters = {} if profiler is None else profiler.category_counters
+    date_formats = read_date_formats(job, path)
+    if not rules.folds_categories:
+        return {
+            name: LegacyDecoder(LegacyEncoder(spec, rules), counters.get(name), is_training)
+            for name, spec in specs
+        }
+    return {
+        name: CategoryDecoder(spec, date_formats.get(name), counters.get(name), is_training)
+        for name, spec in specs
+    }
+
+
 def _prefetch_cells(batches: Iterator[CellBatch], pool: ThreadPoolExecutor) -> Iterator[CellBatch]:
     """Read the next batch while the caller works on this one."""
     next_cells = pool.submit(next, batches, None)
@@ -108,6 +121,7 @@ def _read_cells(
                 extension_names,
                 numeric_names=job.data.numeric,
                 fills_nulls=job.setup_version > 2,
+                reads_intervals=job.get_rules().folds_categories,
             )
         elif is_csv_file(path):
             # Without a label, a row of nulls is a valid row to score.

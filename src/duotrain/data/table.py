@@ -27,6 +27,7 @@ from duotrain.data.cache import (
     lock_cache_file,
     read_scan,
 )
+from duotrain.data.date_formats import read_date_formats
 from duotrain.data.features import ValueBatch, prepare_rows
 from duotrain.data.files import TableSignature, get_file_signature
 from duotrain.data.input_summary import InputSummary
@@ -149,7 +150,7 @@ def _load_scan(
     suffix = "scan" if job.get_rules() == RunRules() else "v{}-{}.scan".format(*rules)
     cache_path = get_cache_path(path, cache_directory, suffix)
     # MessagePack cannot encode a listed integer above 64 bits.
-    columns = msgspec.json.encode(job.data, order="sorted")
+    columns = msgspec.json.encode([job.data, read_date_formats(job, path)], order="sorted")
     key = compute_cache_key(signature, columns, rules, job.model.loss, job.get_output_width())
     with lock_cache_file(cache_path):
         if (scan := read_scan(cache_path, key)) is None or (samples_rows and not scan.row_sample):

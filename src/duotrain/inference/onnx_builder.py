@@ -1,5 +1,6 @@
 """Collects the inputs, nodes and constants of an ONNX graph."""
 
+from functools import reduce
 from typing import Any
 
 import numpy as np
@@ -49,15 +50,6 @@ class GraphBuilder:
         std = add_node("Sqrt", add_node("Add", variance, self.add_constant(eps)))
         return add_node("Div", centered, std)
 
-    def add_check(self, values: str, is_invalid: str, message: str, codes: ArrayLike = 1) -> str:
-        """Return `values`, but fail the run if any element of `is_invalid` is true.
-
-        ONNX has no assertion. An index out of bounds is an error, which names the node `message`
-        and the index: the largest of the positive `codes` at a true element.
-        """
-        flags = self.add_node("Where", is_invalid, self.add_constant(codes), self.add_constant(0))
-        flags = self.add_node("Reshape", flags, self.add_constant([-1]))
-        zeros = self.add_constant([0])  # Also gives an input without rows a maximum.
-        code = self.add_node("ReduceMax", self.add_node("Concat", flags, zeros, axis=0), keepdims=0)
-        zero = self.add_node("Gather", zeros, code, name=message)
-        return self.add_node("Add", values, self.add_node("CastLike", zero, values))
+    def add_any(self, *flags: str) -> str:
+        """Return the elementwise disjunction of `flags`."""
+        return reduce(lambda left, right: self.add_node("Or", left, right), flags)

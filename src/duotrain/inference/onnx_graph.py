@@ -2,17 +2,19 @@
 
 The input "numeric" is [rows, len(data.numeric)] with NaN for null. The input "categorical" is
 [rows, len(data.categorical)] raw text in sorted column order, with "" for null. A job without
-columns of a kind has no such input. The outputs are "logits" and "scores". Only hashed columns need
-an operator outside the standard: ONNX Runtime's MurmurHash3.
+columns of a kind has no such input. The outputs are "scores", "logits" and "is_valid". An invalid
+row has NaN in the first two. Only categorical columns need operators outside the standard.
 """
 
 import json
 from collections.abc import Sequence
+from typing import NamedTuple
 
 import numpy as np
 import onnx
 from onnx import TensorProto, helper
 
+from duotrain.compatibility.onnx_categories import add_legacy_indexes
 from duotrain.config.job import (
     CrossEntropySpec,
     LayerNormSpec,
@@ -27,6 +29,7 @@ from duotrain.data.rows import FEATURE_FRACTION_BITS, FEATURE_LIMIT
 from duotrain.data.statistics import RAW_VALUE_LIMIT
 from duotrain.inference.onnx_builder import ML_DOMAIN, RUNTIME_DOMAIN, STANDARD_DOMAIN, GraphBuilder
 from duotrain.inference.onnx_categories import add_category_indexes
+from duotrain.inference.onnx_log import add_signed_log1p
 from duotrain.inference.onnx_module import trace_module
 from duotrain.inference.onnx_tolerance import check_score_tolerance
 from duotrain.model_file import FORMAT_VERSION, Model, compute_model_digest
@@ -38,12 +41,18 @@ _OPSET_VERSIONS = {STANDARD_DOMAIN: 20, ML_DOMAIN: 3, RUNTIME_DOMAIN: 1}
 _IR_VERSION = 9
 
 
+class _InputPart(NamedTuple):
+    """The names of a [rows, width] block of features and of its [rows] flags."""
+
+    features: str
+    is_invalid: str
+
+
 def build_onnx_model(model: Model) -> onnx.ModelProto:
     """Return the graph. Its metadata lists the columns of each input as JSON."""
     job, builder = model.job, GraphBuilder(model)
-    values = builder.add_node(
-        "Concat", *_add_numeric_inputs(builder), *_add_categorical_inputs(builder), axis=1
-    )
+    parts = [*_add_numeric_inputs(builder), *_add_categorical_inputs(builder)]
+    values = builder.add_node("Concat", *(part.features for part in parts), axis=1)
     features = helper.make_tensor_value_info(
         values, TensorProto.DOUBLE, ["rows", job.data.input_width]
     )
@@ -73,6 +82,7 @@ def build_onnx_model(model: Model) -> onnx.ModelProto:
         nodes = builder.nodes[first_layer_index:]
         layers = helper.make_graph(nodes, job.name, [features], outputs, builder.initializers)
         check_score_tolerance(model, _create_model(layers), float32_operators)
+    outputs.append(_add_validity(builder, [part.is_invalid for part in parts]))
     result = _create_model(
         helper.make_graph(builder.nodes, job.name, builder.inputs, outputs, builder.initializers)
     )
@@ -97,62 +107,69 @@ def _create_model(graph: onnx.GraphProto) -> onnx.ModelProto:
     )
 
 
-def _add_numeric_inputs(builder: GraphBuilder) -> Sequence[str]:
+def _add_validity(builder: GraphBuilder, invalid_flags: Sequence[str]) -> onnx.ValueInfoProto:
+    """Add the output "is_valid", and replace the scores and logits of an invalid row with NaN."""
+    unmasked_names = {name: f"unmasked_{name}" for name in ("scores", "logits")}
+    for node in builder.nodes:
+        for names in node.input, node.output:
+            names[:] = [unmasked_names.get(name, name) for name in names]
+    is_valid = builder.add_node("Not", builder.add_any(*invalid_flags), output="is_valid")
+    mask = builder.add_node("Unsqueeze", is_valid, builder.add_constant([1]))
+    for name, unmasked_name in unmasked_names.items():
+        builder.add_node("Where", mask, unmasked_name, builder.add_constant(np.nan), output=name)
+    return helper.make_tensor_value_info(is_valid, TensorProto.BOOL, ["rows"])
+
+
+def _add_numeric_inputs(builder: GraphBuilder) -> Sequence[_InputPart]:
     data, statistics = builder.model.job.data, builder.model.statistics
     if not data.numeric:
         return []
     add_node, add_constant = builder.add_node, builder.add_constant
     values = builder.add_input("numeric", TensorProto.DOUBLE, len(data.numeric))
     if data.log1p:
-        magnitudes = add_node("Log", add_node("Add", add_node("Abs", values), add_constant(1.0)))
-        signed = add_node("Mul", add_node("Sign", values), magnitudes)
-        needs_log1p = add_constant([name in data.log1p for name in data.numeric])
-        values = add_node("Where", needs_log1p, signed, values)
+        values = add_signed_log1p(builder, values, [name in data.log1p for name in data.numeric])
     # This finds infinity too, which log1p keeps.
     is_huge = add_node("Greater", add_node("Abs", values), add_constant(RAW_VALUE_LIMIT))
     values = add_node("Sub", values, add_constant(statistics.mean, "mean"))
     values = add_node("Div", values, add_constant(statistics.std, "std"))
     values = add_node("Where", add_node("IsNaN", values), add_constant(0.0), values)
     is_outlier = add_node("Greater", add_node("Abs", values), add_constant(float(FEATURE_LIMIT)))
-    values = _add_range_check(builder, values, add_node("Or", is_huge, is_outlier))
+    is_invalid = add_node("Or", is_huge, is_outlier)
+    values = add_node("Where", is_invalid, add_constant(0.0), values)
+    flags = add_node("Cast", is_invalid, to=TensorProto.INT64)
+    invalid_counts = add_node("ReduceSum", flags, add_constant([1]), keepdims=0)
     # Training and `predict` see features that are rounded like this.
     scale = add_constant(2.0**FEATURE_FRACTION_BITS)
     words = add_node("Floor", add_node("Add", add_node("Mul", values, scale), add_constant(0.5)))
-    return [add_node("Div", words, scale)]
+    is_invalid = add_node("Cast", invalid_counts, to=TensorProto.BOOL)
+    return [_InputPart(add_node("Div", words, scale), is_invalid)]
 
 
-def _add_range_check(builder: GraphBuilder, values: str, is_invalid: str) -> str:
-    """One check serves all columns, because a node per column would slow down small calls."""
-    message = (
-        f"a numeric value is infinite, above {RAW_VALUE_LIMIT:g} in magnitude, or above "
-        f"{FEATURE_LIMIT} after standardization; correct it. The index in this error is the "
-        "number of its column, from 1"
-    )
-    column_numbers = np.arange(1, len(builder.model.job.data.numeric) + 1)
-    return builder.add_check(values, is_invalid, message, column_numbers)
-
-
-def _add_categorical_inputs(builder: GraphBuilder) -> Sequence[str]:
+def _add_categorical_inputs(builder: GraphBuilder) -> Sequence[_InputPart]:
     columns = sorted(builder.model.job.data.categorical.items())
     if not columns:
         return []
     add_node, add_constant = builder.add_node, builder.add_constant
     texts = builder.add_input("categorical", TensorProto.STRING, len(columns))
     parts = []
+    add_indexes = (
+        add_category_indexes
+        if builder.model.job.get_rules().folds_categories
+        else add_legacy_indexes
+    )
     for column_index, (name, spec) in enumerate(columns):
         column = add_node("Gather", texts, add_constant(column_index), axis=1)
-        indexes = add_category_indexes(builder, name, spec, column)
+        indexes, is_invalid = add_indexes(builder, spec, column)
         if name in (builder.model.statistics.untrained_columns or ()):
             null_index = add_constant(get_null_values(builder.model.job)[name])
             indexes = add_node("Clip", indexes, null_index, null_index)
         if spec.embedding_dim is None:
             indexes = add_node("Unsqueeze", indexes, add_constant([1]))
             matches = add_node("Equal", indexes, add_constant(np.arange(spec.category_count)))
-            parts.append(add_node("Cast", matches, to=TensorProto.DOUBLE))
+            features = add_node("Cast", matches, to=TensorProto.DOUBLE)
         else:
-            parts.append(
-                add_node("Gather", builder.add_parameter(get_embedding_name(name)), indexes)
-            )
+            features = add_node("Gather", builder.add_parameter(get_embedding_name(name)), indexes)
+        parts.append(_InputPart(features, is_invalid))
     return parts
 
 

@@ -1,13 +1,12 @@
-"""RE2 patterns for the category texts that an ONNX graph can detect but not rewrite."""
+"""RE2 patterns for the texts that a graph of the category versions 1 to 3 cannot rewrite."""
 
 import functools
-import itertools
-import re
 import sys
 import unicodedata
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Iterator
 
+from duotrain.compatibility.categories import fold_characters
 from duotrain.config.category_text import (
     COMMA_FRACTION_TEXT,
     DURATION_TEXT,
@@ -15,7 +14,13 @@ from duotrain.config.category_text import (
     PADDING_CHARACTERS,
     TYPED_TEXT_PATTERN,
 )
-from duotrain.data.categories import fold_characters
+from duotrain.config.category_values import VALID_DATE_PATTERN
+from duotrain.inference.onnx_text import (
+    create_class,
+    escape_character,
+    join_alternatives,
+    list_unordered_marks,
+)
 
 _FRACTION = r"\.[0-9]*[1-9]"
 _TIME = "[0-9]{2}:[0-9]{2}:[0-9]{2}"
@@ -23,11 +28,6 @@ _DATE = "[0-9]{4}-[0-9]{2}-[0-9]{2}"
 INTEGER_PATTERN = r"[+-]?[0-9]+(?:\.0+)?"
 MIDNIGHT_PATTERN = f"{_DATE} (?:00|24):00:00"
 TIMESTAMP_PATTERN = f"{_DATE}[T ].*"
-_MULTIPLE_OF_4 = "(?:0[48]|[2468][048]|[13579][26])"
-_VALID_DATE = (
-    "(?:[0-9]{4}-(?:(?:0[1-9]|1[0-2])-(?:0[1-9]|1[0-9]|2[0-8])|(?:0[13-9]|1[0-2])-(?:29|30)"
-    f"|(?:0[13578]|1[02])-31)|(?:[0-9]{{2}}{_MULTIPLE_OF_4}|{_MULTIPLE_OF_4}00)-02-29)"
-)
 _ZONE = " ?(?:Z|UTC|[+-](?:(?:[01][0-9]|2[0-2])(?::?[0-9]{2})?|23(?::?[0-5][0-9])?))?"
 _NONZERO_OFFSET = "[0:]*[1-9][0-9:]*"
 # Outside the years 1 to 9999. Databases use the limits of that range for "never" and "forever".
@@ -51,8 +51,6 @@ _NON_ASCII = "(?-i:[^ -~])"
 # Every character that NFC changes or combines lies above U+02FF.
 NFC_CANDIDATE_PATTERN = r"(?s).*[^\x{0}-\x{2ff}].*"
 
-# For a much longer pattern, RE2 logs an error at each match and falls back to a slow algorithm.
-_MAX_PATTERN_LENGTH = 4000
 # Hangul vowels and final consonants, which NFC merges into the preceding syllable.
 _HANGUL_SUFFIXES = r"[\x{1161}-\x{1175}\x{11a8}-\x{11c2}]"
 
@@ -62,19 +60,19 @@ def create_valid_timestamp_pattern(category_version: int) -> str:
     time = r"(?:[01][0-9]|2[0-3]):[0-5][0-9](?::[0-5][0-9])?(?:\.[0-9]+)?"
     if category_version > 2:
         time += r"|24:00(?::00)?(?:\.0+)?"
-    return f"{_VALID_DATE}[T ](?:{time}){_ZONE}"
+    return f"{VALID_DATE_PATTERN}[T ](?:{time}){_ZONE}"
 
 
 def create_cell_form_pattern() -> str:
     """Match the padding, durations and fractions that only `normalize_cell` changes."""
-    padding = _create_class(PADDING_CHARACTERS)
+    padding = create_class(PADDING_CHARACTERS)
     return f"(?s){padding}.*|.*{padding}|{DURATION_TEXT.pattern}|{COMMA_FRACTION_TEXT.pattern}"
 
 
 def create_word_pattern(words: Iterable[str]) -> str:
     """Match the lower-case ASCII `words` in any case. RE2's (?i) would also match U+017F for s."""
     return "|".join(
-        "".join(_create_class({character, character.upper()}) for character in word)
+        "".join(create_class({character, character.upper()}) for character in word)
         for word in sorted(words)
     )
 
@@ -83,7 +81,7 @@ def create_resemblance_patterns(folded_texts: Collection[str]) -> list[str]:
     """Match the texts in any case, with any final points, and with either decimal mark."""
     texts = {unicodedata.normalize("NFC", text) for text in _add_booleans(folded_texts)}
     alternatives = ("".join(map(_match_character, text)) for text in sorted(texts))
-    return [f"(?i)(?:{group}){_PADDING}*" for group in _join_alternatives(alternatives)]
+    return [f"(?i)(?:{group}){_PADDING}*" for group in join_alternatives(alternatives)]
 
 
 def create_variant_patterns(folded_texts: Collection[str]) -> tuple[list[str], list[str]]:
@@ -115,22 +113,20 @@ def create_variant_patterns(folded_texts: Collection[str]) -> tuple[list[str], l
         if character.isascii():
             return f"(?:{_match_character(character)}|{_NON_ASCII}?)"
         sources = list_sources(text + _SEPARATORS, sources_by_initial[character])
-        return f"{_create_class([character, *sources])}?"
+        return f"{create_class([character, *sources])}?"
 
     alternatives = ("".join(match_position(text, each) for each in text) for text in texts)
-    padding = f"(?:{_PADDING}|{_create_class(list_sources(_SEPARATORS))})*"
-    subsequences = [
-        f"(?i){padding}(?:{each}){padding}" for each in _join_alternatives(alternatives)
-    ]
+    padding = f"(?:{_PADDING}|{create_class(list_sources(_SEPARATORS))})*"
+    subsequences = [f"(?i){padding}(?:{each}){padding}" for each in join_alternatives(alternatives)]
     if has_typed_text:
         typed = _TYPED_CHARACTERS + _SEPARATORS
-        subsequences.append(f"(?i){_create_class({*typed, *list_sources(typed)})}*")
-    characters = _create_class(alphabet.union(foldings))
-    return [f"(?s).*{_create_class(variants)}.*", f"(?:{characters}|{_PADDING})*"], subsequences
+        subsequences.append(f"(?i){create_class({*typed, *list_sources(typed)})}*")
+    characters = create_class(alphabet.union(foldings))
+    return [f"(?s).*{create_class(variants)}.*", f"(?:{characters}|{_PADDING})*"], subsequences
 
 
 def _match_character(character: str) -> str:
-    return "[.,]" if character in ".," else _escape_character(character)
+    return "[.,]" if character in ".," else escape_character(character)
 
 
 def _add_booleans(texts: Collection[str]) -> set[str]:
@@ -150,7 +146,7 @@ def _list_foldings() -> dict[str, str]:
 @functools.cache
 def create_untrimmed_pattern() -> str:
     """Match the texts that `str.strip` changes."""
-    space = _create_class(filter(str.isspace, _iterate_characters()))
+    space = create_class(filter(str.isspace, _iterate_characters()))
     return f"(?s){space}.*|.*{space}"
 
 
@@ -164,7 +160,7 @@ def create_non_nfc_patterns() -> list[str]:
         if not NEWER_NFC_CHARACTER.match(character)
     ]
     return [
-        f"(?s).*(?:{each}).*" for each in _join_alternatives(_list_non_nfc_sequences(characters))
+        f"(?s).*(?:{each}).*" for each in join_alternatives(_list_non_nfc_sequences(characters))
     ]
 
 
@@ -172,30 +168,11 @@ def _iterate_characters() -> Iterator[str]:
     return map(chr, range(sys.maxunicode + 1))
 
 
-def _join_alternatives(alternatives: Iterable[str]) -> list[str]:
-    groups: list[str] = []
-    for alternative in alternatives:
-        if groups and len(groups[-1]) + len(alternative) < _MAX_PATTERN_LENGTH:
-            groups[-1] += f"|{alternative}"
-        else:
-            groups.append(alternative)
-    return groups
-
-
 def _list_non_nfc_sequences(characters: list[str]) -> list[str]:
     """Return patterns of which any text that NFC changes contains one."""
     excluded = {each for each in characters if not unicodedata.is_normalized("NFC", each)}
     marks = [each for each in characters if unicodedata.combining(each)]
-    patterns = [_create_class(excluded), _HANGUL_SUFFIXES]
-    # Two marks out of canonical order.
-    marks_by_class = defaultdict(list)
-    for mark in sorted(marks, key=unicodedata.combining):
-        marks_by_class[unicodedata.combining(mark)].append(mark)
-    lower_marks: list[str] = []
-    for class_marks in marks_by_class.values():
-        if lower_marks:
-            patterns.append(_create_class(class_marks) + _create_class(lower_marks))
-        lower_marks += class_marks
+    patterns = [create_class(excluded), _HANGUL_SUFFIXES, *list_unordered_marks(marks)]
     # A base and a later character that compose. A mark also composes across other marks.
     pairs = {
         character: [chr(int(code, 16)) for code in codes]
@@ -208,19 +185,6 @@ def _list_non_nfc_sequences(characters: list[str]) -> list[str]:
         composing = [base for base in bases if not unicodedata.is_normalized("NFC", base + suffix)]
         suffix_class = unicodedata.combining(suffix)
         skipped = [mark for mark in marks if unicodedata.combining(mark) < suffix_class]
-        gap = f"{_create_class(skipped)}*" if skipped else ""
-        patterns.append(_create_class(composing) + gap + _escape_character(suffix))
+        gap = f"{create_class(skipped)}*" if skipped else ""
+        patterns.append(create_class(composing) + gap + escape_character(suffix))
     return patterns
-
-
-def _create_class(characters: Iterable[str]) -> str:
-    ranges = []
-    indexed = enumerate(sorted(characters))
-    for _, group in itertools.groupby(indexed, lambda item: ord(item[1]) - item[0]):
-        first, *others = (_escape_character(character) for _, character in group)
-        ranges.append(f"{first}-{others[-1]}" if others else first)
-    return f"[{''.join(ranges)}]"
-
-
-def _escape_character(character: str) -> str:
-    return character if re.fullmatch("[0-9A-Za-z]", character) else rf"\x{{{ord(character):x}}}"

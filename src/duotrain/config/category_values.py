@@ -1,0 +1,296 @@
+"""Gives a number, boolean, date, time or UUID one text, or refuses an ambiguous notation.
+
+Every function takes a result of `fold_text`. Python and RE2 read the patterns alike, so the ONNX
+graph shares them. Released models depend on these rules, so a change needs a new category version.
+"""
+
+import re
+from collections.abc import Callable
+from contextlib import suppress
+from datetime import timedelta
+from decimal import Decimal
+from typing import Literal, NoReturn
+from uuid import UUID
+
+import numpy as np
+
+from duotrain.config.category_text import SHORTEST_COMMA_NUMBER_TEXT
+
+CategoryType = Literal["text", "integer", "boolean", "date"]
+
+NULL_TEXT = re.compile(
+    r"|na|n/a|#n/a|#na|<na>|-?nan|nat|none|\\n|[?.-]|null|\(null\)|<null>|\[null\]|#null!"
+    r"|0000-00-00(?:[t ]00:00:00(?:\.0+)?)?"
+)
+DIGIT_BY_BOOLEAN_WORD = {
+    **dict.fromkeys(("true", "t", "yes", "y"), "1"),
+    **dict.fromkeys(("false", "f", "no", "n"), "0"),
+}
+# Access and Visual Basic store true as -1.
+DIGIT_BY_DECLARED_BOOLEAN = DIGIT_BY_BOOLEAN_WORD | {
+    **dict.fromkeys(("1", "-1", "on"), "1"),
+    **dict.fromkeys(("0", "off"), "0"),
+}
+SECONDS_BY_UNIT = {"d": 86400, "h": 3600, "m": 60, "s": 1}
+
+_MAGNITUDE = r"(?:[0-9]+\.?[0-9]*|\.[0-9]+)"
+_SEPARATOR = re.compile("[,. ']")
+_FIRST_GROUP = "[+-]?[1-9][0-9]{0,2}"
+DECIMAL_PATTERN = f"(?:[+-] ?)?{_MAGNITUDE}|{_MAGNITUDE}-"
+GROUPED_INTEGER_PATTERN = (
+    _FIRST_GROUP + r"(?:(?:,[0-9]{3}){2,}|(?:\.[0-9]{3}){2,}|(?:[ '][0-9]{3})+)"
+)
+INFINITY_PATTERN = "[+-]?inf(?:inity)?"
+_GROUPED_FRACTION_PATTERN = (
+    _FIRST_GROUP + r"(?:(?:[, '][0-9]{3})+\.[0-9]*|(?:[. '][0-9]{3})+,[0-9]+)"
+)
+# Exports write an exponent with a sign or after a point. Without both, "12E3" is a code.
+_EXPONENT_PATTERN = r"[+-]?(?:(?:[0-9]+\.[0-9]*|\.[0-9]+)e[+ -]?|[0-9]+e[+-])[0-9]{1,3}"
+_COMMA_PATTERN = "[+-]?[0-9]*,[0-9]+(?:e[+-]?[0-9]{1,3})?"
+SINGLE_GROUP_TEXT = re.compile(_FIRST_GROUP + "[.,][0-9]{3}")
+
+_MONTH, _DAY = "(?:0?[1-9]|1[0-2])", "(?:0?[1-9]|[12][0-9]|3[01])"
+_PADDED_MONTH, _PADDED_DAY = "(?:0[1-9]|1[0-2])", "(?:0[1-9]|[12][0-9]|3[01])"
+_YEAR, _SHORT_YEAR = "(?:(?:19|2[0-9])[0-9]{2}|9999|0001)", "[0-9]{2}"
+_MONTH_NAME = (
+    "(?:jan(?:uary)?|feb(?:ruary)?|mar(?:ch)?|apr(?:il)?|may|june?|july?|aug(?:ust)?"
+    r"|sep(?:t|tember)?|oct(?:ober)?|nov(?:ember)?|dec(?:ember)?)\.?"
+)
+DATE_PATTERN = f"([0-9]{{4}})[-/.]({_MONTH})[-/.]({_DAY})"
+COMPACT_DATE_TEXT = re.compile(f"((?:19|20)[0-9]{{2}}|9999)({_PADDED_MONTH})({_PADDED_DAY})")
+_TIMESTAMP_PATTERN = (
+    f"{DATE_PATTERN}(?:[t -]([01]?[0-9]|2[0-4])[:.]([0-5][0-9])"
+    "(?:[:.]([0-5][0-9]|60)(?:[.,]([0-9]+))?)?(?: ?([ap])m)?"
+    "(?: ?(?:z|utc|gmt))?(?: ?([+-])([01][0-9]|2[0-3])(?::?([0-5][0-9]))?(?: [a-z]+)?)?)?"
+)
+_OTHER_TIMESTAMP_PATTERN = f"{DATE_PATTERN}[t ][0-9]{{1,2}}:[0-9]{{2}}.*"
+REGIONAL_DATE_PATTERN = (
+    f"(?:(?:{_DAY}[/.-] ?{_MONTH}|{_MONTH}[/.-]{_DAY})[/.-] ?{_YEAR}"
+    f"|(?:{_DAY}/{_MONTH}|{_MONTH}/{_DAY})/{_SHORT_YEAR}"
+    f"|(?:{_PADDED_DAY}[.-]{_PADDED_MONTH}|{_PADDED_MONTH}-{_PADDED_DAY})[.-]{_SHORT_YEAR}"
+    f"|(?:(?:mon|tue|wed|thu|fri|sat|sun)[a-z]*,? )?"
+    rf"(?:{_DAY}\.?[ /-]?{_MONTH_NAME},?[ /-]?|{_MONTH_NAME}[ -]{_DAY},?[ -])"
+    f"(?:{_YEAR}|{_SHORT_YEAR})|{_YEAR}-{_MONTH_NAME}-{_DAY})"
+    "(?:,?[t :][0-9]{1,2}[:.][0-9]{2}.*)?"
+)
+_FRACTION = "(?:[.,]([0-9]{1,9}))?"
+_CLOCK = "([0-9]{1,9}):([0-5][0-9]):([0-5][0-9])" + _FRACTION
+_DAYS, _HOURS, _MINUTES, _SECONDS = (
+    f"(?:([0-9]{{1,12}}){unit})" for unit in ("d", "h", "m", _FRACTION + "s")
+)
+UUID_PATTERN = r"\{?[0-9a-f]{8}(?:-[0-9a-f]{4}){3}-[0-9a-f]{12}\}?|[0-9a-f]{32}"
+
+_MULTIPLE_OF_4 = "(?:0[48]|[2468][048]|[13579][26])"
+VALID_DATE_PATTERN = (
+    "(?:[0-9]{4}-(?:(?:0[1-9]|1[0-2])-(?:0[1-9]|1[0-9]|2[0-8])|(?:0[13-9]|1[0-2])-(?:29|30)"
+    f"|(?:0[13578]|1[02])-31)|(?:[0-9]{{2}}{_MULTIPLE_OF_4}|{_MULTIPLE_OF_4}00)-02-29)"
+)
+# A cell of a declared type must have one of its notations, and then denote one of its values.
+NOTATION_BY_TYPE = {
+    "integer": re.compile(
+        f"{DECIMAL_PATTERN}|{_EXPONENT_PATTERN}|{_COMMA_PATTERN}|{GROUPED_INTEGER_PATTERN}"
+        f"|{_GROUPED_FRACTION_PATTERN}"
+    ),
+    "boolean": re.compile("|".join([DECIMAL_PATTERN, _COMMA_PATTERN, *DIGIT_BY_DECLARED_BOOLEAN])),
+    "date": re.compile(f"{DECIMAL_PATTERN}|{_TIMESTAMP_PATTERN}"),
+}
+CANONICAL_TEXT_BY_TYPE = {
+    "integer": re.compile("-?[0-9]+"),
+    "boolean": re.compile("[01]"),
+    "date": re.compile(VALID_DATE_PATTERN),
+}
+
+TEXT_REMEDY = 'set type = "text" for this column in the job'
+_DATE_REMEDY = (
+    'write dates like 2024-03-31, or put a line like date_formats.COLUMN = "%d.%m.%Y" in a file '
+    "with the table's name plus .toml"
+)
+_REMEDY_BY_TYPE = {
+    "integer": "write a whole number like -1234, or leave the cell empty",
+    "boolean": "write true/false, t/f, yes/no, Y/N or 1/0, or leave the cell empty",
+    "date": _DATE_REMEDY,
+}
+
+
+class CategoryError(ValueError):
+    """A cell has no category. The message continues a sentence that starts with the cell."""
+
+
+def normalize_value(
+    text: str, category_type: CategoryType | None = None, has_decimal_commas: bool = False
+) -> str | None:
+    """Return the canonical text of the value that `text` denotes, "" for null, or None for text.
+
+    Without `category_type`, a boolean word is text: only the column shows whether it is a code.
+    """
+    if NULL_TEXT.fullmatch(text):
+        return ""
+    if category_type == "text":
+        return None
+    if category_type is None:
+        value = _parse_value(text, has_decimal_commas)
+        return value and _expand_compact_date(value)
+    pattern, remedy = NOTATION_BY_TYPE[category_type], _REMEDY_BY_TYPE[category_type]
+    with suppress(CategoryError):
+        if pattern.fullmatch(text):
+            value = _parse_value(text, has_decimal_commas) or text
+            if category_type == "boolean":
+                value = DIGIT_BY_DECLARED_BOOLEAN.get(value, "")
+            elif category_type == "date":
+                value = _expand_compact_date(value)
+            if CANONICAL_TEXT_BY_TYPE[category_type].fullmatch(value):
+                return value
+    raise CategoryError(f'is not of the column\'s type "{category_type}"; {remedy}')
+
+
+def _parse_value(text: str, has_decimal_commas: bool) -> str | None:
+    if text.isascii() and text.isdigit():  # The most common form needs no regular expression.
+        return text.lstrip("0") or "0"
+    if not VALUE_TEXT.fullmatch(text):
+        return None
+    has_comma = "," in text and re.fullmatch(_COMMA_PATTERN, text) is not None
+    if has_comma != has_decimal_commas and SINGLE_GROUP_TEXT.fullmatch(text):
+        raise CategoryError(
+            "may have a decimal mark or a thousands separator; write numbers with the file's "
+            f"decimal mark and no separator, or {TEXT_REMEDY}"
+        )
+    if has_comma and (has_decimal_commas or SHORTEST_COMMA_NUMBER_TEXT.fullmatch(text)):
+        return _format_number(text.replace(",", "."))
+    return next(parse(match) for pattern, parse in _PARSERS if (match := pattern.fullmatch(text)))
+
+
+def _expand_compact_date(value: str) -> str:
+    match = COMPACT_DATE_TEXT.fullmatch(value)
+    return "-".join(match.groups()) if match else value
+
+
+def _format_number(text: str) -> str:
+    digits, _, fraction = f"{Decimal(text):f}".partition(".")
+    text = digits + _format_fraction(fraction)
+    return "0" if text == "-0" else text
+
+
+def _format_fraction(digits: str) -> str:
+    return f".{digits}".rstrip("0").rstrip(".")
+
+
+def _parse_decimal(match: re.Match[str]) -> str:
+    return _format_number("-" * ("-" in match[0]) + match[0].strip("+- "))
+
+
+def _parse_exponent(match: re.Match[str]) -> str:
+    return _format_number(match[0].replace(" ", "+"))
+
+
+def _parse_grouped_integer(match: re.Match[str]) -> str:
+    return _format_number(_SEPARATOR.sub("", match[0]))
+
+
+def _parse_grouped_fraction(match: re.Match[str]) -> str:
+    *groups, fraction = _SEPARATOR.split(match[0])
+    return _format_number(f"{''.join(groups)}.{fraction}")
+
+
+def _parse_infinity(match: re.Match[str]) -> str:
+    return "-inf" if "-" in match[0] else "inf"
+
+
+def _parse_uuid(match: re.Match[str]) -> str:
+    return str(UUID(match[0]))
+
+
+def _parse_timestamp(match: re.Match[str]) -> str:
+    """Return the time in UTC without a zone, and midnight as its date."""
+    year, month, day, hour, minute, second, fraction, period, sign, *offset = match.groups("0")
+    date_text = f"{year}-{month:0>2}-{day:0>2}"
+    seconds = _count_seconds(_convert_hour(hour, period), minute, second)
+    seconds += _count_seconds(*offset) * (1 if sign == "-" else -1)
+    day_shift, seconds = divmod(seconds, SECONDS_BY_UNIT["d"])
+    if day_shift:
+        if not CANONICAL_TEXT_BY_TYPE["date"].fullmatch(date_text):
+            _refuse_timestamp(match)
+        # Unlike `datetime`, NumPy has the day after 9999-12-31, which databases use for "forever".
+        date_text = str(np.datetime64(date_text) + np.timedelta64(day_shift, "D"))
+    time_text = f"{timedelta(seconds=seconds)!s:0>8}{_format_fraction(fraction)}"
+    return f"{date_text} {time_text}".removesuffix(" 00:00:00")
+
+
+def _parse_time(match: re.Match[str]) -> str:
+    hour, minute, second, fraction, period = match.groups("0")
+    return _format_duration("0", "+", _convert_hour(hour, period), minute, second, fraction)
+
+
+def _parse_duration(match: re.Match[str]) -> str:
+    return _format_duration(*match.groups("0"))
+
+
+def _parse_interval(match: re.Match[str]) -> str:
+    """In these notations, the sign applies to the days and to the time."""
+    sign, days, *fields = match.groups("0")
+    return _format_duration(sign + days, sign, *fields)
+
+
+def _format_duration(days: str, sign: str, *fields: str) -> str:
+    """Return seconds. `sign` is that of `fields`: the hours, minutes, seconds and fraction."""
+    nanoseconds = _count_seconds(*fields[:3]) * 10**9 + int(fields[3].ljust(9, "0"))
+    nanoseconds *= -1 if sign == "-" else 1
+    return _format_number(f"{int(days) * SECONDS_BY_UNIT['d'] * 10**9 + nanoseconds}e-9")
+
+
+def _count_seconds(hours: str, minutes: str, seconds: str = "0") -> int:
+    return (int(hours) * 60 + int(minutes)) * 60 + int(seconds)
+
+
+def _convert_hour(hour: str, period: str) -> str:
+    """Return the hour of a 24-hour clock. `period` is "a" for AM and "p" for PM."""
+    return str(int(hour) % 12 + 12 * (period == "p")) if period in "ap" else hour
+
+
+def _refuse_comma(match: re.Match[str]) -> NoReturn:
+    raise CategoryError(
+        "may be text or a number with a decimal comma; write it with a point, give a numeric cell "
+        f"of the CSV file a decimal comma, or {TEXT_REMEDY}"
+    )
+
+
+def _refuse_timestamp(match: re.Match[str]) -> NoReturn:
+    raise CategoryError(
+        "has an invalid date or time, or a named time zone; write it like "
+        f"2024-03-31 10:30:00+02:00, or {TEXT_REMEDY}"
+    )
+
+
+def _refuse_regional_date(match: re.Match[str]) -> NoReturn:
+    raise CategoryError(
+        f"looks like a date in a regional notation; {_DATE_REMEDY}. If it is a code, {TEXT_REMEDY}"
+    )
+
+
+# The first pattern that matches selects the parser.
+_PARSER_BY_PATTERN: dict[str, Callable[[re.Match[str]], str]] = {
+    DECIMAL_PATTERN: _parse_decimal,
+    UUID_PATTERN: _parse_uuid,
+    _TIMESTAMP_PATTERN: _parse_timestamp,
+    _EXPONENT_PATTERN: _parse_exponent,
+    GROUPED_INTEGER_PATTERN: _parse_grouped_integer,
+    _GROUPED_FRACTION_PATTERN: _parse_grouped_fraction,
+    INFINITY_PATTERN: _parse_infinity,
+    # A time of day is the duration since midnight, because writers store each as the other.
+    f"([01]?[0-9]|2[0-4]):([0-5][0-9])(?::([0-5][0-9]){_FRACTION})?(?: ?([ap])m)?": _parse_time,
+    # pandas, Python, PostgreSQL and DuckDB
+    f"(-?[0-9]{{1,9}}) days?(?:,? ([+-])?{_CLOCK})?": _parse_duration,
+    # MySQL, Oracle and .NET
+    f"([+-]?)(?:([0-9]{{1,9}})[ .])?{_CLOCK}": _parse_interval,
+    # Spark
+    f"interval '([+-]?)([0-9]{{1,9}})(?: {_CLOCK})?' day(?: to second)?": _parse_interval,
+    # ISO 8601. A pattern per first unit keeps "p" and "pt" text.
+    f"(-?)p{_DAYS}(?:t{_HOURS}?{_MINUTES}?{_SECONDS}?)?": _parse_interval,
+    f"(-?)p{_DAYS}?t{_HOURS}{_MINUTES}?{_SECONDS}?": _parse_interval,
+    f"(-?)p{_DAYS}?t{_HOURS}?{_MINUTES}{_SECONDS}?": _parse_interval,
+    f"(-?)p{_DAYS}?t{_HOURS}?{_MINUTES}?{_SECONDS}": _parse_interval,
+    _COMMA_PATTERN: _refuse_comma,
+    _OTHER_TIMESTAMP_PATTERN: _refuse_timestamp,
+    REGIONAL_DATE_PATTERN: _refuse_regional_date,
+}
+_PARSERS = [(re.compile(pattern), parse) for pattern, parse in _PARSER_BY_PATTERN.items()]
+VALUE_TEXT = re.compile("|".join(_PARSER_BY_PATTERN))

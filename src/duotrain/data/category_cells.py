@@ -1,0 +1,174 @@
+"""Converts an Arrow column of any storage type to category indexes."""
+
+from dataclasses import dataclass
+from decimal import Decimal
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from duotrain.config.category_folding import fold_text
+from duotrain.config.category_values import TEXT_REMEDY, CategoryError
+from duotrain.config.job import CategoricalSpec
+from duotrain.data.categories import CategoryEncoder
+from duotrain.data.category_forms import find_rounded_cells
+from duotrain.data.cells import simplify_type
+from duotrain.data.date_formats import convert_date
+from duotrain.data.features import ColumnLocation
+from duotrain.data.profiler import CategoryCounter
+from duotrain.errors import DataError
+from duotrain.ring.types import Words
+
+_EXPONENT_BY_TIME_UNIT = {"s": 0, "ms": -3, "us": -6, "ns": -9}
+_KEY_ENCODER = CategoryEncoder(CategoricalSpec(buckets=2))
+
+
+@dataclass(frozen=True, slots=True, repr=False, eq=False)
+class DistinctCells:
+    """Row i of a column holds `cells[positions[i]]`. `cells` are in order of first appearance."""
+
+    cells: pa.Array
+    positions: Words
+    stored_type: pa.DataType
+
+
+def find_distinct_cells(column: pa.ChunkedArray, location: ColumnLocation) -> DistinctCells:
+    stored_type = column.type.value_type if pa.types.is_dictionary(column.type) else column.type
+    column = simplify_type(column, location)
+    cells = pc.unique(column)
+    positions = pc.index_in(column, value_set=cells).to_numpy(zero_copy_only=False)
+    return DistinctCells(cells, positions, stored_type)
+
+
+def convert_cells(distinct: DistinctCells) -> list[object]:
+    """Return Python values whose text does not depend on the unit or width of the stored type."""
+    cells, stored_type = distinct.cells, distinct.stored_type
+    if pa.types.is_duration(stored_type) or pa.types.is_time(stored_type):
+        exponent = _EXPONENT_BY_TIME_UNIT[stored_type.unit]
+        counts = cells.view(f"int{stored_type.bit_width}").to_pylist()
+        return [None if count is None else Decimal(f"{count}e{exponent}") for count in counts]
+    if pa.types.is_timestamp(stored_type):
+        # Removing the zone leaves the time in UTC.
+        cells = cells.cast(pa.timestamp(stored_type.unit))
+    if pa.types.is_temporal(stored_type):
+        cells = cells.cast(pa.string())
+    if pa.types.is_floating(stored_type):
+        # CSV writers give the shortest text, also for a whole number with more exact digits.
+        numbers = cells.to_numpy(zero_copy_only=False).astype(f"float{stored_type.bit_width}")
+        return [
+            None if np.isnan(number) else np.format_float_positional(number, trim="-")
+            for number in numbers
+        ]
+    return list(cells.to_pylist())
+
+
+def decode_key_texts(
+    column: pa.ChunkedArray, location: ColumnLocation, decimal_mark: str | None
+) -> tuple[list[str], Words]:
+    """Return the canonical texts of the distinct cells, and each row's index into them.
+
+    A cell that a categorical column would refuse as ambiguous is its folded text.
+    """
+    distinct = find_distinct_cells(column, location)
+
+    def normalize_key(text: str) -> str:
+        try:
+            return _KEY_ENCODER.normalize_text(text, decimal_mark == ",")
+        except CategoryError:
+            return fold_text(text)
+
+    return list(map(normalize_key, _convert_to_texts(distinct))), distinct.positions
+
+
+class CategoryDecoder:
+    """Decodes one column of one file, batch by batch."""
+
+    def __init__(
+        self,
+        spec: CategoricalSpec,
+        date_format: str | None,
+        counter: CategoryCounter | None,
+        is_training: bool,
+    ) -> None:
+        self._spec, self._encoder = spec, CategoryEncoder(spec)
+        self._date_format, self._counter = date_format, counter
+        self._checks_codes = is_training and bool(spec.buckets) and not spec.type
+        self._code_by_digit: dict[str, str] = {}
+        self._merged_code_error: DataError | None = None
+        self._has_other_values = False
+
+    def decode_column(
+        self, column: pa.ChunkedArray, location: ColumnLocation, decimal_mark: str | None
+    ) -> Words:
+        distinct = find_distinct_cells(column, location)
+        rounded_positions = find_rounded_cells(distinct.cells, distinct.stored_type)
+        self._check_declared_type(distinct, rounded_positions, location)
+        date_format = None if pa.types.is_temporal(distinct.stored_type) else self._date_format
+        texts = _convert_to_texts(distinct)
+        indexes = np.empty(len(texts), np.int64)
+        for position, cell_text in enumerate(texts):
+            try:
+                text = convert_date(cell_text, date_format) if date_format else cell_text
+                indexes[position], texts[position] = self._encoder.encode_text(
+                    text, decimal_mark == ","
+                )
+            except CategoryError as error:
+                raise _create_cell_error(distinct, position, location, str(error)) from None
+        if self._checks_codes:
+            self._check_merged_codes(distinct, texts, location)
+        if self._counter is not None:
+            self._counter.add_cells(texts.__getitem__, indexes, distinct.positions)
+            if rounded_positions and self._spec.buckets:  # A listed column counts unlisted cells.
+                is_rounded = np.isin(distinct.positions, rounded_positions)
+                self._counter.form_counts["rounded"] += int(is_rounded.sum())
+        return indexes[distinct.positions]
+
+    def _check_declared_type(
+        self, distinct: DistinctCells, rounded_positions: list[int], location: ColumnLocation
+    ) -> None:
+        stored_type = distinct.stored_type
+        if self._spec.type == "integer" and rounded_positions:
+            message = "is a rounded number; export the column from its source as text or integers"
+            raise _create_cell_error(distinct, rounded_positions[0], location, message)
+        has_one_text = pa.types.is_integer(stored_type) or (
+            pa.types.is_string(distinct.cells.type) and not getattr(stored_type, "scale", 0)
+        )
+        if self._spec.type == "text" and not has_one_text:
+            is_null = distinct.cells.is_null(nan_is_null=True).to_numpy(zero_copy_only=False)
+            if not is_null.all():
+                message = f'is a {stored_type}, but the job has type = "text"; export it as text'
+                raise _create_cell_error(distinct, int(is_null.argmin()), location, message)
+
+    def _check_merged_codes(
+        self, distinct: DistinctCells, canonical_texts: list[str], location: ColumnLocation
+    ) -> None:
+        """Refuse two spellings of one boolean, like T and Y, in a column with other values."""
+        self._has_other_values |= any(text not in ("", "0", "1") for text in canonical_texts)
+        for position, digit in enumerate(canonical_texts):
+            if digit in ("0", "1") and self._merged_code_error is None:
+                word = fold_text(str(distinct.cells[position]))
+                code = word if word.isalpha() else digit
+                if code in ("true", "false"):
+                    continue
+                if (other_code := self._code_by_digit.setdefault(digit, code)) != code:
+                    message = (
+                        f"and {other_code!r} are one category as booleans, but the column has "
+                        f"other values too; use one spelling, or {TEXT_REMEDY} if they are codes"
+                    )
+                    self._merged_code_error = _create_cell_error(
+                        distinct, position, location, message
+                    )
+        if self._merged_code_error and self._has_other_values:
+            raise self._merged_code_error
+
+
+def _convert_to_texts(distinct: DistinctCells) -> list[str]:
+    return ["" if cell is None else str(cell) for cell in convert_cells(distinct)]
+
+
+def _create_cell_error(
+    distinct: DistinctCells, position: int, location: ColumnLocation, message: str
+) -> DataError:
+    text = _convert_to_texts(distinct)[position]
+    index = int(np.argmax(distinct.positions == position))
+    return location.create_error(index, f"{text[:40]!a} {message}")

@@ -1,0 +1,154 @@
+"""Repeats `normalize_value` in an ONNX graph, for the notations that need no calendar or exponent.
+
+Each rewrite takes texts that match its pattern. Any other text that `VALUE_TEXT` matches is marked,
+so a notation without a rewrite cannot get another category than in `predict`.
+"""
+
+from collections.abc import Sequence
+
+from onnx import TensorProto
+
+from duotrain.config import category_values as values
+from duotrain.config.category_text import SHORTEST_COMMA_NUMBER_TEXT
+from duotrain.inference.onnx_builder import GraphBuilder
+from duotrain.inference.onnx_text import (
+    TOKEN_MARK_PATTERN,
+    add_concatenation,
+    add_join,
+    add_match,
+    add_replacement,
+    add_search,
+    add_selection,
+    add_token_column,
+    add_tokens,
+    add_translation,
+)
+
+_HOUR_AND_MINUTE = "(?:[01]?[0-9]|2[0-3]):[0-5][0-9]"
+_UTC_TIMESTAMP_PATTERN = (
+    f"{values.DATE_PATTERN}(?:[t ]{_HOUR_AND_MINUTE}(?::[0-5][0-9](?:[.,][0-9]+)?)?"
+    "(?: ?(?:z|utc|gmt|[+-]00(?::?00)?))?)?"
+)
+_CLOCK = r"[0-9]{1,9}:[0-5][0-9]:[0-5][0-9](?:\.[0-9]{1,9})?"
+_DURATION_PATTERN = f"{_HOUR_AND_MINUTE}|(?:[0-9]{{1,9}} days?,? )?{_CLOCK}|-?[0-9]{{1,9}} days?"
+_ISO_DURATION_PATTERN = "p(?:#d)?(?:t(?:#h)?(?:#m)?(?:#s)?)?".replace("#", "[0-9]{1,12}")
+
+
+def add_value_normalization(
+    builder: GraphBuilder, folded_texts: str, category_type: values.CategoryType | None
+) -> tuple[str, str]:
+    """Return the canonical texts, and which ones are invalid. Any other text stays folded."""
+    add_node = builder.add_node
+    texts = add_replacement(builder, folded_texts, values.NULL_TEXT.pattern, "")
+    if category_type == "text":
+        return texts, add_node("Not", add_node("Equal", texts, texts))
+    is_pending, results = add_match(builder, texts, values.VALUE_TEXT.pattern), texts
+    for pattern, example, add_rewrite in _REWRITES:
+        is_match = add_node("And", is_pending, add_match(builder, texts, pattern))
+        rewritten = add_rewrite(builder, add_selection(builder, is_match, texts, example))
+        results = add_node("Where", is_match, rewritten, results)
+        is_pending = add_node("Xor", is_pending, is_match)
+    is_grouped = add_match(builder, texts, values.SINGLE_GROUP_TEXT.pattern)
+    flags = [is_pending, add_node("And", is_grouped, add_match(builder, texts, ".*,.*"))]
+    if category_type == "boolean":
+        results = add_translation(builder, results, values.DIGIT_BY_DECLARED_BOOLEAN)
+    elif category_type != "integer":
+        results = _add_date_expansion(builder, results)
+    if category_type is not None:
+        notation = values.NOTATION_BY_TYPE[category_type].pattern
+        canonical = values.CANONICAL_TEXT_BY_TYPE[category_type].pattern
+        flags.append(add_node("Not", add_match(builder, texts, f"|{notation}")))
+        flags.append(add_node("Not", add_match(builder, results, f"|{canonical}")))
+    return results, builder.add_any(*flags)
+
+
+def _add_date_expansion(builder: GraphBuilder, texts: str) -> str:
+    is_date = add_match(builder, texts, values.COMPACT_DATE_TEXT.pattern)
+    pairs = _add_fields(builder, add_selection(builder, is_date, texts, "20240331"), "..", 4)
+    return builder.add_node("Where", is_date, _add_format(builder, "{}{}-{}-{}", pairs), texts)
+
+
+def _add_decimal(builder: GraphBuilder, texts: str) -> str:
+    digits = add_search(builder, add_search(builder, texts, "^[^.,]+"), "[1-9][0-9]*", "0")
+    sign, fraction = add_search(builder, texts, "-"), _add_fraction(builder, texts)
+    return add_replacement(builder, add_concatenation(builder, sign, digits, fraction), "-0", "0")
+
+
+def _add_fraction(builder: GraphBuilder, texts: str) -> str:
+    """Return a point and the digits after the decimal mark, without trailing zeros, or ""."""
+    digits = add_search(builder, add_search(builder, texts, "[.,][0-9]*[1-9]"), "[0-9]+")
+    return add_replacement(builder, _add_format(builder, ".{}", [digits]), "[.]", "")
+
+
+def _add_grouped_integer(builder: GraphBuilder, texts: str) -> str:
+    groups = add_tokens(builder, texts, "-?[0-9]+")
+    return add_join(builder, add_replacement(builder, groups, TOKEN_MARK_PATTERN, ""))
+
+
+def _add_infinity(builder: GraphBuilder, texts: str) -> str:
+    return add_search(builder, texts, "-?inf")
+
+
+def _add_uuid(builder: GraphBuilder, texts: str) -> str:
+    fields = _add_fields(builder, texts, "[0-9a-f]{4}", 8)
+    return _add_format(builder, "{}{}-{}-{}-{}-{}{}{}", fields)
+
+
+def _add_timestamp(builder: GraphBuilder, texts: str) -> str:
+    fields = _add_fields(builder, _add_format(builder, "{} 0 0 0", [texts]), "[0-9]+", 6)
+    padded_digits = {str(digit): f"0{digit}" for digit in range(10)}
+    fields[1:] = [add_translation(builder, field, padded_digits) for field in fields[1:]]
+    fraction = _add_fraction(builder, add_search(builder, texts, ":.*"))
+    times = _add_format(builder, " {}:{}:{}{}", [*fields[3:], fraction])
+    times = add_replacement(builder, times, " 00:00:00", "")
+    return _add_format(builder, "{}-{}-{}{}", [*fields[:3], times])
+
+
+def _add_duration(builder: GraphBuilder, texts: str) -> str:
+    clocks = add_search(builder, texts, "[0-9]+:[0-9:]+", "0:0")
+    fields = _add_fields(builder, _add_format(builder, "{}:0", [clocks]), "[0-9]+", 3)
+    seconds = _add_seconds(builder, [_add_count(builder, texts, " d"), *fields])
+    return add_concatenation(builder, seconds, _add_fraction(builder, texts))
+
+
+def _add_iso_duration(builder: GraphBuilder, texts: str) -> str:
+    return _add_seconds(
+        builder, [_add_count(builder, texts, unit) for unit in values.SECONDS_BY_UNIT]
+    )
+
+
+def _add_count(builder: GraphBuilder, texts: str, unit: str) -> str:
+    return add_search(builder, add_search(builder, texts, f"-?[0-9]+{unit}"), "-?[0-9]+", "0")
+
+
+def _add_seconds(builder: GraphBuilder, fields: Sequence[str]) -> str:
+    """Return the text of the seconds in `fields`: days, hours, minutes and seconds."""
+    add_node, total = builder.add_node, builder.add_constant(0)
+    for field, factor in zip(fields, values.SECONDS_BY_UNIT.values(), strict=True):
+        counts = add_node("Cast", field, to=TensorProto.INT64)
+        total = add_node("Add", total, add_node("Mul", counts, builder.add_constant(factor)))
+    return add_node("Cast", total, to=TensorProto.STRING)
+
+
+def _add_fields(builder: GraphBuilder, texts: str, pattern: str, count: int) -> list[str]:
+    """Return the first `count` matches of `pattern`, which every text must have."""
+    tokens = add_tokens(builder, texts, pattern)
+    return [add_token_column(builder, tokens, index) for index in range(count)]
+
+
+def _add_format(builder: GraphBuilder, template: str, fields: Sequence[str]) -> str:
+    literals = [text and builder.add_constant(text) for text in template.split("{}")]
+    parts = (part for pair in zip(literals, [*fields, ""], strict=True) for part in pair if part)
+    return add_concatenation(builder, *parts)
+
+
+# The example replaces the texts that do not match the pattern. The first match wins.
+_REWRITES = [
+    (f"{values.DECIMAL_PATTERN}|{SHORTEST_COMMA_NUMBER_TEXT.pattern}", "0", _add_decimal),
+    (values.UUID_PATTERN, "a" * 32, _add_uuid),
+    (_UTC_TIMESTAMP_PATTERN, "2024-03-31", _add_timestamp),
+    (values.GROUPED_INTEGER_PATTERN, "1 000", _add_grouped_integer),
+    (values.INFINITY_PATTERN, "inf", _add_infinity),
+    (_DURATION_PATTERN, "0:00", _add_duration),
+    (_ISO_DURATION_PATTERN, "p0d", _add_iso_duration),
+]
