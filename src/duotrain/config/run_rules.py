@@ -8,7 +8,7 @@ from typing import Annotated
 import msgspec
 
 SETUP_VERSION = 6
-CATEGORY_VERSION = 3
+CATEGORY_VERSION = 4
 
 SetupVersionNumber = Annotated[int, msgspec.Meta(ge=1, le=SETUP_VERSION)]
 CategoryVersionNumber = Annotated[int, msgspec.Meta(ge=1, le=CATEGORY_VERSION)]
@@ -25,3 +25,8 @@ class RunRules(msgspec.Struct, frozen=True):
     def hashes_holdout(self) -> bool:
         """Whether a row is held out by the hash of its split key, instead of by its index."""
         return self.setup_version >= 6
+
+    @property
+    def folds_categories(self) -> bool:
+        """Whether letter case, typography and a writer's notation leave a category unchanged."""
+        return self.category_version >= 4
