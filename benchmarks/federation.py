@@ -92,7 +92,7 @@ class Experiment:
         self.banks = []
         for index, silo in enumerate(silos):
             holdout = silo.get_validation_indexes(stream, index)
-            training = np.setdiff1d(np.arange(stream.row_counts[index]), holdout)
+            training = silo.holdout.find_training_rows(np.arange(stream.row_counts[index]))
             self.banks.append(
                 Bank(*(silo.read_chunk(rows, 0).rows for rows in (training, holdout)))
             )

@@ -3,7 +3,6 @@
 from pathlib import Path
 from typing import Any
 
-import msgspec
 import numpy as np
 import tomli_w
 
@@ -39,11 +38,3 @@ def assert_rows_equal(actual: Rows, expected: Rows) -> None:
     np.testing.assert_array_equal(actual.numeric, expected.numeric)
     np.testing.assert_array_equal(actual.categories, expected.categories)
     np.testing.assert_array_equal(actual.labels, expected.labels)
-
-
-def create_split_job(fraction=0.2, seed=1, is_warm=True):
-    job, replace = create_job(training={"batch_size": 1}), msgspec.structs.replace
-    model = replace(job.model, warm_start="start.safetensors" if is_warm else None)
-    return replace(
-        job, seed=seed, model=model, data=replace(job.data, validation_fraction=fraction)
-    )

@@ -187,31 +187,17 @@ CHANGED_ROWS = {
 
 
 @pytest.mark.parametrize("name", CHANGED_ROWS)
-def test_moved_rows_are_refused(tmp_path, name):
-    _, second = create_runs(tmp_path, HOLDOUT_JOB, HOLDOUT_JOB, CHANGED_ROWS[name])
-    with pytest.raises(ConfigError, match="validation could use rows of training"):
-        train_centrally(second)
+def test_moved_rows_keep_their_side_of_the_split(tmp_path, name):
+    check_holdout(tmp_path, CHANGED_ROWS[name])
 
 
-def test_merger_is_refused_for_a_file_without_a_row_fingerprint(tmp_path):
-    first, second = create_runs(tmp_path, HOLDOUT_JOB, HOLDOUT_JOB, CHANGED_ROWS["merger"])
-    keep_only_moments(first.run_directory / MODEL_FILE_NAME)
-    with pytest.raises(ConfigError, match="rows have moved between silos"):
-        train_centrally(second)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no fingerprint covers a single bank")
 @pytest.mark.parametrize(
     "bank_rows",
     [{"a": BANK_ROWS["a"], "b": BANK_ROWS["b"][::-1]}, {"c": BANK_ROWS["c"], "x": np.r_[:200]}],
     ids=["reversed", "part of a with the row count of b"],
 )
 def test_reordered_rows_are_not_validated_on_after_another_bank_has_left(tmp_path, bank_rows):
-    try:
-        check_holdout(tmp_path, bank_rows)
-    except ConfigError as error:
-        if "validation could use rows of training" not in str(error):
-            raise
+    check_holdout(tmp_path, bank_rows)
 
 
 def check_holdout(directory, bank_rows, first_rows=BANK_ROWS):
@@ -220,7 +206,10 @@ def check_holdout(directory, bank_rows, first_rows=BANK_ROWS):
     result = train_centrally(second)
     held_out = set(np.concatenate(list(bank_rows.values()))) - list_trained_rows(second, bank_rows)
     assert result["validation"]["row_count"] == len(held_out)
-    assert held_out.isdisjoint(list_trained_rows(first, first_rows))
+    earlier_rows = list_trained_rows(first, first_rows)
+    assert held_out.isdisjoint(earlier_rows)
+    earlier_held_out = set(np.concatenate(list(first_rows.values()))) - earlier_rows
+    assert earlier_held_out.isdisjoint(list_trained_rows(second, bank_rows))
 
 
 def test_higher_fraction_is_refused_if_every_bank_has_a_new_name(tmp_path):
@@ -246,18 +235,6 @@ def rename_equal_banks(**old_names):
         {"c": "c", "x": "b", "y": "a"},
         {"b": "b", "c": "c", "x": "new", "y": "a"},
         {"c": "c", "x": "b"},
-    ],
-)
-def test_new_names_that_match_another_bank_of_equal_size_are_refused(tmp_path, old_names):
-    bank_rows = rename_equal_banks(**old_names)
-    _, second = create_runs(tmp_path, HOLDOUT_JOB, HOLDOUT_JOB, bank_rows, EQUAL_ROWS)
-    with pytest.raises(ConfigError, match="validation could use rows of training"):
-        train_centrally(second)
-
-
-@pytest.mark.parametrize(
-    "old_names",
-    [
         {"x": "a", "y": "b", "z": "c"},
         {"c": "c", "x": "a", "y": "b"},
         {"b": "b", "c": "c", "x": "a", "y": "new"},
@@ -266,15 +243,6 @@ def test_new_names_that_match_another_bank_of_equal_size_are_refused(tmp_path, o
 )
 def test_renamed_banks_of_equal_size_keep_their_holdout(tmp_path, old_names):
     check_holdout(tmp_path, rename_equal_banks(**old_names), EQUAL_ROWS)
-
-
-@pytest.mark.parametrize("rows", [BANK_ROWS, EQUAL_ROWS], ids=["unequal", "equal"])
-def test_permuting_names_are_refused_for_a_file_without_a_row_fingerprint(tmp_path, rows):
-    bank_rows = {"x": rows["c"], "y": rows["a"], "z": rows["b"]}
-    first, second = create_runs(tmp_path, HOLDOUT_JOB, HOLDOUT_JOB, bank_rows, rows)
-    keep_only_moments(first.run_directory / MODEL_FILE_NAME)
-    with pytest.raises(ConfigError, match="validation could use rows of training"):
-        train_centrally(second)
 
 
 @pytest.mark.parametrize(
@@ -297,7 +265,7 @@ def test_identified_rows_keep_their_holdout(tmp_path, bank_rows):
 @pytest.mark.parametrize(
     ("job", "bank_rows", "message"),
     [
-        ({}, CHANGED_ROWS["merger"], "differ in order or content"),
+        ({"data": {"validation_fraction": 0.3}}, BANK_ROWS, "validation_fraction exceeds"),
         ({"model": {"silo": [LINEAR]}}, BANK_ROWS, "declare the same layers"),
     ],
 )
@@ -308,16 +276,35 @@ def test_cluster_refuses_before_the_first_step(tmp_path, job, bank_rows, message
     assert second.read_log() == []
 
 
-@pytest.mark.cluster
-def test_remedy_for_changed_rows_works(tmp_path):
-    first, second = create_runs(tmp_path, HOLDOUT_JOB, HOLDOUT_JOB, CHANGED_ROWS["reordered"])
-    message = " ".join(run_cli("local", *second.get_arguments()).stderr.split())
-    assert (
-        "restore the rows; then start a new run, with another --run-dir or empty state directories"
-        in message
-    )
-    create_run(tmp_path / "second", HOLDOUT_JOB, model_path=first.run_directory / MODEL_FILE_NAME)
-    assert api.train_local(second.job_path, second.data_directory, tmp_path / "new")["steps"] == 8
+@pytest.mark.parametrize(
+    ("first_data", "second_data", "message"),
+    [
+        ({"split_key": "f0"}, {}, "set data.split_key = 'f0'"),
+        ({"split_key": "f0"}, {"split_key": "f1"}, "set data.split_key = 'f0'"),
+        ({}, {"split_key": "f0"}, "remove data.split_key"),
+        ({"validation_fraction": 0.0}, {}, "held out no rows"),
+    ],
+)
+def test_other_split_is_refused_unless_no_row_is_held_out(
+    tmp_path, first_data, second_data, message
+):
+    first_job, second_job = ({"data": HOLDOUT_JOB["data"] | x} for x in (first_data, second_data))
+    first, second = create_runs(tmp_path, first_job, second_job)
+    with pytest.raises(ConfigError, match=message):
+        train_centrally(second)
+    with pytest.raises(ConfigError, match=message):
+        list_trained_rows(second, BANK_ROWS)
+    second_job["data"]["validation_fraction"] = 0.0
+    create_run(tmp_path / "second", second_job, model_path=first.run_directory / MODEL_FILE_NAME)
+    assert train_centrally(second)["steps"] == 20
+
+
+def test_fraction_cannot_return_to_that_of_the_first_run(tmp_path):
+    _, second = create_runs(tmp_path, HOLDOUT_JOB, {"data": {"validation_fraction": 0.1}})
+    train_centrally(second)
+    model_path = second.run_directory / MODEL_FILE_NAME
+    with pytest.raises(ConfigError, match=r"exceeds the file's 0\.1"):
+        train_centrally(create_run(tmp_path / "third", HOLDOUT_JOB, model_path=model_path))
 
 
 MERGED_ROWS = {"ab": np.r_[1:500], "c": BANK_ROWS["c"], "d": np.r_[600:650]}
@@ -353,40 +340,42 @@ def test_regrouped_banks_are_not_validated_on_trained_rows(tmp_path, name):
     check_holdout(tmp_path, REGROUPED_ROWS[name])
 
 
-def test_merger_of_every_bank_needs_a_validation_fraction_of_0(tmp_path):
-    bank_rows = {"abc": np.r_[1:600]}
-    first, second = create_runs(tmp_path, HOLDOUT_JOB, HOLDOUT_JOB, bank_rows)
-    with pytest.raises(ConfigError, match=r"set data\.validation_fraction = 0"):
-        train_centrally(second)
-    create_run(tmp_path / "second", {}, bank_rows, first.run_directory / MODEL_FILE_NAME)
-    assert train_centrally(second)["steps"] == 20
+def test_merger_of_every_bank_keeps_the_holdout(tmp_path):
+    check_holdout(tmp_path, {"abc": np.r_[1:600]})
+
+
+def train_with_setup_version(workspace, setup_version):
+    job = load_job(workspace.job_path).replace_rules(RunRules(setup_version))
+    return run_reference(job, workspace.data_directory, workspace.run_directory)
 
 
 def test_run_of_setup_version_4_keeps_the_holdout_of_a_new_name(tmp_path):
-    _, second = create_runs(tmp_path, HOLDOUT_JOB, HOLDOUT_JOB, MERGED_ROWS)
-    job = load_job(second.job_path).replace_rules(RunRules(setup_version=4))
-    result = run_reference(job, second.data_directory, second.run_directory)
+    first, second = create_runs(tmp_path, HOLDOUT_JOB, HOLDOUT_JOB, MERGED_ROWS)
+    train_with_setup_version(first, 4)
+    result = train_with_setup_version(second, 4)
     # Commit fcc3a9c gave this digest.
     assert result["model_digest"].startswith("09e6747c6167432ed1890242a048affd")
 
 
 @pytest.mark.parametrize(
-    ("second_rows", "third_rows"),
-    [(MERGED_ROWS, MERGED_ROWS), (MERGED_ROWS, BANK_ROWS), ({"a": BANK_ROWS["a"]}, BANK_ROWS)],
+    ("second_rows", "third_rows", "expected_digest"),
+    [
+        (MERGED_ROWS, MERGED_ROWS, "7cc5ad1f1ff98b7b"),
+        (MERGED_ROWS, BANK_ROWS, "02f175e37fabe23d"),
+        ({"a": BANK_ROWS["a"]}, BANK_ROWS, "9c1c1fc92847f410"),
+    ],
     ids=["merger", "return after a merger", "return"],
 )
 def test_holdout_of_setup_version_4_is_inherited_only_where_it_is_reliable(
-    tmp_path, second_rows, third_rows
+    tmp_path, second_rows, third_rows, expected_digest
 ):
+    """Release 0.2.0 gave these digests."""
     first, second = create_runs(tmp_path, HOLDOUT_JOB, HOLDOUT_JOB, second_rows)
-    job = load_job(second.job_path).replace_rules(RunRules(setup_version=4))
-    run_reference(job, second.data_directory, second.run_directory)
+    train_with_setup_version(first, 5)
+    train_with_setup_version(second, 4)
     model_path = second.run_directory / MODEL_FILE_NAME
     third = create_run(tmp_path / "third", HOLDOUT_JOB, third_rows, model_path)
-    held_out = set(np.concatenate(list(third_rows.values()))) - list_trained_rows(third, third_rows)
-    assert train_centrally(third)["validation"]["row_count"] == len(held_out)
-    reliable_rows = BANK_ROWS["c"] if second_rows is MERGED_ROWS else range(600)
-    assert held_out == set(reliable_rows) - list_trained_rows(first, BANK_ROWS)
+    assert train_with_setup_version(third, 5)["model_digest"].startswith(expected_digest)
 
 
 def test_holdout_of_an_unconfirmed_cut_is_not_inherited(tmp_path):
@@ -394,7 +383,6 @@ def test_holdout_of_an_unconfirmed_cut_is_not_inherited(tmp_path):
     check_refusal_after_unconfirmed_cut(tmp_path, bank_rows)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the file shows no change")
 def test_holdout_of_a_row_transfer_in_release_0_1_0_is_not_inherited(tmp_path):
     bank_rows = {"a": BANK_ROWS["a"], "b": np.r_[550:600, 300:500], "c": np.r_[500:550]}
     check_refusal_after_unconfirmed_cut(tmp_path, bank_rows)
@@ -402,24 +390,13 @@ def test_holdout_of_a_row_transfer_in_release_0_1_0_is_not_inherited(tmp_path):
 
 def check_refusal_after_unconfirmed_cut(tmp_path, bank_rows):
     first, second = create_runs(tmp_path, HOLDOUT_JOB, HOLDOUT_JOB, bank_rows)
-    keep_only_moments(first.run_directory / MODEL_FILE_NAME)
-    job = load_job(second.job_path).replace_rules(RunRules(2, 2))
-    run_reference(job, second.data_directory, second.run_directory)
+    train_with_setup_version(first, 2)
+    train_with_setup_version(second, 2)
     model_path = second.run_directory / MODEL_FILE_NAME
     with pytest.raises(ConfigError, match=r"set data\.validation_fraction = 0"):
         train_centrally(create_run(tmp_path / "third", HOLDOUT_JOB, bank_rows, model_path))
 
 
-@pytest.mark.cluster
-def test_local_names_each_bank_without_held_out_rows(tmp_path):
-    _, second = create_runs(tmp_path, HOLDOUT_JOB, HOLDOUT_JOB, MERGED_ROWS)
-    process = run_cli("local", *second.get_arguments())
-    assert process.returncode == 0, process.stderr
-    warning = "data.validation_fraction holds out no row"
-    assert [name for name in MERGED_ROWS if f" {name}: {warning}" in process.stderr] == ["ab", "d"]
-
-
-@pytest.mark.xfail(strict=True, raises=ConfigError, reason="the row counts also suit a split bank")
 def test_new_banks_may_have_as_many_rows_together_as_a_departed_bank(tmp_path):
     new_rows = {"d": np.r_[600:640], "e": np.r_[640:700]}
     check_holdout(tmp_path, {"a": BANK_ROWS["a"], "b": BANK_ROWS["b"]} | new_rows)

@@ -5,6 +5,8 @@ category indexes and the dropout masks. It standardizes the raw columns itself.
 """
 
 import pkgutil
+import tempfile
+from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
@@ -28,6 +30,8 @@ from duotrain.config.job import (
 )
 from duotrain.data.batches import BatchStream
 from duotrain.data.categories import CategoryEncoder
+from duotrain.data.holdout import concatenate_holdouts
+from duotrain.data.table import scan_table
 from duotrain.nn.float_model import FloatModel
 from duotrain.nn.silo_layers import draw_dropout_factors
 
@@ -123,7 +127,12 @@ class OracleData:
         paths = sorted(data_directory.glob("*.parquet"), key=lambda path: path.stem)
         tables = [pyarrow.parquet.read_table(path) for path in paths]
         table = pa.concat_tables(tables)
-        self.stream = BatchStream(job, [len(each) for each in tables])
+        with tempfile.TemporaryDirectory() as cache:
+            holdouts = [scan_table(job, path, Path(cache), isolate=False).holdout for path in paths]
+        holdout = concatenate_holdouts(holdouts, [len(each) for each in tables])
+        self.held_out_rows = holdout.list_held_out_rows()
+        self.training_rows = np.delete(np.arange(len(table)), self.held_out_rows)
+        self.stream = BatchStream(job, [len(self.training_rows)])
         self.labels = table[job.data.label].to_numpy().astype(np.float64)
         self.numeric = np.empty((len(table), len(job.data.numeric)))
         for index, name in enumerate(job.data.numeric):
@@ -139,8 +148,7 @@ class OracleData:
 
     def score_holdout(self, model):
         """Return the logits and the labels of the held-out rows."""
-        silo_indexes = range(len(self.stream.row_counts))
-        rows = np.concatenate([self.stream.get_validation_rows(index) for index in silo_indexes])
+        rows = self.held_out_rows
         with torch.no_grad():
             parts = np.array_split(rows, len(rows) // 4096 + 1)
             logits = torch.cat([model(self.numeric[part], self.categories[part]) for part in parts])
@@ -161,7 +169,7 @@ class OracleRun:
         job, data, model = self.job, self.data, self.model
         while self.step < last_step:
             self.step += 1
-            rows = data.stream.get_stream_rows(self.step)
+            rows = data.training_rows[data.stream.get_stream_rows(self.step)]
             logits = model(data.numeric[rows], data.categories[rows], self.step, rows)
             labels = torch.as_tensor(data.labels[rows], dtype=model.dtype)
             self._optimizer.zero_grad()

@@ -245,8 +245,8 @@ def run_reference(
             for name, path in silo_files.items()
         }
         run = run_type(job, silos, executor)
-        if plans is None and run.silo_state.split.refusal:
-            raise ConfigError(run.silo_state.split.refusal)
+        if plans is None and run.silo_state.model_refusal:
+            raise ConfigError(run.silo_state.model_refusal)
         if on_digests is not None:
             on_digests(run.get_input_digests())
         if on_start is not None:

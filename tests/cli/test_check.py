@@ -195,8 +195,7 @@ def test_check_predicts_the_refusal_of_a_warm_start(invoke, create_consortium, t
 
     assert find_failure(0.1, "alpha") is None
     assert "exceeds the file's 0.1" in find_failure(0.2, "alpha")
-    assert "alpha has 150 rows but had 400" in find_failure(0.1, "bank-001")
-    assert find_failure(0.1, "bank-001", "--total-rows", "600") is None
+    assert find_failure(0.1, "bank-001") is None
     assert find_failure(0.0, "bank-001") is None
 
 

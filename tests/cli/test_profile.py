@@ -145,10 +145,10 @@ def test_validation_file_is_compared_with_the_training_file(scan_columns):
 @pytest.mark.parametrize(
     ("codes", "subject"),
     [
-        ([99999999] * 5, "an extreme value that 5 rows repeat"),
-        ([-9999] * 300, "an extreme value that 300 rows repeat"),
-        ([9999, -9999] * 3, "an extreme value that 6 rows repeat"),
-        ([1e6], "one extreme value"),
+        ([99999999] * 5, "an extreme value that 5 rows repeat dominates"),
+        ([-9999] * 300, "an extreme value that 300 rows repeat dominates"),
+        ([9999, -9999] * 3, "2 extreme values in 6 rows dominate"),
+        ([1e6], "one extreme value dominates"),
     ],
 )
 def test_code_for_a_missing_number_is_named(scan_columns, monkeypatch, codes, subject):
@@ -157,7 +157,7 @@ def test_code_for_a_missing_number_is_named(scan_columns, monkeypatch, codes, su
     columns["age"][:16] = np.nan
     columns["age"][16 + np.random.default_rng(0).permutation(384)[: len(codes)]] = codes
     (warning,) = scan_columns(parse_job(JOB), columns).profile.warnings
-    assert f"{subject} dominates the standard deviation of column 'age'" in warning
+    assert f"{subject} the standard deviation of column 'age'" in warning
 
 
 @pytest.mark.parametrize("scale", [0.01, 1, 100])

@@ -9,7 +9,6 @@ from duotrain import api
 from duotrain.commit.history import read_history
 from duotrain.commit.record import SERVER_NAMES, compute_payload_digest, derive_release_seed
 from duotrain.data.table import scan_table
-from duotrain.model_file import read_model
 from duotrain.net.identity import load_identity
 from duotrain.protocol.sharing import draw_released_mask
 from fault_injection.runner import start_run
@@ -43,14 +42,11 @@ def test_released_sums_equal_those_of_one_table(tmp_path, mode):
 
 
 @pytest.mark.parametrize("mode", ["secure", "plaintext"])
-def test_released_flags_and_fingerprint_do_not_depend_on_the_cut(tmp_path, mode):
+def test_released_flags_do_not_depend_on_the_cut(tmp_path, mode):
     table = create_table(sum(ROW_COUNTS))
     table = table.set_column(1, "f0", pa.nulls(len(table), pa.float64()))
     job = JOB | {"mode": mode, "data": {"standardize": False, "validation_fraction": 0.1}}
-    central = create_workspace(tmp_path / "central", (len(table),), job, table)
-    api.train_reference(central.job_path, central.data_directory, tmp_path / "model")
-    fingerprint = read_model(tmp_path / "model" / "model.safetensors").statistics.row_fingerprint
-    expected = np.array([len(table), 1, 0, 1, 1, fingerprint << 44], np.uint64).view(np.int64)
+    expected = np.array([len(table), 1, 0, 1, 1])
     check_released_words(create_workspace(tmp_path, ROW_COUNTS, job, table), expected)
 
 

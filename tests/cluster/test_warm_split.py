@@ -1,4 +1,4 @@
-"""The held-out rows of a warm start, with real processes."""
+"""The held-out rows of first runs and warm starts, with real processes."""
 
 import dataclasses
 
@@ -8,18 +8,19 @@ import pytest
 
 from cluster_harness import create_table, create_workspace
 from duotrain import api
+from duotrain.config.run_rules import RunRules
 from duotrain.errors import ConfigError, DuotrainError
 from duotrain.model_file import read_model, save_model
 
 pytestmark = pytest.mark.cluster
 
 ROW_COUNTS = (400, 150, 50)
-JOB = {"data": {"validation_fraction": 0.2}, "training": {"batch_size": 40, "steps": 12}}
+JOB = {"data": {"validation_fraction": 0.2}, "training": {"batch_size": 50, "steps": 12}}
 
 
 @pytest.fixture
 def workspaces(tmp_path):
-    """The second run starts from the first one's model. The first is exactly one epoch."""
+    """The second run starts from the first one's model. Each covers an epoch."""
     first = create_workspace(tmp_path / "first", ROW_COUNTS, JOB)
     first.run_cluster()
     model_path = first.run_directory / "bank-001" / "model.safetensors"
@@ -38,14 +39,45 @@ def test_banks_keep_their_held_out_rows_when_one_leaves_and_one_joins(workspaces
     pyarrow.parquet.write_table(create_table(100, 1), second.data_directory / "bank-009.parquet")
     earlier_rows, rows = list_trained_rows(first), list_trained_rows(second)
     np.testing.assert_array_equal(rows[rows < 200], earlier_rows[earlier_rows >= 400] - 400)
-    assert np.count_nonzero(rows >= 200) == 100  # bank-009 may have rows of bank-000.
+    assert 65 < np.count_nonzero(rows >= 200) < 95
     assert second.run_reference().items() <= second.run_cluster().items()
 
 
-def test_file_without_a_split_history_starts_no_run(workspaces):
+def test_file_of_an_earlier_setup_version_starts_no_run(workspaces):
     _, second, model_path = workspaces
-    save_model(model_path, dataclasses.replace(read_model(model_path), split_history=None))
+    model = read_model(model_path)
+    save_model(model_path, dataclasses.replace(model, job=model.job.replace_rules(RunRules(5, 3))))
     with pytest.raises(ConfigError, match="validation_fraction = 0"):
         second.run_reference()
     with pytest.raises(DuotrainError, match="validation_fraction = 0"):
         second.run_cluster()
+
+
+@pytest.mark.parametrize("policy", ["wait", "defer"])
+def test_banks_may_lack_training_rows_or_held_out_rows(tmp_path, policy):
+    table, job = (
+        create_table(600),
+        JOB | {"training": JOB["training"] | {"straggler_policy": policy}},
+    )
+    trained_rows = list_trained_rows(create_workspace(tmp_path / "whole", (600,), JOB, table))
+    held_out_rows = np.delete(np.arange(600), trained_rows)
+    table = table.take(np.r_[held_out_rows, trained_rows])
+    row_counts = len(held_out_rows), 150, 150, len(trained_rows) - 300
+    workspace = create_workspace(tmp_path / "cut", row_counts, job, table)
+    result = workspace.run_cluster()
+    assert result["validation"]["row_count"] == len(held_out_rows)
+    paths = workspace.job_path, workspace.data_directory, tmp_path / "replay"
+    expected = api.train_reference(
+        *paths, replay_directory=workspace.run_directory / "orchestrator"
+    )
+    assert result["model_digest"] == expected["model_digest"]
+
+
+def test_run_without_training_rows_is_refused(tmp_path):
+    table = create_table(600)
+    trained_rows = list_trained_rows(create_workspace(tmp_path / "whole", (600,), JOB, table))
+    table = table.take(np.delete(np.arange(600), trained_rows))
+    workspace = create_workspace(tmp_path / "cut", (30, len(table) - 30), JOB, table)
+    for train in workspace.run_reference, workspace.run_cluster:
+        with pytest.raises(DuotrainError, match="holds out every row of every silo"):
+            train()

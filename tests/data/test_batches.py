@@ -4,6 +4,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from data_fixtures import create_job
+from duotrain.config.run_rules import RunRules
 from duotrain.data.batches import BatchStream
 
 ROW_COUNTS = st.lists(st.integers(1, 60), min_size=1, max_size=6)
@@ -14,11 +15,13 @@ def create_stream(row_counts, batch_size=8, fraction=0.0, seed=0):
     job = create_job(
         seed=seed, data={"validation_fraction": fraction}, training={"batch_size": batch_size}
     )
-    return BatchStream(job, row_counts)
+    # Only a run before setup version 6 has held-out rows among its stream indexes.
+    return BatchStream(job.replace_rules(RunRules(5, 3)) if fraction else job, row_counts)
 
 
 def get_all_validation_rows(stream):
-    return np.concatenate([stream.get_validation_rows(i) for i in range(len(stream.row_counts))])
+    offsets = enumerate(stream.offsets[:-1])
+    return np.concatenate([stream.list_skipped_rows(index) + offset for index, offset in offsets])
 
 
 @given(ROW_COUNTS, st.integers(1, 100), FRACTIONS)
@@ -29,7 +32,7 @@ def test_each_epoch_visits_each_training_row_once(row_counts, batch_size, fracti
         [stream.get_stream_rows(s + 1) for s in range(3 * size // batch_size + 1)]
     )
     held_out = get_all_validation_rows(stream)
-    assert stream.get_validation_counts().sum() == len(held_out)
+    assert sum(row_counts) - size == len(held_out)
     for epoch in rows[: 3 * size].reshape(3, size):
         assert sorted([*epoch, *held_out]) == list(range(sum(row_counts)))
 
@@ -45,7 +48,7 @@ def test_batches_and_validation_rows_do_not_depend_on_the_cut(row_counts, step, 
         assert np.all((stream.offsets[index] <= part) & (part < stream.offsets[index + 1]))
     expected = central.get_batch(step, np.array([0]), np.array([32]))
     np.testing.assert_array_equal(np.concatenate(parts), expected)
-    np.testing.assert_array_equal(get_all_validation_rows(stream), central.get_validation_rows(0))
+    np.testing.assert_array_equal(get_all_validation_rows(stream), central.list_skipped_rows(0))
 
 
 def test_order_differs_between_epochs_and_seeds():

@@ -3,9 +3,10 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from data_fixtures import create_job
+from duotrain.config.run_rules import RunRules
 from duotrain.data.input_summary import InputSummary
 
-JOB = create_job(data={"validation_fraction": 0.1})
+JOB = create_job(data={"validation_fraction": 0.1}).replace_rules(RunRules(5, 3))
 VALUES = np.arange(40.0 * len(JOB.data.column_names)).reshape(-1, 40)
 ROW_INDEXES = st.integers(0, 39)
 

@@ -5,7 +5,7 @@ indexes. Those indexes shift when a silo joins or leaves, so a model file record
 by their indexes in the run that they first took part in. Nothing here depends on a row's content.
 """
 
-from collections import Counter, defaultdict, deque
+from collections import defaultdict, deque
 from collections.abc import Iterator, Mapping, Sequence
 from itertools import accumulate, product, starmap
 from typing import NamedTuple
@@ -18,7 +18,6 @@ from duotrain.ring.keyed import derive_key, permute_indexes
 from duotrain.ring.types import Words
 
 _CHUNK_SIZE = 2**16
-_FILE_REMEDY = "set data.validation_fraction = 0 and give the silos validation files of new rows"
 
 
 class Segment(msgspec.Struct, frozen=True, array_like=True):
@@ -45,19 +44,10 @@ class SplitHistory(msgspec.Struct, frozen=True):
 
 
 class Split(NamedTuple):
-    """A run's rows in global order, and what its model file records, or None if that is unknown.
-
-    With a refusal, no run may start. One that an earlier release began has these segments.
-
-    The segments presume that the tables of compared_names, in order, are the earlier run's table.
-    The warm-start file's row fingerprint confirms that. Without one, unconfirmed_refusal applies.
-    """
+    """A run's rows in global order, and what its model file records, or None if that is unknown."""
 
     segments: list[Segment]
     history: SplitHistory | None
-    refusal: str | None = None
-    compared_names: tuple[str, ...] = ()
-    unconfirmed_refusal: str | None = None
 
 
 def create_segments(job: Job, row_count: int) -> list[Segment]:
@@ -78,25 +68,16 @@ def resolve_split(job: Job, row_counts: Mapping[str, int], earlier: SplitHistory
     if job.model.warm_start is None:
         return Split(new_segments, SplitHistory(fraction, _cut_rows(new_segments, row_counts), {}))
     if earlier is None:
-        reason = "the file does not record which rows it was trained on"
-        return Split(new_segments, None, _describe_refusal(reason) if fraction else None)
+        return Split(new_segments, None)
     known = earlier.departed_silos | earlier.silos
     retained, changed_names = _match_silos(row_counts, earlier)
     new_counts = {name: count for name, count in row_counts.items() if name not in retained}
     departed = {name: segments for name, segments in known.items() if name not in row_counts}
     old_names = _match_renamed_silos(new_counts, departed)
     renamed = {name: departed[old_name] for name, old_name in old_names.items()}
-    reason = ""
-    if changed_names:
-        name = changed_names[0]
-        reason = (
-            f"{name} has {row_counts[name]} rows but had {_count_rows(known[name])}, so the rows "
-            "that the file was trained on cannot be identified"
-        )
-    elif (retained or renamed) and fraction > earlier.validation_fraction:
-        reason = f"data.validation_fraction exceeds the file's {earlier.validation_fraction}"
-    if reason and fraction:
-        return Split(new_segments, None, _describe_refusal(reason))
+    has_higher_fraction = (retained or renamed) and fraction > earlier.validation_fraction
+    if fraction and (changed_names or has_higher_fraction):
+        return Split(new_segments, None)
     joined = _cut_rows(create_segments(job, sum(new_counts.values())), new_counts)
     if departed and new_counts.keys() - renamed.keys() and job.setup_version >= 5:
         # A new name may have any row of a departed silo, and this run then trains on it.
@@ -107,15 +88,7 @@ def resolve_split(job: Job, row_counts: Mapping[str, int], earlier: SplitHistory
         joined |= renamed
     silos = {name: retained.get(name) or joined[name] for name in row_counts}
     history = SplitHistory(min(fraction, earlier.validation_fraction), silos, departed)
-    split = Split(_join_rows(silos), history)
-    if not fraction:
-        return split
-    if not _has_holdout(split.segments):
-        reason = "no silo has the name or the row count of one with held-out rows in the file"
-        return split._replace(refusal=_describe_refusal(reason))
-    if ambiguous_name := _find_ambiguous_name(row_counts, known):
-        return _confirm_renaming(split, ambiguous_name, earlier, list(retained), old_names)
-    return _add_conditions(split, row_counts, earlier, list(retained))
+    return Split(_join_rows(silos), history)
 
 
 def remove_unreliable_holdouts(history: SplitHistory, has_fingerprint: bool) -> SplitHistory:
@@ -152,20 +125,6 @@ def list_holdout_warnings(split: Split, silo_name: str) -> list[str]:
     return [warning]
 
 
-def describe_changed_rows() -> str:
-    """Return the refusal for tables of `Split.compared_names` with another fingerprint.
-
-    The setup record has then pinned the job and the tables, so no remedy can continue that run.
-    """
-    refusal = _describe_refusal(
-        "the silos' rows differ in order or content from those that the file was trained on"
-    )
-    return (
-        f"{refusal}, or restore the rows; then start a new run, with another --run-dir or "
-        "empty state directories"
-    )
-
-
 def iterate_held_out_rows(segments: Sequence[Segment], fraction: float) -> Iterator[Words]:
     """Yield the distinct global indexes of the held-out rows, in unordered chunks."""
     spans_by_origin, offset = defaultdict(list), 0
@@ -181,10 +140,6 @@ def iterate_held_out_rows(segments: Sequence[Segment], fraction: float) -> Itera
             for start, stop, shift in spans:
                 is_whole = stop - start == row_count
                 yield (rows if is_whole else rows[(rows >= start) & (rows < stop)]) + shift
-
-
-def _describe_refusal(reason: str) -> str:
-    return f"model.warm_start: validation could use rows of training, as {reason}; {_FILE_REMEDY}"
 
 
 def _match_silos(
@@ -226,65 +181,6 @@ def _has_overlap(first: Segment, second: Segment) -> bool:
 
 def _has_holdout(segments: Sequence[Segment]) -> bool:
     return any(segment.origin_row_count for segment in segments)
-
-
-def _find_ambiguous_name(
-    row_counts: Mapping[str, int], known: Mapping[str, list[Segment]]
-) -> str | None:
-    """Return a new name whose row count allows several pairings with departed silos."""
-    new_counts = {name: count for name, count in row_counts.items() if name not in known}
-    departed_counts = Counter(_count_rows(known[name]) for name in known.keys() - row_counts)
-    name_counts = departed_counts + Counter(new_counts.values())
-    names = (name for name, n in new_counts.items() if departed_counts[n] and name_counts[n] > 2)
-    return next(names, None)
-
-
-def _confirm_renaming(
-    split: Split,
-    ambiguous_name: str,
-    earlier: SplitHistory,
-    retained_names: Sequence[str],
-    old_names: Mapping[str, str],
-) -> Split:
-    """The fingerprint confirms a pairing only if it covers the earlier run's whole table."""
-    reason = f"{ambiguous_name} is a new name, and its row count does not identify one earlier silo"
-    split = split._replace(unconfirmed_refusal=_describe_refusal(reason))
-    if not old_names:  # `_match_silos` has taken the equal total for the earlier table.
-        return split._replace(compared_names=tuple(retained_names))
-    new_names = {name: name for name in retained_names}
-    new_names |= {old: new for new, old in old_names.items()}
-    if set(old_names.values()) <= earlier.silos.keys() <= new_names.keys():
-        return split._replace(compared_names=tuple(new_names[old] for old in sorted(earlier.silos)))
-    return split._replace(refusal=split.unconfirmed_refusal)
-
-
-def _add_conditions(
-    split: Split,
-    row_counts: Mapping[str, int],
-    earlier: SplitHistory,
-    retained_names: Sequence[str],
-) -> Split:
-    """Add what must hold for the row counts to have identified the rows correctly."""
-    earlier_counts = {name: _count_rows(rows) for name, rows in sorted(earlier.silos.items())}
-    if earlier_counts.items() <= row_counts.items():
-        return split._replace(compared_names=tuple(earlier_counts))
-    has_equal_total = sum(earlier_counts.values()) == sum(row_counts.values())
-    if not has_equal_total or len(retained_names) < len(row_counts):
-        return split
-    refusal = _describe_refusal(
-        "rows have moved between silos, so those that the file was trained on cannot be identified"
-    )
-    if list(earlier_counts.values()) == list(row_counts.values()):
-        return split  # A silo with a new name may have new rows.
-    ends, earlier_ends = _find_ends(row_counts), _find_ends(earlier_counts)
-    new_counts = {name: n for name, n in row_counts.items() if name not in earlier_counts}
-    departed = {name: rows for name, rows in earlier.silos.items() if name not in row_counts}
-    old_names = {name: name for name, _ in earlier_counts.items() & row_counts.items()}
-    old_names |= _match_renamed_silos(new_counts, departed)
-    has_moved_silo = any(ends[name] != earlier_ends[old] for name, old in old_names.items())
-    return split._replace(
-        compared_names=tuple(row_counts), unconfirmed_refusal=refusal if has_moved_silo else None
-    )
 
 
 def _find_ends(row_counts: Mapping[str, int]) -> dict[str, int]:

@@ -3,12 +3,13 @@
 The setup sum of versions 3 to 5 ends with one fingerprint, or two in a warm start.
 """
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping
 from itertools import takewhile
 
 import numpy as np
 
 from duotrain.config.job import Job
+from duotrain.errors import ConfigError
 from duotrain.ring.types import Floats, Words
 
 _HASH_MODULUS = 2**64
@@ -44,22 +45,13 @@ def extend_row_hash(row_hash: int, row_count: int, columns: Floats) -> int:
 
 
 def list_fingerprint_terms(
-    job: Job,
-    silo_name: str,
-    row_hash: int,
-    row_counts: Mapping[str, int],
-    compared_names: Sequence[str],
+    job: Job, silo_name: str, row_hash: int, row_counts: Mapping[str, int]
 ) -> list[int]:
-    """The first fingerprint covers all silos, and that of a warm start `compared_names`."""
-
-    def compute_term(names: Sequence[str]) -> int:
-        if silo_name not in names:
-            return 0
-        # With the total in the exponent, tables of different sizes keep unrelated bits.
-        offset = sum(row_counts[name] for name in [*takewhile(silo_name.__ne__, names), *names])
-        return _shift_row_hash(row_hash, offset) % (1 << _TERM_BITS)
-
-    return list(map(compute_term, [list(row_counts), compared_names][: count_fingerprints(job)]))
+    """Return a silo's terms for a replay, which does not repeat `check_fingerprint`."""
+    # With the total in the exponent, tables of different sizes keep unrelated bits.
+    names = [*takewhile(silo_name.__ne__, row_counts), *row_counts]
+    term = _shift_row_hash(row_hash, sum(row_counts[name] for name in names)) % 2**_TERM_BITS
+    return [term, 0][: count_fingerprints(job)]
 
 
 def decode_fingerprint(job: Job, released: Words) -> int | None:
@@ -67,9 +59,19 @@ def decode_fingerprint(job: Job, released: Words) -> int | None:
     return _decode_word(released[-count]) if (count := count_fingerprints(job)) else None
 
 
-def decode_compared_fingerprint(job: Job, released: Words) -> int | None:
-    """Return the fingerprint of `compared_names`. It is 0 in a setup that compared no silo."""
-    return (_decode_word(released[-1]) or None) if count_fingerprints(job) == 2 else None
+def check_fingerprint(job: Job, released: Words, expected: int | None) -> None:
+    """Raise ConfigError if a stored setup found other rows than the warm-start file's `expected`.
+
+    The second fingerprint is 0 if the setup compared no silo.
+    """
+    if count_fingerprints(job) < 2 or expected is None:
+        return
+    if _decode_word(released[-1]) not in (0, expected):
+        raise ConfigError(
+            "model.warm_start: validation could use rows of training, as the silos' rows differ in "
+            "order or content from those that the file was trained on; start a new run with empty "
+            "state directories, data.validation_fraction = 0 and validation files of new rows"
+        )
 
 
 def _decode_word(word: int) -> int:

@@ -63,7 +63,10 @@ def convert_cells(distinct: DistinctCells) -> list[object]:
 
 
 def decode_key_texts(
-    column: pa.ChunkedArray, location: ColumnLocation, decimal_mark: str | None
+    column: pa.ChunkedArray,
+    location: ColumnLocation,
+    decimal_mark: str | None,
+    date_format: str | None = None,
 ) -> tuple[list[str], Words]:
     """Return the canonical texts of the distinct cells, and each row's index into them.
 
@@ -73,6 +76,8 @@ def decode_key_texts(
 
     def normalize_key(text: str) -> str:
         try:
+            if date_format and not pa.types.is_temporal(distinct.stored_type):
+                text = convert_date(text, date_format)
             return _KEY_ENCODER.normalize_text(text, decimal_mark == ",")
         except CategoryError:
             return fold_text(text)

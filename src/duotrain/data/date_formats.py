@@ -22,7 +22,7 @@ class _TableOptions(msgspec.Struct, forbid_unknown_fields=True):
 
 def read_date_formats(job: Job, table_path: Path) -> dict[str, str]:
     """Return the `strptime` format of each column that has one. Other jobs' columns may appear."""
-    if not (job.data.categorical and job.get_rules().folds_categories):
+    if not ((job.data.categorical or job.data.split_key) and job.get_rules().folds_categories):
         return {}
     path = Path(f"{table_path}.toml")
     try:

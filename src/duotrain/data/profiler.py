@@ -1,19 +1,21 @@
 """Accumulates a file's profile during its scan. Only the process that reads files imports this."""
 
 from collections import Counter
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 
 import numpy as np
 
 from duotrain.config.job import CategoricalSpec, Job, MseSpec
+from duotrain.data.extreme_values import ExtremeValueFinder
 from duotrain.data.profile import (
     CategoryProfile,
+    RepeatedPart,
+    RepeatedRange,
     SuspectCells,
     SuspectForm,
     TableProfile,
     summarize_moments,
 )
-from duotrain.data.profile_warnings import MIN_COMPARED_COUNT, STD_RATIO_LIMIT
 from duotrain.data.statistics import ColumnMoments
 from duotrain.ring.types import Floats, Words
 
@@ -59,43 +61,6 @@ class CategoryCounter:
         return CategoryProfile(self._null_count, unlisted_count, frequent_values)
 
 
-class _ExtremeCounter:
-    """A column's smallest or largest value, for a `select` of np.fmin or np.fmax, and its count."""
-
-    def __init__(self, select: np.ufunc) -> None:
-        self._select = select
-        self.value, self.count = np.nan, 0
-
-    def add_values(self, values: Floats) -> None:
-        value = float(self._select.reduce(values, initial=self.value))
-        if value != self.value:
-            self.value, self.count = value, 0
-        self.count += int(np.count_nonzero(values == value))
-
-
-def _may_dominate(moments: ColumnMoments, extremes: Sequence[_ExtremeCounter]) -> bool:
-    """Return whether `extremes` can account for 90% of the variance. This test is cheap."""
-    if not moments.count:
-        return False
-    mean, std = moments.compute_mean_and_std()
-    rest_count = moments.count - sum(extreme.count for extreme in extremes)
-    square_sum = sum(extreme.count * (extreme.value - mean) ** 2 for extreme in extremes)
-    return square_sum >= 0.9 * rest_count * std**2
-
-
-def _compute_std_ratio(moments: ColumnMoments, extremes: Sequence[_ExtremeCounter]) -> float:
-    """Return the standard deviation over that without `extremes`, or 1 if that is 0 or unknown."""
-    rest = ColumnMoments(moments.count, moments.total, moments.square_total)
-    for extreme in extremes:
-        (single := ColumnMoments()).add_values(np.array([extreme.value]))
-        rest.count -= extreme.count
-        rest.total -= extreme.count * single.total
-        rest.square_total -= extreme.count * single.square_total
-    if rest.count < MIN_COMPARED_COUNT or not (rest_std := rest.compute_mean_and_std()[1]):
-        return 1.0
-    return moments.compute_mean_and_std()[1] / rest_std
-
-
 class TableProfiler:
     """The reader fills `category_counters`, and `add_column` everything else."""
 
@@ -110,16 +75,13 @@ class TableProfiler:
         if isinstance(job.model.loss, MseSpec):
             self.moments[job.data.label], class_count = ColumnMoments(), 0
         self._label_counts = np.zeros(class_count, np.int64)
-        self._extremes = {
-            name: [_ExtremeCounter(np.fmax), _ExtremeCounter(np.fmin)] for name in self.moments
-        }
+        self._extreme_finders = {name: ExtremeValueFinder() for name in self.moments}
 
     def add_column(self, name: str, values: Floats) -> None:
         """Add one column of a ValueBatch."""
         if name in self.moments:
             self.moments[name].add_values(values)
-            for extreme in self._extremes[name]:
-                extreme.add_values(values)
+            self._extreme_finders[name].add_values(values)
         if name == self._label_name:
             self.row_count += len(values)
             if class_count := len(self._label_counts):
@@ -133,16 +95,14 @@ class TableProfiler:
             self._label_counts.tolist(),
         )
 
-    def find_suspect_cells(self, holdout_entry: str | None) -> SuspectCells:
+    def find_suspect_cells(
+        self, holdout_entry: str | None, repetition: RepeatedPart | RepeatedRange | None
+    ) -> SuspectCells:
         counters = self.category_counters.items()
-        suspects = SuspectCells(
-            {name: dict(each.form_counts) for name, each in counters}, {}, holdout_entry
-        )
-        for name, both in self._extremes.items():
-            if not _may_dominate(self.moments[name], both):
-                continue
-            for extremes in both[:1], both[1:], both:
-                if (ratio := _compute_std_ratio(self.moments[name], extremes)) >= STD_RATIO_LIMIT:
-                    suspects.extremes[name] = sum(extreme.count for extreme in extremes), ratio
-                    break
-        return suspects
+        form_counts = {name: dict(counter.form_counts) for name, counter in counters}
+        extremes_by_name = {
+            name: extremes
+            for name, finder in self._extreme_finders.items()
+            if (extremes := finder.find_extremes(self.moments[name]))
+        }
+        return SuspectCells(form_counts, extremes_by_name, holdout_entry, repetition)

@@ -11,7 +11,7 @@ import pyarrow as pa
 from duotrain.compatibility.categories import LegacyDecoder, LegacyEncoder
 from duotrain.config.job import Job
 from duotrain.data.category_cells import CategoryDecoder
-from duotrain.data.cells import CellBatch, decode_numbers
+from duotrain.data.cells import CellBatch, decode_numbers, fold_name
 from duotrain.data.csv_reader import read_csv_cells
 from duotrain.data.date_formats import read_date_formats
 from duotrain.data.features import (
@@ -27,9 +27,12 @@ from duotrain.data.files import (
     is_csv_file,
     is_parquet_table,
 )
+from duotrain.data.holdout_selector import HoldoutSelector
 from duotrain.data.parquet_reader import read_parquet_cells
 from duotrain.data.profiler import TableProfiler
+from duotrain.data.split_hashes import Hashes, hash_keys
 from duotrain.errors import DataError
+from duotrain.ring.types import Floats
 
 _BATCH_VALUE_COUNT = 2**21
 _MAX_BATCH_ROW_COUNT = 2**16
@@ -42,14 +45,24 @@ def read_values(
     *,
     has_labels: bool = True,
     profiler: TableProfiler | None = None,
+    selector: HoldoutSelector | None = None,
     signature: TableSignature | None = None,
 ) -> Iterator[ValueBatch]:
     """Yield non-empty batches of checked values. Without `has_labels`, every label is 0.
 
-    With a `signature`, each file that is opened must match it.
+    With a `signature`, each file that is opened must match it. A `selector` receives every row.
     """
     names = job.data.column_names if has_labels else job.data.column_names[:-1]
     decoders = _create_category_decoders(job, path, profiler, has_labels)
+    key_name = _find_key_name(job) if selector else None
+    key_date_format = read_date_formats(job, path).get(key_name) if key_name else None
+    read_names = (*names, key_name) if key_name and key_name not in names else names
+    raw_numbers: dict[str, Floats] = {}
+
+    def hash_key_column(cells: CellBatch, name: str) -> Hashes:
+        column = cells.columns[read_names.index(name)]
+        location = ColumnLocation(path, name, cells.row_numbers)
+        return hash_keys(column, location, cells.decimal_mark, key_date_format)
 
     def decode_column(cells: CellBatch, batch: ValueBatch, index: int) -> None:
         name, column = names[index], cells.columns[index]
@@ -63,22 +76,36 @@ def read_values(
         else:
             numbers = decode_numbers(column, cells.decimal_mark, location)
             batch.values[index] = transform_numbers(job, numbers, location)
+            if name in job.data.log1p:
+                raw_numbers[name] = numbers
 
     # Parsing text releases the GIL for long enough to gain from threads. Converting binary
     # columns does not: see journal/data-loading.md.
     is_text = is_csv_file(path)
     row_count = 0
     with ThreadPoolExecutor(_TEXT_THREAD_COUNT) as pool:
-        for cells in _prefetch_cells(_read_cells(job, path, names, signature), pool):
+        for cells in _prefetch_cells(_read_cells(job, path, read_names, signature), pool):
             if len(cells.row_numbers):
                 values = np.zeros((len(job.data.column_names), len(cells.row_numbers)))
-                batch = ValueBatch(values, cells.row_numbers)
+                batch = ValueBatch(values, cells.row_numbers, cells.part_index)
                 decode, indexes = partial(decode_column, cells, batch), range(len(names))
                 list(pool.map(decode, indexes) if is_text else map(decode, indexes))
+                if selector is not None:
+                    inputs = dict(zip(names, values[:-1], strict=False)) | raw_numbers
+                    key_hashes = hash_key_column(cells, key_name) if key_name else None
+                    selector.add_rows(inputs, key_hashes)
                 row_count += len(batch)
                 yield batch
     if row_count == 0:
         raise DataError(f"{path}: the file has no rows; add at least one row or remove the file")
+
+
+def _find_key_name(job: Job) -> str | None:
+    """Return `data.split_key`, spelled like the input column that it denotes, if there is one."""
+    key, names = job.data.split_key, job.data.column_names
+    if not key or key in names:
+        return key or None
+    return next((name for name in names if fold_name(name) == fold_name(key)), key)
 
 
 def _create_category_decoders(
@@ -129,7 +156,7 @@ def _read_cells(
             yield from read_csv_cells(
                 path,
                 names,
-                job.data.categorical,
+                set(names).difference(job.data.numeric, [job.data.label]),
                 batch_row_count,
                 signature,
                 keeps_null_rows=is_scoring,

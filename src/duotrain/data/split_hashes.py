@@ -51,13 +51,18 @@ def hash_inputs(columns: Sequence[NDArray[np.uint32]]) -> Hashes:
 
 
 def hash_keys(
-    column: pa.ChunkedArray, location: ColumnLocation, decimal_mark: str | None
+    column: pa.ChunkedArray,
+    location: ColumnLocation,
+    decimal_mark: str | None,
+    date_format: str | None,
 ) -> Hashes:
     """Hash each cell's canonical text without its hyphens. Null gets NULL_KEY_HASH.
 
     Arrow normalizes the usual identifiers, because a key can differ in every row.
     """
-    texts = _normalize_identifiers(column, location)
+    texts = pa.nulls(len(column), pa.string())
+    if not date_format:
+        texts = _normalize_identifiers(column, location)
     if texts.null_count:
         is_other = texts.is_null()
         other_texts, positions = decode_key_texts(
@@ -66,6 +71,7 @@ def hash_keys(
                 location.path, location.name, location.row_numbers[np.asarray(is_other)]
             ),
             decimal_mark,
+            date_format,
         )
         texts = pc.replace_with_mask(texts, is_other, pa.array(other_texts).take(positions))
     return _hash_texts(pc.replace_substring(texts, "-", ""))

@@ -217,7 +217,7 @@ class SiloAttempt:
         if silo_index not in attempt.participants:
             refuse_attempt(attempt, "this silo is not among its participants")
         context.rules.check_plan(attempt, attempt.row_counts)  # Only the helper knows all counts.
-        if attempt.kind == "setup" and (refusal := context.follower.state.split.refusal):
+        if attempt.kind == "setup" and (refusal := context.follower.state.model_refusal):
             raise HaltError(refusal)
         if attempt.kind == "step":
             debt, count = attempt.debts[silo_index] if attempt.debts else 0, attempt.row_counts

@@ -4,7 +4,7 @@ The servers reduce the summed flags and hashes on shares, so the silos receive o
 not depend on how the table is cut. Runs of setup versions 1 and 2 have only the moments.
 """
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping
 from dataclasses import replace
 
 import numpy as np
@@ -38,15 +38,10 @@ def count_setup_words(job: Job) -> int:
 
 
 def create_setup_term(
-    job: Job,
-    silo_name: str,
-    summary: DataSummary,
-    row_counts: Mapping[str, int],
-    compared_names: Sequence[str],
+    job: Job, silo_name: str, summary: DataSummary, row_counts: Mapping[str, int]
 ) -> Words:
     flags = [name in summary.inputs.populated_columns for name in _list_flagged_columns(job)]
-    row_hash = summary.inputs.row_hash
-    hashes = list_fingerprint_terms(job, silo_name, row_hash, row_counts, compared_names)
+    hashes = list_fingerprint_terms(job, silo_name, summary.inputs.row_hash, row_counts)
     words = np.array([*flags, *hashes], np.int64)
     return np.concatenate([summary.moments[: get_released_moment_count(job)], words])
 

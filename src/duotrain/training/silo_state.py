@@ -6,11 +6,10 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
-from duotrain.compatibility.positional_split import Split, describe_changed_rows, resolve_split
-from duotrain.compatibility.row_fingerprints import decode_compared_fingerprint
+from duotrain.compatibility.positional_split import Split, resolve_split
+from duotrain.compatibility.row_fingerprints import check_fingerprint
 from duotrain.config.run_rules import RunRules
 from duotrain.data.statistics import Statistics
-from duotrain.errors import ConfigError
 from duotrain.model_file import (
     Model,
     compute_model_digest,
@@ -45,7 +44,6 @@ class SiloState:
         self.model_refusal = model.server.resolution_refusal if is_fixed_point else None
         """Why no run may start with this job and warm start. One that has begun still resumes."""
         self.model_refusal = self.model_refusal or find_module_refusal(job)
-        self._expected_fingerprint: int | None = None
         if job.model.warm_start is not None:
             earlier_model = read_model(Path(job.model.warm_start))
             self.model_refusal = self.model_refusal or find_model_difference(job, earlier_model)
@@ -84,20 +82,14 @@ class SiloState:
     ) -> RunLayout:
         """Set `split`, which the model file records. row_counts is in order of silo name."""
         job = self._model.job
-        split = resolve_split(job, row_counts, self.earlier_history)
-        refusal = self.model_refusal or split.refusal
-        if split.compared_names and self._warm_statistics is not None:
-            self._expected_fingerprint = self._warm_statistics.row_fingerprint
-            if self._expected_fingerprint is None:
-                refusal = refusal or split.unconfirmed_refusal
-        self.split, self._row_counts = split._replace(refusal=refusal), row_counts
+        self.split = resolve_split(job, row_counts, self.earlier_history)
+        self._row_counts = row_counts
         table_sizes = list(row_counts.values())
-        return RunLayout(job, table_sizes, worker_count, split.segments, held_out_counts)
+        return RunLayout(job, table_sizes, worker_count, self.split.segments, held_out_counts)
 
     def create_setup_term(self, silo_name: str, summary: DataSummary) -> Words:
         """Call after `create_layout`."""
-        job, compared_names = self._model.job, self.split.compared_names
-        return create_setup_term(job, silo_name, summary, self._row_counts, compared_names)
+        return create_setup_term(self._model.job, silo_name, summary, self._row_counts)
 
     def create_server_state(self) -> Words:
         """A silo shares the initial server state, so a warm start stays hidden from the servers."""
@@ -124,9 +116,8 @@ class SiloState:
     def apply_setup(self, released: Words) -> None:
         """Raise ConfigError if the held-out rows are not those of the warm-start file."""
         job = self._model.job
-        fingerprints = self._expected_fingerprint, decode_compared_fingerprint(job, released)
-        if None not in fingerprints and fingerprints[0] != fingerprints[1]:
-            raise ConfigError(describe_changed_rows())
+        if self._warm_statistics is not None:
+            check_fingerprint(job, released, self._warm_statistics.row_fingerprint)
         self.statistics = decode_statistics(job, released, self._warm_statistics)
 
     def apply_step(self, released: Words, step: int) -> None:

@@ -1,14 +1,23 @@
+"""Runs before setup version 6 hold out rows by their indexes."""
+
 import msgspec
 import numpy as np
 import pytest
-from hypothesis import given
+from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from data_fixtures import create_split_job
+from data_fixtures import create_job
 from duotrain.compatibility.positional_split import resolve_split
+from duotrain.config.run_rules import RunRules
 from duotrain.data.batches import BatchStream
 
 ROW_COUNTS = {"a": 400, "b": 100, "c": 100, "d": 100, "e": 37}
+
+
+def create_split_job(fraction=0.2, seed=1, is_warm=True):
+    model = {"warm_start": "start.safetensors"} if is_warm else {}
+    job = create_job(seed=seed, data={"validation_fraction": fraction}, model=model)
+    return job.replace_rules(RunRules(5, 3))
 
 
 def create_history(row_counts, fraction=0.2):
@@ -21,7 +30,9 @@ def list_rows(job, row_counts, segments=()):
     row_count = BatchStream(job, sizes, segments).training_row_count
     training = msgspec.structs.replace(job.training, batch_size=row_count)
     stream = BatchStream(msgspec.structs.replace(job, training=training), sizes, segments)
-    held_out = np.concatenate([stream.get_validation_rows(i) for i in range(len(sizes))])
+    held_out = np.concatenate(
+        [stream.list_skipped_rows(i) + stream.offsets[i] for i in range(len(sizes))]
+    )
     return stream.get_stream_rows(1).tolist(), held_out.tolist()
 
 
@@ -33,14 +44,11 @@ def test_no_run_validates_on_a_row_that_an_earlier_run_trained_on(rosters, data)
         has_joined_bank = set.union(*rosters[: index + 1]) != rosters[0]
         fraction -= data.draw(st.sampled_from([0, 0.05]))
         job = create_split_job(fraction, data.draw(st.integers(1, 2)), is_warm=index > 0)
-        row_counts = {name: ROW_COUNTS[name] for name in sorted(roster)}
-        segments, history, refusal, *_ = resolve_split(job, row_counts, history)
-        if "does not identify one earlier silo" in (refusal or ""):  # b, c and d have equal sizes.
-            return
+        row_counts = {name: ROW_COUNTS[name] + ord(name) for name in sorted(roster)}
+        segments, history = resolve_split(job, row_counts, history)
         rows = [(name, row) for name, count in row_counts.items() for row in range(count)]
         training, held_out = list_rows(job, row_counts, segments)
-        assert (refusal is None) == (len(held_out) > 0)
-        assert refusal is None or (has_joined_bank and not has_permanent_bank)
+        assert held_out or (has_joined_bank and not has_permanent_bank)
         assert sorted(training + held_out) == list(range(len(rows)))
         assert trained_rows.isdisjoint(rows[row] for row in held_out)
         trained_rows.update(rows[row] for row in training)
@@ -51,7 +59,7 @@ def test_returning_bank_has_no_held_out_rows_after_a_new_name_may_have_trained_o
     merged = resolve_split(job, {"a": 400, "bc": 149}, create_history(row_counts))
     split = resolve_split(job, row_counts, merged.history)
     expected_rows = [row for row in list_rows(job, row_counts)[1] if row < 400]
-    assert (split.refusal, list_rows(job, row_counts, split.segments)[1]) == (None, expected_rows)
+    assert list_rows(job, row_counts, split.segments)[1] == expected_rows
 
 
 def test_joining_bank_has_held_out_rows_if_no_bank_has_left():
@@ -77,22 +85,26 @@ def test_batches_do_not_depend_on_the_cut_of_joining_rows():
     assert first == second
 
 
-@pytest.mark.parametrize(
-    ("row_counts", "history", "message"),
-    [
-        (ROW_COUNTS, None, "does not record"),
-        (ROW_COUNTS | {"b": 101}, create_history(ROW_COUNTS), "b has 101 rows but had 100"),
-        (ROW_COUNTS, create_history(ROW_COUNTS, 0.1), "exceeds the file's 0.1"),
-    ],
-)
-def test_unknown_rows_are_refused_unless_none_is_held_out(row_counts, history, message):
-    assert message in resolve_split(create_split_job(), row_counts, history).refusal
-    split = resolve_split(create_split_job(0.0), row_counts, history)
-    assert split.refusal is None
-    assert resolve_split(create_split_job(), row_counts, split.history).refusal
-
-
-def test_unrelated_banks_may_replace_several_others():
-    row_counts = {"a": 400, "b": 100, "x": 71, "y": 211, "z": 90}
-    split = resolve_split(create_split_job(), row_counts, create_history(ROW_COUNTS))
-    assert (split.refusal, split.unconfirmed_refusal) == (None, None)
+@settings(max_examples=300, deadline=None, derandomize=True)
+@given(st.lists(st.sets(st.sampled_from("abcde"), min_size=1), min_size=2, max_size=5))
+def test_each_bank_has_exactly_the_documented_holdout(rosters):
+    """Distinct row counts exclude pairings, so the documented rule gives the exact result."""
+    sizes, history, expected = {"a": 400, "b": 100, "c": 113, "d": 171, "e": 37}, None, {}
+    for index, roster in enumerate(rosters):
+        row_counts = {name: sizes[name] for name in sorted(roster)}
+        split = resolve_split(create_split_job(0.3, index, index > 0), row_counts, history)
+        rows = [(name, row) for name, count in row_counts.items() for row in range(count)]
+        held_out = {
+            rows[i] for i in list_rows(create_split_job(0.3), row_counts, split.segments)[1]
+        }
+        new_names, absent_names = roster - expected.keys(), expected.keys() - roster
+        if new_names and absent_names:
+            expected |= {name: set() for name in new_names | absent_names}
+        elif new_names:
+            expected |= {name: {row for row in held_out if row[0] == name} for name in new_names}
+            held_out_count = sum(len(expected[name]) for name in new_names)
+            assert held_out_count == round(0.3 * sum(sizes[name] for name in new_names))
+        assert held_out == set().union(*(expected[name] for name in roster))
+        if not held_out:
+            return
+        history = split.history
