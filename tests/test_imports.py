@@ -53,11 +53,20 @@ def normalize_requirement(requirement):
 
 
 def test_imports_point_to_later_layers():
-    violations = []
-    for path, parts in iterate_imports(PACKAGE):
+    """A module of `compatibility` belongs to the layer of each package that imports it."""
+    imports = [(path, parts) for path, parts in iterate_imports(PACKAGE) if parts[0] == "duotrain"]
+    pending = [(path, tuple(parts)) for path, parts in imports if path.parts[0] != "compatibility"]
+    violations, visited = [], set()
+    while pending:
+        path, parts = pending.pop()
         importer = path.parts[0].removesuffix(".py")
-        is_between_packages = parts[0] == "duotrain" and parts[1] != importer
-        if is_between_packages and LAYER_INDEXES[parts[1]] <= LAYER_INDEXES[importer]:
+        if parts[1] == "compatibility":
+            visited.add((path, parts))
+            module_path = Path(*parts[1:3]).with_suffix(".py")
+            pending += {
+                (path, tuple(each)) for key, each in imports if key == module_path
+            } - visited
+        elif parts[1] != importer and LAYER_INDEXES[parts[1]] <= LAYER_INDEXES[importer]:
             violations.append(f"{path} imports {'.'.join(parts)}")
     assert violations == []
 

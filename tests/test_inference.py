@@ -16,6 +16,7 @@ import safetensors.torch
 import torch
 
 from duotrain.config.job_file import parse_job
+from duotrain.config.run_rules import RunRules
 from duotrain.data.categories import CategoryEncoder
 from duotrain.data.statistics import Statistics
 from duotrain.errors import ConfigError, DataError, StorageError
@@ -257,7 +258,7 @@ def test_format_1_gives_the_same_scores(model_path, table):
             del document[key]
         document["format_version"] = 1
 
-    rewrite_metadata(model_path, lambda document: document["rules"].update(category_version=3))
+    write_random_model(model_path, create_job().replace_rules(RunRules(5, 3)))
     expected = predict_table(model_path, table)
     rewrite_metadata(model_path, convert_to_format_1)
     np.testing.assert_equal(predict_table(model_path, table), expected)
