@@ -90,7 +90,7 @@ def test_graph_rewrites_common_spellings(hashed_graph):
 
 def test_odd_text_marks_only_its_row(hashed_graph):
     compute_indexes, encoder = hashed_graph
-    texts = [*AMBIGUOUS_TEXTS, "a" * (MAX_TEXT_LENGTH + 1), "a" * 10**6]
+    texts = [*AMBIGUOUS_TEXTS, "\x01", "a" * (MAX_TEXT_LENGTH + 1), "a" * 10**6]
     clean_texts = ["web", "\xc9" * MAX_TEXT_LENGTH]
     expected = [None] * len(texts) + encoder.encode_cells(clean_texts)
     assert compute_indexes(texts + clean_texts) == expected

@@ -4,6 +4,7 @@ import contextlib
 import hashlib
 import sys
 from datetime import date, datetime, time, timedelta
+from pathlib import Path
 
 import mmh3
 import numpy as np
@@ -370,6 +371,12 @@ def test_parquet_durations_of_spark_and_fastparquet_are_those_of_pandas(tmp_path
     assert read_indexes(tmp_path / "spark.parquet", HASHED) == expected
 
 
+def test_parquet_interval_of_duckdb_is_the_duration_of_pandas(read_parquet):
+    # COPY (SELECT INTERVAL '30 days 1.5 seconds' AS c, 1 AS x, 0 AS y) TO 'duckdb_interval.parquet'
+    path = Path(__file__).with_name("duckdb_interval.parquet")
+    assert read_indexes(path, HASHED) == read_parquet([timedelta(days=30, seconds=1.5)])
+
+
 def test_parquet_interval_is_a_duration_unless_it_has_months(tmp_path):
     location = ColumnLocation(tmp_path / "bank.parquet", "c", np.array([1]))
 
@@ -401,3 +408,13 @@ def test_earlier_model_keeps_its_categories_and_warns_of_a_trailing_point(
         assert batch.values[1].tolist() == compute_buckets(texts)
         assert len(caplog.messages) == warning_count
     assert "row 3, column 'c': '5411.'" in caplog.text
+
+
+def test_stored_integers_equal_their_texts(read_csv, read_parquet):
+    integers = [20240301, 20241301, -7, 0, 2**63 - 1]
+    assert read_parquet([*integers, None]) == read_csv([*integers, ""])
+
+
+def test_raw_bits_are_refused(read_parquet):
+    with pytest.raises(DataError, match=r"row 2, column 'c': .* is a raw bit"):
+        read_parquet([b"\0", b"\1"])

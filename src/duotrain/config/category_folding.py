@@ -4,6 +4,7 @@ Released models depend on these rules, so a change needs a new category version.
 """
 
 import functools
+import itertools
 import re
 import unicodedata
 
@@ -31,7 +32,7 @@ def fold_text(text: str, case_sensitive: bool = False) -> str:
             return text
         text = text.replace("`", "'")
     else:
-        text = "".join(fold_character(character, case_sensitive) for character in text)
+        text = "".join(map(fold_character, text, itertools.repeat(case_sensitive)))
         text = normalize_unicode(text, "NFD")
     text = _REDUNDANT_CHARACTER.sub("", text).strip(" ")
     return text.strip(" '\"") if QUOTED_TEXT.fullmatch(text) else text

@@ -33,10 +33,10 @@ DIGIT_BY_DECLARED_BOOLEAN = DIGIT_BY_BOOLEAN_WORD | {
 }
 SECONDS_BY_UNIT = {"d": 86400, "h": 3600, "m": 60, "s": 1}
 
-_MAGNITUDE = r"(?:[0-9]+\.?[0-9]*|\.[0-9]+)"
+_MAGNITUDE = r"(?:[0-9]+(?:\.[0-9]*)?|\.[0-9]+)"
 _SEPARATOR = re.compile("[,. ']")
 _FIRST_GROUP = "[+-]?[1-9][0-9]{0,2}"
-DECIMAL_PATTERN = f"(?:[+-] ?)?{_MAGNITUDE}|{_MAGNITUDE}-"
+DECIMAL_PATTERN = rf"(?:[+-] ?)?{_MAGNITUDE}|{_MAGNITUDE}-|\({_MAGNITUDE}\)"
 GROUPED_INTEGER_PATTERN = (
     _FIRST_GROUP + r"(?:(?:,[0-9]{3}){2,}|(?:\.[0-9]{3}){2,}|(?:[ '][0-9]{3})+)"
 )
@@ -68,6 +68,8 @@ REGIONAL_DATE_PATTERN = (
     f"(?:(?:{_DAY}[/.-] ?{_MONTH}|{_MONTH}[/.-]{_DAY})[/.-] ?{_YEAR}"
     f"|(?:{_DAY}/{_MONTH}|{_MONTH}/{_DAY})/{_SHORT_YEAR}"
     f"|(?:{_PADDED_DAY}[.-]{_PADDED_MONTH}|{_PADDED_MONTH}-{_PADDED_DAY})[.-]{_SHORT_YEAR}"
+    # A month's name in any language.
+    rf"|{_DAY}\.?(?: de |[ -])[^ -`]{{3,12}}\.?(?: de |[ -])(?:19|20)[0-9]{{2}}"
     f"|(?:(?:mon|tue|wed|thu|fri|sat|sun)[a-z]*,? )?"
     rf"(?:{_DAY}\.?[ /-]?{_MONTH_NAME},?[ /-]?|{_MONTH_NAME}[ -]{_DAY},?[ -])"
     f"(?:{_YEAR}|{_SHORT_YEAR})|{_YEAR}-{_MONTH_NAME}-{_DAY})"
@@ -175,7 +177,8 @@ def _format_fraction(digits: str) -> str:
 
 
 def _parse_decimal(match: re.Match[str]) -> str:
-    return _format_number("-" * ("-" in match[0]) + match[0].strip("+- "))
+    sign = "-" if "-" in match[0] or "(" in match[0] else ""
+    return _format_number(sign + match[0].strip("+- ()"))
 
 
 def _parse_exponent(match: re.Match[str]) -> str:

@@ -7,6 +7,7 @@ import mmh3
 
 from duotrain.config.category_folding import fold_text
 from duotrain.config.category_values import (
+    COMPACT_DATE_TEXT,
     DIGIT_BY_BOOLEAN_WORD,
     NULL_TEXT,
     VALUE_TEXT,
@@ -16,6 +17,7 @@ from duotrain.config.category_values import (
 from duotrain.config.job import CategoricalSpec
 
 AMBIGUOUS_INDEX = -1
+BIT_TEXT = "\x01"  # How MySQL exports a true BIT(1).
 _WORD_PAIRS = {"t", "f"}, {"y", "n"}, {"yes", "no"}
 
 
@@ -31,6 +33,7 @@ class CategoryEncoder:
         self._values = [str(value).strip() for value in spec.values or ()]
         folded_values = {fold_text(value) for value in self._values}
         self.merges_booleans = not spec.type and (not spec.values or is_boolean_list(folded_values))
+        self._hashes_integers = bool(spec.buckets) and spec.type not in ("boolean", "date")
         self.exact_indexes = {value: index for index, value in enumerate(self._values)}
         self.folded_indexes: dict[str, int] = {}
         self.canonical_indexes = {"": len(self._values)}
@@ -49,6 +52,12 @@ class CategoryEncoder:
     def encode_cells(self, cells: Iterable[object]) -> list[int]:
         """Return the category index of each cell, where None is null."""
         return [self.encode_text("" if cell is None else str(cell))[0] for cell in cells]
+
+    def encode_integer(self, digits: str) -> tuple[int, str]:
+        """Apply `encode_text` to `str` of an integer, which is canonical unless it is a date."""
+        if self._hashes_integers and not COMPACT_DATE_TEXT.fullmatch(digits):
+            return hash_text(digits) % self.spec.category_count, digits
+        return self.encode_text(digits)
 
     def encode_text(self, text: str, has_decimal_commas: bool = False) -> tuple[int, str]:
         """Return the index and the listed or canonical text, or raise CategoryError."""
@@ -70,6 +79,8 @@ class CategoryEncoder:
 
     def normalize_text(self, text: str, has_decimal_commas: bool = False) -> str:
         """Return the canonical text, which is "" for null, or raise CategoryError."""
+        if text == BIT_TEXT:
+            raise CategoryError("is a raw bit, whose 0 would be null; export the column as 1 and 0")
         folded = fold_text(text)
         if self.merges_booleans and folded in DIGIT_BY_BOOLEAN_WORD:
             return DIGIT_BY_BOOLEAN_WORD[folded]

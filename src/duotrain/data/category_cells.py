@@ -1,5 +1,6 @@
 """Converts an Arrow column of any storage type to category indexes."""
 
+from collections.abc import Callable
 from dataclasses import dataclass
 from decimal import Decimal
 
@@ -103,15 +104,12 @@ class CategoryDecoder:
         distinct = find_distinct_cells(column, location)
         rounded_positions = find_rounded_cells(distinct.cells, distinct.stored_type)
         self._check_declared_type(distinct, rounded_positions, location)
-        date_format = None if pa.types.is_temporal(distinct.stored_type) else self._date_format
+        encode_text = self._select_encoding(distinct.stored_type, decimal_mark == ",")
         texts = _convert_to_texts(distinct)
         indexes = np.empty(len(texts), np.int64)
-        for position, cell_text in enumerate(texts):
+        for position, text in enumerate(texts):
             try:
-                text = convert_date(cell_text, date_format) if date_format else cell_text
-                indexes[position], texts[position] = self._encoder.encode_text(
-                    text, decimal_mark == ","
-                )
+                indexes[position], texts[position] = encode_text(text)
             except CategoryError as error:
                 raise _create_cell_error(distinct, position, location, str(error)) from None
         if self._checks_codes:
@@ -122,6 +120,16 @@ class CategoryDecoder:
                 is_rounded = np.isin(distinct.positions, rounded_positions)
                 self._counter.form_counts["rounded"] += int(is_rounded.sum())
         return indexes[distinct.positions]
+
+    def _select_encoding(
+        self, stored_type: pa.DataType, has_decimal_commas: bool
+    ) -> Callable[[str], tuple[int, str]]:
+        encoder, date_format = self._encoder, self._date_format
+        if date_format and not pa.types.is_temporal(stored_type):
+            return lambda text: encoder.encode_text(convert_date(text, date_format))
+        if pa.types.is_integer(stored_type):
+            return encoder.encode_integer
+        return lambda text: encoder.encode_text(text, has_decimal_commas)
 
     def _check_declared_type(
         self, distinct: DistinctCells, rounded_positions: list[int], location: ColumnLocation

@@ -42,7 +42,7 @@ class _SparkSchema(msgspec.Struct):
 
 def find_intervals(metadata: pq.FileMetaData) -> set[str]:
     """Return the columns of Parquet's and Spark's interval types, which Arrow does not decode."""
-    names = {column.path for column in metadata.schema if column.logical_type.type == "INTERVAL"}
+    names = {column.path for column in metadata.schema if column.converted_type == "INTERVAL"}
     with suppress(msgspec.DecodeError):
         text = (metadata.metadata or {}).get(b"org.apache.spark.sql.parquet.row.metadata", b"")
         fields = msgspec.json.decode(text, type=_SparkSchema).fields

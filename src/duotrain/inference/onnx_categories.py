@@ -4,7 +4,7 @@ from onnx import helper
 
 from duotrain.config.category_values import DIGIT_BY_BOOLEAN_WORD, VALUE_TEXT
 from duotrain.config.job import CategoricalSpec
-from duotrain.data.categories import AMBIGUOUS_INDEX, CategoryEncoder
+from duotrain.data.categories import AMBIGUOUS_INDEX, BIT_TEXT, CategoryEncoder
 from duotrain.inference.onnx_builder import GraphBuilder
 from duotrain.inference.onnx_folding import add_folding
 from duotrain.inference.onnx_text import (
@@ -37,10 +37,11 @@ def _add_encoding(
 ) -> tuple[str, str]:
     add_node, spec = builder.add_node, encoder.spec
     folded_texts, is_unreadable = add_folding(builder, raw_texts, bool(spec.case_sensitive))
-    texts, is_invalid = folded_texts, is_unreadable
+    is_bit = add_node("Equal", raw_texts, builder.add_constant(BIT_TEXT))
+    texts, is_invalid = folded_texts, add_node("Or", is_unreadable, is_bit)
     if encoder.parses_values:
         texts, is_refused = _add_normalization(builder, encoder, raw_texts, folded_texts)
-        is_invalid = add_node("Or", is_unreadable, is_refused)
+        is_invalid = add_node("Or", is_invalid, is_refused)
     if spec.values is None:
         return add_bucket_indexes(builder, texts, spec.category_count), is_invalid
     other_index = len(spec.values)

@@ -70,7 +70,8 @@ def _add_date_expansion(builder: GraphBuilder, texts: str) -> str:
 
 def _add_decimal(builder: GraphBuilder, texts: str) -> str:
     digits = add_search(builder, add_search(builder, texts, "^[^.,]+"), "[1-9][0-9]*", "0")
-    sign, fraction = add_search(builder, texts, "-"), _add_fraction(builder, texts)
+    sign = add_replacement(builder, add_search(builder, texts, "[-(]"), "[(]", "-")
+    fraction = _add_fraction(builder, texts)
     return add_replacement(builder, add_concatenation(builder, sign, digits, fraction), "-0", "0")
 
 
