@@ -1,6 +1,6 @@
 # ONNX fails on some texts that `predict` scores
 
-**Status.** Fixed for null. Open for a few unlisted texts.
+**Status.** Fixed. Under [category version 4](../category-version-4.md), the graph folds text. An earlier model's graph marks only that row.
 
 **Found by.** The independent `clients` test.
 
@@ -16,4 +16,4 @@ would score a misspelled value that `predict` refuses.
 **Cost.** One more match of the unlisted texts.
 
 **Test.** `tests/compatibility/test_legacy_onnx_categories.py::test_null_does_not_resemble_a_listed_value_of_points`.
-`test_unlisted_text_that_predict_scores_does_not_fail` is expected to fail
+`test_unlisted_text_that_predict_scores_does_not_fail` covers the unlisted texts.

@@ -1,6 +1,6 @@
 # ONNX rounds a `log1p` feature differently at a rounding boundary
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** A lead of the independent export tests: one score was 6e-8 off without a module.
 
@@ -9,6 +9,8 @@
 
 **Cause.** The graph's `Log(1 + x)` differs from `exact_math.log1p` in the last bits, so the feature can round to the adjacent multiple.
 
-**Fix.** None yet. The graph would have to repeat the operations of `exact_math.log1p`.
+**Fix.** The graph repeats the operations of `exact_math.log1p`. ONNX has no `frexp`, so `Log` estimates the exponent, and an
+exact comparison corrects it.
 
-**Test.** `tests/nn/test_onnx_rounding.py::test_log1p_at_a_rounding_boundary_is_within_the_tolerance`, expected to fail
+**Test.** `tests/nn/test_onnx_rounding.py::test_log1p_at_a_rounding_boundary_is_within_the_tolerance` and
+`tests/test_onnx_categories.py::test_log1p_has_the_bits_of_predict`.

@@ -1,6 +1,6 @@
 # PostgreSQL's booleans were unlisted categories
 
-**Status.** Fixed for listed columns of new runs. Open for hashed columns and for earlier runs and models.
+**Status.** Fixed by [category version 4](../category-version-4.md), which reads `t` as true. Earlier runs and models warn, or keep the refusal below.
 
 **Found by.** The independent `scoring` test.
 
@@ -19,4 +19,4 @@ a list of only `Y`. Both are now refused too.
 **Cost.** A new run is refused if `N` means "not applicable" beside 0 and 1, until the job lists it.
 
 **Test.** `tests/data/test_equal_categories.py::test_unlisted_boolean_word_is_refused_in_a_boolean_column`.
-`test_regional_spelling_is_the_same_category_or_refused` is expected to fail.
+`test_regional_spelling_is_the_same_category_or_refused` covers hashed columns.

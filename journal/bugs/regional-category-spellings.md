@@ -1,6 +1,6 @@
 # Regional dates and curly apostrophes are other categories
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** A review of the journal.
 
@@ -9,9 +9,8 @@ one. Training warns about the dates; `predict` reports neither.
 
 **Cause.** Both are hashed as text, and a hashed column has no list of values to compare with.
 
-**Fix.** None. `01/03/2024` has two meanings, and a refusal would also stop banks that all use one notation. ONNX cannot
-replace a character inside a text, so a rule for apostrophes would fail calls with ordinary names.
+**Fix.** In [category version 4](../category-version-4.md), apostrophes are folded, and a regional date is refused until the bank names its format.
 
-**Cost.** None.
+**Cost.** Banks that all use one regional notation must each name it.
 
 **Test.** `tests/data/test_equal_categories.py::test_regional_spelling_is_the_same_category_or_refused`.

@@ -1,6 +1,6 @@
 # Some writers' backslashes and durations are other categories
 
-**Status.** Open.
+**Status.** Fixed, except for values that a writer exports as bare counts.
 
 **Found by.** The independent `scoring` test.
 
@@ -9,11 +9,10 @@
 **Cause.** Spark's CSV doubles a backslash in a quoted cell. A duration is plain microseconds in Spark's Parquet, a time
 of day in fastparquet's, and text like `720:00:00` in CSV.
 
-**Fix.** None. Two backslashes, an integer and a time are also valid values of their own, so reading them otherwise
-would be a guess, and a refusal would stop files that are read correctly. Refusing only times beyond one day would miss
-shorter durations, and stop banks that all use one writer.
+**Fix.** In [category version 4](../category-version-4.md), repeated backslashes are one, a time of day is a duration, and the reader
+takes the interval type from Spark's metadata.
 
-**Cost.** None.
+**Cost.** Texts that differ only in the number of backslashes share a category.
 
-**Test.** `tests/data/test_equal_categories.py::test_notation_of_another_writer_is_the_same_category_or_refused` is
-expected to fail.
+**Test.** `tests/data/test_equal_categories.py::test_notation_of_another_writer_is_the_same_category_or_refused`.
+`test_bare_count_is_the_category_of_its_value_or_refused` is expected to fail.

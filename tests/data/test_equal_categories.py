@@ -385,6 +385,7 @@ def test_parquet_interval_is_a_duration_unless_it_has_months(tmp_path):
         return decode_intervals(cells, location).to_pylist()
 
     assert decode_fields(0, 30, 1500) == [timedelta(days=30, seconds=1.5), None]
+    assert decode_fields(0, 0, 30 * 86_400_000) == [timedelta(days=30), None]
     with pytest.raises(DataError, match="intervals of months"):
         decode_fields(1, 0, 0)
 
@@ -418,3 +419,13 @@ def test_stored_integers_equal_their_texts(read_csv, read_parquet):
 def test_raw_bits_are_refused(read_parquet):
     with pytest.raises(DataError, match=r"row 2, column 'c': .* is a raw bit"):
         read_parquet([b"\0", b"\1"])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an integer does not show its unit")
+@pytest.mark.parametrize(
+    ("text", "value"), [("45352", date(2024, 3, 1)), ("90000000", timedelta(seconds=90))]
+)
+def test_bare_count_is_the_category_of_its_value_or_refused(read_csv, read_parquet, text, value):
+    expected = read_parquet([value])
+    with contextlib.suppress(DataError):
+        assert read_csv([text]) == expected

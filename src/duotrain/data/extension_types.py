@@ -57,7 +57,7 @@ def decode_intervals(column: pa.Array, location: ColumnLocation) -> pa.Array:
     if column.type != pa.binary(12):  # Another program converted it and kept Spark's metadata.
         return column
     content = b"".join(column.fill_null(bytes(12)).to_pylist())
-    months, days, milliseconds = np.frombuffer(content, "<i4").astype(np.int64).reshape(-1, 3).T
+    months, days, milliseconds = np.frombuffer(content, "<u4").astype(np.int64).reshape(-1, 3).T
     if months.any():
         raise location.create_error(
             0, "the column has intervals of months, whose length varies; store them as numbers"

@@ -99,7 +99,7 @@ def add_search(builder: GraphBuilder, texts: str, pattern: str, default: str = "
 def add_join(builder: GraphBuilder, tokens: str) -> str:
     """Concatenate each row of a string matrix.
 
-    `Scan` fails in ONNX Runtime: it reuses its buffers, and `StringConcat` appends to them.
+    With `Scan`, ONNX Runtime hangs on long texts; see journal/category-version-4.md.
     """
     body = GraphBuilder(builder.model, f"join_{len(builder.nodes)}/")
     inputs = [body.prefix + name for name in ("index", "condition", "prefixes")]
