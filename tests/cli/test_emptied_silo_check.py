@@ -22,7 +22,7 @@ def test_refusal_of_a_new_run_says_how_to_rejoin_an_existing_one(invoke, tmp_pat
         assert expected in get_failures()
     write_job(tmp_path, "linear")
     job_path, data_path = tmp_path / "job.toml", tmp_path / "data/alpha.csv"
-    job_path.write_text(job_path.read_text().replace('"b"]', '"b"], categorical.c.values = [0, 1]'))
+    job_path.write_text(job_path.read_text().replace('"b"]', '"b"], categorical.c.values = [1, 2]'))
     data_path.write_text("a,b,y,c\n" + "1,2,0,true\n" * 200)
     assert expected in get_failures()
     data_path.write_text("a,b,y,c\n" + "text,2,0,1\n" * 200)  # No release accepts this.

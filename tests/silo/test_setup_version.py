@@ -63,7 +63,7 @@ def test_rules_are_neither_hashed_nor_a_key_of_the_job_file(tmp_path):
 @pytest.mark.cluster
 def test_new_silo_without_servers_reports_a_cell_that_only_version_1_accepts(tmp_path):
     table = create_table(80).append_column("flag", [[0, 1] * 40])
-    job = {"data": {"categorical": {"flag": {"values": [0, 1]}}}}
+    job = {"data": {"categorical": {"flag": {"values": [0, 1, 2]}}}}
     create_workspace(tmp_path, (40, 40), job, table).run_cluster(stop_step=0)
     table = create_table(40).append_column("flag", [[False, True] * 20])
     pq.write_table(table, tmp_path / "booleans.parquet")
