@@ -1,6 +1,6 @@
 # A corrupt old record and the loss of the other disk halted the run
 
-**Status.** Fixed, except for records that an earlier release pruned or whose parity is corrupt.
+**Status.** Fixed.
 
 **Found by.** The design review of long chains.
 
@@ -12,12 +12,15 @@ record. No step was lost silently.
 **Fix.** When it prunes, a server adds the pruned records to XOR parity in `metadata`: 16 stripes per 512 records, which
 restore any 16 adjacent records, and so a whole page. A repair or copy uses it for a record that cannot be read. A chain
 with a recorded gap was rejected, because `verify` and `audit` could never pass again. Restoring on every read was tried
-first: no session ended, so the database stayed corrupt. Two lost records of one stripe, or blocks that an earlier
-release pruned, still need the other server or a backup.
+first: no session ended, so the database stayed corrupt. Two lost records of one stripe
+still need the other server or a backup.
 
 The independent `parity` test showed that a database under 1 MiB was still set aside for one corrupt page, because
-SQLite's integrity check also ran when it was opened as damaged. Nothing adds missing parity later: doing so at start-up
-would make the restart time grow with the chain. `test_records_that_an_earlier_release_pruned_get_parity` is expected to fail.
+SQLite's integrity check also ran when it was opened as damaged.
+
+Start-up now adds parity that is corrupt or that an earlier release never wrote. The guess that this would slow down
+restarts was wrong: after 200,000 steps, opening the database with the check of every parity row takes 10 to 60 ms, and
+1.6 s once if all rows are missing. See `test_records_that_an_earlier_release_pruned_get_parity`.
 
 **Cost.** About 4% more `chain.sqlite`, and one row of about 7 KB in each pruning's transaction.
 

@@ -91,6 +91,19 @@ async def test_commits_and_prunings_precede_the_copy(pair, server_index):
     check_whole_chains(pair, records)
 
 
+@pytest.mark.parametrize(("validation_count", "needs_backfill"), [(10, False), (70, True)])
+@run_with_pair
+async def test_a_short_chain_needs_a_backfill_only_with_many_validations(
+    pair, monkeypatch, validation_count, needs_backfill
+):
+    monkeypatch.setattr(synchronization, "RECORD_BATCH_SIZE_BYTES", 1 << 20)
+    await pair.commit_kinds(*["step", "validation"] * validation_count)
+    await commit_chain(pair)
+    empty_server(pair, 1)
+    await pair.restart()
+    assert (("helper", "begin_backfill") in pair.recoveries) == needs_backfill
+
+
 @pytest.mark.parametrize("stop_index", [4, 12, 20])
 @run_with_pair
 async def test_a_restart_continues_the_copy_and_every_record_gets_parity(pair, stop_index):

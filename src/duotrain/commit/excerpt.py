@@ -15,6 +15,8 @@ from duotrain.errors import HaltError
 
 STEP_COUNT_BEFORE_CHECKPOINT = 2
 """A coordinator reads the newest step, and compares its debts with those of the step before."""
+MIN_RECORD_COUNT = 64
+"""Even a short chain gets an excerpt this long, because each validation takes two fsyncs."""
 
 
 def select_excerpt(store: Store, checkpoint_index: int, min_omitted_bytes: int) -> list[Entry]:
@@ -30,8 +32,8 @@ def select_excerpt(store: Store, checkpoint_index: int, min_omitted_bytes: int) 
         step_count += anchor.header.kind == "step"
     excerpt = [*(e for e in store.retained.list_entries() if e.header.index < index), anchor]
     omitted_bytes = (index - 1) * len(anchor.encoded)
-    is_usable = omitted_bytes >= min_omitted_bytes and all(map(store.has_own_tag, excerpt))
-    return excerpt if is_usable else []
+    is_long_copy = omitted_bytes >= min_omitted_bytes or len(excerpt) >= MIN_RECORD_COUNT
+    return excerpt if is_long_copy and all(map(store.has_own_tag, excerpt)) else []
 
 
 def check_excerpt(store: Store, excerpt: Sequence[Entry], checkpoint_index: int) -> None:
