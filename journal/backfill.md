@@ -40,6 +40,7 @@ Only the chosen options were built.
 ## Wrong guesses
 
 - The first rule for a short chain counted only the records' bytes. 1,500 steps with 1,500 validations stayed below it,
-  and two ledgers took 8.8 s and 3,029 fsyncs to synchronize, with 1 ms added to each fsync. The rule now counts validations too.
+  and two ledgers took 8.8 s and 3,029 fsyncs to synchronize, with 1 ms added to each fsync. The rule now counts validations too,
+  which gives 0.2 s and 31 fsyncs (one run each).
 - This does not fix the recovery on loaded machines, where the simulation takes 2.31 s. Its chain has 15 steps. The records
   take 0.25 s, the payloads since the checkpoint 0.38 s, and the first step 1.06 s.
