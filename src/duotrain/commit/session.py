@@ -12,7 +12,6 @@ from duotrain.commit.errors import SessionError
 from duotrain.commit.host import Delivery, Event, Parameters, Result, SynchronizationRequest
 from duotrain.commit.machine import CommitMachine
 from duotrain.commit.messages import (
-    MAX_REFUSED_HASH_COUNT,
     BackfillMessage,
     ChainFailure,
     ChainProbe,
@@ -20,7 +19,6 @@ from duotrain.commit.messages import (
     LedgerMessage,
 )
 from duotrain.commit.payload_store import RecoveryCallback
-from duotrain.commit.record import HASH_SIZE_BYTES
 from duotrain.commit.store import Store
 from duotrain.errors import DuotrainError, HaltError, quote_claim
 from duotrain.ring.types import Words
@@ -55,8 +53,6 @@ class Session:
         self._events: deque[Event] = deque()
         self._backlog = Backlog()
         self._peer_tags: deque[ChainTag] = deque(maxlen=MAX_PEER_TAG_COUNT)
-        self._peer_probes: deque[ChainProbe] = deque(maxlen=MAX_REFUSED_HASH_COUNT)
-        self._has_probes = asyncio.Event()
         self._has_events = asyncio.Event()
         self._has_changed = asyncio.Event()
         self._error: BaseException | None = None
@@ -69,7 +65,6 @@ class Session:
             for function in (
                 self.machine.run_session,
                 self._check_records,
-                self._answer_probes,
                 self._backfill.serve_requests,
             )
         ]
@@ -86,9 +81,8 @@ class Session:
             case ChainTag():
                 self._peer_tags.append(message)
                 self._has_changed.set()
-            case ChainProbe(is_reply=False):
-                self._peer_probes.append(message)
-                self._has_probes.set()
+            case ChainProbe(number, is_reply=False):
+                self._send(ChainProbe(number, is_reply=True))
             case ChainProbe(number):
                 self._answered_probe_number = number
                 self._has_changed.set()
@@ -135,17 +129,11 @@ class Session:
             lambda: machine.is_synchronized and machine.served_request_number >= number
         )
 
-    async def probe_peer(self, refused_hash: bytes) -> None:
-        """Return once the peer shows that no newer session has replaced this one.
-
-        Both servers have then stored `refused_hash`, because a halt can stop the peer before the
-        silo connects to it.
-        """
-        self.check_open()
-        await self.call_store(self._store.approvals.history.add_refused_hashes, [refused_hash])
+    async def probe_peer(self) -> None:
+        """Return once the peer shows that no newer session has replaced this one."""
         self.check_open()
         number = self._probe_count = self._probe_count + 1
-        self._send(ChainProbe(number, is_reply=False, refused_hash=refused_hash[:HASH_SIZE_BYTES]))
+        self._send(ChainProbe(number, is_reply=False))
         await self.wait_until(lambda: self._answered_probe_number >= number)
 
     async def exchange_tags(self, own: ChainTag) -> bytes:
@@ -189,15 +177,6 @@ class Session:
 
     async def finish_backfill(self) -> None:
         await self._backfill.copy_records()
-
-    async def _answer_probes(self) -> None:
-        while True:
-            await self._has_probes.wait()
-            self._has_probes.clear()
-            hashes = [probe.refused_hash for probe in self._peer_probes]
-            reply = ChainProbe(self._peer_probes[-1].number, is_reply=True)
-            await self.call_store(self._store.approvals.history.add_refused_hashes, hashes)
-            self._send(reply)
 
     async def _check_records(self) -> None:
         """Copy the uncopied records, and then find corrupt ones while the peer still has them."""
