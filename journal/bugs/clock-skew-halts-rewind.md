@@ -1,6 +1,6 @@
 # Clock skew halts a rewind that every party has approved
 
-**Status.** Fixed. It came with the fix in [stale-rewind-approval.md](stale-rewind-approval.md).
+**Status.** Fixed by [the run table](../run-table.md). The text below describes release 0.2.0.
 
 **Found by.** The independent `consents` test.
 
@@ -26,5 +26,4 @@ clock extend it over a second loss. Covering every head until the next commit wo
 **Cost.** A new file, a suffix in a server's `rewind.v1`, and a new field in `ChainProbe` and `RewindApproval`. A halt waits for
 one file replacement on each server. A server whose disk is full at the halt stores no hash, so its clock decides.
 
-**Test.** `test_first_rewind_is_accepted_if_a_silos_clock_is_ahead`, `test_new_approval_replaces_a_copy_with_a_future_time`
-and the tests after them in `tests/commit/test_rewind_approval.py`, and `tests/simulation/test_rewind_copies.py`.
+**Test.** `tests/commit/test_silo_head.py::test_restoring_both_servers_halts_until_the_table_approves`

@@ -1,6 +1,6 @@
 # An earlier run's replica halts a new run if it connects before the setup
 
-**Status.** Open.
+**Status.** Fixed by [the run table](../run-table.md). The text below describes release 0.2.0.
 
 **Found by.** The tests of [the earlier run's replica](earlier-run-replica.md).
 
@@ -19,5 +19,4 @@ promise is that this halts, so it was reverted: a halt with a remedy costs less 
 
 **Cost.** None.
 
-**Test.** `tests/cluster/test_combined_faults.py::test_replica_of_an_earlier_run_does_not_halt_the_setup`, expected to
-fail
+**Test.** `tests/cluster/test_other_runs.py`

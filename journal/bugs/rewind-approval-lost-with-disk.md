@@ -1,6 +1,6 @@
 # A late replica halts the run after a rewind and the loss of one server's disk
 
-**Status.** Fixed.
+**Status.** Fixed by [the run table](../run-table.md). The text below describes release 0.2.0.
 
 **Found by.** The independent `ledger` test.
 
@@ -36,6 +36,4 @@ a newer backup at the orchestrator alone.
 release's approval has no time, so it is valid but not copied. Once both servers have exchanged approvals, deleting
 `rewind.v1` no longer withdraws one.
 
-**Test.** `tests/commit/test_rewind_approval.py::test_completed_rewind_survives_the_loss_of_one_servers_disk` and
-`tests/cluster/test_late_rewind.py`. The first file also tests replays and forgeries, and its
-`test_server_that_is_behind_does_not_adopt_the_others_approval` fails with d018119.
+**Test.** `tests/commit/test_silo_head.py::test_completed_rewind_survives_the_loss_of_one_servers_disk`

@@ -1,6 +1,6 @@
 # A second restore in place reused the servers' approvals
 
-**Status.** Fixed. Open if the times are wrong or missing and neither server's state shows the second loss.
+**Status.** Fixed by [the run table](../run-table.md). The text below describes release 0.2.0.
 
 **Found by.** The independent `approvals` test.
 
@@ -28,5 +28,4 @@ servers' approvals with its head, which changes `head.v1` and was not attempted.
 
 **Cost.** One file replacement at the first commit after an approval.
 
-**Test.** `test_second_restore_in_place_needs_both_servers_approval` and `test_second_loss_needs_new_approvals_without_comparable_times`
-in `tests/commit/test_rewind_approval.py`. `test_backup_of_an_unused_approval_does_not_cover_a_second_loss` is expected to fail.
+**Test.** `tests/commit/test_silo_head.py::test_backup_of_an_unused_approval_does_not_cover_a_second_loss`

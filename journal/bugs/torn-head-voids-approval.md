@@ -1,6 +1,6 @@
 # A torn write voids a silo's approval of a rewind
 
-**Status.** Open.
+**Status.** Fixed by [the run table](../run-table.md). The text below describes release 0.2.0.
 
 **Found by.** The independent `finals` test.
 
@@ -14,4 +14,4 @@ remains current.
 
 **Cost.** None.
 
-**Test.** `tests/commit/test_silo_head.py::test_approval_survives_a_torn_write_of_the_head` is expected to fail.
+**Test.** `tests/commit/test_silo_head.py::test_approval_survives_a_torn_write_of_the_head`

@@ -72,7 +72,7 @@ def test_invalid_approval_changes_nothing(amend_table, invoke, tmp_path, argumen
     assert load_consortium(PATH).run == RunTable()
 
 
-def test_table_survives_new_addresses_and_not_a_new_id(amend_table, invoke):
+def test_table_survives_new_addresses_and_not_a_new_id_or_other_parties(amend_table, invoke):
     amend_table("consortium", "--run-id", "may", "--release-step", 7)
     table = amend_table("rewind", "--to", FIRST_HASH)
     servers = "--orchestrator=north=a:1,a:2", "--helper=south=b:1,b:2"
@@ -80,6 +80,8 @@ def test_table_survives_new_addresses_and_not_a_new_id(amend_table, invoke):
     assert amend_table("consortium", "--run-id", "may") == table
     assert "run.rewind_count: 1" in invoke("consortium", "--show").stdout
     assert amend_table("consortium", "--run-id", "june") == RunTable("june")
+    paths = (f"{name}/certificate.pem" for name in ("north", "south", "alpha"))
+    assert amend_table("consortium", *paths, *servers) == RunTable()
 
 
 @pytest.mark.parametrize(

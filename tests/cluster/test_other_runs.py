@@ -4,12 +4,15 @@ import shutil
 
 import pytest
 
-from cluster_harness import create_workspace
+from cluster_harness import create_table, create_workspace
 from duotrain.cli.rewind import approve_rewind
 from duotrain.commit.record import SERVER_NAMES
 from duotrain.config.consortium import load_consortium
+from duotrain.config.job_file import get_job_hash
 from duotrain.launcher.supervisor import NodeFailedError
+from duotrain.runtime.failed_checks import FAILED_CHECK_FILE_NAME, read_failed_check
 from fault_injection.runner import create_run
+from release_harness import release_model
 
 pytestmark = pytest.mark.cluster
 
@@ -31,10 +34,10 @@ def finish_earlier_run(run, directory):
     run.control.set_step_limit(0)
 
 
-def test_nodes_of_an_earlier_run_do_not_halt_the_setup(workspace, tmp_path):
+def test_nodes_of_an_earlier_run_do_not_halt_the_setup(workspace):
     with create_run(workspace) as run:
         run.set_run_table(id="may")
-        finish_earlier_run(run, directory := tmp_path / "earlier")
+        finish_earlier_run(run, directory := workspace.run_directory / "earlier")
         run.set_run_table(id="june")
         run.start_nodes(*SERVER_NAMES)
         for name in SILO, "helper":
@@ -51,9 +54,9 @@ def test_nodes_of_an_earlier_run_do_not_halt_the_setup(workspace, tmp_path):
         run.finish_and_verify(checks_history=False)
 
 
-def test_setup_record_identifies_a_run_without_a_table(workspace, tmp_path):
+def test_setup_record_identifies_a_run_without_a_table(workspace):
     with create_run(workspace) as run:
-        finish_earlier_run(run, directory := tmp_path / "earlier")
+        finish_earlier_run(run, directory := workspace.run_directory / "earlier")
         run.start_nodes(*run.nodes)
         run.advance_to(2)
         copy_name = run.start_copy(SILO, replica=1, **{"state-dir": directory / SILO})
@@ -86,3 +89,27 @@ def test_local_run_recovers_its_table_from_its_state_directories(workspace):
     assert workspace.run_cluster()["model_digest"] == workspace.compute_reference_digest()
     table = load_consortium(path).run
     assert (table.id, table.rewind_count, table.release_step) == (lost_table.id, 1, None)
+
+
+@pytest.mark.parametrize("run_id", [None, "june"])
+def test_failed_check_outlives_a_rewind_to_the_empty_chain(tmp_path, run_id):
+    """A restore in place brings the failure back after the new setup."""
+    table = create_table(200)
+    large_table = table.drop_columns("f0").append_column("f0", [1000 * table["f0"].to_numpy()])
+    job = {"data": {"standardize": False}, "training": {"steps": 20}}
+    with create_run(create_workspace(tmp_path, (100, 100), job, large_table)) as run:
+        run.set_run_table(id=run_id)
+        run.control.set_step_limit(None)
+        run.start_nodes(*run.nodes)
+        run.expect_failures(*SERVER_NAMES)
+        run.stop_nodes(*run.nodes)
+        content = (run.get_state_directory("helper") / FAILED_CHECK_FILE_NAME).read_bytes()
+        for name in *SERVER_NAMES, *run.silo_names:
+            shutil.rmtree(run.get_state_directory(name))
+        run.approve_rewind("00" * 32)
+        release_model(run, 0)
+        (run.get_state_directory(SILO) / FAILED_CHECK_FILE_NAME).write_bytes(content)
+        setup_hash = run.read_chain().entries[0].record_hash
+        table = load_consortium(run.get_consortium_path(SILO)).run
+        current_id = table.get_run_id(get_job_hash(run.job), setup_hash)
+        assert read_failed_check(run.get_state_directory(SILO), SILO, current_id)

@@ -103,6 +103,7 @@ def measure_welcome_times(options, arrivals, on_second_1=lambda ledger, connecti
     async def connect_replicas():
         loop, ledger = asyncio.get_running_loop(), mock.Mock(record_count=0)
         ledger.check_silo_head, ledger.get_latest = mock.AsyncMock(), lambda kind: None
+        ledger.is_other_run.return_value = False
         registry = SiloRegistry(
             options, ReleaseSource(ledger, b"", 0, True, mock.Mock()), mock.Mock()
         )
@@ -161,6 +162,7 @@ def test_replay_starts_once_an_attempt_opens_or_after_a_timeout(tmp_path, openin
     async def measure_feed_time():
         loop, ledger = asyncio.get_running_loop(), mock.Mock(record_count=0)
         ledger.check_silo_head, ledger.get_latest = mock.AsyncMock(), lambda kind: None
+        ledger.is_other_run.return_value = False
         options, source = (
             create_options(tmp_path, "helper"),
             ReleaseSource(ledger, b"", 1, True, mock.Mock()),

@@ -108,10 +108,8 @@ def assemble_consortium(
         write_consortium(output, consortium := msgspec.structs.replace(consortium, run=table))
         print(f"Wrote {output}. Every party must install this run table.")
     elif certificates and orchestrator and helper:
-        table = RunTable()
-        with contextlib.suppress(ConfigError):
-            table = load_consortium(output).run
         certificates_by_name = _read_certificates(certificates)
+        table = _read_existing_table(output, set(certificates_by_name))
         consortium = Consortium(
             _pop_server("--orchestrator", orchestrator, certificates_by_name),
             _pop_server("--helper", helper, certificates_by_name),
@@ -137,6 +135,15 @@ def print_job_hash(job: JobArgument) -> None:
     content = load_job(job)
     SplitModel(content)  # Refuses a job that does not fit the 64-bit budget.
     print(get_job_hash(content).hex())
+
+
+def _read_existing_table(path: Path, party_names: set[str]) -> RunTable:
+    """A run's parties are fixed, so a file with other parties is another run's."""
+    with contextlib.suppress(ConfigError):
+        existing = load_consortium(path)
+        if {party.name for party, _ in existing.iterate_parties()} == party_names:
+            return existing.run
+    return RunTable()
 
 
 def _amend_table(table: RunTable, run_id: str | None, release_step: int | None) -> RunTable:

@@ -168,7 +168,7 @@ class SiloRegistry:
             )
             _stop_replica(link, reason)
             return
-        if self._ledger.record_count and self._ledger.is_other_run(link.hello.setup_hash):
+        if self._ledger.is_other_run(link.hello.setup_hash):
             reason = (
                 f"the state directory of replica {link.hello.replica_index} of {link.name} belongs "
                 "to a run with another setup record; give that replica an empty one"
