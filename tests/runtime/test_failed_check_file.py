@@ -6,9 +6,10 @@ from unittest import mock
 import pytest
 
 from duotrain.commit.files import LOCK_FILE_NAME
+from duotrain.config.run_table import RunId
 from duotrain.protocol.messages import FailedCheck
 from duotrain.runtime import failed_checks
-from duotrain.runtime.failed_checks import FailedCheckFile, RunId, clear_failed_check
+from duotrain.runtime.failed_checks import FailedCheckFile, clear_failed_check
 
 FAILURE = FailedCheck(3, "a weight is too large")
 RUN_ID = RunId(b"j" * 32, b"s" * 32)
@@ -39,7 +40,7 @@ def test_full_disk_keeps_the_stored_failure(tmp_path):
         (RUN_ID, True),
         (RunId(RUN_ID.job_hash), True),
         (RUN_ID._replace(job_hash=b"x" * 32), False),
-        (RUN_ID._replace(setup_hash=b"x" * 32), False),
+        (RUN_ID._replace(run_hash=b"x" * 32), False),
     ],
 )
 def test_failure_on_a_full_disk_is_final_only_for_its_run(tmp_path, run_id, is_final):
