@@ -12,7 +12,7 @@ from duotrain.config.job_file import get_job_hash
 from duotrain.launcher.supervisor import NodeFailedError
 from duotrain.runtime.failed_checks import FAILED_CHECK_FILE_NAME, read_failed_check
 from fault_injection.runner import create_run
-from release_harness import release_model
+from release_harness import expect_halt, release_model
 
 pytestmark = pytest.mark.cluster
 
@@ -99,11 +99,8 @@ def test_failed_check_outlives_a_rewind_to_the_empty_chain(tmp_path, run_id):
     job = {"data": {"standardize": False}, "training": {"steps": 20}}
     with create_run(create_workspace(tmp_path, (100, 100), job, large_table)) as run:
         run.set_run_table(id=run_id)
-        run.control.set_step_limit(None)
-        run.start_nodes(*run.nodes)
-        run.expect_failures(*SERVER_NAMES)
-        run.stop_nodes(*run.nodes)
-        content = (run.get_state_directory("helper") / FAILED_CHECK_FILE_NAME).read_bytes()
+        assert "clear-failure" in expect_halt(run, None, "orchestrator")
+        content = (run.get_state_directory("orchestrator") / FAILED_CHECK_FILE_NAME).read_bytes()
         for name in *SERVER_NAMES, *run.silo_names:
             shutil.rmtree(run.get_state_directory(name))
         run.approve_rewind("00" * 32)
