@@ -32,13 +32,14 @@ the chain lacks `rewind_hash`. That replaced three modules of 279 lines, three f
 
 ## Checks
 
-The simulation now installs the table party by party, and can restore both servers twice. The first seed that detected each mutant:
+The simulation now installs the table party by party, and can restore both servers twice. In 190 such schedules, 106 halted
+for a rewind, 59 then lost records again, and none had a violation. The first seed that detected each mutant:
 
 | Mutant | Seed |
 |---|---|
 | `ignore_silo_heads` | 0 |
 | `let_one_approval_cover_every_loss` | 0 |
 | `connect_with_another_run_table` | 3 |
-| `ignore_the_rewind_hash` | 48 |
+| `ignore_the_rewind_hash` | 13 |
 
 An evidence file's checksum covers its decoded fields, so its head keeps the unused `rewind_hash`, and its format version stays.

@@ -302,12 +302,13 @@ class FaultInjector:
     def restore_both_servers_twice(self):
         """The second loss follows the last party's approval, before or after the next commit."""
         world, old_table = self.world, self.world.approved_table
+        poll_seconds = self.random.choice([0.01, self.random.uniform(0.01, 3)])
 
         def restore_after_approval():
             if self.is_run_ending or self._is_stopped:
                 return
             if old_table in world.run_tables.values():
-                world.scheduler.call_later(self.random.uniform(0, 2), restore_after_approval)
+                world.scheduler.call_later(poll_seconds, restore_after_approval)
             else:
                 self.restore_both_servers()
 

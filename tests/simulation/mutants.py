@@ -21,6 +21,7 @@ _COMMIT = "await self._context.ledger.commit(record)"
 _ACCEPT_RECORD = "commit.silo_head:SiloHeadStore.accept_record"
 _COMMIT_RECORD = "coordinator.attempt:CoordinatorAttempt.commit_record"
 _IS_CONSISTENT = "commit.ledger:Ledger._is_consistent"
+_ACCEPT_A_FORK = Edit(_ACCEPT_RECORD, "if known is not None", "if False")
 _APPLY_STEP = "self.state.apply_step(released, record.step)"
 _APPLY_PAYLOAD = "silo.follower:SiloFollower._apply_payload"
 _FINAL_PLANS = {"straggler_policy": "wait", "mode": "secure", "has_collector_groups": False}
@@ -279,10 +280,7 @@ MUTANTS = {
     ),
     "ignore_silo_heads": Mutant(
         "unapproved rewind",
-        [
-            Edit(_IS_CONSISTENT, "pending = self", "return True; pending = self"),
-            Edit(_ACCEPT_RECORD, "if known is not None", "if False"),
-        ],
+        [Edit(_IS_CONSISTENT, "pending = self", "return True; pending = self"), _ACCEPT_A_FORK],
         {"fault_names": ["restore_both_servers"]},
     ),
     "connect_with_another_run_table": Mutant(
@@ -291,22 +289,22 @@ MUTANTS = {
             Edit(
                 "config.run_table:RunTable.describe_difference", "values[0] != values[1]", "False"
             ),
-            Edit(_ACCEPT_RECORD, "if known is not None", "if False"),
+            _ACCEPT_A_FORK,
         ],
         {"fault_names": ["restore_both_servers"]},
     ),
     "let_one_approval_cover_every_loss": Mutant(
         "unapproved rewind",
-        [
-            Edit(_IS_CONSISTENT, "head.rewind_count <", "0 <"),
-            Edit(_ACCEPT_RECORD, "if known is not None", "if False"),
-        ],
+        [Edit(_IS_CONSISTENT, "head.rewind_count <", "0 <"), _ACCEPT_A_FORK],
         {"fault_names": ["restore_both_servers_twice"]},
     ),
     "ignore_the_rewind_hash": Mutant(
         "unapproved rewind",
         [Edit("commit.ledger:Ledger.check_run_table", "self._check_stored_run()", "return")],
-        {"fault_names": ["restore_both_servers_twice"]},
+        {
+            "fault_names": ["restore_both_servers_twice", *["damage_worker_disk"] * 2],
+            "mode": "plaintext",
+        },
     ),
     "skip_storage_key_check": Mutant(
         "wrong storage key",

@@ -4,9 +4,16 @@ import pytest
 
 from duotrain.commit.silo_head import HEAD_FILE_NAME, find_current_slot
 from simulation.disk_image import DiskImage
+from simulation.schedule import run_schedule
 from simulation.scripted import start_run
 
 LATE_REPLICA = "bank-000.1"
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_each_loss_needs_its_own_approval(seed):
+    fault_names = ["restore_both_servers_twice", "interrupt_at_point", "damage_server_disk"]
+    assert not run_schedule(seed, fault_names=fault_names, is_wide=seed % 3 == 0).violations
 
 
 def settle_commits(run):
