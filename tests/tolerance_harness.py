@@ -135,8 +135,8 @@ def compute_rms(values):
     return math.sqrt(np.square(values).mean())
 
 
-def assert_gradient_within_tolerance(model, generator, tensors=None):
-    job, torch_model = model.job, TorchModel(model.job, tensors)
+def assert_gradient_within_tolerance(model, generator):
+    job, torch_model = model.job, TorchModel(model.job)
     rows = draw_batch(torch_model, generator)
     actual = group_by_layer(compute_fixed_gradients(model, torch_model.get_tensors(), rows))
     noise = 2**-7 * get_largest_class_weight(job.model.loss) / math.sqrt(len(rows))

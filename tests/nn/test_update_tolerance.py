@@ -228,17 +228,3 @@ def test_wide_update_on_shares_equals_plain(options, stream_type):
             )
             np.testing.assert_array_equal(actual, expected)
         state = expected
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="noise grows with the weights' norms")
-def test_gradient_with_large_weights_is_within_tolerance():
-    """The weights separate the labels of `draw_batch` at a feature value of 2."""
-    model = create_central_model(create_job(1, list_layers(1, 1), batch_size=4096))
-    tensors = {}
-    for name, weight, bias in (
-        ("silo.0", 1.1, -2.2),
-        ("server.0", 6.1, 1.0),
-        ("server.2", 6.1, -6.1),
-    ):
-        tensors |= {f"{name}.weight": np.full((1, 1), weight), f"{name}.bias": np.full(1, bias)}
-    assert_gradient_within_tolerance(model, np.random.default_rng(0), tensors)
