@@ -1,32 +1,42 @@
-"""Whole runs in which fixed point does not yet follow float64."""
+"""Whole runs at the limits of docs/numerics.md: unstable training, and range checks."""
 
 import re
 
 import msgspec
+import numpy as np
 import pytest
 
 from cluster_harness import create_workspace
 from duotrain.config.job import BceSpec
 from duotrain.config.job_file import load_job
+from duotrain.data.rows import FEATURE_FRACTION_BITS, Rows
 from duotrain.data.synthetic import write_synthetic
 from duotrain.errors import RangeError
 from duotrain.float_reference import FloatRun
-from duotrain.model_file import read_model
+from duotrain.model_file import MODEL_FILE_NAME, read_model
 from duotrain.reference import run_reference
+from duotrain.ring.fixed import encode_fixed
+from duotrain.training.plain_rows import create_central_model
+from gradient_bound import measure_gradient_errors
 from torch_oracle import OracleData, OracleRun, compute_distance
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="unstable training amplifies each update's rounding"
-)
-def test_rare_fraud_with_a_large_class_weight_is_within_the_benchmark_tolerance(tmp_path):
+def test_unstable_job_keeps_the_tolerance_of_one_update(tmp_path):
+    """Float64 itself misses the benchmark's tolerance after one rounding of the initial weights."""
     write_synthetic(tmp_path, silo_count=2, row_count=100_000, fraud_rate=0.0002)
     job, data_directory = load_job(tmp_path / "job.toml"), tmp_path / "data"
     model = msgspec.structs.replace(job.model, loss=BceSpec(pos_weight=1000.0))
     job = msgspec.structs.replace(job, model=model)
-    run_reference(job, data_directory, tmp_path, steps=100)
-    expected = OracleRun(job, OracleData(job, data_directory)).train_until(100)
-    assert compute_distance(read_model(tmp_path / "model.safetensors").tensors, expected) <= 2e-4
+    data, central_model = OracleData(job, data_directory), create_central_model(job)
+    run = OracleRun(job, data)
+    rounded = {name: np.round(value * 2**16) / 2**16 for name, value in run.train_until(0).items()}
+    for step in range(0, 101, 25):
+        tensors, indexes = run.train_until(step), data.stream.get_stream_rows(step + 1)
+        numeric = encode_fixed(data.numeric[indexes], FEATURE_FRACTION_BITS)
+        rows = Rows(numeric, data.categories[indexes], data.labels[indexes])
+        errors, bounds, _ = measure_gradient_errors(central_model, tensors, rows).T
+        assert (errors <= bounds).all(), step
+    assert compute_distance(OracleRun(job, data, tensors=rounded).train_until(100), tensors) > 2e-4
 
 
 def create_high_rate_arguments(directory, **precision):
@@ -53,10 +63,16 @@ def test_advised_weight_limit_finishes_a_run_whose_weights_keep_growing(tmp_path
     assert run_reference(*arguments)["validation"]["roc_auc"] > 0.7
 
 
-@pytest.mark.xfail(
-    strict=True, raises=RangeError, reason="the range limits are fixed when the run begins"
-)
-def test_run_that_float64_finishes_is_not_ended_by_a_range_check(tmp_path):
+def test_range_check_ends_a_run_without_a_model_and_keeps_its_completed_steps(tmp_path):
+    """Float64 finishes this job."""
     arguments = create_high_rate_arguments(tmp_path)
+    model_path = arguments[-1] / MODEL_FILE_NAME
+    completed_steps = []
+    with pytest.raises(RangeError, match=r"weights of server\.0 exceed.*weight_limit = "):
+        run_reference(*arguments, on_step=completed_steps.append)
+    assert not model_path.exists()
+    run_reference(*arguments, steps=completed_steps[-1])
+    actual = read_model(model_path).tensors
+    run_reference(*arguments, steps=completed_steps[-1], run_type=FloatRun)
+    assert compute_distance(actual, read_model(model_path).tensors) <= 2e-4
     assert run_reference(*arguments, run_type=FloatRun)["validation"]["roc_auc"] > 0.7
-    run_reference(*arguments)

@@ -25,5 +25,5 @@ a plan, it is forgotten. The helper does not know a bank's replica count, so it 
 new field.
 
 **Test.** `tests/cluster/test_plan_history.py::test_helper_with_a_lost_history_refuses_a_third_plan` and
-`tests/training/test_plan_history.py`. The open case is
-`test_plans_survive_the_loss_of_the_helper_and_of_every_serving_replica`.
+`tests/training/test_plan_history.py`. The loss of every copy is a limit, stated in docs/slow-banks.md:
+`test_loss_of_every_copy_of_the_plans_admits_only_two_more`.

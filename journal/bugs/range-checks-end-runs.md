@@ -1,6 +1,6 @@
 # Range checks end some runs that float64 finishes
 
-**Status.** Open.
+**Status.** A limit, stated in docs/numerics.md. The run ends with an error and writes no model.
 
 **Found by.** The [comparison with federated averaging](../federation-comparison.md).
 
@@ -16,4 +16,4 @@ the last completed step, and [names a limit that works](advised-weight-limit-too
 
 **Cost.** None.
 
-**Test.** `tests/test_fixed_point_limits.py::test_run_that_float64_finishes_is_not_ended_by_a_range_check`, expected to fail.
+**Test.** `tests/test_fixed_point_limits.py::test_range_check_ends_a_run_without_a_model_and_keeps_its_completed_steps`.

@@ -1,6 +1,6 @@
 # Uncommitted steps, and a server with a bank
 
-**Status.** Open.
+**Status.** A limit, stated in docs/threat-model.md. Neither case changes a result.
 
 **Found by.** A reading of the journal of 6bd944d.
 
@@ -14,6 +14,6 @@ against collusion is another protocol.
 
 **Cost.** None.
 
-**Test.** Expected to fail:
-`tests/tampering/test_undetected_deviations.py::test_bank_cannot_unmask_a_step_that_never_commits` and
-`test_server_with_a_bank_cannot_unmask_the_server_weights`
+**Test.** In `tests/tampering/test_undetected_deviations.py`:
+`test_bank_unmasks_at_most_two_uncommitted_steps_and_none_under_defer` and
+`test_unmasking_the_server_weights_needs_the_keys_of_both_servers`.

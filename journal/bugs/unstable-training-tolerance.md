@@ -1,6 +1,6 @@
 # Unstable training ends far from float64
 
-**Status.** Open. Every accepted job has a tolerance per update, but only the benchmark job has one for a whole run.
+**Status.** A limit, stated in docs/numerics.md: only the benchmark job has a tolerance for a whole run.
 
 **Found by.** The accuracy benchmarks; see [accuracy](../accuracy.md).
 
@@ -41,5 +41,5 @@ in the kernels, the comparisons and the protocol.
 
 **Cost.** None.
 
-**Test.** `tests/test_fixed_point_limits.py::test_rare_fraud_with_a_large_class_weight_is_within_the_benchmark_tolerance`,
-expected to fail.
+**Test.** `tests/test_fixed_point_limits.py::test_unstable_job_keeps_the_tolerance_of_one_update`. A first version claimed that
+fixed point ends at most 4 times as far away as float64 with initial weights rounded to 16 bits. That was wrong: 3.4e-2 against 5.1e-3.

@@ -1,5 +1,7 @@
 """What a server can still do, alone or with a bank. Each expected failure needs a new protocol."""
 
+import itertools
+
 import numpy as np
 import pytest
 
@@ -117,15 +119,25 @@ class FailCheckAfterSum(FailCheck):
         self.call_after_event(received, lambda: self.send_message(connection, message, *arrays))
 
 
-@mark_open_bug("under `wait`, the workers send the seeds of a sum before its commit")
-def test_bank_cannot_unmask_a_step_that_never_commits(get_runner, tmp_path):
-    runner = get_runner(SMALL)
+@pytest.mark.parametrize("policy", ["wait", "defer"])
+def test_bank_unmasks_at_most_two_uncommitted_steps_and_none_under_defer(
+    get_runner, tmp_path, policy
+):
+    runner = get_runner(SMALL, policy)
     interceptors = {ORCHESTRATOR: FailCheckAfterSum(runner, "servers"), SILO: RecordInput()}
     with runner.open_cluster(tmp_path) as cluster:
         cluster.start_nodes(interceptors=interceptors)
         cluster.wait_for_exits([SILO])
-    step = get_stored_step(cluster, HELPER) + 1
-    assert len(cluster.control.find_events(event="receive", name="ReleaseSeed", step=step)) < 2
+    last_step = get_stored_step(cluster, HELPER)
+
+    def find_uncommitted_steps(message_name):
+        events = cluster.control.find_events(event="receive", name=message_name)
+        return {event["step"] for event in events if (event["step"] or 0) > last_step}
+
+    assert 2 in find_uncommitted_steps("ReleasedPart") <= {last_step + 1, last_step + 2}
+    assert not find_uncommitted_steps("Release")
+    seed_events = cluster.control.find_events(event="receive", name="ReleaseSeed")
+    assert bool(seed_events) == (policy == "wait")
 
 
 class RecordKeysAndWeights(Interceptor):
@@ -147,17 +159,24 @@ class RecordKeysAndWeights(Interceptor):
         super().handle_input(connection, message, payload)
 
 
-@mark_open_bug("every bank knows both servers' masks on the weights")
-def test_server_with_a_bank_cannot_unmask_the_server_weights(get_runner, tmp_path):
-    """Two runs have the same weights, so only a remaining mask could make their words differ."""
+def test_unmasking_the_server_weights_needs_the_keys_of_both_servers(get_runner, tmp_path):
+    """A bank has both keys. Two runs have the same weights, so only a mask makes words differ."""
     runner = get_runner(SMALL)
 
-    def remove_known_masks(directory):
+    def remove_masks(directory):
+        """Return the words without the first mask, without the second, and without both."""
         with runner.open_cluster(directory) as cluster:
             cluster.start_nodes((), dict.fromkeys([HELPER, SILO], RecordKeysAndWeights()))
             event = cluster.wait_for_event(event="weights")
         keys = {bytes.fromhex(e["key"]) for e in cluster.control.find_events(event="silo_key")}
         seeds = [derive_weight_seed(Seed(key), bytes.fromhex(event["id"])) for key in keys]
-        return np.array(event["words"]) - draw_weight_mask(create_model(runner), seeds, 0)
+        return [
+            np.array(event["words"]) - draw_weight_mask(create_model(runner), known_seeds, 0)
+            for known_seeds in (seeds[:1], seeds[1:], seeds)
+        ]
 
-    assert (remove_known_masks(tmp_path / "a") != remove_known_masks(tmp_path / "b")).any()
+    *first_masked, first_weights = remove_masks(tmp_path / "a")
+    *second_masked, second_weights = remove_masks(tmp_path / "b")
+    np.testing.assert_array_equal(first_weights, second_weights)
+    for left, right in itertools.combinations([*first_masked, *second_masked, first_weights], 2):
+        assert (left != right).all()

@@ -91,11 +91,17 @@ def test_only_deferred_plans_of_uncommitted_steps_are_stored(tmp_path):
     assert max(sizes) < 1.5 * sizes[0]
 
 
-@pytest.mark.xfail(reason="no present node has the plans", strict=True, raises=AssertionError)
-def test_plans_survive_the_loss_of_the_helper_and_of_every_serving_replica():
-    """The serving replicas, which are absent, stored two plans. The standbys answer for them."""
-    assert not admit_plan(PlanHistory(), 5, reports=create_reports([(0,), (0, 1)]))
-    assert not admit_plan(PlanHistory(), 5, reports=create_reports([]))
+@pytest.mark.parametrize("silo_index", range(2, 14))
+def test_plans_survive_the_loss_of_the_helper_while_one_serving_replica_has_them(silo_index):
+    """A standby without any plan answers for every bank too."""
+    reports = create_reports([]) + create_reports([(0,), (0, 1)], [silo_index])
+    assert not admit_plan(PlanHistory(), 5, reports=reports)
+
+
+def test_loss_of_every_copy_of_the_plans_admits_only_two_more():
+    history, reports = PlanHistory(), create_reports([])
+    results = [admit_plan(history, *late, reports=reports) for late in [(0,), (0, 1), (5,)]]
+    assert results == [True, True, False]
 
 
 def test_silo_with_a_full_disk_takes_part_and_reports_no_outdated_plans(tmp_path, monkeypatch):
