@@ -90,12 +90,24 @@ def test_untrained_columns_are_ignored_whatever_their_weights(tmp_path, caplog, 
     check_ignored_columns(model_path, tmp_path, caplog)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the weights are evidence")
-def test_untrained_columns_of_release_0_1_0_are_ignored_after_layer_norm(tmp_path, caplog):
-    layers = [{"type": "layer_norm"}, {"type": "linear", "out_features": 8}]
-    model_path = train_model(tmp_path, OPTIMIZERS[0], True, COLUMNS, silo=layers)
-    remove_column_record(model_path)
-    check_ignored_columns(model_path, tmp_path, caplog)
+@pytest.mark.parametrize("has_record", [True, False])
+@pytest.mark.parametrize("operation", ["predict", "onnx", "safetensors", "warm_start"])
+def test_model_of_release_0_1_0_gets_a_warning_about_untrained_columns(
+    tmp_path, caplog, operation, has_record
+):
+    """After a first `layer_norm`, the weights do not show which columns were null."""
+    options = {"silo": [{"type": "layer_norm"}, {"type": "linear", "out_features": 8}]}
+    model_path = train_model(tmp_path, OPTIMIZERS[0], True, COLUMNS, **options)
+    if not has_record:
+        remove_column_record(model_path)
+    if operation == "predict":
+        predict_file(model_path, tmp_path / "data/bank.parquet", tmp_path / "scores.csv")
+    elif operation == "warm_start":
+        options["warm_start"] = str(model_path)
+        train_model(tmp_path / "later", OPTIMIZERS[0], True, COLUMNS, **options)
+    else:
+        export_model(model_path, tmp_path / f"exported.{operation}")
+    assert caplog.text.count("its values can move the scores") == (0 if has_record else 1)
 
 
 def test_column_counts_as_trained_if_any_run_of_a_warm_start_had_values(tmp_path):

@@ -1,6 +1,8 @@
 # A column without training values moved scores
 
-**Status.** Fixed for new runs. Open for models of 0.1.0, which stored no record; their weights do not show it in these cases.
+**Status.** Fixed for new runs. A model of 0.1.0 stored no record, and its weights do not show it in these cases. So `predict`,
+`export` and a warm start warn for every such model with a categorical or unstandardized column. A narrower warning would miss
+warm starts, which the file does not record.
 
 **Found by.** A reading of the journal, which listed these cases as limits.
 
@@ -22,4 +24,4 @@ with them.
 
 **Test.** `tests/test_untrained_columns.py::test_untrained_columns_are_ignored_whatever_their_weights` and
 `test_untrained_columns_do_not_move_the_validation_metrics`.
-`test_untrained_columns_of_release_0_1_0_are_ignored_after_layer_norm` is expected to fail.
+`test_model_of_release_0_1_0_gets_a_warning_about_untrained_columns` covers the warning.

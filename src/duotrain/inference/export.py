@@ -6,6 +6,7 @@ from pathlib import Path
 from duotrain.errors import ConfigError
 from duotrain.inference.untrained_columns import neutralize_untrained_columns
 from duotrain.model_file import read_model, read_runnable_model, save_model
+from duotrain.nn.unchanged_weights import warn_about_undetected_columns
 from duotrain.output_file import replace_file
 
 
@@ -15,7 +16,10 @@ def export_model(model_path: Path, output_path: Path, factories: Collection[str]
     if suffix not in (".safetensors", ".onnx"):
         raise ConfigError(f"cannot export to {output_path}; end its name in .safetensors or .onnx")
     if suffix == ".safetensors":
-        save_model(output_path, read_model(model_path))
+        model = read_model(model_path)
+        if model.statistics.untrained_columns is None:
+            warn_about_undetected_columns(model.job)
+        save_model(output_path, model)
     else:
         from duotrain.inference.onnx_graph import build_onnx_model
 

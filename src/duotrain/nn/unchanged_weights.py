@@ -4,6 +4,7 @@ The weights of such a column never received a gradient, so they are still the jo
 weights, times one factor if the optimizer has weight decay.
 """
 
+import logging
 from collections.abc import Mapping
 
 import numpy as np
@@ -22,6 +23,16 @@ _EXACT_TOLERANCE = 1e-9
 _MIN_PROPORTIONAL_COUNT = 4
 # Some other weight must have moved by this many tolerances, or the run was too short to tell.
 _MIN_TRAINED_RATIO = 100
+
+
+def warn_about_undetected_columns(job: Job) -> None:
+    """The file does not show a warm start, after which `find_unchanged_columns` can miss any."""
+    if job.data.categorical or not job.data.standardize:
+        logging.getLogger(__name__).warning(
+            "this model's run began with release 0.1.0, which did not record columns without "
+            "training values; if a categorical or unstandardized column had none, its values can "
+            "move the scores, so set them to null or train a new model without a warm start"
+        )
 
 
 def find_unchanged_columns(job: Job, tensors: Mapping[str, Floats]) -> tuple[str, ...]:

@@ -13,7 +13,7 @@ from duotrain.data.statistics import Statistics
 from duotrain.errors import ConfigError
 from duotrain.model_file import MODEL_FILE_NAME, Model, read_model
 from duotrain.nn.module_fingerprint import compute_module_fingerprint, matches_module_fingerprint
-from duotrain.nn.unchanged_weights import find_unchanged_columns
+from duotrain.nn.unchanged_weights import find_unchanged_columns, warn_about_undetected_columns
 from duotrain.ring.types import Floats
 
 
@@ -95,6 +95,7 @@ def complete_statistics(job: Job, model: Model) -> Statistics:
     """
     if model.statistics.untrained_columns is not None:
         return model.statistics
+    warn_about_undetected_columns(model.job)
     layers = job.model.silo
     if _find_moved_layers(job, model):  # Initial weights depend on the index. No module has moved.
         modules = {index: spec for index, spec in enumerate(layers) if isinstance(spec, TorchSpec)}
