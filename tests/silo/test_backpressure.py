@@ -60,9 +60,15 @@ def run_simulated(coroutine):
 
 async def measure_material(kind, route_count, route_row_count, spread_seconds=0.0):
     """Return the bytes queued in each second before the rows start, and the opened task count."""
-    model, connection = SplitModel(create_job(64, list_layers(256, 128, 1))), StalledConnection()
+    row_counts, topology = (
+        [route_count * route_row_count],
+        mock.Mock(routes=[[(0, 0)] * route_count]),
+    )
+    batch_size = row_counts[0] if kind == "step" else 4096
+    model = SplitModel(create_job(64, list_layers(256, 128, 1), batch_size=batch_size))
+    connection = StalledConnection()
     context = ExecutorContext(
-        mock.Mock(silo_index=0, total_route_count=route_count),
+        mock.Mock(silo_index=0),
         0,
         model,
         ExecutorMemory(model, 1),
@@ -79,7 +85,7 @@ async def measure_material(kind, route_count, route_row_count, spread_seconds=0.
         route_pairs=[(0, 0)] * route_count,
         task_pairs={},
         spread_seconds=spread_seconds,
-        chunk_row_count=CHUNK_ROW_COUNT,
+        chunk_plan=plan_chunks(model, kind, CHUNK_ROW_COUNT, topology, row_counts),
     )
     task, byte_counts = asyncio.create_task(ExecutorAttempt(context, command).run()), []
     for _ in range(100):

@@ -1,96 +1,171 @@
 """An estimate of each process's peak memory, and the refusal of a job that cannot fit.
 
-The coefficients are fitted to runs of benchmarks/server_memory.py; see journal/server-memory.md.
-The estimate is on the low side, so that a job that fits is not refused.
+The coefficients cover the peaks in journal/server-memory.md and journal/row-budget.md.
 """
 
+import math
+from collections.abc import Sequence
+
+from duotrain.config.job import get_output_width
 from duotrain.errors import ConfigError
+from duotrain.nn.module_fingerprint import list_factories
 from duotrain.resources import read_memory_limits
 from duotrain.ring.types import WORD_BYTES
 from duotrain.training.model import SplitModel
-from duotrain.training.row_memory import estimate_row_bytes
-from duotrain.training.topology import CHUNK_ROW_COUNT, CHUNK_WINDOW, MAX_ROUTE_COUNT
+from duotrain.training.row_memory import (
+    LOAD_IMBALANCE,
+    estimate_row_bytes,
+    get_min_route_row_count,
+    get_row_budget,
+    plan_chunks,
+)
+from duotrain.training.topology import (
+    CHUNK_WINDOW,
+    MAX_ROUTE_COUNT,
+    ROUTE_ROW_COUNT,
+    list_chunk_row_counts,
+)
 
-PROCESS_BYTES = 40 * 10**6
+PROCESS_BYTES = 44 * 10**6
 """The interpreter, without the library pages that processes share."""
-WINDOW_ROW_COUNT = MAX_ROUTE_COUNT * CHUNK_WINDOW * CHUNK_ROW_COUNT
-"""A batch that one silo dominates is not in progress all at once."""
-PEAK_MARGIN = 2
-"""Covers the peak. It applies to optional processes, where too high an estimate refuses no job."""
+TORCH_BYTES = 200 * 10**6
+"""What PyTorch adds to that."""
+ROW_PEAK_FACTORS = {"step": 2.1, "validation": 1.25}
+"""The peak over the rows in progress of one attempt. Later steps' material arrives in advance."""
+SHARD_TASK_WORDS = 50
+"""A worker's material and tensors for the updates in progress, per word of one shard's record."""
+_UNKNOWN_TABLE_SIZE = 2**32
 
 
-def estimate_process_bytes(model: SplitModel, role: str) -> int:
-    """role is "orchestrator", "helper", "worker" or "silo", without the silo's child processes."""
-    slot_count, parameter_count = model.server_state_shape
-    record_words = (slot_count + 1) * parameter_count  # One step's state and gradient.
-    silo_words = (model.silo_optimizer.slot_count + 1) * model.silo.layout.size
+def estimate_process_bytes(model: SplitModel, role: str, silo_count: int = 1) -> int:
+    """role is "orchestrator", "helper", "worker" or "silo", without the silo's child processes.
+
+    A silo does not know the other tables yet, so it assumes an equal share of each batch.
+    """
+    if role == "silo":
+        row_bytes = estimate_silo_row_bytes(model, [_UNKNOWN_TABLE_SIZE] * silo_count, 0)
+        return estimate_silo_bytes(model, 1, row_bytes)
+    record_bytes, silo_bytes = _get_record_bytes(model), _get_silo_state_bytes(model)
     if role == "worker":  # Row tasks need the whole weights, and only a shard's owner its state.
-        word_count = 6 * parameter_count + (2 * record_words + silo_words) // model.owner_count
-        row_count = min(model.job.training.batch_size, WINDOW_ROW_COUNT)
-        batch_bytes = row_count * estimate_row_bytes(model, "step")
-        word_count += batch_bytes // (WORD_BYTES * model.worker_count)
-    elif role == "silo":
-        word_count = 9 * parameter_count + 3 * silo_words
+        byte_count = 6 * WORD_BYTES * model.server.layout.size + _estimate_shard_bytes(model)
+        byte_count += (2 * record_bytes + silo_bytes) // model.owner_count
+        byte_count += _estimate_worker_row_bytes(model, silo_count)
     else:
-        word_count = 3 * record_words // 2 + 2 * silo_words
-    return PROCESS_BYTES + WORD_BYTES * word_count
+        buffer_bytes = min(5 * record_bytes + 2**25, 2**27)
+        byte_count = 5 * record_bytes // 2 + 2 * silo_bytes + buffer_bytes
+    return _get_interpreter_bytes(model) + byte_count
 
 
-def estimate_dealing_bytes(model: SplitModel, row_count: int) -> int:
-    """Return a silo's memory for the loss material of its row_count rows in a step."""
-    return min(row_count, WINDOW_ROW_COUNT) * model.get_loss_material_bytes()
+def estimate_silo_bytes(model: SplitModel, process_count: int, row_bytes: int = 0) -> int:
+    """process_count includes the main process. row_bytes is from `estimate_silo_row_bytes`."""
+    dealing_bytes = min(process_count, model.owner_count) * _estimate_shard_bytes(model) // 2
+    return process_count * _estimate_executor_bytes(model) + dealing_bytes + row_bytes
+
+
+def estimate_silo_row_bytes(model: SplitModel, table_sizes: Sequence[int], silo_index: int) -> int:
+    """Return the peak memory of a silo's rows in progress, in all of its processes."""
+    job, topology = model.job, model.get_topology(table_sizes)
+    batch_size, total_size = job.training.batch_size, sum(table_sizes)
+    step_counts = [math.ceil(batch_size * size / total_size) for size in table_sizes]
+    if not model.has_final_plans:  # The silo may have to fill in for all others.
+        step_counts[silo_index] = batch_size
+
+    def estimate_peak_bytes(kind: str, row_counts: Sequence[int]) -> int:
+        plan = plan_chunks(model, kind, max(list_chunk_row_counts(job)), topology, row_counts)
+        task_count = len(topology.routes[silo_index])
+        task_count *= plan.window_size if model.has_server_layers else 1
+        row_count = min(row_counts[silo_index], task_count * plan.row_count)
+        return row_count * (_estimate_peak_row_bytes(model, kind) + _estimate_tape_bytes(model))
+
+    return max(map(estimate_peak_bytes, ("step", "validation"), (step_counts, table_sizes)))
 
 
 def check_process_memory(model: SplitModel, role: str, silo_count: int = 1) -> str:
-    """A silo does not know the other tables yet, so it assumes an equal share of each batch."""
-    byte_count = estimate_process_bytes(model, role)
-    remedy = "more workers or " if role == "worker" else ""
-    if role == "silo" and model.get_loss_material_bytes():
-        byte_count += estimate_dealing_bytes(model, model.job.training.batch_size // silo_count)
-        remedy = "a smaller batch_size or "
+    remedy = {"worker": "more workers or ", "silo": "a smaller batch_size or "}.get(role, "")
+    byte_count = estimate_process_bytes(model, role, silo_count)
     return _check_memory(byte_count, f"the {role} process", f"{remedy}a smaller model")
 
 
-def estimate_silo_bytes(model: SplitModel, process_count: int) -> int:
-    """process_count includes the main process. A child process needs about as much."""
-    return process_count * estimate_process_bytes(model, "silo")
-
-
 def limit_process_count(
-    model: SplitModel, process_count: int, is_requested: bool, row_count: int = 0
+    model: SplitModel, process_count: int, is_requested: bool, row_bytes: int = 0
 ) -> int:
-    """Return how many of a silo's processes fit. A count from --processes is refused instead.
+    """Return how many of a silo's processes fit. Refuse a count from --processes, or if none fits.
 
-    row_count is the silo's share of a batch.
     The main process already runs, so its interpreter is not part of the available memory.
     """
-    if process_count == 1 or (limits := read_memory_limits()) is None:
-        return process_count
-
-    dealing_bytes = estimate_dealing_bytes(model, row_count)
 
     def estimate_needed_bytes(count: int) -> int:
-        return estimate_silo_bytes(model, count) + dealing_bytes - PROCESS_BYTES
+        return estimate_silo_bytes(model, count, row_bytes) - _get_interpreter_bytes(model)
 
-    if is_requested:
-        subject = f"a silo with {process_count} processes"
-        _check_memory(estimate_needed_bytes(process_count), subject, "fewer --processes")
-        return process_count
-    while (
-        process_count > 1
-        and PEAK_MARGIN * estimate_needed_bytes(process_count) > limits.available_bytes
-    ):
-        process_count -= 1
+    if not is_requested and (limits := read_memory_limits()) is not None:
+        for count in range(process_count, 1, -1):
+            if estimate_needed_bytes(count) <= limits.available_bytes:
+                return count
+        process_count = 1
+    subject = f"a silo with {process_count} process(es) and this bank's share of each batch"
+    remedy = "fewer --processes" if process_count > 1 else "a smaller batch_size"
+    _check_memory(estimate_needed_bytes(process_count), subject, remedy)
     return process_count
 
 
 def check_local_memory(model: SplitModel, silo_count: int) -> None:
     """silo_count includes replicas."""
-    counts = {"orchestrator": 2, "worker": 2 * model.worker_count, "silo": silo_count}
-    byte_count = sum(count * estimate_process_bytes(model, role) for role, count in counts.items())
-    byte_count += estimate_dealing_bytes(model, model.job.training.batch_size)
+    worker_bytes = estimate_process_bytes(model, "worker", silo_count)
+    byte_count = 2 * (estimate_process_bytes(model, "helper") + model.worker_count * worker_bytes)
+    byte_count += silo_count * _estimate_executor_bytes(model)
+    # The silos together deal for the tasks that one server's workers run.
+    byte_count += model.worker_count * _estimate_worker_row_bytes(model, silo_count)
+    byte_count += model.owner_count * _estimate_shard_bytes(model) // 2
+    byte_count += model.job.training.batch_size * _estimate_tape_bytes(model)
     subject = f"a local run with {silo_count} silo(s) and {model.worker_count} worker(s) per server"
     _check_memory(byte_count, subject, "fewer --workers, fewer --replicas or a smaller model")
+
+
+def _estimate_worker_row_bytes(model: SplitModel, silo_count: int) -> int:
+    """Return the peak memory of a worker's rows in progress, for any table sizes."""
+    batch_size = model.job.training.batch_size
+    route_count = min(MAX_ROUTE_COUNT * silo_count, silo_count + batch_size // ROUTE_ROW_COUNT)
+    own_route_count = min(route_count, math.ceil(LOAD_IMBALANCE * route_count / model.worker_count))
+    min_row_count = own_route_count * get_min_route_row_count(model)
+    window_row_count = route_count * CHUNK_WINDOW * max(list_chunk_row_counts(model.job))
+    return max(
+        min(row_count, max(get_row_budget(model, kind), min_row_count))
+        * _estimate_peak_row_bytes(model, kind)
+        for kind, row_count in (("step", batch_size), ("validation", window_row_count))
+    )
+
+
+def _estimate_peak_row_bytes(model: SplitModel, kind: str) -> int:
+    return math.ceil(ROW_PEAK_FACTORS[kind] * estimate_row_bytes(model, kind))
+
+
+def _estimate_tape_bytes(model: SplitModel) -> int:
+    """Return the memory of one row's features and activations in the silo layers."""
+    layers, width = model.job.model.silo, model.job.data.input_width
+    return WORD_BYTES * sum(get_output_width(layers[:end], width) for end in range(len(layers) + 1))
+
+
+def _estimate_executor_bytes(model: SplitModel) -> int:
+    mask_bytes = 15 * WORD_BYTES * model.server.layout.size
+    return _get_interpreter_bytes(model) + mask_bytes + 4 * _get_silo_state_bytes(model)
+
+
+def _estimate_shard_bytes(model: SplitModel) -> int:
+    return SHARD_TASK_WORDS * _get_record_bytes(model) // max(1, len(model.shards))
+
+
+def _get_interpreter_bytes(model: SplitModel) -> int:
+    return PROCESS_BYTES + TORCH_BYTES * bool(list_factories(model.job))
+
+
+def _get_record_bytes(model: SplitModel) -> int:
+    """Return the size of one step's server state and gradient."""
+    slot_count, parameter_count = model.server_state_shape
+    return WORD_BYTES * (slot_count + 1) * parameter_count
+
+
+def _get_silo_state_bytes(model: SplitModel) -> int:
+    return WORD_BYTES * (model.silo_optimizer.slot_count + 1) * model.silo.layout.size
 
 
 def _check_memory(needed_bytes: int, subject: str, remedy: str) -> str:

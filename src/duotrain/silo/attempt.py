@@ -47,6 +47,7 @@ from duotrain.training.programs import (
     list_parameter_tasks,
     takes_dealer_input,
 )
+from duotrain.training.row_memory import plan_chunks
 from duotrain.training.run_layout import RunLayout
 from duotrain.training.silo_data import SiloData
 from duotrain.training.topology import Topology, split_evenly
@@ -238,6 +239,9 @@ class SiloAttempt:
         )
         is_ahead = not all(other.has_sent_terms for other in self._earlier)
         spread_seconds = executors.get_spread_seconds() if is_ahead else 0.0
+        chunk_plan = plan_chunks(
+            context.model, attempt.kind, attempt.chunk_row_count, topology, attempt.row_counts
+        )
         commands = [
             Prepare(
                 attempt.id,
@@ -251,7 +255,7 @@ class SiloAttempt:
                 cached_seeds if attempt.is_step_cached else [],
                 spread_seconds,
                 executors.shares_uplink,
-                attempt.chunk_row_count,
+                chunk_plan,
             )
             for _ in executors.executors
         ]

@@ -1,5 +1,9 @@
-"""The memory of the rows that a worker has in progress, and its bound in a validation."""
+"""The memory of the rows that a worker has in progress, and the budget that bounds it."""
 
+import math
+import sys
+from collections import defaultdict
+from collections.abc import Sequence
 from typing import NamedTuple
 
 from duotrain.config.job import LinearSpec
@@ -7,11 +11,14 @@ from duotrain.nn.module_fingerprint import list_factories
 from duotrain.nn.shared_metrics import WORDS_PER_ROW
 from duotrain.ring.types import WORD_BYTES
 from duotrain.training.model import SplitModel
-from duotrain.training.topology import CHUNK_WINDOW
+from duotrain.training.topology import CHUNK_ROW_COUNT, CHUNK_WINDOW, Topology
 
 WORDS_PER_INPUT, WORDS_PER_UNIT = 2, 7
 """Fitted to a worker's memory in forward passes; see journal/bugs/validation-memory.md."""
-VALIDATION_BYTES_PER_WORKER = 2**26
+MIN_BUDGET_BYTES, MAX_BUDGET_BYTES = 2**26, 2**30
+"""journal/row-budget.md has the speed that a lower maximum costs."""
+LOAD_IMBALANCE = 1.25
+"""A worker's budget for a step allows this multiple of an equal share of the batch."""
 MIN_CHUNK_ROW_COUNT = 8
 
 
@@ -35,16 +42,56 @@ def estimate_row_bytes(model: SplitModel, kind: str = "validation") -> int:
     return row_bytes + model.get_loss_material_bytes() * (kind == "step")
 
 
-def plan_chunks(model: SplitModel, kind: str, max_row_count: int, route_count: int) -> ChunkPlan:
-    """Silos and workers derive the same plan. route_count is that of all silos together.
+def get_row_budget(model: SplitModel, kind: str) -> int:
+    """Return how many rows of one attempt a worker may have in progress."""
+    row_bytes = max(1, estimate_row_bytes(model, kind))
+    row_count = model.job.training.batch_size / model.worker_count
+    if kind == "step":
+        row_count *= LOAD_IMBALANCE
+    return int(min(max(row_count * row_bytes, MIN_BUDGET_BYTES), MAX_BUDGET_BYTES) // row_bytes)
 
-    A validation has about one batch in progress, or more if VALIDATION_BYTES_PER_WORKER allows.
+
+def get_min_route_row_count(model: SplitModel) -> int:
+    """Return the rows that every route may have in progress, even if they exceed the budget.
+
+    A `torch` layer's float results may depend on the chunk size, so its chunks never shrink.
     """
-    if kind != "validation" or not model.has_server_layers:
-        return ChunkPlan(max_row_count, CHUNK_WINDOW)
-    budget_bytes = VALIDATION_BYTES_PER_WORKER * min(model.worker_count, route_count)
-    total_row_count = max(model.job.training.batch_size, budget_bytes // estimate_row_bytes(model))
-    route_row_count = max(MIN_CHUNK_ROW_COUNT, total_row_count // route_count)
-    # A `torch` layer's float results may depend on the chunk size.
-    row_count = max_row_count if list_factories(model.job) else min(max_row_count, route_row_count)
-    return ChunkPlan(row_count, min(CHUNK_WINDOW, max(1, round(route_row_count / row_count))))
+    return CHUNK_ROW_COUNT if list_factories(model.job) else MIN_CHUNK_ROW_COUNT
+
+
+def plan_chunks(
+    model: SplitModel, kind: str, max_row_count: int, topology: Topology, row_counts: Sequence[int]
+) -> ChunkPlan:
+    """Return the largest plan within every worker's budget. Silos and workers get the same one.
+
+    row_counts holds each silo's rows in the attempt. Each route has its own window, because in a
+    window that routes share, a paused silo would block the others.
+    """
+    route_limit, row_budget = max_row_count * CHUNK_WINDOW, get_row_budget(model, kind)
+    if model.has_server_layers and sum(row_counts) > row_budget:
+        for route_sizes in _list_route_sizes(topology, row_counts):
+            route_limit = min(route_limit, _divide_budget(row_budget, route_sizes))
+    route_limit = max(route_limit, get_min_route_row_count(model))
+    if list_factories(model.job):
+        return ChunkPlan(max_row_count, route_limit // max_row_count)
+    window_size = math.ceil(route_limit / max_row_count)
+    return ChunkPlan(route_limit // window_size, window_size)
+
+
+def _list_route_sizes(topology: Topology, row_counts: Sequence[int]) -> list[list[int]]:
+    """Return the row counts of the routes of each worker of either server."""
+    sizes = defaultdict(list)
+    for pairs, row_count in zip(topology.routes, row_counts, strict=True):
+        for pair in pairs:
+            for worker in enumerate(pair):
+                sizes[worker].append(math.ceil(row_count / len(pairs)))
+    return list(sizes.values())
+
+
+def _divide_budget(row_budget: int, route_sizes: Sequence[int]) -> int:
+    """Return the largest limit per route that fits. A small route leaves its rest to the others."""
+    for index, size in enumerate(sorted(route_sizes)):
+        if size > (equal_share := row_budget // (len(route_sizes) - index)):
+            return equal_share
+        row_budget -= size
+    return sys.maxsize

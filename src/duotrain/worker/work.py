@@ -36,9 +36,8 @@ class Work:
         self.mailbox = mailbox
         self.is_plaintext = self.model.job.mode == "plaintext"
         self.topology = self.model.get_topology(assignment.table_sizes, attempt.worker_weights)
-        route_count = sum(map(len, self.topology.routes))
         self._chunk_plan = plan_chunks(
-            self.model, attempt.kind, attempt.chunk_row_count, route_count
+            self.model, attempt.kind, attempt.chunk_row_count, self.topology, attempt.row_counts
         )
         self.owner_workers = [pair[self.server_index] for pair in self.topology.owners]
         self._outboxes: dict[int, PeerOutbox] = {}

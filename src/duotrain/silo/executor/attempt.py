@@ -47,7 +47,6 @@ from duotrain.training.programs import (
     run_shard,
     takes_dealer_input,
 )
-from duotrain.training.row_memory import plan_chunks
 from duotrain.training.silo_data import SiloData
 from duotrain.training.topology import Pair, split_chunks
 
@@ -96,11 +95,8 @@ class ExecutorAttempt:
             route: np.frombuffer(indexes, np.int64)
             for route, indexes in command.row_indexes.items()
         }
-        self._chunk_plan = plan_chunks(
-            model, command.kind, command.chunk_row_count, context.settings.total_route_count
-        )
         self._chunks = {
-            route: split_chunks(len(rows), self._chunk_plan.row_count)
+            route: split_chunks(len(rows), command.chunk_plan.row_count)
             for route, rows in self._row_indexes.items()
         }
         chunk_count = sum(map(len, self._chunks.values()))
@@ -203,7 +199,7 @@ class ExecutorAttempt:
                 context.send_event(RangeExceeded(self.id, str(error)))
                 raise
 
-        await run_window(run_checked_chunk, len(spans), self._chunk_plan.window_size)
+        await run_window(run_checked_chunk, len(spans), command.chunk_plan.window_size)
 
     async def _run_row_task(
         self,

@@ -15,7 +15,7 @@ from duotrain.net.endpoint import Endpoint
 from duotrain.protocol.messages import Pong
 from duotrain.resources import get_core_count
 from duotrain.ring.memory_file import create_memory_file
-from duotrain.runtime.memory import limit_process_count
+from duotrain.runtime.memory import estimate_silo_row_bytes, limit_process_count
 from duotrain.silo.executor.executor import Executor, SumHandler
 from duotrain.silo.executor.messages import (
     Command,
@@ -66,7 +66,8 @@ class ExecutorGroup:
         product_count = row_count * row_products
         useful_count = min(math.ceil(product_count / PRODUCTS_PER_EXECUTOR), get_core_count())
         count = min(self.route_count, process_count or useful_count)
-        self.count = limit_process_count(model, count, bool(process_count), round(row_count))
+        row_bytes = estimate_silo_row_bytes(model, layout.table_sizes, settings.silo_index)
+        self.count = limit_process_count(model, count, bool(process_count), row_bytes)
         descriptor = create_memory_file("duotrain-executors")
         os.ftruncate(descriptor, get_memory_bytes(model, self.count))
         self.memory = ExecutorMemory(model, self.count, descriptor)
@@ -77,7 +78,6 @@ class ExecutorGroup:
                 settings,
                 global_offset=offset,
                 worker_indexes=own_workers,
-                total_route_count=sum(map(len, layout.routes)),
             )
 
         def publish_process_ids() -> None:

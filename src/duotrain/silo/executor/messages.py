@@ -14,6 +14,7 @@ from duotrain.config.job import Job
 from duotrain.protocol.messages import Close, Failure, Ping, Pong
 from duotrain.ring.types import Words
 from duotrain.training.model import SILO_TERM_SUMS, SplitModel, Sum
+from duotrain.training.row_memory import ChunkPlan
 from duotrain.training.schedule import Kind
 from duotrain.training.topology import Pair
 
@@ -34,7 +35,6 @@ class ExecutorSettings(msgspec.Struct, frozen=True):
     global_offset: int = 0
     worker_indexes: list[int] = []
     sum_worker_indexes: list[int] = []
-    total_route_count: int = 1
 
 
 class OpenTables(msgspec.Struct, frozen=True, tag=True):
@@ -62,7 +62,7 @@ class Prepare(msgspec.Struct, frozen=True, tag=True):
     """The weight_seeds of the step that the workers have cached, or empty."""
     spread_seconds: float
     needs_receipts: bool
-    chunk_row_count: int
+    chunk_plan: ChunkPlan
 
 
 class Start(msgspec.Struct, frozen=True, tag=True):
