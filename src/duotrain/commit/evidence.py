@@ -12,7 +12,7 @@ import numpy as np
 from blake3 import blake3
 
 from duotrain.commit.chain import StoredChain, find_retained_digests
-from duotrain.commit.database import DATABASE_FILE_NAME, read_chain
+from duotrain.commit.database import DATABASE_FILE_NAME, read_chain, wait_for_backfill
 from duotrain.commit.files import DirectoryLock, translate_os_errors
 from duotrain.commit.fingerprints import FINGERPRINT_FILE_NAME, read_fingerprints
 from duotrain.commit.payload_files import read_payload_file
@@ -21,7 +21,9 @@ from duotrain.commit.silo_head import HEAD_FILE_NAME, SiloHead, find_current_slo
 from duotrain.errors import StorageError
 from duotrain.ring.types import Words
 
-CheckName = Literal["directory", "chain", "payload", "agreement", "silo_head", "randomness"]
+CheckName = Literal[
+    "directory", "chain", "payload", "agreement", "silo_head", "randomness", "model"
+]
 
 
 class Finding(msgspec.Struct, frozen=True):
@@ -138,6 +140,7 @@ def _read_silo_head(path: Path, node: NodeEvidence) -> None:
 
 
 def _read_server_chain(directory: Path, node: NodeEvidence) -> None:
+    wait_for_backfill(directory)
     node.chain = chain = read_chain(directory)
     node.is_running = DirectoryLock.find_holder(directory) is not None
     if chain.confirmed_count:
