@@ -16,6 +16,7 @@ from duotrain.runtime.mailbox import Mailbox
 from duotrain.silo.executor.attempt import ExecutorAttempt, ExecutorContext
 from duotrain.silo.executor.messages import ExecutorMemory
 from duotrain.training.model import MAX_SILO_PART_SIZE, SplitModel
+from duotrain.training.row_memory import plan_chunks
 from duotrain.training.silo_data import Chunk
 from duotrain.training.topology import CHUNK_ROW_COUNT, CHUNK_WINDOW
 from duotrain.worker.links import WorkerLinks
@@ -60,10 +61,8 @@ def run_simulated(coroutine):
 
 async def measure_material(kind, route_count, route_row_count, spread_seconds=0.0):
     """Return the bytes queued in each second before the rows start, and the opened task count."""
-    row_counts, topology = (
-        [route_count * route_row_count],
-        mock.Mock(routes=[[(0, 0)] * route_count]),
-    )
+    row_counts = [route_count * route_row_count]
+    topology = mock.Mock(routes=[[(0, 0)] * route_count])
     batch_size = row_counts[0] if kind == "step" else 4096
     model = SplitModel(create_job(64, list_layers(256, 128, 1), batch_size=batch_size))
     connection = StalledConnection()

@@ -28,7 +28,7 @@ from duotrain.training.topology import (
 
 PROCESS_BYTES = 44 * 10**6
 """The interpreter, without the library pages that processes share."""
-TORCH_BYTES = 200 * 10**6
+TORCH_BYTES = 220 * 10**6
 """What PyTorch adds to that."""
 ROW_PEAK_FACTORS = {"step": 2.1, "validation": 1.25}
 """The peak over the rows in progress of one attempt. Later steps' material arrives in advance."""
