@@ -11,7 +11,7 @@ from duotrain import api
 from duotrain.config.job_file import load_job
 from duotrain.config.run_rules import RunRules
 from duotrain.reference import run_reference
-from ranking_oracle import check_ranking_tolerance
+from ranking_oracle import check_ranking_bounds, check_ranking_tolerance, compute_ranking_metrics
 from scale_harness import list_layers
 
 pytestmark = pytest.mark.cluster
@@ -48,6 +48,21 @@ def train_one_step(directory, job, class_count=2, **options):
     return workspace, result, scores, labels
 
 
+def check_final_metrics(workspace, result, scores, labels):
+    """The consortium's bounds enclose the metrics of `scores`, and each bank's own equal them."""
+    assert result["validation"] == workspace.run_reference()["validation"]
+    assert result["validation"] == api.get_status(workspace.run_directory).validation
+    check_ranking_bounds(result["validation"], scores, labels)
+    for name in "bank-000", "bank-001", "bank-002":
+        entry = json.loads((workspace.run_directory / name / "validation.jsonl").read_text())
+        assert entry["consortium"] == result["validation"]
+        if span := VALIDATION_SPANS.get(name):
+            assert entry["own"]["outside_margin_count"] == 0
+            for metric, expected in compute_ranking_metrics(scores[span], labels[span]).items():
+                values = [entry["own"][metric + suffix] for suffix in ("", "_lower", "_upper")]
+                assert values == pytest.approx([expected] * 3, rel=0, abs=1e-12)
+
+
 @pytest.mark.parametrize(
     ("job", "options"),
     [
@@ -66,16 +81,10 @@ def train_one_step(directory, job, class_count=2, **options):
 )
 def test_nearly_untrained_model_is_within_the_tolerance(tmp_path, job, options):
     workspace, result, scores, labels = train_one_step(tmp_path, job, **options)
-    assert result["validation"] == workspace.run_reference()["validation"]
     check_ranking_tolerance(result["validation"], scores, labels)
-    for name in "bank-000", "bank-001", "bank-002":
-        entry = json.loads((workspace.run_directory / name / "validation.jsonl").read_text())
-        assert entry["consortium"] == result["validation"]
-        if span := VALIDATION_SPANS.get(name):
-            check_ranking_tolerance(entry["own"], scores[span], labels[span])
+    check_final_metrics(workspace, result, scores, labels)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="such a job has no sub-bins")
 @pytest.mark.parametrize(
     "job",
     [
@@ -84,20 +93,17 @@ def test_nearly_untrained_model_is_within_the_tolerance(tmp_path, job, options):
     ],
     ids=["private", "defer"],
 )
-def test_metrics_of_a_job_without_sub_bins_are_within_the_tolerance(tmp_path, job):
-    _, result, scores, labels = train_one_step(tmp_path, job)
-    check_ranking_tolerance(result["validation"], scores, labels)
+def test_metrics_of_a_job_without_sub_bins_are_within_the_bounds(tmp_path, job):
+    check_final_metrics(*train_one_step(tmp_path, job))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="rounding ties or reorders logits")
 @pytest.mark.parametrize(("widths", "cut_index"), [((4, 1), 3), ((1, 8, 8, 1), 1)])
-def test_fixed_point_logits_keep_the_metrics_within_the_tolerance(tmp_path, widths, cut_index):
+def test_fixed_point_logits_keep_the_metrics_within_the_bounds(tmp_path, widths, cut_index):
     """Rows without an active unit have one logit. Others round to it, or the servers split it."""
     layers = list_layers(*widths)
     model = {"silo": layers[:cut_index], "server": layers[cut_index:]}
     job = {"model": model, "training": {"batch_size": 512}}
-    _, result, scores, labels = train_one_step(tmp_path, job)
-    check_ranking_tolerance(result["validation"], scores, labels)
+    check_final_metrics(*train_one_step(tmp_path, job))
 
 
 def test_early_stopping_equals_the_reference_and_is_unchanged_in_setup_version_3(tmp_path):

@@ -17,7 +17,7 @@ from duotrain.nn.sub_bins import (
 )
 from duotrain.ring.prg import Stream
 from mpc_harness import ExtremeStream, run_on_shares
-from ranking_oracle import check_ranking_tolerance
+from ranking_oracle import check_ranking_bounds, check_ranking_tolerance
 
 
 def create_job(class_count=1):
@@ -49,11 +49,11 @@ def compute_refined_summary(job, logits, labels):
     return refine_summary(job, summarize_scores(job, logits, labels, key_arrays), key_arrays)
 
 
-def check_rows(logits, labels):
+def check_rows(logits, labels, check_metrics=check_ranking_tolerance):
     job = create_job(logits.shape[1])
     metrics = compute_metrics(job, compute_refined_summary(job, logits, labels))
     scores = logits if logits.shape[1] == 1 else compute_class_log_odds(logits)
-    check_ranking_tolerance(metrics, scores, labels)
+    check_metrics(metrics, scores, labels)
 
 
 @pytest.mark.parametrize("logit_deviation", [2, 0.05])
@@ -76,15 +76,13 @@ def test_untrained_classifier_is_within_the_tolerance(class_count):
     check_rows(*draw_class_rows(class_count, 5000, 0.02))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="such a job has no sub-bins")
-def test_untrained_classifier_with_9_classes_is_within_the_tolerance():
-    check_rows(*draw_class_rows(9, 5000, 0.02))
+def test_untrained_classifier_with_9_classes_is_within_the_bounds():
+    check_rows(*draw_class_rows(9, 5000, 0.02), check_ranking_bounds)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="rows in one sub-bin count as tied")
-def test_100_rows_with_nearly_equal_logits_are_within_the_tolerance():
+def test_100_rows_with_nearly_equal_logits_are_within_the_bounds():
     for seed in range(30):
-        check_rows(*draw_binary_rows(seed, 100, -2, 0.002))
+        check_rows(*draw_binary_rows(seed, 100, -2, 0.002), check_ranking_bounds)
 
 
 def test_equal_logits_stay_tied():

@@ -11,6 +11,7 @@ from duotrain.cli.display import create_console, create_table
 from duotrain.cli.training import run_launcher, verify_run
 from duotrain.data.synthetic import divide_rows, write_synthetic
 from duotrain.data.synthetic_profiles import PROFILES
+from duotrain.inspection.formatting import format_metric
 from duotrain.launcher.local import LocalOptions
 
 DEMO_SILO_COUNT = 14
@@ -60,8 +61,8 @@ def run_demo(
     fraud_rate = positive_count / row_count
     print(f"\nHoldout set: {row_count:,.0f} transactions, {positive_count:,.0f} of them fraud.")
     rows = [
-        ("Average precision", f"{metrics['average_precision']:.3f}", f"{fraud_rate:.3f}"),
-        ("ROC AUC", f"{metrics['roc_auc']:.3f}", "0.500"),
-        ("Recall at 1% false positives", f"{metrics['recall']:.3f}", "0.010"),
+        ("Average precision", format_metric(metrics, "average_precision"), f"{fraud_rate:.3f}"),
+        ("ROC AUC", format_metric(metrics, "roc_auc"), "0.500"),
+        ("Recall at 1% false positives", format_metric(metrics, "recall"), "0.010"),
     ]
     create_console().print(create_table(("Metric", "Model", "Random scores"), rows))

@@ -17,7 +17,7 @@ from duotrain.cli.display import (
 )
 from duotrain.cli.parameters import JsonOption
 from duotrain.errors import ConfigError
-from duotrain.inspection.formatting import format_duration
+from duotrain.inspection.formatting import format_duration, format_metrics
 from duotrain.inspection.status import RunStatus, get_party_status
 from duotrain.inspection.timing import StepTiming, get_step_timing
 from duotrain.launcher.status import get_run_status
@@ -82,6 +82,7 @@ def _render_status(status: RunStatus) -> RenderableType:
         ("Time remaining", "" if remaining_seconds is None else format_duration(remaining_seconds)),
         ("Waiting for", describe_waits(status)),
         ("Dropped attempts", str(status.dropped_attempt_count or "")),
+        ("Validation", format_metrics(status.validation)),
     ]
     return create_table((), [row for row in rows if row[1]])
 

@@ -23,7 +23,7 @@ from duotrain.cli.parameters import (
 from duotrain.config.consortium import MAX_REPLICA_COUNT
 from duotrain.config.job_file import load_job
 from duotrain.errors import HaltError, StorageError
-from duotrain.inspection.formatting import format_metric, format_names
+from duotrain.inspection.formatting import format_metrics, format_names
 from duotrain.inspection.status import RunStatus
 from duotrain.inspection.step_log import read_table_sizes
 from duotrain.launcher.local import MAX_WORKER_COUNT, Launcher, LocalOptions
@@ -189,6 +189,5 @@ def print_result(result: dict[str, Any], directory: Path) -> None:
     print(f"Steps:      {result['steps']}" + (f" at {rate:,.0f} per minute" if rate else ""))
     print(f"Digest:     {result['model_digest']}")
     if metrics := result.get("validation"):
-        texts = [f"{name} {format_metric(name, value)}" for name, value in metrics.items()]
-        print(f"Validation: {', '.join(texts)}")
+        print(f"Validation: {format_metrics(metrics)}")
     print(f"Model:      {directory / MODEL_FILE_NAME}")

@@ -20,3 +20,8 @@ class RunRules(msgspec.Struct, frozen=True):
     setup_version: SetupVersionNumber = SETUP_VERSION
     category_version: CategoryVersionNumber = CATEGORY_VERSION
     """Selects the mapping of cells to category indexes. A warm start keeps that of its file."""
+
+    @property
+    def has_metric_bounds(self) -> bool:
+        """Whether ranking metrics have bounds, and banks score their rows with a released model."""
+        return self.setup_version >= 6

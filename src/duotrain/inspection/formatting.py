@@ -1,9 +1,11 @@
 """Text that the commands and the report share."""
 
-from collections.abc import Sequence
+import math
+from collections.abc import Mapping, Sequence
 from datetime import timedelta
 
 from duotrain.commit.audit import AuditResult
+from duotrain.nn.metric_bounds import BOUND_NAMES, get_bounds
 
 MAX_NAMES_PER_MESSAGE = 5
 
@@ -19,10 +21,21 @@ def format_duration(seconds: float) -> str:
     return f"{seconds:.1f} s" if seconds < 60 else str(timedelta(seconds=round(seconds)))
 
 
-def format_metric(name: str, value: float | None) -> str:
-    if value is None:
+def format_metric(metrics: Mapping[str, float], name: str) -> str:
+    """Return a metric's value, and its bounds if they differ. The bounds are rounded outward."""
+    if (value := metrics.get(name)) is None:
         return "undefined"
-    return f"{value:,.0f}" if name.endswith("_count") else f"{value:.4f}"
+    text = f"{value:,.0f}" if name.endswith("_count") else f"{value:.4f}"
+    lower, upper = get_bounds(metrics, name)
+    if lower < upper:
+        text += f" ({math.floor(lower * 1e4) / 1e4:.4f} to {math.ceil(upper * 1e4) / 1e4:.4f})"
+    return text
+
+
+def format_metrics(metrics: Mapping[str, float]) -> str:
+    """Return every metric with its name and its bounds, on one line."""
+    names = [name for name in metrics if name not in BOUND_NAMES]
+    return ", ".join(f"{name} {format_metric(metrics, name)}" for name in names)
 
 
 def describe_audit_evidence(result: AuditResult) -> str:

@@ -9,6 +9,7 @@ import psutil
 
 from duotrain.commit.files import DirectoryLock
 from duotrain.errors import ConfigError
+from duotrain.model_file import read_result
 from duotrain.monitoring.monitor import HEARTBEAT_INTERVAL_SECONDS
 from duotrain.monitoring.status_files import NodeStatus, read_node_status
 
@@ -28,6 +29,8 @@ class RunStatus(msgspec.Struct, kw_only=True):
     waiting_seconds: dict[str, float] = {}
     detail: str = ""
     dropped_attempt_count: int = 0
+    validation: dict[str, float] = {}
+    """The metrics of result.json with their bounds, once finished. A server has none."""
 
 
 def get_party_status(state_directory: Path) -> RunStatus:
@@ -38,7 +41,8 @@ def get_party_status(state_directory: Path) -> RunStatus:
             f"{state_directory} has no status file; pass the state directory of a node that has "
             "started, which in a local run is RUN/<party>"
         )
-    return interpret_status(status, get_effective_state(status, state_directory))
+    state = get_effective_state(status, state_directory)
+    return interpret_status(status, state, state_directory)
 
 
 def get_effective_state(status: NodeStatus, state_directory: Path) -> str:
@@ -54,7 +58,7 @@ def get_effective_state(status: NodeStatus, state_directory: Path) -> str:
     return "unresponsive" if is_silent or process_state == psutil.STATUS_STOPPED else status.state
 
 
-def interpret_status(status: NodeStatus, state: str) -> RunStatus:
+def interpret_status(status: NodeStatus, state: str, result_directory: Path) -> RunStatus:
     """Return `status` with the rate and the awaited parties that still apply in `state`."""
     now = time.time()
     waiting_since = {} if state in ("stopped", "unresponsive") else status.waiting_since
@@ -62,6 +66,7 @@ def interpret_status(status: NodeStatus, state: str) -> RunStatus:
     rate = status.steps_per_minute if has_rate else 0.0
     remaining_steps = max(0, status.total_steps - status.committed_step)
     is_advancing = rate > 0 and state in ("training", "waiting")
+    result = read_result(result_directory) if state == "finished" else {}
     return RunStatus(
         party=status.party,
         state=state,
@@ -74,4 +79,5 @@ def interpret_status(status: NodeStatus, state: str) -> RunStatus:
         waiting_seconds={name: round(now - since, 1) for name, since in waiting_since.items()},
         detail=status.detail,
         dropped_attempt_count=status.dropped_attempt_count,
+        validation=result.get("validation", {}),
     )

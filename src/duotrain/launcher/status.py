@@ -32,4 +32,4 @@ def get_run_status(run_directory: Path) -> RunStatus:
         elif state in ("stopped", "unresponsive", "failed"):
             state = "waiting"
             status.waiting_since = {ORCHESTRATOR: status.updated_at}
-    return interpret_status(status, state)
+    return interpret_status(status, state, run.path)

@@ -5,11 +5,12 @@ from collections.abc import Mapping
 import numpy as np
 
 from duotrain.config.job import Job
+from duotrain.nn.metric_bounds import get_bounds
 from duotrain.ring.types import Floats
 
 
 def create_early_stopping_state() -> Floats:
-    """Return [best score, number of validations since it]. A higher score is better."""
+    """Return [the best score's lower bound, the count of validations without an improvement]."""
     return np.array([-np.inf, 0.0])
 
 
@@ -19,13 +20,18 @@ def update_early_stopping(
     """Return the state after one validation, and whether training stops.
 
     A validation that does not define the metric, for lack of rows or of positive rows, is no
-    evidence that training has converged, so it leaves the state unchanged.
+    evidence that training has converged, so it leaves the state unchanged. So does one whose
+    bounds allow both an improvement and none.
     """
     spec = job.validation.early_stopping
     if spec is None or spec.metric not in metrics:
         return state, False
-    score = -metrics["loss"] if spec.metric == "loss" else metrics[spec.metric]
+    lower, upper = get_bounds(metrics, spec.metric)
+    if spec.metric == "loss":
+        lower, upper = -upper, -lower
     best_score, stale_count = state.tolist()
-    if score > best_score + spec.min_delta:
-        return np.array([score, 0.0]), False
+    if lower > best_score + spec.min_delta:
+        return np.array([lower, 0.0]), False
+    if upper > best_score + spec.min_delta:
+        return state, False
     return np.array([best_score, stale_count + 1]), stale_count + 1 >= spec.patience

@@ -48,15 +48,20 @@ class RankingCurve(NamedTuple):
         """The fraction of negative rows at or above each threshold."""
         return self.false_positives / float(self.false_positives[-1])
 
+    def compute_metrics(self, max_false_positive_rate: float) -> list[float]:
+        """Return average precision, ROC AUC and recall."""
+        recall = self.compute_recall(max_false_positive_rate)
+        return [self.compute_average_precision(), self.compute_roc_auc(), recall]
+
     def compute_average_precision(self) -> float:
         """Return the mean precision over the positive rows, without interpolation."""
-        return _sum_in_order(np.diff(self.recall, prepend=0.0) * self.precision)
+        return sum_in_order(np.diff(self.recall, prepend=0.0) * self.precision)
 
     def compute_roc_auc(self) -> float:
         """Return the area under the ROC curve by the trapezoidal rule."""
         recall = self.recall
         mean_recall = recall - np.diff(recall, prepend=0.0) / 2
-        return _sum_in_order(np.diff(self.false_positive_rate, prepend=0.0) * mean_recall)
+        return sum_in_order(np.diff(self.false_positive_rate, prepend=0.0) * mean_recall)
 
     def compute_recall(self, max_false_positive_rate: float) -> float:
         """Return the highest recall of any threshold within `max_false_positive_rate`."""
@@ -95,6 +100,6 @@ def build_ranking_curve(histogram: Words) -> RankingCurve:
     )
 
 
-def _sum_in_order(values: Floats) -> float:
+def sum_in_order(values: Floats) -> float:
     """Sum from left to right, so that early stopping decides identically on every platform."""
     return float(np.cumsum(values)[-1])

@@ -7,6 +7,7 @@ Otherwise they get a *refined* one, which ends with each class's numerators; see
 """
 
 import math
+from collections.abc import Sequence
 from fractions import Fraction
 from itertools import zip_longest
 
@@ -21,6 +22,7 @@ from duotrain.nn.histograms import (
     get_histogram_size,
 )
 from duotrain.nn.losses import compute_class_log_odds, compute_losses, standardize_targets
+from duotrain.nn.metric_bounds import BOUND_NAMES, RANKING_METRIC_NAMES, compute_bounds
 from duotrain.ring.types import Floats, Words
 
 # Each sum has 7 limbs of 30 bits: terms from 2**-60 to 2**150, over at most 2**31 rows.
@@ -57,8 +59,8 @@ def get_sums_size(job: Job) -> int:
 
 
 def get_reduced_size(job: Job) -> int:
-    """A reduced summary has the sums, a coarse histogram and each ranking metric's numerator."""
-    ranking_size = COARSE_HISTOGRAM_SIZE + NUMERATOR_COUNT
+    """A reduced summary has the sums, a coarse histogram and the ranking metrics' numerators."""
+    ranking_size = COARSE_HISTOGRAM_SIZE + len(_get_ranking_names(job))
     return get_sums_size(job) + ranking_size * _has_ranking_metrics(job)
 
 
@@ -88,16 +90,11 @@ def summarize_scores(
     """
     loss = job.model.loss
     terms = _compute_label_terms(job, labels) | {"loss": compute_losses(loss, logits, labels)}
-    ranked_columns: list[tuple[Floats, Words]] = []
     if isinstance(loss, MseSpec):
         terms["absolute_error"] = np.abs(logits[:, 0] - terms["label"])
     elif isinstance(loss, CrossEntropySpec):
         terms["correct"] = (logits.argmax(axis=1) == labels).astype(np.float64)
-        log_odds = compute_class_log_odds(logits)[:, : _get_histogram_count(job)]
-        for class_index, column in enumerate(log_odds.T):
-            ranked_columns.append((column, (labels == class_index).astype(np.int64)))
-    else:
-        ranked_columns.append((logits[:, 0], (labels > 0).astype(np.int64)))
+    ranked_columns = list_ranked_columns(job, logits, labels)
     if key_arrays is not None and count_refined_classes(job):
         key_arrays.append(np.column_stack([encode_keys(*column) for column in ranked_columns]))
     resolution_bits = _get_resolution_bits(job)
@@ -105,6 +102,15 @@ def summarize_scores(
         [_sum_limbs(terms[name]) for name in get_sum_names(job)]
         + [count_logits(*column, resolution_bits) for column in ranked_columns]
     )
+
+
+def list_ranked_columns(job: Job, logits: Floats, labels: Floats) -> list[tuple[Floats, Words]]:
+    """Return the rows' log odds and binary labels, for each class with a histogram."""
+    count = _get_histogram_count(job)
+    if not isinstance(job.model.loss, CrossEntropySpec):
+        return [(logits[:, 0], (labels > 0).astype(np.int64))] * count
+    log_odds = compute_class_log_odds(logits)
+    return [(log_odds[:, index], (labels == index).astype(np.int64)) for index in range(count)]
 
 
 def compute_metrics(job: Job, summary: Words) -> dict[str, float]:
@@ -133,15 +139,21 @@ def compute_metrics(job: Job, summary: Words) -> dict[str, float]:
     else:
         metrics["positive_count"] = int(curves[0].true_positives[-1:].sum())
     class_values = [
-        _compute_ranking_metrics(job, curve, numerators)
-        for curve, numerators in zip_longest(curves, _get_numerators(job, summary))
+        _compute_ranking_metrics(job, curve, get_histograms(job, summary)[index], numerators)
+        for index, (curve, numerators) in enumerate(
+            zip_longest(curves, _get_numerators(job, summary))
+        )
         if curve.has_both_classes
     ]
-    for index, name in enumerate(
-        ("average_precision", "roc_auc", "recall") if class_values else ()
-    ):
-        metrics[name] = math.fsum(values[index] for values in class_values) / len(class_values)
-    return metrics
+    return metrics | average_classes(_get_ranking_names(job), class_values)
+
+
+def average_classes(
+    names: Sequence[str], class_values: Sequence[Sequence[float]]
+) -> dict[str, float]:
+    """Return the mean of each named value over the classes, or nothing without a class."""
+    columns = zip(names, zip(*class_values, strict=True), strict=False)
+    return {name: math.fsum(values) / len(values) for name, values in columns}
 
 
 def get_curve(job: Job, summary: Words) -> dict[str, list[float]]:
@@ -191,30 +203,43 @@ def _get_resolution_bits(job: Job) -> int:
     return min(_MAX_RESOLUTION_BITS, _RESOLUTION_BITS_BUDGET - class_bits)
 
 
+def _get_ranking_names(job: Job) -> tuple[str, ...]:
+    return RANKING_METRIC_NAMES + BOUND_NAMES * job.get_rules().has_metric_bounds
+
+
 def _get_numerators(job: Job, summary: Words) -> Words:
     """Return a row per class, or no rows. The log of an upgraded run has several forms."""
-    summary_size, class_count = get_summary_size(job), 0
+    summary_size = get_summary_size(job)
     if len(summary) == get_reduced_size(job) != summary_size:
-        class_count = 1
-    elif len(summary) > summary_size:
-        class_count = count_refined_classes(job)
+        return summary[None, -len(_get_ranking_names(job)) :]
+    class_count = count_refined_classes(job) if len(summary) > summary_size else 0
     return summary[len(summary) - NUMERATOR_COUNT * class_count :].reshape(-1, NUMERATOR_COUNT)
 
 
 def _compute_ranking_metrics(
-    job: Job, curve: RankingCurve, numerators: Words | None
-) -> tuple[float, float, float]:
-    """Return one class's average precision, ROC AUC and recall."""
+    job: Job, curve: RankingCurve, histogram: Words, numerators: Words | None
+) -> list[float]:
+    """Return one class's values of `_get_ranking_names`."""
     if numerators is None:
-        recall = curve.compute_recall(job.validation.false_positive_rate)
-        return curve.compute_average_precision(), curve.compute_roc_auc(), recall
-    precision_sum, doubled_pair_count, found_count = numerators.tolist()
+        values = curve.compute_metrics(job.validation.false_positive_rate)
+    else:
+        values = _divide_numerators(curve, numerators.tolist())
+    if not job.get_rules().has_metric_bounds:
+        return values
+    values, bounds = values[:NUMERATOR_COUNT], values[NUMERATOR_COUNT:]
+    bounds = bounds or compute_bounds(job, histogram)
+    # A value and its bounds are rounded separately.
+    bounds[::2] = map(min, bounds[::2], values)
+    bounds[1::2] = map(max, bounds[1::2], values)
+    return values + bounds
+
+
+def _divide_numerators(curve: RankingCurve, numerators: list[int]) -> list[float]:
+    """numerators has those of the three metrics, and optionally those of their bounds."""
     positive_count, negative_count = int(curve.true_positives[-1]), int(curve.false_positives[-1])
-    return (
-        precision_sum / (positive_count * 2**RATIO_BITS),
-        doubled_pair_count / (2 * positive_count * negative_count),
-        found_count / positive_count,
-    )
+    units = [2**RATIO_BITS, 2 * negative_count, 1]
+    units += [2 * 2**RATIO_BITS, 2**RATIO_BITS, negative_count, negative_count, 1, 1]
+    return [value / (unit * positive_count) for value, unit in zip(numerators, units, strict=False)]
 
 
 def _build_curves(job: Job, summary: Words) -> list[RankingCurve]:

@@ -1,7 +1,8 @@
 """The ranking metrics of a summed histogram, for any engine. See `get_reduced_size`.
 
 The histogram lists nearly every positive row's logit, so with the released model it shows whether a
-given row is among the validation rows. The silos get only coarse bins and three numerators.
+given row is among the validation rows. The silos get only coarse bins, and the numerators of the
+three metrics and of their bounds.
 """
 
 import math
@@ -11,7 +12,8 @@ import numpy as np
 
 from duotrain.config.job import Job
 from duotrain.mpc.engine import MANTISSA_BITS, Engine, MantissaTable, T
-from duotrain.nn.metrics import COARSE_HISTOGRAM_SIZE, NUMERATOR_COUNT, RATIO_BITS
+from duotrain.nn.metric_bounds import compute_rank_limits
+from duotrain.nn.metrics import COARSE_HISTOGRAM_SIZE, RATIO_BITS
 from duotrain.ring.fixed import encode_fixed
 
 _RECIPROCAL_BITS = 42
@@ -23,32 +25,67 @@ _MAX_ESTIMATE_ERROR = 3  # In units of 2**-RATIO_BITS.
 async def reduce_histogram(engine: Engine[T], job: Job, histogram: T) -> T:
     """Return the coarse histogram and the numerators."""
     coarse = histogram.reshape((COARSE_HISTOGRAM_SIZE, -1)).sum(1)
-    return engine.concatenate([coarse, await compute_numerators(engine, job, histogram)])
+    branches = [compute_numerators(engine, job, histogram)]
+    if job.get_rules().has_metric_bounds:
+        branches.append(_compute_bound_numerators(engine, job, histogram))
+    return engine.concatenate([coarse, *await engine.gather(*branches)])
 
 
 async def compute_numerators(engine: Engine[T], job: Job, histogram: T) -> T:
     """Return those of average precision, ROC AUC and recall, for fewer than 2**31 rows."""
+    counts, totals = _accumulate_counts(engine, histogram)
+    factors = await engine.gather(
+        _divide_counts(engine, totals[1], totals.sum(0)),
+        _is_within_rate(engine, job, totals[0], totals[0, -1:]),
+    )
+    factors.insert(1, totals[1] * 2 - counts[1])
+    numerators: T = (await _sum_products(engine, factors, counts))[[0, 1, 2], [1, 0, 1]]
+    return numerators
+
+
+async def _compute_bound_numerators(engine: Engine[T], job: Job, histogram: T) -> T:
+    """Return those of `compute_bounds`. Each ratio is rounded away from the metric."""
+    counts, totals = _accumulate_counts(engine, histogram)
+    least, greatest, dividends, divisors = compute_rank_limits(engine, job, totals)
+    negative_count = totals[0, -1:]
+    first, last, complement, *is_found = await engine.gather(
+        _divide_counts(engine, dividends[0], divisors[0]),
+        _divide_counts(engine, dividends[1], divisors[1]),
+        _divide_counts(engine, least, divisors[2]),
+        _is_within_rate(engine, job, greatest, negative_count),
+        _is_within_rate(engine, job, least, negative_count),
+    )
+    factors = [first + last, engine.add_constant(-complement, 2**RATIO_BITS)]
+    factors += [negative_count - greatest, negative_count - least, *is_found]
+    numerators: T = (await _sum_products(engine, factors, counts[1:]))[:, 0]
+    return numerators
+
+
+def _accumulate_counts(engine: Engine[T], histogram: T) -> tuple[T, T]:
+    """Return each label's counts from the highest logit down, and their cumulative sums."""
     counts = totals = histogram.reshape((2, -1))[:, ::-1]
     for bit_index in range(counts.shape[1].bit_length() - 1):
         width = 2**bit_index
         totals = engine.concatenate([totals[:, :width], totals[:, width:] + totals[:, :-width]], 1)
+    return counts, totals
+
+
+async def _is_within_rate(engine: Engine[T], job: Job, false_positives: T, negative_count: T) -> T:
     # A float64 quotient is at most `rate` if the exact one is below `limit`. No ratio of two row
     # counts lies between `limit` and `nearest`.
     rate = job.validation.false_positive_rate
     limit = Fraction(rate) + Fraction(math.ulp(rate)) / 2
     nearest = limit.limit_denominator(_MAX_ROW_COUNT)
-    slack = totals[0, -1:] * nearest.numerator - totals[0] * nearest.denominator
-    slack = engine.add_constant(slack, int(nearest < limit))
-    factors = await engine.gather(
-        _divide_counts(engine, totals[1], totals.sum(0)), engine.is_positive(slack, 62)
-    )
-    factors.insert(1, totals[1] * 2 - counts[1])
+    slack = negative_count * nearest.numerator - false_positives * nearest.denominator
+    return await engine.is_positive(engine.add_constant(slack, int(nearest < limit)), 62)
+
+
+async def _sum_products(engine: Engine[T], factors: list[T], counts: T) -> T:
+    """Return the inner product of each factor with each row of counts."""
     masked, counts = await engine.gather(
         engine.mask(engine.concatenate(factors)), engine.mask(counts * 1)
     )
-    products = engine.matmul(masked.reshape((NUMERATOR_COUNT, -1)), counts.T)
-    numerators: T = products[[0, 1, 2], [1, 0, 1]]
-    return numerators
+    return engine.matmul(masked.reshape((len(factors), -1)), counts.T)
 
 
 async def _divide_counts(engine: Engine[T], dividends: T, divisors: T) -> T:

@@ -18,6 +18,7 @@ from duotrain.inspection.status import RunStatus, get_party_status
 from duotrain.launcher.run_directory import RunDirectory
 from duotrain.model_file import MODEL_FILE_NAME, compute_model_digest, read_model
 from duotrain.monitoring.status_files import PROGRESS_FILE, read_events, read_json_lines
+from duotrain.nn.metric_bounds import BOUND_NAMES
 from duotrain.output_file import replace_file
 from duotrain.report.charts import Points, create_line_chart
 from duotrain.report.data_profile import create_profile_section
@@ -155,8 +156,9 @@ def _create_validation(state_directory: Path, party_name: str) -> list[Element]:
         ),
     ]
     rows = [
-        [metric, *(format_metric(metric, last[scope].get(metric)) for scope in labels)]
+        [metric, *(format_metric(last[scope], metric) for scope in labels)]
         for metric in last["consortium"]
+        if metric not in BOUND_NAMES
     ]
     return [
         create_table((f"Metric at step {last['step']:,}", *labels.values()), rows),

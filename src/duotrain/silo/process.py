@@ -59,6 +59,7 @@ from duotrain.silo.executor.messages import (
     SumReady,
     UploadReceived,
 )
+from duotrain.silo.final_metrics import needs_final_metrics, store_final_metrics
 from duotrain.silo.follower import SiloFollower
 from duotrain.silo.head_sync import sync_heads
 from duotrain.silo.plan_writer import PlanWriter
@@ -149,6 +150,7 @@ class Silo:
         self._context: SiloContext | None = None
         self._has_open_tables = False
         self._has_reached_server = False
+        self._finish_sender: Connection | None = None
         self._announced_indexes: dict[bytes, int] = {}
         self._checks = CheckOpener(
             self._model,
@@ -207,7 +209,7 @@ class Silo:
         release_writes = retry_write_periodically(
             self._monitor, self._follower.releases.write_changes
         )
-        loops = [run_sessions(), self._run_executors(), head_sync, release_writes]
+        loops = [run_sessions(), self._run_executors(), self._end_run(), head_sync, release_writes]
         if is_fallback and self._follower.heads.head is None:
             loops.append(self._limit_fallback(OtherSetupVersion(SETUP_VERSION)))
         elif setup_refusal and self._options.job.setup_version == SETUP_VERSION:
@@ -220,6 +222,17 @@ class Silo:
             await run_first(self._result, self._limit_exit_delay(), *loops)
         finally:
             self._status.cancel_timer()
+
+    async def _end_run(self) -> None:
+        """Answer Finish after the final metrics, because `local` then stops every node."""
+        while self._finish_sender is None:
+            await self._changes.wait_for_change()
+        if self._context and needs_final_metrics(self._context):
+            await self._changes.wait_until(lambda: self._has_open_tables)
+            await store_final_metrics(self._context)
+        self._finish_sender.send(messages.Finished())
+        self._finish(None)
+        await asyncio.Event().wait()
 
     def _scan_files(self) -> DataSummary:
         job = self._options.job
@@ -457,8 +470,8 @@ class Silo:
                     self._finish(ProtocolViolation("a server ended the run without a model"))
                     return
                 self._digest_file.store_digest()
-                connection.send(messages.Finished())
-                self._finish(None)
+                self._finish_sender = connection
+                self._changes.notify()
             case messages.Finish(str(reason)):
                 self._finish(HaltError(quote_claim(connection.peer_name, reason)))
             case _:

@@ -54,6 +54,18 @@ class ValidationLog:
     def count_entries(self, last_step: int) -> int:
         return sum(step <= last_step for step in self._steps.values())
 
+    def has_entry(self, step: int) -> bool:
+        return step in self._steps.values()
+
+    def replace_own_metrics(self, step: int, own: dict[str, float]) -> None:
+        """Durably replace the bank's own metrics in the entry of `step`."""
+        self.write_entries()
+        entries = [
+            msgspec.structs.replace(entry, own=own) if entry.step == step else entry
+            for entry in _read_entries(self._path)[0]
+        ]
+        _write_entries(self._path, entries)
+
     def store_own_metrics(self, attempt_id: bytes, own: dict[str, float]) -> None:
         """Call before the silo sends its term, because the record may commit after its exit."""
         metrics = {attempt_id.hex(): own}

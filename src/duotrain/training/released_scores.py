@@ -1,0 +1,102 @@
+"""Scores a bank's validation rows with a released model, in float64 like `predict`.
+
+The validation's fixed-point logits are computed again beside them. That measures whether the bank's
+rows are within the margin that the bounds of the consortium's metrics allow.
+"""
+
+import numpy as np
+
+from duotrain.config.job import CrossEntropySpec
+from duotrain.model_file import Model
+from duotrain.mpc.plain import PlainEngine, run_immediately
+from duotrain.nn.float_model import FloatModel
+from duotrain.nn.histograms import RankingCurve, build_ranking_curve
+from duotrain.nn.layers import Tape, forward_layers
+from duotrain.nn.losses import compute_scores
+from duotrain.nn.metric_bounds import RANKING_METRIC_NAMES, compute_logit_margins, get_bound_names
+from duotrain.nn.metrics import (
+    average_classes,
+    compute_metrics,
+    get_summary_size,
+    list_ranked_columns,
+    summarize_scores,
+)
+from duotrain.nn.silo_limits import ACTIVATION_FRACTION_BITS
+from duotrain.ring.fixed import decode_fixed
+from duotrain.ring.types import Floats, Words
+from duotrain.training.model import SplitModel
+from duotrain.training.silo_data import Chunk
+
+LOGIT_ERROR_NAME = "max_logit_error"
+EXCESS_COUNT_NAME = "outside_margin_count"
+
+
+class ReleasedScores:
+    """Accumulates chunks of rows. It keeps 8 bytes per row and ranked class, and the labels."""
+
+    def __init__(self, model: SplitModel, released: Model) -> None:
+        self._model, self._job, self._float_model = model, model.job, FloatModel(model.job)
+        self._weights = self._float_model.layout.from_tensors(released.tensors)
+        silo_weights, server_weights = np.split(self._weights, [model.silo.layout.size])
+        self._silo_weights = model.silo.encode_weights(silo_weights)
+        self._server_weights = model.server.optimizer.create_state(server_weights)[0]
+        self._summary = np.zeros(get_summary_size(model.job), np.int64)
+        self._score_arrays: list[Floats] = []
+        self._label_arrays: list[Floats] = []
+        self._max_logit_error, self._excess_count = 0.0, 0
+
+    def add_chunk(self, chunk: Chunk) -> None:
+        job, labels = self._job, chunk.rows.labels
+        logits = self._float_model.compute_logits(self._weights, chunk.rows)
+        rounded = self.compute_fixed_point_logits(chunk)
+        self._summary += summarize_scores(job, logits, labels)
+        self._max_logit_error = max(self._max_logit_error, float(np.abs(logits - rounded).max()))
+        exact_odds, rounded_odds = (
+            np.array([column for column, _ in list_ranked_columns(job, values, labels)])
+            for values in (logits, rounded)
+        )
+        if exact_odds.size:
+            margins = compute_logit_margins(job, rounded_odds)
+            is_close = np.isclose(exact_odds, rounded_odds, rtol=0, atol=np.nan_to_num(margins))
+            self._excess_count += int((~is_close.all(axis=0)).sum())
+            self._score_arrays.append(compute_scores(job.model.loss, logits))
+            self._label_arrays.append(labels)
+
+    def compute_fixed_point_logits(self, chunk: Chunk) -> Floats:
+        """Return the logits that the validation of these weights had."""
+        server = self._model.server
+        values, _ = self._model.silo.forward(self._silo_weights, chunk.rows, chunk.indexes, None)
+        if not self._model.has_server_layers:
+            return decode_fixed(values, ACTIVATION_FRACTION_BITS)
+        inputs, unit = server.encode_activations(values)
+        tape = Tape(PlainEngine(), self._server_weights, unit)
+        outputs = run_immediately(forward_layers(server.plan.layers, tape, inputs))
+        return server.decode_logits(outputs, unit)
+
+    def compute_metrics(self) -> dict[str, float]:
+        """Return the rows' exact metrics, whose bounds equal them, and the rounding's effect."""
+        metrics = compute_metrics(self._job, self._summary)
+        for name, value in self._compute_ranking_metrics().items():
+            metrics |= dict.fromkeys((name, *get_bound_names(name)), value)
+        errors = {LOGIT_ERROR_NAME: self._max_logit_error, EXCESS_COUNT_NAME: self._excess_count}
+        return metrics | errors
+
+    def _compute_ranking_metrics(self) -> dict[str, float]:
+        if not self._score_arrays:
+            return {}
+        labels, class_values = np.concatenate(self._label_arrays), []
+        has_classes = isinstance(self._job.model.loss, CrossEntropySpec)
+        for index in range(self._job.get_output_width()):
+            scores = np.concatenate([array[:, index] for array in self._score_arrays])
+            is_positive = labels == index if has_classes else labels > 0
+            curve = _build_exact_curve(scores, is_positive.astype(np.int64))
+            if curve.has_both_classes:
+                class_values.append(curve.compute_metrics(self._job.validation.false_positive_rate))
+        return average_classes(RANKING_METRIC_NAMES, class_values)
+
+
+def _build_exact_curve(scores: Floats, is_positive: Words) -> RankingCurve:
+    """Return the curve of a histogram with one bin per distinct score."""
+    values, indexes = np.unique(scores, return_inverse=True)
+    histogram = np.bincount(indexes + len(values) * is_positive, minlength=2 * len(values))
+    return build_ranking_curve(histogram)
