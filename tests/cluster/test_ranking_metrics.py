@@ -106,12 +106,24 @@ def test_fixed_point_logits_keep_the_metrics_within_the_bounds(tmp_path, widths,
     check_final_metrics(*train_one_step(tmp_path, job))
 
 
-def test_early_stopping_equals_the_reference_and_is_unchanged_in_setup_version_3(tmp_path):
-    workspace = create_workspace(tmp_path, job=STOPPING_JOB)
+def test_early_stopping_equals_the_reference(tmp_path):
+    stopping = {"metric": "roc_auc", "patience": 2, "min_delta": 0.2}
+    job = STOPPING_JOB | {"validation": {"interval": 1, "early_stopping": stopping}}
+    workspace = create_workspace(tmp_path, job=job)
     result, reference = workspace.run_cluster(worker_count=2), workspace.run_reference()
     assert {key: result[key] for key in reference} == reference
-    stored_job = load_job(workspace.job_path).replace_rules(RunRules(setup_version=3))
-    stored = run_reference(stored_job, workspace.data_directory, tmp_path / "stored")
-    assert result["steps"] == 12
+    assert result["steps"] == 3
+
+
+def test_only_stored_runs_stop_on_a_difference_within_the_bounds(tmp_path):
+    workspace = create_workspace(tmp_path, job=STOPPING_JOB)
+
+    def train_centrally(rules):
+        job = load_job(workspace.job_path).replace_rules(rules)
+        return run_reference(job, workspace.data_directory, tmp_path / str(rules.setup_version))
+
+    stored = train_centrally(RunRules(setup_version=3))
     # Commit 1c6404f gave these values. Its bins hid the improvement of the first steps.
     assert (stored["steps"], stored["validation"]["roc_auc"]) == (3, 0.6893314616599404)
+    assert train_centrally(RunRules(setup_version=5))["steps"] == 12
+    assert train_centrally(RunRules())["steps"] == 40

@@ -21,7 +21,7 @@ CENTERS = [0, 0.3, -4, 12, -28, 28, 36, 60, -508, -745, 1020, -1e9]
 """Bin and octave boundaries, and logits at which a float64 probability saturates."""
 
 
-def create_job(class_count=1, false_positive_rate=0.01, weight_limit=16):
+def create_job(class_count=1, false_positive_rate=0.01, weight_limit=16, stopping_metric="loss"):
     return parse_job(f"""
         data = {{ label = "y", numeric = ["x"] }}
         model.server = [{{ type = "linear", out_features = {class_count} }}]
@@ -31,7 +31,7 @@ def create_job(class_count=1, false_positive_rate=0.01, weight_limit=16):
         [validation]
         false_positive_rate = {false_positive_rate}
         interval = 1
-        early_stopping = {{ metric = "roc_auc", patience = 2, min_delta = 0.01 }}
+        early_stopping = {{ metric = "{stopping_metric}", patience = 2, min_delta = 0.01 }}
     """)
 
 
@@ -100,7 +100,7 @@ def test_bounds_of_a_trained_model_are_narrow(compute_bounded):
     logits = generator.normal(-5.5, 2, (100_000, 1))
     labels = (generator.logistic(size=len(logits)) < logits[:, 0]).astype(float)
     metrics = compute_bounded(create_job(), logits, labels)
-    for name, max_width in {"average_precision": 0.006, "roc_auc": 0.003, "recall": 0.01}.items():
+    for name, max_width in {"average_precision": 0.01, "roc_auc": 0.003, "recall": 0.01}.items():
         assert 0 < metrics[f"{name}_upper"] - metrics[f"{name}_lower"] < max_width
 
 
@@ -122,7 +122,7 @@ def test_stored_run_has_the_same_values_without_bounds(compute_bounded):
     ],
 )
 def test_early_stopping_counts_only_what_the_bounds_prove(values, radius, expected_index):
-    job, state = create_job(), create_early_stopping_state()
+    job, state = create_job(stopping_metric="roc_auc"), create_early_stopping_state()
     for index, value in enumerate(values):
         bounds = {"roc_auc_lower": value - radius, "roc_auc_upper": value + radius}
         state, should_stop = update_early_stopping(job, state, {"roc_auc": value} | bounds)

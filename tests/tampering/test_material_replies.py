@@ -49,18 +49,9 @@ def test_worker_replies_while_a_dealer_uploads_sub_bin_material(get_runner, tmp_
     assert max(event["unanswered_bytes"] for event in events) <= MAX_UNANSWERED_BYTES
 
 
-def test_dealer_with_a_2_megabit_uplink_gets_a_reply_before_it_is_late(get_runner, tmp_path):
-    check_reply_precedes_timeout(get_runner, tmp_path, 2e6)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a whole message gets a reply")
 def test_dealer_with_a_500_kilobit_uplink_gets_a_reply_before_it_is_late(get_runner, tmp_path):
-    check_reply_precedes_timeout(get_runner, tmp_path, 5e5)
-
-
-def check_reply_precedes_timeout(get_runner, tmp_path, bits_per_second):
     """Two replicas may share the uplink."""
-    bytes_per_second, limits = bits_per_second / 8 / 2, SILO_PING_LIMITS
+    bytes_per_second, limits = 500_000 / 8 / 2, SILO_PING_LIMITS
     timeout_seconds = limits.idle_seconds + limits.timeout_seconds + MIN_STALL_TIMEOUT_SECONDS
     events = record_material_events(get_runner(SMALL), tmp_path)
     assert max(event["unanswered_bytes"] for event in events) < bytes_per_second * timeout_seconds

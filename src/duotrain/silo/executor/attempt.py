@@ -53,7 +53,7 @@ from duotrain.training.topology import Pair, split_chunks
 
 MATERIAL_MESSAGE_BYTES = 2**18
 """A task starts with its first message, so its rounds overlap with the upload of the others."""
-MATERIAL_SLICE_WORD_COUNT = 2**14
+MATERIAL_SLICE_WORD_COUNT = 2**12
 """A worker answers only complete messages, and an array for the sub-bins has up to 1 MB."""
 
 
