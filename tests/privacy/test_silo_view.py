@@ -72,7 +72,7 @@ def test_banks_receive_only_check_bits_and_the_released_payloads(tmp_path, loss_
         "setup": {count_setup_words(load_job(workspace.job_path))},
         "step": {0},
         "checkpoint": {STOPPING_WORDS},
-        "validation": {5 * 7 if loss_type == "mse" else 2 * 7 + 256 + 3},
+        "validation": {5 * 7 if loss_type == "mse" else 2 * 7 + 256 + 9},
         "export": {2 * PARAMETER_COUNTS[loss_type]},
     }
     assert len(payloads["export"]) == 1
