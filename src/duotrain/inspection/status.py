@@ -31,6 +31,7 @@ class RunStatus(msgspec.Struct, kw_only=True):
     dropped_attempt_count: int = 0
     validation: dict[str, float] = {}
     """The metrics of result.json with their bounds, once finished. A server has none."""
+    uncopied_record_count: int = 0
 
 
 def get_party_status(state_directory: Path) -> RunStatus:
@@ -80,4 +81,5 @@ def interpret_status(status: NodeStatus, state: str, result_directory: Path) -> 
         detail=status.detail,
         dropped_attempt_count=status.dropped_attempt_count,
         validation=result.get("validation", {}),
+        uncopied_record_count=status.uncopied_record_count,
     )
