@@ -25,3 +25,8 @@ class RunRules(msgspec.Struct, frozen=True):
     def folds_categories(self) -> bool:
         """Whether letter case, typography and a writer's notation leave a category unchanged."""
         return self.category_version >= 4
+
+    @property
+    def has_metric_bounds(self) -> bool:
+        """Whether ranking metrics have bounds, and banks score their rows with a released model."""
+        return self.setup_version >= 6
