@@ -35,4 +35,4 @@ def get_run_status(run_directory: Path) -> RunStatus:
             status.waiting_since = {ORCHESTRATOR: status.updated_at}
     if helper is not None:
         status.uncopied_record_count = status.uncopied_record_count or helper.uncopied_record_count
-    return interpret_status(status, state)
+    return interpret_status(status, state, run.path)
