@@ -18,6 +18,8 @@ class PingDetector:
 
     def __init__(self, connection: Connection, limits: PingLimits) -> None:
         self.connection = connection
+        self.progress_report_count = 0
+        """The number of Pongs in which the peer has reported progress."""
         self._limits = limits
         self._get_time = asyncio.get_running_loop().time
         self._start_time = self._poll_time = self._get_time()
@@ -51,5 +53,7 @@ class PingDetector:
         def handle_message(message: Any, payload: Words) -> None:
             if type(message) is not Pong:
                 handler(message, payload)
+            elif message.progress_count:
+                self.progress_report_count += 1
 
         self.connection.set_handler(handle_message)

@@ -34,6 +34,7 @@ from duotrain.worker.links import WorkerLinks
 from duotrain.worker.peer_outbox import is_valid_batch, split_batch
 from duotrain.worker.round_trips import RoundTripMeter
 from duotrain.worker.state_cache import ShardValues, StateCache
+from duotrain.worker.upload_progress import report_upload_progress
 from duotrain.worker.work import Work, WorkerContext
 
 
@@ -87,7 +88,7 @@ class Worker:
         roles = ["silo", "orchestrator", "helper"] if is_helper else ["silo", "orchestrator"]
         bind_address = self._options.bind or server.workers[self._index]
         await self._endpoint.listen(bind_address, roles, self._accept_connection)
-        loops = [self._follow_coordinator()]
+        loops = [self._follow_coordinator(), report_upload_progress(self._list_validating_silos)]
         loops += [self._connect_to_worker(server, index) for index in range(self._index)]
         if not is_helper:
             helper = self._options.consortium.helper
@@ -99,6 +100,10 @@ class Worker:
             await run_first(self._result, self._linger_after_end(), *loops)
         finally:
             self._fail_attempts("the worker is stopping")
+
+    def _list_validating_silos(self) -> list[Connection]:
+        kinds = {attempt.spec.kind for attempt, _ in self._attempts.values()}
+        return list(self._links.silos) if "validation" in kinds else []
 
     async def _linger_after_end(self) -> None:
         """The coordinator awaits an acknowledgement, so a lost one is sent again."""

@@ -107,6 +107,7 @@ class Executor:
         is_ready = all(map(self._is_connected, self._own_workers))
         is_stalled = any(stalls) or not all(map(self._is_connected, self._workers))
         progress_count = sum(attempt.progress_count for attempt, _ in self._attempts.values())
+        progress_count += sum(each.progress_report_count for each in self._detectors.values())
         return messages.Pong(is_ready, is_stalled=is_stalled, progress_count=progress_count)
 
     async def get_connections(self, pair: Pair) -> list[Connection]:
