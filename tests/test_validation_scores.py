@@ -59,7 +59,7 @@ class TrainedRun:
 
 
 def compute_logits_and_error_bounds(model, rows):
-    """Evaluate the model, and the recurrence of docs/validation.md for each row."""
+    """Evaluate the model, and the recurrence of docs/metric-bounds.md for each row."""
     parts, embedded_width = [rows.numeric / 2**16], 0
     for index, (name, spec) in enumerate(sorted(model.job.data.categorical.items())):
         table = model.tensors.get(f"embeddings.{name}.weight", np.eye(spec.category_count))
