@@ -1,6 +1,6 @@
 """Streams a Parquet or CSV file as checked values. Silos import this only in a child process."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
@@ -8,10 +8,12 @@ from pathlib import Path
 import numpy as np
 import pyarrow as pa
 
+from duotrain.compatibility.categories import LegacyDecoder, LegacyEncoder
 from duotrain.config.job import Job
-from duotrain.data.categories import CategoryEncoder
-from duotrain.data.cells import CellBatch, decode_categories, decode_numbers
+from duotrain.data.category_cells import CategoryDecoder
+from duotrain.data.cells import CellBatch, decode_numbers, fold_name
 from duotrain.data.csv_reader import read_csv_cells
+from duotrain.data.date_formats import read_date_formats
 from duotrain.data.features import (
     ColumnLocation,
     ValueBatch,
@@ -25,9 +27,12 @@ from duotrain.data.files import (
     is_csv_file,
     is_parquet_table,
 )
+from duotrain.data.holdout_selector import HoldoutSelector
 from duotrain.data.parquet_reader import read_parquet_cells
 from duotrain.data.profiler import TableProfiler
+from duotrain.data.split_hashes import Hashes, hash_keys
 from duotrain.errors import DataError
+from duotrain.ring.types import Floats
 
 _BATCH_VALUE_COUNT = 2**21
 _MAX_BATCH_ROW_COUNT = 2**16
@@ -40,26 +45,30 @@ def read_values(
     *,
     has_labels: bool = True,
     profiler: TableProfiler | None = None,
+    selector: HoldoutSelector | None = None,
     signature: TableSignature | None = None,
 ) -> Iterator[ValueBatch]:
     """Yield non-empty batches of checked values. Without `has_labels`, every label is 0.
 
-    With a `signature`, each file that is opened must match it.
+    With a `signature`, each file that is opened must match it. A `selector` receives every row.
     """
     names = job.data.column_names if has_labels else job.data.column_names[:-1]
-    encoders = {
-        name: CategoryEncoder(spec, job.category_version, job.setup_version)
-        for name, spec in job.data.categorical.items()
-    }
+    decoders = _create_category_decoders(job, path, profiler, has_labels)
+    key_name = _find_key_name(job) if selector else None
+    key_date_format = read_date_formats(job, path).get(key_name) if key_name else None
+    read_names = (*names, key_name) if key_name and key_name not in names else names
+    raw_numbers: dict[str, Floats] = {}
+
+    def hash_key_column(cells: CellBatch, name: str) -> Hashes:
+        column = cells.columns[read_names.index(name)]
+        location = ColumnLocation(path, name, cells.row_numbers)
+        return hash_keys(column, location, cells.decimal_mark, key_date_format)
 
     def decode_column(cells: CellBatch, batch: ValueBatch, index: int) -> None:
         name, column = names[index], cells.columns[index]
         location = ColumnLocation(path, name, cells.row_numbers)
-        if name in encoders:
-            counter = None if profiler is None else profiler.category_counters[name]
-            batch.values[index] = decode_categories(
-                column, encoders[name], location, cells.decimal_mark, counter
-            )
+        if name in decoders:
+            batch.values[index] = decoders[name].decode_column(column, location, cells.decimal_mark)
         elif name == job.data.label:
             labels = decode_numbers(column, cells.decimal_mark, location, is_label=True)
             batch.values[index] = labels + 0.0
@@ -67,22 +76,53 @@ def read_values(
         else:
             numbers = decode_numbers(column, cells.decimal_mark, location)
             batch.values[index] = transform_numbers(job, numbers, location)
+            if name in job.data.log1p:
+                raw_numbers[name] = numbers
 
     # Parsing text releases the GIL for long enough to gain from threads. Converting binary
     # columns does not: see journal/data-loading.md.
     is_text = is_csv_file(path)
     row_count = 0
     with ThreadPoolExecutor(_TEXT_THREAD_COUNT) as pool:
-        for cells in _prefetch_cells(_read_cells(job, path, names, signature), pool):
+        for cells in _prefetch_cells(_read_cells(job, path, read_names, signature), pool):
             if len(cells.row_numbers):
                 values = np.zeros((len(job.data.column_names), len(cells.row_numbers)))
-                batch = ValueBatch(values, cells.row_numbers)
+                batch = ValueBatch(values, cells.row_numbers, cells.part_index)
                 decode, indexes = partial(decode_column, cells, batch), range(len(names))
                 list(pool.map(decode, indexes) if is_text else map(decode, indexes))
+                if selector is not None:
+                    inputs = dict(zip(names, values[:-1], strict=False)) | raw_numbers
+                    key_hashes = hash_key_column(cells, key_name) if key_name else None
+                    selector.add_rows(inputs, key_hashes)
                 row_count += len(batch)
                 yield batch
     if row_count == 0:
         raise DataError(f"{path}: the file has no rows; add at least one row or remove the file")
+
+
+def _find_key_name(job: Job) -> str | None:
+    """Return `data.split_key`, spelled like the input column that it denotes, if there is one."""
+    key, names = job.data.split_key, job.data.column_names
+    if not key or key in names:
+        return key or None
+    return next((name for name in names if fold_name(name) == fold_name(key)), key)
+
+
+def _create_category_decoders(
+    job: Job, path: Path, profiler: TableProfiler | None, is_training: bool
+) -> Mapping[str, CategoryDecoder | LegacyDecoder]:
+    rules, specs = job.get_rules(), job.data.categorical.items()
+    counters = {} if profiler is None else profiler.category_counters
+    date_formats = read_date_formats(job, path)
+    if not rules.folds_categories:
+        return {
+            name: LegacyDecoder(LegacyEncoder(spec, rules), counters.get(name), is_training)
+            for name, spec in specs
+        }
+    return {
+        name: CategoryDecoder(spec, date_formats.get(name), counters.get(name), is_training)
+        for name, spec in specs
+    }
 
 
 def _prefetch_cells(batches: Iterator[CellBatch], pool: ThreadPoolExecutor) -> Iterator[CellBatch]:
@@ -108,6 +148,7 @@ def _read_cells(
                 extension_names,
                 numeric_names=job.data.numeric,
                 fills_nulls=job.setup_version > 2,
+                reads_intervals=job.get_rules().folds_categories,
             )
         elif is_csv_file(path):
             # Without a label, a row of nulls is a valid row to score.
@@ -115,7 +156,7 @@ def _read_cells(
             yield from read_csv_cells(
                 path,
                 names,
-                job.data.categorical,
+                set(names).difference(job.data.numeric, [job.data.label]),
                 batch_row_count,
                 signature,
                 keeps_null_rows=is_scoring,

@@ -50,6 +50,7 @@ from duotrain.training.programs import (
     list_parameter_tasks,
     takes_dealer_input,
 )
+from duotrain.training.row_memory import plan_chunks
 from duotrain.training.run_layout import RunLayout
 from duotrain.training.silo_data import SiloData
 from duotrain.training.topology import Topology, split_evenly
@@ -220,12 +221,13 @@ class SiloAttempt:
         if silo_index not in attempt.participants:
             refuse_attempt(attempt, "this silo is not among its participants")
         context.rules.check_plan(attempt, attempt.row_counts)  # Only the helper knows all counts.
-        if attempt.kind == "setup" and (refusal := context.follower.state.split.refusal):
+        if attempt.kind == "setup" and (refusal := context.follower.state.model_refusal):
             raise HaltError(refusal)
         if attempt.kind == "step":
             debt, count = attempt.debts[silo_index] if attempt.debts else 0, attempt.row_counts
             indexes = layout.stream.get_rows(attempt.step, silo_index, debt, count[silo_index])
-            return indexes - int(layout.stream.offsets[silo_index])
+            ranks = indexes - int(layout.stream.offsets[silo_index])
+            return context.data.holdout.find_training_rows(ranks)
         if attempt.kind == "validation":
             indexes = context.data.get_validation_indexes(layout.stream, silo_index)
             if attempt.row_counts[silo_index] != len(indexes):
@@ -241,6 +243,9 @@ class SiloAttempt:
         )
         is_ahead = not all(other.has_sent_terms for other in self._earlier)
         spread_seconds = executors.get_spread_seconds() if is_ahead else 0.0
+        chunk_plan = plan_chunks(
+            context.model, attempt.kind, attempt.chunk_row_count, topology, attempt.row_counts
+        )
         commands = [
             Prepare(
                 attempt.id,
@@ -254,7 +259,7 @@ class SiloAttempt:
                 cached_seeds if attempt.is_step_cached else [],
                 spread_seconds,
                 executors.shares_uplink,
-                attempt.chunk_row_count,
+                chunk_plan,
             )
             for _ in executors.executors
         ]

@@ -1,15 +1,15 @@
 """The state that every silo derives from the log, and the model's initial and released weights."""
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 
 import msgspec
 import numpy as np
 
+from duotrain.compatibility.positional_split import Split, resolve_split
+from duotrain.compatibility.row_fingerprints import check_fingerprint
 from duotrain.config.run_rules import RunRules
 from duotrain.data.statistics import Statistics
-from duotrain.data.validation_split import Split, describe_changed_rows, resolve_split
-from duotrain.errors import ConfigError
 from duotrain.model_file import (
     Model,
     compute_model_digest,
@@ -23,13 +23,14 @@ from duotrain.nn.torch_refusal import find_module_refusal
 from duotrain.ring.types import Floats, Words
 from duotrain.training.model import STOPPING_WORDS, SplitModel
 from duotrain.training.run_layout import RunLayout
-from duotrain.training.setup_results import (
-    create_setup_term,
-    decode_compared_fingerprint,
-    decode_statistics,
-)
+from duotrain.training.setup_results import create_setup_term, decode_statistics
 from duotrain.training.silo_data import DataSummary
-from duotrain.training.warm_start import complete_statistics, find_model_difference, read_warm_start
+from duotrain.training.warm_start import (
+    complete_statistics,
+    find_holdout_refusal,
+    find_model_difference,
+    read_warm_start,
+)
 
 
 class SiloState:
@@ -43,10 +44,10 @@ class SiloState:
         self.model_refusal = model.server.resolution_refusal if is_fixed_point else None
         """Why no run may start with this job and warm start. One that has begun still resumes."""
         self.model_refusal = self.model_refusal or find_module_refusal(job)
-        self._expected_fingerprint: int | None = None
         if job.model.warm_start is not None:
             earlier_model = read_model(Path(job.model.warm_start))
             self.model_refusal = self.model_refusal or find_model_difference(job, earlier_model)
+            self.model_refusal = self.model_refusal or find_holdout_refusal(job, earlier_model)
             self._warm_statistics = statistics = complete_statistics(job, earlier_model)
             self.warm_start_digest += statistics.mean.tobytes() + statistics.std.tobytes()
             if job.setup_version >= 3:
@@ -76,22 +77,19 @@ class SiloState:
         self.statistics: Statistics
         self.metrics: dict[str, float] = {}
 
-    def create_layout(self, row_counts: Mapping[str, int], worker_count: int) -> RunLayout:
+    def create_layout(
+        self, row_counts: Mapping[str, int], held_out_counts: Sequence[int], worker_count: int
+    ) -> RunLayout:
         """Set `split`, which the model file records. row_counts is in order of silo name."""
         job = self._model.job
-        split = resolve_split(job, row_counts, self.earlier_history)
-        refusal = self.model_refusal or split.refusal
-        if split.compared_names and self._warm_statistics is not None:
-            self._expected_fingerprint = self._warm_statistics.row_fingerprint
-            if self._expected_fingerprint is None:
-                refusal = refusal or split.unconfirmed_refusal
-        self.split, self._row_counts = split._replace(refusal=refusal), row_counts
-        return RunLayout(job, list(row_counts.values()), worker_count, self.split.segments)
+        self.split = resolve_split(job, row_counts, self.earlier_history)
+        self._row_counts = row_counts
+        table_sizes = list(row_counts.values())
+        return RunLayout(job, table_sizes, worker_count, self.split.segments, held_out_counts)
 
     def create_setup_term(self, silo_name: str, summary: DataSummary) -> Words:
         """Call after `create_layout`."""
-        job, compared_names = self._model.job, self.split.compared_names
-        return create_setup_term(job, silo_name, summary, self._row_counts, compared_names)
+        return create_setup_term(self._model.job, silo_name, summary, self._row_counts)
 
     def create_server_state(self) -> Words:
         """A silo shares the initial server state, so a warm start stays hidden from the servers."""
@@ -118,9 +116,8 @@ class SiloState:
     def apply_setup(self, released: Words) -> None:
         """Raise ConfigError if the held-out rows are not those of the warm-start file."""
         job = self._model.job
-        fingerprints = self._expected_fingerprint, decode_compared_fingerprint(job, released)
-        if None not in fingerprints and fingerprints[0] != fingerprints[1]:
-            raise ConfigError(describe_changed_rows())
+        if self._warm_statistics is not None:
+            check_fingerprint(job, released, self._warm_statistics.row_fingerprint)
         self.statistics = decode_statistics(job, released, self._warm_statistics)
 
     def apply_step(self, released: Words, step: int) -> None:
