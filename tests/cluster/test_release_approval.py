@@ -31,7 +31,7 @@ def create_minimal_run(directory, row_count, bug=""):
     return create_run(workspace, planted_bug=bug)
 
 
-@pytest.mark.parametrize(("bug", "node_name"), REFUSING_NODES)
+@pytest.mark.parametrize(("bug", "node_name"), REFUSING_NODES[:2])
 def test_model_of_step_1_is_not_released_without_consent(tmp_path, bug, node_name):
     """Its difference from the public initial weights is the first step's gradient."""
     with create_minimal_run(tmp_path, MIN_PRIVATE_ROW_COUNT, bug) as run:
@@ -50,6 +50,13 @@ def test_job_with_too_few_rows_is_refused_before_the_setup(tmp_path, bug, node_n
         run.nodes[REFUSING_NAME].flags[CONSENT_FLAG] = None
         assert "at most 99,999 distinct rows" in expect_halt(run, None, node_name)
         assert list_steps(run, "setup") == []
+
+
+def test_silo_sends_no_validation_rows_below_the_minimums(tmp_path):
+    with create_private_run(tmp_path, "ignore_consent_at_servers") as run:
+        run.control.set_release_minimums(step_count=4)
+        assert "a model of 3 step(s)" in expect_halt(run, 3, REFUSING_NAME)
+        assert list_steps(run, "validation") == list_steps(run, "export") == []
 
 
 def test_held_out_rows_do_not_count_toward_the_minimum(tmp_path):

@@ -169,6 +169,7 @@ def test_release_without_a_bank_is_repeated_after_a_rewind(tmp_path):
         run.nodes["orchestrator"].flags["absence-timeout"] = 1
         assert request_model(run, 2, OTHER_NAME, REFUSING_NAME)
         rewind_run(run)
+        run.set_run_table(release_step=2)
         start_until_step(run, 2, REFUSING_NAME)
         run.wait_until(lambda: list_steps(run, "export") == [2], "the repeated export")
 
@@ -244,7 +245,9 @@ def test_backup_from_before_an_all_zero_rewind_releases_no_second_model(tmp_path
         for name in (*SERVER_NAMES, *run.silo_names):
             shutil.copytree(run.get_state_directory(name), tmp_path / "first-chain" / name)
         rewind_run(run)
+        run.set_run_table(release_step=3)
         release_model(run, 3)
+        run.set_run_table(release_step=4)
         delete_state(run, *SERVER_NAMES)
         shutil.copytree(tmp_path / "first-chain", run.workspace.run_directory, dirs_exist_ok=True)
         assert "second model" in expect_halt(run, 4, "orchestrator")

@@ -12,6 +12,7 @@ from duotrain.commit.record import EMPTY_CHAIN_HASH, compute_record_hash
 from duotrain.coordinator.attempt import ServerContext
 from duotrain.errors import ConfigError
 from duotrain.protocol.attempts import get_chain_head
+from duotrain.protocol.failures import RunHalted
 from duotrain.protocol.messages import ModelRelease, SiloHello
 from duotrain.protocol.release_policy import (
     RELEASE_KINDS,
