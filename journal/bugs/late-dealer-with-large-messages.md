@@ -1,6 +1,6 @@
 # A replicated bank at 2 Mbit/s was still late while it dealt for the sub-bins
 
-**Status.** Fixed for one class from 1 Mbit/s, and open otherwise. It continues [an earlier bug](late-dealer-on-slow-uplink.md).
+**Status.** Fixed by [progress reports](../metric-bounds.md#slow-uplinks). The text below describes release 0.2.0.
 
 **Found by.** The independent `runbook` test.
 
@@ -22,5 +22,4 @@ attempts' queued material. Removing that material from the send queues was not a
 **Cost.** One copy of that material at the dealer, and about 50 more messages per validation. A dealer at 1 to 3 Mbit/s keeps a
 validation even if its standby has a faster link.
 
-**Test.** `test_dealer_with_a_2_megabit_uplink_gets_a_reply_before_it_is_late`.
-`test_dealer_with_a_500_kilobit_uplink_gets_a_reply_before_it_is_late` is expected to fail.
+**Test.** `test_dealer_with_a_500_kilobit_uplink_gets_a_reply_before_it_is_late` and `tests/runtime/test_upload_progress.py`.

@@ -1,7 +1,6 @@
 # Binned metrics miss their tolerance on small holdouts and untrained models
 
-**Status.** Fixed for new runs under `wait` whose banks get their logits, with up to 8 classes. Open for the others, and for
-a few tied rows of an untrained model.
+**Status.** The tolerance is replaced by [bounds and exact final metrics per bank](../metric-bounds.md). The text below describes release 0.2.0.
 
 **Found by.** The independent `models` test, and the measurements of the validation metrics.
 
@@ -81,5 +80,4 @@ A bank sees the histograms of an aborted validation, and the metrics tell it abo
 dealer sees the summed sub-bin counts. A silo of a run with setup version 3 scans its files once more. A new run with early stopping
 on a ranking metric can end at another step.
 
-**Test.** `tests/nn/test_sub_bins.py`, `tests/cluster/test_ranking_metrics.py` and `tests/silo/test_validation_sums.py`. The open cases
-are expected to fail there.
+**Test.** `tests/nn/test_metric_bounds.py`, `tests/nn/test_sub_bins.py` and `tests/cluster/test_ranking_metrics.py`.

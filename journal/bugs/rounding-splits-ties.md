@@ -1,6 +1,6 @@
 # Rounding separates validation rows that `predict` ties
 
-**Status.** Open.
+**Status.** The tolerance is replaced by [bounds and exact final metrics per bank](../metric-bounds.md). The text below describes release 0.2.0.
 
 **Found by.** A lead of the independent `scoring` test, which the `mergers` test reproduced.
 
@@ -17,5 +17,4 @@ later ReLUs.
 
 **Cost.** None.
 
-**Test.** `tests/cluster/test_ranking_metrics.py::test_fixed_point_logits_keep_the_metrics_within_the_tolerance` is
-expected to fail.
+**Test.** `test_fixed_point_logits_keep_the_metrics_within_the_bounds`.

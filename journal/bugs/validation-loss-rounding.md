@@ -1,6 +1,6 @@
 # The validation loss differs from that of `predict`
 
-**Status.** Open.
+**Status.** The tolerance is replaced by [bounds and exact final metrics per bank](../metric-bounds.md). The text below describes release 0.2.0.
 
 **Found by.** A comparison of the two at `weight_limit = 512`.
 
@@ -14,4 +14,4 @@ The model file has the optimizer's finer weights. A small residual magnifies the
 It would also change the digest, and add an error of up to 2^-12 to each weight. Finer weights in the validation were not
 built: the range checks' bounds assume 20 bits for a unit's weights.
 
-**Test.** `tests/test_validation_loss.py`, which is expected to fail.
+**Test.** `tests/test_validation_scores.py`.
