@@ -1,7 +1,9 @@
 """What the estimate behind the memory check covers."""
 
+import weakref
 from collections import Counter
 from pathlib import Path
+from unittest import mock
 
 import psutil
 import pytest
@@ -10,7 +12,9 @@ from cluster_harness import create_workspace
 from duotrain.config.job_file import load_job
 from duotrain.data.synthetic import divide_rows
 from duotrain.errors import ConfigError
+from duotrain.mpc.server import ServerEngine
 from duotrain.resources import MemoryLimits
+from duotrain.ring.prg import Seed, Stream
 from duotrain.runtime import memory
 from duotrain.training.model import SplitModel
 from duotrain.training.row_memory import estimate_row_bytes, get_row_budget, plan_chunks
@@ -71,6 +75,11 @@ def test_silo_starts_only_the_child_processes_that_fit(monkeypatch):
     assert memory.limit_process_count(model, 2, is_requested=True) == 2
     with pytest.raises(ConfigError, match="fewer --processes"):
         memory.limit_process_count(model, 3, is_requested=True)
+
+
+def test_finished_task_is_freed_without_a_garbage_collection():
+    reference = weakref.ref(ServerEngine(0, 0, Stream(Seed.generate()), mock.Mock()))
+    assert reference() is None
 
 
 def read_peak_bytes(node):

@@ -30,6 +30,7 @@ class Lockstep:
     """Every suspension of an engine inside a branch must go through `exchange` or `wait_for`."""
 
     def __init__(self, exchange: Callable[[Words], Awaitable[Words]]) -> None:
+        self.round_count = 0
         self._send_and_receive = exchange
         self._depth = 0
 
@@ -72,6 +73,7 @@ class Lockstep:
                 branch.close()
 
     async def _exchange(self, words: Words) -> Words:
+        self.round_count += 1
         return check_payload_size(await self._send_and_receive(words), words.size)
 
     async def _exchange_parts(self, parts: list[Words]) -> list[Words]:

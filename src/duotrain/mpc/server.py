@@ -5,6 +5,7 @@ Each word from the dealer includes a fresh draw from the other server's stream. 
 in the same order as its counterpart in dealer.py.
 """
 
+import functools
 import math
 import operator
 from collections.abc import Callable, Sequence
@@ -72,11 +73,11 @@ class ServerEngine(CompoundOperations):
         self._reveal_pads = reveal_pads
         self._ring = ring
         self.server_index = server_index
-        self.round_count = 0
         self.is_primary = server_index == primary_index
         self._stream = stream
         self._link = link
-        self._lockstep = Lockstep(self._exchange)
+        # A bound method would form a cycle, which keeps the material until a garbage collection.
+        self._lockstep = Lockstep(functools.partial(_exchange_words, link))
         self._phase = 0
         self._material: dict[int, Words] = {}
 
@@ -299,10 +300,9 @@ class ServerEngine(CompoundOperations):
     async def _add_peer_share(self, masked_share: Words, ring: Ring) -> Words:
         return ring.unpack_sum(await self._lockstep.exchange(ring.pack(masked_share)), masked_share)
 
-    async def _exchange(self, words: Words) -> Words:
-        self.round_count += 1
-        self._link.send_to_peer(words)
-        return await self._link.receive_from_peer()
+    @property
+    def round_count(self) -> int:
+        return self._lockstep.round_count
 
     async def _take_dealt(self, shape: Shape, phase: int) -> Words:
         if not self.is_primary:
@@ -316,6 +316,11 @@ class ServerEngine(CompoundOperations):
 
     async def _mask(self, value: Secret) -> Masked:
         return await self.mask_low_bits(value, self._ring.bit_count)
+
+
+async def _exchange_words(link: ServerLink, words: Words) -> Words:
+    link.send_to_peer(words)
+    return await link.receive_from_peer()
 
 
 def _compute_product(

@@ -34,6 +34,8 @@ ROW_PEAK_FACTORS = {"step": 2.1, "validation": 1.25}
 """The peak over the rows in progress of one attempt. Later steps' material arrives in advance."""
 SHARD_TASK_WORDS = 50
 """A worker's material and tensors for the updates in progress, per word of one shard's record."""
+METRIC_TASK_BYTES = 24 * 10**6
+"""For the task that reduces a validation's sums, at its workers and its dealer."""
 _UNKNOWN_TABLE_SIZE = 2**32
 
 
@@ -70,14 +72,16 @@ def estimate_silo_row_bytes(model: SplitModel, table_sizes: Sequence[int], silo_
     if not model.has_final_plans:  # The silo may have to fill in for all others.
         step_counts[silo_index] = batch_size
 
-    def estimate_peak_bytes(kind: str, row_counts: Sequence[int]) -> int:
+    def estimate_kind_bytes(kind: str, row_counts: Sequence[int]) -> int:
         plan = plan_chunks(model, kind, max(list_chunk_row_counts(job)), topology, row_counts)
         task_count = len(topology.routes[silo_index])
         task_count *= plan.window_size if model.has_server_layers else 1
         row_count = min(row_counts[silo_index], task_count * plan.row_count)
-        return row_count * (_estimate_peak_row_bytes(model, kind) + _estimate_tape_bytes(model))
+        return _estimate_peak_bytes(model, kind, row_count) + row_count * _estimate_tape_bytes(
+            model
+        )
 
-    return max(map(estimate_peak_bytes, ("step", "validation"), (step_counts, table_sizes)))
+    return max(map(estimate_kind_bytes, ("step", "validation"), (step_counts, table_sizes)))
 
 
 def check_process_memory(model: SplitModel, role: str, silo_count: int = 1) -> str:
@@ -126,17 +130,17 @@ def _estimate_worker_row_bytes(model: SplitModel, silo_count: int) -> int:
     batch_size = model.job.training.batch_size
     route_count = min(MAX_ROUTE_COUNT * silo_count, silo_count + batch_size // ROUTE_ROW_COUNT)
     own_route_count = min(route_count, math.ceil(LOAD_IMBALANCE * route_count / model.worker_count))
-    min_row_count = own_route_count * get_min_route_row_count(model)
+    min_count = own_route_count * get_min_route_row_count(model)
     window_row_count = route_count * CHUNK_WINDOW * max(list_chunk_row_counts(model.job))
     return max(
-        min(row_count, max(get_row_budget(model, kind), min_row_count))
-        * _estimate_peak_row_bytes(model, kind)
-        for kind, row_count in (("step", batch_size), ("validation", window_row_count))
+        _estimate_peak_bytes(model, kind, min(limit, max(get_row_budget(model, kind), min_count)))
+        for kind, limit in (("step", batch_size), ("validation", window_row_count))
     )
 
 
-def _estimate_peak_row_bytes(model: SplitModel, kind: str) -> int:
-    return math.ceil(ROW_PEAK_FACTORS[kind] * estimate_row_bytes(model, kind))
+def _estimate_peak_bytes(model: SplitModel, kind: str, row_count: int) -> int:
+    row_bytes = math.ceil(ROW_PEAK_FACTORS[kind] * estimate_row_bytes(model, kind))
+    return row_count * row_bytes + METRIC_TASK_BYTES * (kind == "validation")
 
 
 def _estimate_tape_bytes(model: SplitModel) -> int:
