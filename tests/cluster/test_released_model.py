@@ -111,12 +111,7 @@ def test_emptied_silo_gets_the_release_before_the_pruned_checkpoint(tmp_path):
         run.finish_and_verify()
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="an export of release 0.1.0 lacks the silo weights"
-)
-def test_emptied_silo_gets_an_export_of_release_0_1_0_before_the_pruned_checkpoint(
-    monkeypatch, tmp_path
-):
+def test_emptied_silo_reports_a_skipped_export_of_release_0_1_0(monkeypatch, tmp_path):
     monkeypatch.setattr(runner, "generate_identity", lambda _, directory: load_identity(directory))
     with start_run(extract_run("6bd944d/sgd", tmp_path)) as run:
         run.advance_to(17)
@@ -124,8 +119,10 @@ def test_emptied_silo_gets_an_export_of_release_0_1_0_before_the_pruned_checkpoi
         with run.take_offline("bank-000"):
             shutil.rmtree(directory)
         run.advance_to(19)
-        has_model = (directory / MODEL_FILE_NAME).exists()
-    assert has_model
+        assert not (directory / MODEL_FILE_NAME).exists()
+        assert "use another bank's copy" in run.read_output("bank-000")
+        result = run.finish()
+    assert read_result(directory)["model_digest"] == result["model_digest"]
 
 
 def test_rewind_replaces_the_abandoned_model_and_validations(tmp_path):

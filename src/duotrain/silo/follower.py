@@ -1,6 +1,7 @@
 """A silo's copy of the model, which is a function of the committed records alone."""
 
 import contextlib
+import logging
 from collections.abc import Sequence
 from typing import NamedTuple
 
@@ -294,6 +295,12 @@ class SiloFollower:
                 self.state.write_export(
                     self._state_directory, weights, exported, record.step, metrics, rules
                 )
+        else:
+            logging.getLogger(__name__).warning(
+                "this replica lacks the model of step %d, whose export by release 0.1.0 has no "
+                "silo weights; use another bank's copy, or wait for the next export",
+                record.step,
+            )
 
     def _get_export_rules(self, record: Record) -> RunRules:
         """Return the rules that the other silos' files of this export have.
