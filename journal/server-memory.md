@@ -63,6 +63,8 @@ the limit it has no margin below 2 GB.
 
 ## The refusal
 
+[A later estimate](row-budget.md) replaced the one below.
+
 `runtime/memory.py` counts the whole-model arrays of each role. At the limit it gives 61% to 94% of the
 measured peaks. It ignores the batch, whose chunks already have a window, and a silo's child processes.
 An estimate on the high side would need an option to override it. A node that exceeds only the memory

@@ -1,6 +1,6 @@
 # The memory check passes jobs that do not fit
 
-**Status.** Open for the gap between the estimate and the peak. Fixed for the batch and a silo's child processes.
+**Status.** Fixed by [a byte budget per worker](../row-budget.md), with which the estimate covers the peak. "Fix" describes the earlier, partial one.
 
 **Found by.** A review of the journal.
 
@@ -29,4 +29,4 @@ and it is not known to be a lower bound on slow links.
 
 **Test.** In `tests/runtime/test_memory_estimate.py`: `test_worker_is_refused_if_its_share_of_the_batch_does_not_fit`,
 `test_estimate_covers_a_silo_with_child_processes` and `test_silo_starts_only_the_child_processes_that_fit`.
-`test_estimate_covers_the_peak_of_a_silo` and `test_estimate_of_a_worker_counts_the_window_of_every_silo` are expected to fail.
+`test_estimate_covers_the_peak_of_a_silo` and `test_estimate_of_a_worker_counts_the_window_of_every_silo` cover the budget.

@@ -235,7 +235,7 @@ class ServerEngine(CompoundOperations):
         if self._reveal_pads is not None:
             self._reveal_directly(share, self._reveal_pads.draw_words(value.shape))
             return
-        self.round_count += 1
+        self._lockstep.round_count += 1
         if self.is_primary:
             padded = self._ring.unpack_sum(await self._link.receive_from_peer(), share)
             self._link.send_to_owner(self._ring.pack_exactly(padded))

@@ -77,9 +77,8 @@ def estimate_silo_row_bytes(model: SplitModel, table_sizes: Sequence[int], silo_
         task_count = len(topology.routes[silo_index])
         task_count *= plan.window_size if model.has_server_layers else 1
         row_count = min(row_counts[silo_index], task_count * plan.row_count)
-        return _estimate_peak_bytes(model, kind, row_count) + row_count * _estimate_tape_bytes(
-            model
-        )
+        tape_bytes = row_count * _estimate_tape_bytes(model)
+        return _estimate_peak_bytes(model, kind, row_count) + tape_bytes
 
     return max(map(estimate_kind_bytes, ("step", "validation"), (step_counts, table_sizes)))
 
