@@ -22,6 +22,11 @@ class RunRules(msgspec.Struct, frozen=True):
     """Selects the mapping of cells to category indexes. A warm start keeps that of its file."""
 
     @property
+    def hashes_holdout(self) -> bool:
+        """Whether a row is held out by the hash of its split key, instead of by its index."""
+        return self.setup_version >= 6
+
+    @property
     def folds_categories(self) -> bool:
         """Whether letter case, typography and a writer's notation leave a category unchanged."""
         return self.category_version >= 4

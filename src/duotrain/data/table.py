@@ -30,8 +30,9 @@ from duotrain.data.cache import (
 from duotrain.data.date_formats import read_date_formats
 from duotrain.data.features import ValueBatch, prepare_rows
 from duotrain.data.files import TableSignature, get_file_signature
+from duotrain.data.holdout import Holdout
 from duotrain.data.input_summary import InputSummary
-from duotrain.data.profile import SuspectCells, TableProfile
+from duotrain.data.profile import HoldoutProfile, SuspectCells, TableProfile
 from duotrain.data.rows import Rows
 from duotrain.data.statistics import Statistics, clear_untrained_categories
 from duotrain.errors import DataError, StorageError
@@ -51,6 +52,8 @@ class TableSummary:
     profile: TableProfile
     suspects: SuspectCells
     row_sample: bytes
+    holdout: Holdout
+    holdout_profile: HoldoutProfile | None
 
 
 class Table:
@@ -127,6 +130,8 @@ def scan_table(
         scan.profile,
         scan.suspects,
         scan.row_sample,
+        Holdout(scan.holdout_bitmap),
+        scan.holdout_profile,
     )
 
 
