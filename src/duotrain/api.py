@@ -39,7 +39,7 @@ from duotrain.model_file import (
     resolve_run_rules,
 )
 from duotrain.nn.module_fingerprint import list_factories
-from duotrain.nn.torch_model import restore_thread_count
+from duotrain.nn.pytorch.layer import isolate_module_state
 from duotrain.ring.types import Words
 from duotrain.training.schedule import get_stop_step
 
@@ -80,7 +80,7 @@ def generate_data(
         write_synthetic(Path(directory), silo_count, row_count, profile=profile, seed=seed)
 
 
-@restore_thread_count()
+@isolate_module_state()
 def train_local(
     job_path: PathLike,
     data_directory: PathLike,
@@ -96,7 +96,7 @@ def train_local(
     return Launcher(LocalOptions(*paths, steps, worker_count, replica_count)).run(on_status)
 
 
-@restore_thread_count()
+@isolate_module_state()
 def train_reference(
     job_path: PathLike,
     data_directory: PathLike,
@@ -201,7 +201,7 @@ def iterate_batches(
         debts = debts + wait_counts - counts
 
 
-@restore_thread_count()
+@isolate_module_state()
 def verify_run(
     job_path: PathLike,
     data_directory: PathLike,
@@ -250,7 +250,7 @@ def get_status(run_directory: PathLike) -> RunStatus:
     return get_run_status(Path(run_directory))
 
 
-@restore_thread_count()
+@isolate_module_state()
 def export_model(
     model_path: PathLike, output_path: PathLike, *, factories: Collection[str] = ()
 ) -> None:
@@ -265,7 +265,7 @@ def export_model(
     export.export_model(find_model_file(model_path), Path(output_path), factories)
 
 
-@restore_thread_count()
+@isolate_module_state()
 def predict_file(
     model_path: PathLike,
     data_path: PathLike,

@@ -20,3 +20,8 @@ class RunRules(msgspec.Struct, frozen=True):
     setup_version: SetupVersionNumber = SETUP_VERSION
     category_version: CategoryVersionNumber = CATEGORY_VERSION
     """Selects the mapping of cells to category indexes. A warm start keeps that of its file."""
+
+    @property
+    def captures_modules(self) -> bool:
+        """Whether a PyTorch module runs as its captured graph, and not as the user's code."""
+        return self.setup_version >= 6

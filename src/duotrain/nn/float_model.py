@@ -24,8 +24,9 @@ from duotrain.data.rows import FEATURE_FRACTION_BITS, Rows
 from duotrain.nn.inputs import InputEncoder
 from duotrain.nn.layers import add_linear_parameters
 from duotrain.nn.parameters import ParameterLayout
+from duotrain.nn.pytorch.function import Backward
+from duotrain.nn.pytorch.layer import TorchModule
 from duotrain.nn.silo_layers import add_layer_norm_parameters, draw_dropout_factors
-from duotrain.nn.torch_model import Backward, TorchModule, get_gradient_divisor
 from duotrain.ring.fixed import decode_fixed
 from duotrain.ring.types import Floats, Words
 
@@ -57,15 +58,14 @@ class FloatModel:
 
     def __init__(self, job: Job) -> None:
         self.layout = ParameterLayout()
-        self._gradient_divisor = get_gradient_divisor(job)
         self._encoder = InputEncoder(job.data, self.layout)
         self._layers: list[tuple[_Layer, slice]] = []
         for name, spec, width in iterate_layers(job):
             start = self.layout.size
-            layer = self._create_layer(job.seed, name, spec, width)
+            layer = self._create_layer(job, name, spec, width)
             self._layers.append((layer, slice(start, self.layout.size)))
 
-    def _create_layer(self, job_seed: int, name: str, spec: LayerSpec, width: int) -> _Layer:
+    def _create_layer(self, job: Job, name: str, spec: LayerSpec, width: int) -> _Layer:
         match spec:
             case LinearSpec():
                 add_linear_parameters(self.layout, name, width, spec.out_features, spec.bias)
@@ -73,15 +73,12 @@ class FloatModel:
             case ReluSpec():
                 return _apply_relu
             case DropoutSpec():
-                return partial(_apply_dropout, job_seed, name, spec)
+                return partial(_apply_dropout, job.seed, name, spec)
             case LayerNormSpec():
                 add_layer_norm_parameters(self.layout, name, width)
                 return partial(_apply_layer_norm, spec)
             case TorchSpec():
-                module = TorchModule(
-                    name, spec, width, job_seed, self.layout, self._gradient_divisor
-                )
-                return partial(_apply_module, module)
+                return partial(_apply_module, TorchModule(job, name, spec, width, self.layout))
 
     def compute_logits(self, weights: Floats, rows: Rows) -> Floats:
         """Return the [n, k] outputs in evaluation mode."""

@@ -16,6 +16,7 @@ from duotrain.data.rows import Rows
 from duotrain.nn.inputs import InputEncoder
 from duotrain.nn.layers import add_linear_parameters
 from duotrain.nn.parameters import ParameterLayout
+from duotrain.nn.pytorch.layer import TorchLayer, TorchModule
 from duotrain.nn.silo_layers import (
     Dropout,
     LayerNorm,
@@ -33,7 +34,6 @@ from duotrain.nn.silo_limits import (
     check_activations,
     check_weights,
 )
-from duotrain.nn.torch_model import TorchLayer, TorchModule, get_gradient_divisor
 from duotrain.ring.fixed import encode_fixed
 from duotrain.ring.kernels import get_row_maxima, round_shift
 from duotrain.ring.types import Floats, Words
@@ -79,8 +79,7 @@ class SiloModel:
                 return LayerNorm(name, eps, *add_layer_norm_parameters(self.layout, name, width))
             case TorchSpec(out_features=out_features):
                 self.output_width = out_features
-                divisor = get_gradient_divisor(self._job)
-                module = TorchModule(name, spec, width, self._job.seed, self.layout, divisor)
+                module = TorchModule(self._job, name, spec, width, self.layout)
                 return TorchLayer(module, checks_single_rows=self._job.setup_version >= 3)
 
     def create_initial_weights(self) -> Floats:

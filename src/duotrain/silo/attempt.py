@@ -219,6 +219,8 @@ class SiloAttempt:
         context.rules.check_plan(attempt, attempt.row_counts)  # Only the helper knows all counts.
         if attempt.kind == "setup" and (refusal := context.follower.state.split.refusal):
             raise HaltError(refusal)
+        if refusal := context.follower.state.module_refusal:
+            raise HaltError(refusal)
         if attempt.kind == "step":
             debt, count = attempt.debts[silo_index] if attempt.debts else 0, attempt.row_counts
             indexes = layout.stream.get_rows(attempt.step, silo_index, debt, count[silo_index])

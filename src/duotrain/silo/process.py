@@ -34,6 +34,7 @@ from duotrain.monitoring.wait_report import SiloStatus, publish_disk_fault, repl
 from duotrain.net.connection import Connection
 from duotrain.net.endpoint import Endpoint
 from duotrain.net.liveness import SILO_PING_LIMITS
+from duotrain.nn.pytorch.inspection import serialize_cache
 from duotrain.protocol import messages
 from duotrain.protocol.attempts import AttemptRules, refuse_attempt
 from duotrain.protocol.failures import ProtocolViolation, describe_failure
@@ -110,7 +111,9 @@ async def run_silo(
             async def run_node(setup_version: int, is_fallback: bool) -> None:
                 job = resolve_run_rules(options.job, setup_version)
                 run_options = dataclasses.replace(options, job=job)
-                run_settings = msgspec.structs.replace(settings, job=job)
+                run_settings = msgspec.structs.replace(
+                    settings, job=job, module_cache=serialize_cache(job)
+                )
                 silo = Silo(run_options, run_settings, heads, endpoint, monitor, process_count)
                 await silo.run(replica_index, is_fallback, setup_refusal)
 

@@ -19,7 +19,7 @@ from duotrain.model_file import (
 )
 from duotrain.nn.early_stopping import create_early_stopping_state, update_early_stopping
 from duotrain.nn.metrics import compute_metrics
-from duotrain.nn.torch_refusal import find_module_refusal
+from duotrain.nn.pytorch.inspection import find_module_refusal
 from duotrain.ring.types import Floats, Words
 from duotrain.training.model import STOPPING_WORDS, SplitModel
 from duotrain.training.run_layout import RunLayout
@@ -42,7 +42,9 @@ class SiloState:
         self._warm_statistics: Statistics | None = None
         self.model_refusal = model.server.resolution_refusal if is_fixed_point else None
         """Why no run may start with this job and warm start. One that has begun still resumes."""
-        self.model_refusal = self.model_refusal or find_module_refusal(job)
+        self.module_refusal = find_module_refusal(job)
+        """Why this silo cannot run the job's PyTorch modules, in a run that has begun too."""
+        self.model_refusal = self.model_refusal or self.module_refusal
         self._expected_fingerprint: int | None = None
         if job.model.warm_start is not None:
             earlier_model = read_model(Path(job.model.warm_start))

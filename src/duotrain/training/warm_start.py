@@ -80,6 +80,7 @@ def find_model_difference(job: Job, model: Model) -> str | None:
         return (
             f"{prefix} model.loss {loss_type!r}, whose scores have another meaning; use that loss"
         )
+    job = job.replace_rules(model.job.get_rules())  # They select how a fingerprint is computed.
     expected = model.module_fingerprint or _compute_fingerprint(job, model, model.job.seed)
     if matches_module_fingerprint(job, model.tensors, expected):
         return None

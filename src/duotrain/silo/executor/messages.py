@@ -35,6 +35,8 @@ class ExecutorSettings(msgspec.Struct, frozen=True):
     worker_indexes: list[int] = []
     sum_worker_indexes: list[int] = []
     total_route_count: int = 1
+    module_cache: bytes = b""
+    """The silo's captured PyTorch modules, from `serialize_cache`."""
 
 
 class OpenTables(msgspec.Struct, frozen=True, tag=True):

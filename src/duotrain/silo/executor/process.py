@@ -16,6 +16,7 @@ from duotrain.concurrency import run_first
 from duotrain.errors import DuotrainError, HaltError
 from duotrain.exit_status import is_crash_status
 from duotrain.net.identity import load_identity
+from duotrain.nn.pytorch.inspection import load_cache
 from duotrain.protocol.failures import describe_failure
 from duotrain.protocol.messages import Failure, Ping, Pong
 from duotrain.ring.allocator import tune_allocator
@@ -159,6 +160,7 @@ async def _run_executor(
     options = NodeOptions(
         settings.job, settings.consortium, identity, Path(settings.state_directory)
     )
+    load_cache(settings.module_cache)
     model = options.create_model()
     async with open_endpoint(options, None) as endpoint:
         executor = Executor(

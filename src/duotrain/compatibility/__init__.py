@@ -1,0 +1,1 @@
+"""What only the stored runs and models of earlier releases need."""

@@ -1,0 +1,237 @@
+"""Captures a module as one graph for each mode, and checks that the graphs equal the module.
+
+Only a child process imports this file.
+"""
+
+import pickle
+import re
+import sys
+import traceback
+from collections.abc import Mapping, Sized
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import torch
+from torch.export import ExportedProgram
+from torch.export.graph_signature import InputKind
+from torch.fx.experimental.symbolic_shapes import GuardOnDataDependentSymNode
+from torch.fx.node import map_arg
+
+from duotrain.errors import ConfigError
+from duotrain.nn.pytorch import graph
+from duotrain.nn.pytorch.eager import (
+    apply_torch_settings,
+    create_function,
+    draw_probe_inputs,
+)
+from duotrain.nn.pytorch.function import Function, raise_resource_error
+from duotrain.nn.pytorch.inspection import ModuleSource
+from duotrain.nn.pytorch.precision import convert_to_float64
+from duotrain.nn.pytorch.python_state import is_library_module
+from duotrain.nn.pytorch.structure import CUSTOM_BACKWARD_PROBLEM, find_structure_problem
+from duotrain.nn.pytorch.values import add_weight_noise, are_values_close, draw_probe_values
+from duotrain.ring.types import Floats
+
+_TOLERANCE = 1e-9
+# `torch.export` assumes at least 2 rows, so only this comparison covers a single row.
+_COMPARED_ROW_COUNTS = (1, 37)
+_CONTROL_FUNCTIONS = {
+    "cond": graph.run_branch,
+    "wrap_with_set_grad_enabled": graph.run_with_gradient_mode,
+    "wrap_with_autocast": graph.run_with_autocast,
+}
+_DIFFERENCE_PROBLEM = (
+    "computes other values than its graph from torch.export; use the same tensor operations for "
+    "any row count, and read each parameter as an attribute of its module"
+)
+_DEFAULT_DTYPE_PROBLEM = (
+    "depends on PyTorch's default dtype; convert integer and boolean tensors with "
+    ".to(inputs.dtype) before you compute with them"
+)
+
+
+class _ModeSelector(torch.nn.Module):
+    """Sets the mode within the capture, so that a graph includes what `train` derives."""
+
+    def __init__(self, module: torch.nn.Module, is_training: bool) -> None:
+        super().__init__()
+        self.module, self.is_training = module, is_training
+
+    def forward(self, inputs: torch.Tensor) -> Any:
+        self.module.train(True)
+        self.module.train(self.is_training)
+        # The copy allows in-place operations on the input, such as ReLU(inplace=True).
+        return self.module(inputs.clone())
+
+
+def capture_module(source: ModuleSource) -> bytes:
+    """Return the argument of `GraphFunction`. Raise ConfigError unless it equals the module."""
+    try:
+        return _capture_checked_graphs(source)
+    except ConfigError:
+        raise
+    except Exception as error:  # The module is the user's code.
+        raise_resource_error(error)
+        raise source.create_refusal(_describe_export_error(error)) from error
+
+
+def _capture_checked_graphs(source: ModuleSource) -> bytes:
+    reference = create_function(source)
+    if problem := find_structure_problem(source, reference.default_dtype):
+        raise source.create_refusal(problem)
+    weights = add_weight_noise(reference.initial_weights)
+    shapes = [parameter.shape for parameter in reference.parameters]
+    indexes = {parameter: index for index, parameter in enumerate(reference.parameters, 1)}
+    variables = {
+        name: graph.Variable(indexes[parameter])
+        for name, parameter in reference.module.named_parameters("module", remove_duplicate=False)
+    }
+    # This comes first, because an export may leave fake tensors in state that modules share.
+    expected = _compute_results(source, reference, weights)
+    programs = {is_training: export_program(source, is_training) for is_training in (True, False)}
+
+    def serialize_programs() -> bytes:
+        graphs = {
+            is_training: _convert_program(source, program, variables)
+            for is_training, program in programs.items()
+        }
+        return pickle.dumps((shapes, graphs))
+
+    def run_graphs(content: bytes, default_dtype: torch.dtype) -> list[Floats]:
+        with apply_torch_settings(default_dtype):
+            return _compute_results(source, graph.GraphFunction(content), weights)
+
+    actual = run_graphs(serialize_programs(), reference.default_dtype)
+    if not all(are_values_close(*pair, _TOLERANCE) for pair in zip(actual, expected, strict=True)):
+        raise source.create_refusal(_DIFFERENCE_PROBLEM)
+    for program in programs.values():
+        convert_to_float64(program)
+    content = serialize_programs()
+    pairs = zip(run_graphs(content, torch.float32), run_graphs(content, torch.float64), strict=True)
+    if not all(np.array_equal(*pair, equal_nan=True) for pair in pairs):
+        raise source.create_refusal(_DEFAULT_DTYPE_PROBLEM)
+    return content
+
+
+def export_program(source: ModuleSource, is_training: bool) -> ExportedProgram:
+    """Export a new module for any row count."""
+    function = create_function(source)
+    for submodule in function.module.modules():
+        for base in type(submodule).__mro__:
+            for method in () if is_library_module(base.__module__) else vars(base).values():
+                getattr(method, "__globals__", {}).setdefault("len", _get_symbolic_length)
+    with apply_torch_settings(function.default_dtype):
+        return torch.export.export(
+            _ModeSelector(function.module, is_training),
+            (torch.tensor(draw_probe_inputs(source)),),
+            dynamic_shapes=({0: torch.export.Dim("rows", min=2)},),
+            strict=False,
+        )
+
+
+def _get_symbolic_length(value: Sized) -> int:
+    """Replaces the built-in `len`, which turns a symbolic row count into a constant."""
+    return value.size(0) if isinstance(value, torch.Tensor) and value.ndim else len(value)
+
+
+def _compute_results(source: ModuleSource, function: Function, weights: Floats) -> list[Floats]:
+    results: list[Floats] = []
+    for row_count in _COMPARED_ROW_COUNTS:
+        inputs = 2 * draw_probe_values("inputs", row_count, source.in_features)
+        outputs, backward = function.forward(weights, inputs, is_training=True)
+        results += outputs, *backward(draw_probe_values("gradient", *outputs.shape))
+        results.append(function.forward(weights, inputs, is_training=False)[0])
+    return results
+
+
+def _convert_program(
+    source: ModuleSource, program: ExportedProgram, parameters: Mapping[str, graph.Variable]
+) -> graph.Graph:
+    named_values: dict[str | None, object] = {**program.constants, **parameters}  # type: ignore[dict-item]
+    arguments = [
+        graph.Variable(0) if spec.kind == InputKind.USER_INPUT else named_values[spec.target]
+        for spec in program.graph_signature.input_specs
+    ]
+    return _convert_graph(
+        source, program.graph_module, arguments, 1 + len(set(parameters.values()))
+    )
+
+
+def _convert_graph(
+    source: ModuleSource, module: torch.fx.GraphModule, arguments: list[Any], variable_count: int
+) -> graph.Graph:
+    """`arguments` has a constant or one of the first `variable_count` variables per placeholder."""
+    values = dict(zip(module.graph.find_nodes(op="placeholder"), arguments, strict=True))
+    instructions: list[graph.Instruction] = []
+    for node in module.graph.nodes:
+        if node.op == "get_attr":
+            values[node] = value = getattr(module, node.target)
+            if isinstance(value, torch.fx.GraphModule):
+                count = len(value.graph.find_nodes(op="placeholder"))
+                variables = list(map(graph.Variable, range(count)))
+                values[node] = _convert_graph(source, value, variables, count)
+        elif node.op == "call_function":
+            values[node] = graph.Variable(variable_count + len(instructions))
+            operands, keywords = map_arg((node.args, node.kwargs), values.__getitem__)
+            location = _find_user_location(node.stack_trace or "")
+            function = _convert_operator(source, node.target)
+            instructions.append(graph.Instruction(function, operands, dict(keywords), location))
+    results = map_arg(module.graph.output_node().args[0], values.__getitem__)
+    return graph.Graph(instructions, results)
+
+
+def _convert_operator(source: ModuleSource, operator: Any) -> Any:
+    namespace = getattr(operator, "namespace", None)
+    if namespace is None:  # Python's arithmetic on sizes, or the selection of a result.
+        return operator
+    if namespace == "aten":
+        return graph.AtenOperator(operator.__name__)
+    if namespace == "higher_order" and operator.name() in _CONTROL_FUNCTIONS:
+        return _CONTROL_FUNCTIONS[operator.name()]
+    if "autograd_function" in operator.name():
+        raise source.create_refusal(CUSTOM_BACKWARD_PROBLEM)
+    raise source.create_refusal(
+        f"calls {operator.name()}, which a captured graph cannot hold; "
+        "use PyTorch's built-in tensor operations, torch.cond and loops of a fixed length"
+    )
+
+
+def _find_user_location(stack_trace: str) -> str:
+    """Return the file and line of the last frame outside PyTorch, duotrain and Python's library."""
+    library_directories = [Path(torch.__file__).parent, Path(__file__).parent]
+    for name, line in reversed(re.findall(r'File "([^"<]+)", line (\d+)', stack_trace)):
+        path = Path(name)
+        is_library = path.stem in sys.stdlib_module_names
+        if not is_library and not any(map(path.is_relative_to, library_directories)):
+            return f"{path.name}:{line}"
+    return "its forward method"
+
+
+def _describe_export_error(error: Exception) -> str:
+    location = _find_user_location("".join(traceback.format_tb(error.__traceback__)))
+    if isinstance(error, GuardOnDataDependentSymNode):
+        return (
+            f"has a Python branch, loop or assertion on tensor values at {location}, which a "
+            "captured graph cannot hold; use torch.where, a fixed iteration count, or no assertion"
+        )
+    if "Constraints violated" in str(error):
+        return (
+            "has a Python branch, loop or number that depends on the row count, which differs "
+            "between silos; apply tensor operations to all rows at once, with -1 as the row count"
+        )
+    reason = str(error).strip().partition("\n")[0]
+    return (
+        f"fails in torch.export at {location} ({type(error).__name__}: {reason}); "
+        "compute with PyTorch's tensor operations only"
+    )
+
+
+def _warm_up_export() -> None:
+    """The fork server runs this once, which saves each capture 0.6 s of lazy imports."""
+    torch.export.export(
+        torch.nn.Linear(1, 1), (torch.ones(2, 1),), dynamic_shapes=({0: torch.export.Dim("rows")},)
+    )
+
+
+_warm_up_export()
