@@ -14,7 +14,6 @@ _ERF_INPUT_LIMIT = 6.0  # Above it, erf rounds to 1.
 _ERF_DEGREE = 20
 _ATAN_INPUT_LIMIT = 1e20  # Above it, atan rounds to pi / 2.
 _ATAN_TERM_COUNT = 12
-_SOFTPLUS_THRESHOLD = 20.0  # PyTorch's default, above which softplus is the identity.
 # ONNX's defaults are these values rounded to float32.
 _SELU_ALPHA, _SELU_SCALE = 1.6732632423543772, 1.0507009873554805
 
@@ -56,14 +55,24 @@ def add_activation(builder: GraphBuilder, node: onnx.NodeProto) -> str | None:
             return add("Mul", add("Add", add("Relu", x), negative_part), scale)
         case "Sigmoid":  # The runtime's kernel rounds to 0 below -37.
             return add("Reciprocal", add("Add", add("Exp", add("Neg", x)), 1.0))
-        case "LogSigmoid" | "Softplus" | "Mish":
+        case "Softplus" | "Mish":
             logarithm = _add_log1p(builder, add("Exp", add("Neg", add("Abs", x))))
-            if node.op_type == "LogSigmoid":
-                return add("Sub", add("Min", x, 0.0), logarithm)
             softplus = add("Add", add("Relu", x), logarithm)
-            if node.op_type == "Mish":
-                return add("Mul", x, add("Tanh", softplus))
-            return add("Where", add("Greater", x, _SOFTPLUS_THRESHOLD), x, softplus)
+            return add("Mul", x, add("Tanh", softplus)) if node.op_type == "Mish" else softplus
+        case "Cosh" | "Sinh":
+            cosh = add("Mul", add("Add", add("Exp", x), add("Exp", add("Neg", x))), 0.5)
+            return add("Mul", add("Tanh", x), cosh) if node.op_type == "Sinh" else cosh
+        case "Asinh":
+            square = add("Mul", x, x)
+            excess = add("Div", square, add("Add", add("Sqrt", add("Add", square, 1.0)), 1.0))
+            return add(
+                "Mul", add("Sign", x), _add_log1p(builder, add("Add", add("Abs", x), excess))
+            )
+        case "Acosh":
+            root = add("Sqrt", add("Mul", add("Sub", x, 1.0), add("Add", x, 1.0)))
+            return add("Log", add("Add", x, root))
+        case "Atanh":
+            return add("Mul", add("Log", add("Div", add("Add", x, 1.0), add("Sub", 1.0, x))), 0.5)
         case "HardSigmoid" | "HardSwish":
             is_swish = node.op_type == "HardSwish"
             scaled = add("Mul", x, get_number(node, "alpha", 1 / 6 if is_swish else 0.2))

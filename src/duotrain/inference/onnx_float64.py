@@ -10,7 +10,6 @@ from duotrain.inference.onnx_activations import add_activation
 from duotrain.inference.onnx_builder import GraphBuilder
 from duotrain.inference.onnx_recurrent import add_recurrent_operator
 from duotrain.inference.onnx_spatial import add_spatial_operator
-from duotrain.inference.onnx_translations import correct_translations
 
 # The operators of opset 20 that ONNX Runtime 1.20 runs in float32 but not in float64.
 _FLOAT32_OPERATORS = frozenset(
@@ -22,6 +21,7 @@ _FLOAT32_OPERATORS = frozenset(
     ThresholdedRelu
     """.split()  # noqa: SIM905
 )
+_NARROW_TYPES = TensorProto.FLOAT, TensorProto.FLOAT16, TensorProto.BFLOAT16
 
 
 def iterate_graphs(graph: onnx.GraphProto) -> Iterator[onnx.GraphProto]:
@@ -33,16 +33,20 @@ def iterate_graphs(graph: onnx.GraphProto) -> Iterator[onnx.GraphProto]:
     yield graph
 
 
-def rewrite_float64_nodes(builder: GraphBuilder, trace: onnx.ModelProto) -> list[str]:
-    """Return the operators that compute in float32 afterwards. `builder` must be empty."""
-    float64_names = _find_value_names(trace, TensorProto.DOUBLE)
-    float32_names = _find_value_names(trace, TensorProto.FLOAT)
-    for graph in iterate_graphs(trace.graph):
-        correct_translations(graph, float64_names)
-    float32_names -= float64_names
-    _prevent_fusions(trace.graph, float64_names)
-    float32_operators = set()
-    for graph in iterate_graphs(trace.graph):
+def rewrite_float64_nodes(builder: GraphBuilder, model: onnx.ModelProto) -> None:
+    """Raise ValueError if a value would lose precision. `builder` must be empty."""
+    float64_names = _find_value_names(model, TensorProto.DOUBLE)
+    narrow_names = _find_value_names(model, *_NARROW_TYPES)
+    for graph in iterate_graphs(model.graph):
+        for node in graph.node:
+            if float64_names.intersection(node.input[:1]) and narrow_names.intersection(
+                node.output
+            ):
+                raise ValueError(
+                    "it rounds values to float32 or float16, so no tolerance would hold"
+                )
+    _prevent_fusions(model.graph, float64_names)
+    for graph in iterate_graphs(model.graph):
         start = len(builder.nodes)
         for node in map(copy.deepcopy, graph.node):
             is_float64 = not float64_names.isdisjoint(node.input)
@@ -50,34 +54,18 @@ def rewrite_float64_nodes(builder: GraphBuilder, trace: onnx.ModelProto) -> list
                 for values, name in zip(outputs, node.output, strict=False):
                     builder.add_node("Identity", values, output=name)
             elif is_float64 and node.op_type in _FLOAT32_OPERATORS:
-                _add_float32_node(builder, node, float64_names)
-                float32_operators.add(node.op_type)
+                raise ValueError(f"ONNX Runtime 1.20 has {node.op_type} only in float32")
             else:
                 builder.nodes.append(node)
-                if node.input and float32_names.intersection(node.output):
-                    float32_operators.add(node.op_type)
         del graph.node[:]
         graph.node.extend(builder.nodes[start:])
-    trace.graph.initializer.extend(builder.initializers)
-    return sorted(float32_operators)
+    model.graph.initializer.extend(builder.initializers)
 
 
 def _add_replacement(builder: GraphBuilder, node: onnx.NodeProto) -> list[str] | None:
     """Return the outputs of equivalent float64 nodes, or None if the operator has no rewrite."""
     output = add_activation(builder, node) or add_spatial_operator(builder, node)
     return [output] if output else add_recurrent_operator(builder, node)
-
-
-def _add_float32_node(builder: GraphBuilder, node: onnx.NodeProto, float64_names: set[str]) -> None:
-    """Add `node` between casts, so that the rest of the module stays float64."""
-    for index, name in enumerate(node.input):
-        if name in float64_names:
-            node.input[index] = builder.add_node("Cast", name, to=TensorProto.FLOAT)
-    builder.nodes.append(node)
-    for index, name in enumerate(node.output):
-        if name in float64_names:
-            node.output[index] = f"{name}/float32"
-            builder.add_node("Cast", node.output[index], output=name, to=TensorProto.DOUBLE)
 
 
 def _prevent_fusions(main_graph: onnx.GraphProto, float64_names: set[str]) -> None:
@@ -101,11 +89,11 @@ def _prevent_fusions(main_graph: onnx.GraphProto, float64_names: set[str]) -> No
         graph.node.extend(nodes)
 
 
-def _find_value_names(trace: onnx.ModelProto, element_type: int) -> set[str]:
+def _find_value_names(model: onnx.ModelProto, *element_types: int) -> set[str]:
     names: set[str] = set()
-    for graph in iterate_graphs(onnx.shape_inference.infer_shapes(trace).graph):
+    for graph in iterate_graphs(onnx.shape_inference.infer_shapes(model).graph):
         values = *graph.input, *graph.value_info, *graph.output
         types = {value.name: value.type.tensor_type.elem_type for value in values}
         types |= {tensor.name: tensor.data_type for tensor in graph.initializer}
-        names.update(name for name, each in types.items() if each == element_type)
+        names.update(name for name, each in types.items() if each in element_types)
     return names

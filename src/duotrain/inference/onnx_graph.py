@@ -27,11 +27,12 @@ from duotrain.data.rows import FEATURE_FRACTION_BITS, FEATURE_LIMIT
 from duotrain.data.statistics import RAW_VALUE_LIMIT
 from duotrain.inference.onnx_builder import ML_DOMAIN, RUNTIME_DOMAIN, STANDARD_DOMAIN, GraphBuilder
 from duotrain.inference.onnx_categories import add_category_indexes
-from duotrain.inference.onnx_module import trace_module
-from duotrain.inference.onnx_tolerance import check_score_tolerance
+from duotrain.inference.onnx_module import convert_module
+from duotrain.inference.onnx_tolerance import check_tolerance
 from duotrain.model_file import FORMAT_VERSION, Model, compute_model_digest
 from duotrain.nn.float_model import iterate_layers
 from duotrain.nn.inputs import get_embedding_name
+from duotrain.nn.module_fingerprint import list_factories
 
 # Version 20 is the first with StringSplit and RegexFullMatch.
 _OPSET_VERSIONS = {STANDARD_DOMAIN: 20, ML_DOMAIN: 3, RUNTIME_DOMAIN: 1}
@@ -47,14 +48,11 @@ def build_onnx_model(model: Model) -> onnx.ModelProto:
     features = helper.make_tensor_value_info(
         values, TensorProto.DOUBLE, ["rows", job.data.input_width]
     )
-    first_layer_index, float32_operators = len(builder.nodes), {}
+    first_layer_index = len(builder.nodes)
     for name, spec, width in iterate_layers(job):
         if isinstance(spec, TorchSpec):
-            trace, operators = trace_module(
-                model, name, spec, width, _OPSET_VERSIONS[STANDARD_DOMAIN]
-            )
-            values = _add_torch_module(builder, name, trace, values)
-            float32_operators[name] = operators
+            graph = convert_module(model, name, spec, width, _OPSET_VERSIONS[STANDARD_DOMAIN])
+            values = _add_torch_module(builder, name, graph, values)
         else:
             values = _add_layer(builder, name, spec, values)
     logits = builder.add_node("Identity", values, output="logits")
@@ -69,10 +67,10 @@ def build_onnx_model(model: Model) -> onnx.ModelProto:
         helper.make_tensor_value_info(name, TensorProto.DOUBLE, ["rows", job.get_output_width()])
         for name in (scores, logits)
     ]
-    if float32_operators:  # It has a key for each `torch` layer.
+    if list_factories(job):
         nodes = builder.nodes[first_layer_index:]
         layers = helper.make_graph(nodes, job.name, [features], outputs, builder.initializers)
-        check_score_tolerance(model, _create_model(layers), float32_operators)
+        check_tolerance(model, _create_model(layers))
     result = _create_model(
         helper.make_graph(builder.nodes, job.name, builder.inputs, outputs, builder.initializers)
     )
@@ -177,8 +175,7 @@ def _add_layer_norm(builder: GraphBuilder, name: str, spec: LayerNormSpec, input
 
 
 def _add_torch_module(builder: GraphBuilder, name: str, graph: onnx.GraphProto, inputs: str) -> str:
-    input_type = graph.input[0].type.tensor_type.elem_type
-    builder.add_node("Cast", inputs, output=f"{name}/inputs", to=input_type)
+    builder.add_node("Identity", inputs, output=f"{name}/inputs")
     builder.nodes += graph.node
     builder.initializers += graph.initializer
-    return builder.add_node("Cast", f"{name}/outputs", to=TensorProto.DOUBLE)
+    return f"{name}/outputs"

@@ -1,6 +1,6 @@
-"""Rewrites convolutions, pooling, normalization and resizing with float64 operators.
+"""Rewrites convolutions, pooling and normalization with float64 operators.
 
-Inputs are [rows, channels, *spatial axes]. A trace rarely has static shapes, so none is assumed.
+Inputs are [rows, channels, *spatial axes]. No static shape is assumed.
 """
 
 import itertools
@@ -9,7 +9,6 @@ from collections.abc import Sequence
 import numpy as np
 import onnx
 from numpy.typing import NDArray
-from onnx import TensorProto
 
 from duotrain.inference.onnx_builder import GraphBuilder
 from duotrain.inference.onnx_nodes import create_node_adder, get_attribute, get_input, get_number
@@ -17,7 +16,6 @@ from duotrain.inference.onnx_nodes import create_node_adder, get_attribute, get_
 Integers = NDArray[np.int64]
 
 _MAX_INDEX = np.iinfo(np.int64).max
-_SCALE_DIVISOR = 6000.0
 
 
 def add_spatial_operator(builder: GraphBuilder, node: onnx.NodeProto) -> str | None:
@@ -34,11 +32,6 @@ def add_spatial_operator(builder: GraphBuilder, node: onnx.NodeProto) -> str | N
             # ONNX Runtime 1.20 keeps a last window that starts in the padding.
             x = add("Pad", x, _get_pads(node) + _get_ceil_mode_pads(node), -np.inf)
             return add("Max", *_add_windows(builder, node, x, _get_strides(node)))
-        case "GlobalAveragePool" | "GlobalMaxPool":
-            operator = "ReduceMax" if node.op_type == "GlobalMaxPool" else "ReduceMean"
-            values = add(operator, add("Reshape", x, [0, 0, -1]), [2])
-            ones = add("Min", add("Shape", x, start=2), [1])
-            return add("Reshape", values, add("Concat", [0, 0], ones, axis=0))
         case "InstanceNormalization":
             scale, bias = (add("Unsqueeze", name, [1]) for name in node.input[1:])
             values = _add_normalization(builder, node, add("Reshape", x, [0, 0, -1]), [2])
@@ -47,65 +40,7 @@ def add_spatial_operator(builder: GraphBuilder, node: onnx.NodeProto) -> str | N
             axes = range(get_attribute(node, "axis", -1), 0)  # PyTorch's `axis` is negative.
             values = add("Mul", _add_normalization(builder, node, x, axes), node.input[1])
             return add("Add", values, node.input[2]) if get_input(node, 2) else values
-        case "Resize" if get_attribute(node, "mode", b"nearest") == b"nearest":
-            parts = []  # It only copies elements, and a float64 is the sum of three float32 values.
-            for _ in range(3):
-                part = add("Cast", x, to=TensorProto.FLOAT)
-                x = add("Sub", x, add("Cast", part, to=TensorProto.DOUBLE))
-                resized = _add_float32_resize(builder, node, part)
-                parts.append(add("Cast", resized, to=TensorProto.DOUBLE))
-            return add("Sum", *parts)
-        case "Resize" if get_attribute(node, "mode") == b"linear":
-            return _add_linear_resize(builder, node)
     return None
-
-
-def _add_float32_resize(builder: GraphBuilder, node: onnx.NodeProto, x: str) -> str:
-    output = builder.add_node("Resize", x, *node.input[1:])
-    builder.nodes[-1].attribute.extend(node.attribute)
-    return output
-
-
-def _add_linear_resize(builder: GraphBuilder, node: onnx.NodeProto) -> str:
-    """Interpolate along three spatial axes, of which the missing ones get size 1."""
-    add, x = create_node_adder(builder), node.input[0]
-
-    def add_missing_axes(vector: str) -> str:
-        return add(
-            "Slice", add("Concat", vector, add("CastLike", [1, 1], vector), axis=0), [0], [5]
-        )
-
-    def add_element(vector: str, axis: int) -> str:
-        return add("Cast", add("Gather", add_missing_axes(vector), axis), to=TensorProto.DOUBLE)
-
-    shape, scales = add("Shape", x), get_input(node, 2)
-    if scales:  # They are float32, so restore a fraction such as 1.7 or 4 / 3.
-        rounded = add("Cast", scales, to=TensorProto.DOUBLE)
-        exact = add("Div", add("Round", add("Mul", rounded, _SCALE_DIVISOR)), _SCALE_DIVISOR)
-        is_fraction = add("Equal", add("Cast", exact, to=TensorProto.FLOAT), scales)
-        scales = add("Where", is_fraction, exact, rounded)
-    output_shape = add(
-        "Shape", _add_float32_resize(builder, node, add("Cast", x, to=TensorProto.FLOAT))
-    )
-    x = add("Reshape", x, add_missing_axes(shape))
-    for axis in 4, 3, 2:
-        size, output_size = add_element(shape, axis), add_element(output_shape, axis)
-        last_index, indexes = add("Sub", size, 1.0), add("Range", 0.0, output_size, 1.0)
-        if get_attribute(node, "coordinate_transformation_mode") == b"align_corners":
-            step = add("Div", last_index, add("Max", add("Sub", output_size, 1.0), 1.0))
-            coordinates = add("Mul", indexes, step)
-        else:
-            scale = add_element(scales, axis) if scales else add("Div", output_size, size)
-            coordinates = add("Sub", add("Div", add("Add", indexes, 0.5), scale), 0.5)
-        coordinates = add("Clip", coordinates, 0.0, last_index)
-        floor, ceiling = add("Floor", coordinates), add("Ceil", coordinates)
-        lower, upper = (
-            add("Gather", x, add("Cast", each, to=TensorProto.INT64), axis=4)
-            for each in (floor, ceiling)
-        )
-        x = add("Add", lower, add("Mul", add("Sub", upper, lower), add("Sub", coordinates, floor)))
-        x = add("Transpose", x, perm=[0, 1, 4, 2, 3])
-    return add("Reshape", x, output_shape)
 
 
 def _add_normalization(

@@ -7,7 +7,7 @@ import pickle
 import re
 import sys
 import traceback
-from collections.abc import Mapping, Sized
+from collections.abc import Sequence, Sized
 from pathlib import Path
 from typing import Any
 
@@ -21,6 +21,7 @@ from torch.fx.node import map_arg
 from duotrain.errors import ConfigError
 from duotrain.nn.pytorch import graph
 from duotrain.nn.pytorch.eager import (
+    ModuleFunction,
     apply_torch_settings,
     create_function,
     draw_probe_inputs,
@@ -30,6 +31,7 @@ from duotrain.nn.pytorch.inspection import ModuleSource
 from duotrain.nn.pytorch.precision import convert_to_float64
 from duotrain.nn.pytorch.python_state import is_library_module
 from duotrain.nn.pytorch.structure import CUSTOM_BACKWARD_PROBLEM, find_structure_problem
+from duotrain.nn.pytorch.tensors import flatten_tensors
 from duotrain.nn.pytorch.values import add_weight_noise, are_values_close, draw_probe_values
 from duotrain.ring.types import Floats
 
@@ -82,18 +84,16 @@ def _capture_checked_graphs(source: ModuleSource) -> bytes:
         raise source.create_refusal(problem)
     weights = add_weight_noise(reference.initial_weights)
     shapes = [parameter.shape for parameter in reference.parameters]
-    indexes = {parameter: index for index, parameter in enumerate(reference.parameters, 1)}
-    variables = {
-        name: graph.Variable(indexes[parameter])
-        for name, parameter in reference.module.named_parameters("module", remove_duplicate=False)
-    }
     # This comes first, because an export may leave fake tensors in state that modules share.
     expected = _compute_results(source, reference, weights)
-    programs = {is_training: export_program(source, is_training) for is_training in (True, False)}
+    programs = {
+        is_training: _export_program(source, create_function(source), is_training)
+        for is_training in (True, False)
+    }
 
     def serialize_programs() -> bytes:
         graphs = {
-            is_training: _convert_program(source, program, variables)
+            is_training: _convert_program(source, program, reference)
             for is_training, program in programs.items()
         }
         return pickle.dumps((shapes, graphs))
@@ -114,9 +114,21 @@ def _capture_checked_graphs(source: ModuleSource) -> bytes:
     return content
 
 
-def export_program(source: ModuleSource, is_training: bool) -> ExportedProgram:
-    """Export a new module for any row count."""
+def capture_unchecked_graph(
+    source: ModuleSource, parameters: Sequence[Floats]
+) -> tuple[graph.Graph, torch.dtype]:
+    """Return an evaluation graph that may hold only for `parameters`, and its default dtype."""
     function = create_function(source)
+    weights = flatten_tensors(map(torch.tensor, parameters))
+    function.forward(weights, draw_probe_inputs(source), is_training=False)
+    program = _export_program(source, function, is_training=False)
+    return _convert_program(source, program, function), function.default_dtype
+
+
+def _export_program(
+    source: ModuleSource, function: ModuleFunction, is_training: bool
+) -> ExportedProgram:
+    """Export for any row count. `function` is unusable afterwards."""
     for submodule in function.module.modules():
         for base in type(submodule).__mro__:
             for method in () if is_library_module(base.__module__) else vars(base).values():
@@ -146,16 +158,17 @@ def _compute_results(source: ModuleSource, function: Function, weights: Floats) 
 
 
 def _convert_program(
-    source: ModuleSource, program: ExportedProgram, parameters: Mapping[str, graph.Variable]
+    source: ModuleSource, program: ExportedProgram, function: ModuleFunction
 ) -> graph.Graph:
-    named_values: dict[str | None, object] = {**program.constants, **parameters}  # type: ignore[dict-item]
+    indexes = {parameter: index for index, parameter in enumerate(function.parameters, 1)}
+    named_values: dict[Any, object] = dict(program.constants)
+    for name, parameter in function.module.named_parameters("module", remove_duplicate=False):
+        named_values[name] = graph.Variable(indexes[parameter])
     arguments = [
         graph.Variable(0) if spec.kind == InputKind.USER_INPUT else named_values[spec.target]
         for spec in program.graph_signature.input_specs
     ]
-    return _convert_graph(
-        source, program.graph_module, arguments, 1 + len(set(parameters.values()))
-    )
+    return _convert_graph(source, program.graph_module, arguments, 1 + len(indexes))
 
 
 def _convert_graph(

@@ -20,7 +20,7 @@ from multiprocessing.connection import Connection, Pipe, wait
 from pathlib import Path
 from typing import Any, NamedTuple, NoReturn
 
-from duotrain.errors import ConfigError, DuotrainError
+from duotrain.errors import ConfigError
 from duotrain.exit_status import is_crash_status, is_transient_error
 
 IDLE_TIMEOUT_SECONDS = 20.0
@@ -89,7 +89,7 @@ stop_fork_server = _fork_server.stop_process
 def call_in_child(
     function_name: str, *arguments: object, while_waiting: Callable[[], object] = lambda: None
 ) -> Any:
-    """Return the result of the function "module:name", or raise its exception.
+    """Return the result of the function "module:name", or raise ConfigError.
 
     The child has the caller's current `sys.path`, environment and working directory. Its standard
     output and error are discarded.
@@ -99,14 +99,19 @@ def call_in_child(
     )
     exit_status, content = _fork_server.send_request(request, while_waiting)
     if exit_status or not content:
-        raise ConfigError(
-            f"the process that checks the job's PyTorch modules exited with status {exit_status}; "
-            "check the free memory, and that the module's code runs in a plain Python program"
-        ).mark_transient(exit_status < 0 and not is_crash_status(exit_status))
+        is_killed = exit_status < 0 and not is_crash_status(exit_status)
+        raise _describe_failure(f"exited with status {exit_status}", is_killed)
     result = pickle.loads(content)
-    if isinstance(result, Exception):
+    if isinstance(result, ConfigError):
         raise result
     return result
+
+
+def _describe_failure(cause: str, is_transient: bool) -> ConfigError:
+    return ConfigError(
+        f"the process that checks the job's PyTorch modules {cause}; "
+        "check the free memory, and that the module's code runs in a plain Python program"
+    ).mark_transient(is_transient)
 
 
 def _start_server() -> tuple[subprocess.Popen[bytes], Connection]:
@@ -158,10 +163,10 @@ def _run_child(request: _Request, writer: Connection) -> NoReturn:
             os.chdir(request.working_directory)
             function = pkgutil.resolve_name(request.function_name)
             result = function(*pickle.loads(request.pickled_arguments))
-        except DuotrainError as error:  # Pickling drops its `__cause__`.
+        except ConfigError as error:  # Pickling drops its `__cause__`.
             result = error.mark_transient(is_transient_error(error))
         except Exception as error:
-            result = error
+            result = _describe_failure(f"raised {error!r}", is_transient_error(error))
         writer.send_bytes(pickle.dumps(result))
         os._exit(0)
     finally:

@@ -12,6 +12,7 @@ from typing import Any
 
 import torch
 from torch.fx.node import map_aggregate
+from torch.utils._pytree import tree_map
 
 from duotrain.nn.pytorch.function import Backward
 from duotrain.nn.pytorch.tensors import (
@@ -81,6 +82,12 @@ def run_branch(
     return (true_branch if condition else false_branch)(*operands)
 
 
+def run_both_branches(pred: Any, true_fn: Any, false_fn: Any, operands: Sequence[Any] = ()) -> Any:
+    """Compute `torch.cond`, whose parameter names these are, without control flow."""
+    select_result = functools.partial(torch.where, torch.as_tensor(pred).bool().reshape(()))
+    return tree_map(select_result, true_fn(*operands), false_fn(*operands))
+
+
 def run_with_gradient_mode(is_enabled: bool, graph: Graph, *operands: Any) -> Any:
     with torch.set_grad_enabled(is_enabled):
         return graph(*operands)
@@ -97,10 +104,10 @@ class GraphFunction:
 
     def __init__(self, captured_module: bytes) -> None:
         self._parameter_shapes: list[torch.Size]
-        self._graphs: dict[bool, Graph]
+        self.graphs: dict[bool, Graph]
         """By `is_training`. Each takes the inputs and then the parameters."""
         with enable_gradients():  # Autograd refuses constants from inference mode.
-            self._parameter_shapes, self._graphs = pickle.loads(captured_module)
+            self._parameter_shapes, self.graphs = pickle.loads(captured_module)
 
     def forward(
         self, weights: Floats, inputs: Floats, is_training: bool
@@ -109,7 +116,7 @@ class GraphFunction:
             leaf = torch.tensor(inputs, device="cpu", requires_grad=True)
             parts = split_weights(torch.tensor(weights, device="cpu"), self._parameter_shapes)
             parameters = [part.detach().requires_grad_() for part in parts]
-            (outputs,) = self._graphs[is_training](leaf, *parameters)
+            (outputs,) = self.graphs[is_training](leaf, *parameters)
             outputs = restore_row_axis(outputs, len(inputs))
 
         def backward(gradient: Floats) -> tuple[Floats, Floats]:

@@ -87,7 +87,8 @@ def _list_references(value: Any) -> Iterable[Any]:
 
 def _list_global_variables(function: types.FunctionType) -> list[Any]:
     """Return the variables that `function` names, in its module or in an imported one."""
-    names, code_objects = [], [function.__code__]
+    names: list[str] = []
+    code_objects = [function.__code__]
     for code in code_objects:
         names += code.co_names
         code_objects += [each for each in code.co_consts if isinstance(each, types.CodeType)]

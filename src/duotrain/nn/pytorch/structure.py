@@ -11,9 +11,9 @@ from typing import Any
 import torch
 from torch.autograd.function import BackwardCFunction
 from torch.overrides import TorchFunctionMode
-from torch.utils._pytree import tree_map
 
 from duotrain.nn.pytorch.eager import apply_torch_settings, create_seeded_module, draw_probe_inputs
+from duotrain.nn.pytorch.graph import run_both_branches
 from duotrain.nn.pytorch.inspection import ModuleSource
 from duotrain.nn.pytorch.probes import RANDOMNESS_PROBLEM
 from duotrain.nn.pytorch.python_state import read_generator_states, read_python_state
@@ -86,14 +86,7 @@ def find_structure_problem(source: ModuleSource, default_dtype: torch.dtype) -> 
 @contextmanager
 def _disable_compilation() -> Iterator[None]:
     """Run compiled code and both branches of `torch.cond` as plain Python, which is observable."""
-
-    def run_branches(pred: Any, true_fn: Any, false_fn: Any, operands: Any = ()) -> Any:
-        def select_result(true_result: torch.Tensor, false_result: torch.Tensor) -> torch.Tensor:
-            return torch.where(torch.as_tensor(bool(pred)), true_result, false_result)
-
-        return tree_map(select_result, true_fn(*operands), false_fn(*operands))
-
-    original_cond, torch.cond = torch.cond, run_branches
+    original_cond, torch.cond = torch.cond, run_both_branches
     try:
         with torch.compiler.set_stance("force_eager"):
             yield

@@ -1,0 +1,113 @@
+"""Replaces the operators that PyTorch's ONNX exporter lacks, or converts inexactly in float64."""
+
+import functools
+import math
+import re
+from collections.abc import Callable, Sequence
+from typing import Any
+
+import torch
+from torch import Tensor
+
+from duotrain.nn.pytorch.graph import AtenOperator
+
+_RESAMPLING_NAME = re.compile(r"(?:upsample_[a-z_]+|adaptive_avg_pool)([123])d(?:_aa)?")
+_MAX_DETERMINANT_SIZE = 4
+
+
+def find_decomposition(operator: AtenOperator) -> Callable[..., Any] | None:
+    """Return an equivalent function. Call it with real tensors before it is exported."""
+    name = operator.name.partition(".")[0].removeprefix("_")
+    if match := _RESAMPLING_NAME.fullmatch(name):
+        return _LinearMap(operator, int(match[1]))
+    if name == "col2im":
+        return _LinearMap(lambda x, *arguments: operator(x[:, 0], *arguments)[:, None], 2)
+    return _DECOMPOSITIONS.get(name)
+
+
+class _LinearMap:
+    """An operator that is linear in the last `axis_count` axes, as a matrix product."""
+
+    def __init__(self, operator: Callable[..., Tensor], axis_count: int) -> None:
+        self._operator, self._axis_count = operator, axis_count
+        self._matrix: Tensor | None = None
+
+    def __call__(self, x: Tensor, *arguments: Any) -> Tensor:
+        if self._matrix is None:
+            shape = x.shape[-self._axis_count :]
+            basis = torch.eye(math.prod(shape), dtype=x.dtype).view(-1, 1, *shape)
+            self._matrix = self._operator(basis, *arguments)[:, 0]
+        product = x.flatten(-self._axis_count) @ self._matrix.flatten(1)
+        return torch.unflatten(product, -1, self._matrix.shape[1:])
+
+
+def _compute_adaptive_max_pool(x: Tensor, output_sizes: Sequence[int]) -> tuple[Tensor, None]:
+    for axis, count in enumerate(output_sizes, -len(output_sizes)):
+        size = x.size(axis)
+        spans = [(index * size // count, -(-(index + 1) * size // count)) for index in range(count)]
+        maxima = [x.narrow(axis, start, end - start).amax(axis, True) for start, end in spans]
+        x = torch.cat(maxima, axis)
+    return x, None
+
+
+def _compute_attention(
+    query: Tensor,
+    key: Tensor,
+    value: Tensor,
+    attn_mask: Tensor | None = None,
+    dropout_p: float = 0.0,
+    is_causal: bool = False,
+    *,
+    scale: float | None = None,
+    enable_gqa: bool = False,
+) -> Tensor:
+    """The exporter needs four axes, and gives NaN if a float mask excludes every key."""
+    if enable_gqa:
+        key, value = (x.repeat_interleave(query.size(-3) // x.size(-3), -3) for x in (key, value))
+    logits = query * (query.size(-1) ** -0.5 if scale is None else scale) @ key.transpose(-1, -2)
+    if is_causal:
+        attn_mask = torch.arange(query.size(-2))[:, None] >= torch.arange(key.size(-2))
+    if attn_mask is not None:
+        is_boolean = attn_mask.dtype == torch.bool
+        logits = logits.masked_fill(~attn_mask, -math.inf) if is_boolean else logits + attn_mask
+    weights = logits.softmax(-1)
+    return weights.masked_fill(weights.isnan(), 0) @ value
+
+
+def _compute_atan2(y: Tensor, x: Tensor) -> Tensor:
+    """The exporter's formula is wrong for y = 0. Adding the reciprocal keeps the sign of a zero."""
+    angle = (y / x).masked_fill(y == 0, 0).atan()
+    y_sign = (y + y.reciprocal()).sign().to(angle.dtype)
+    return torch.where(x + x.reciprocal() < 0, angle + math.pi * y_sign, angle)
+
+
+def _compute_determinant(x: Tensor) -> Tensor:
+    """Expand along the first row, because ONNX Runtime's `Det` is float32."""
+    if (size := x.size(-1)) > _MAX_DETERMINANT_SIZE:
+        return x.det()
+    if size == 1:
+        return x[..., 0, 0]
+    minors = (torch.cat([x[..., 1:, :index], x[..., 1:, index + 1 :]], -1) for index in range(size))
+    terms = (
+        (-1) ** index * x[..., 0, index] * _compute_determinant(minor)
+        for index, minor in enumerate(minors)
+    )
+    return functools.reduce(torch.add, terms)
+
+
+def _compute_distances(x: Tensor, y: Tensor, p: float = 2.0, _mode: int | None = None) -> Any:
+    return torch.linalg.vector_norm(x[..., None, :] - y[..., None, :, :], p, -1)
+
+
+_DECOMPOSITIONS: dict[str, Callable[..., Any]] = {
+    "adaptive_max_pool1d": _compute_adaptive_max_pool,
+    "adaptive_max_pool2d": _compute_adaptive_max_pool,
+    "adaptive_max_pool3d": _compute_adaptive_max_pool,
+    "arctan2": _compute_atan2,
+    "atan2": _compute_atan2,
+    "cdist": _compute_distances,
+    "det": _compute_determinant,
+    "linalg_det": _compute_determinant,
+    "log_sigmoid": lambda x: -torch.nn.functional.softplus(-x, threshold=math.inf),
+    "scaled_dot_product_attention": _compute_attention,
+}
