@@ -1,6 +1,7 @@
 """A warm start continues its file's model and holdout, or is refused, and keeps that file."""
 
 import dataclasses
+import os
 import shutil
 
 import numpy as np
@@ -16,6 +17,7 @@ from duotrain.config.run_rules import RunRules
 from duotrain.data.statistics import Statistics
 from duotrain.errors import ConfigError
 from duotrain.model_file import MODEL_FILE_NAME, read_model, save_model
+from duotrain.nn.pytorch import inspection
 from duotrain.reference import run_reference
 from duotrain.training.warm_start import read_warm_start
 
@@ -27,10 +29,9 @@ HOLDOUT_JOB = {"data": {"validation_fraction": 0.2}, "training": {"batch_size": 
 
 
 class RandomFeatures(nn.Module):
-    activation = torch.cos
-
     def __init__(self, in_features, out_features):
         super().__init__()
+        self.activation = getattr(torch, os.environ.get("TEST_ACTIVATION", "cos"))
         self.projection = torch.randn(in_features, 16)
         self.linear = nn.Linear(16, out_features)
 
@@ -144,7 +145,7 @@ def test_moved_dropout_does_not_call_a_factory_that_only_the_file_names(tmp_path
     layers = [LINEAR, ACTIVATION], [{"type": "dropout"}, LINEAR]
     first, second = create_runs(tmp_path, *({"model": {"silo": silo}} for silo in layers))
     keep_only_moments(first.run_directory / MODEL_FILE_NAME)
-    monkeypatch.setattr(nn, "GELU", lambda: pytest.fail("the factory was called"))
+    monkeypatch.setattr(inspection, "call_in_child", lambda *_, **__: pytest.fail("a factory ran"))
     with pytest.raises(ConfigError, match="declare the same layers"):
         train_centrally(second)
 
@@ -155,7 +156,7 @@ def test_module_must_compute_the_values_of_the_file(tmp_path, monkeypatch):
         train_centrally(second)
     _, second = create_runs(tmp_path, create_module_job(), create_module_job("RenamedFeatures"))
     assert train_centrally(second)["steps"] == 20
-    monkeypatch.setattr(RandomFeatures, "activation", torch.sin)
+    monkeypatch.setenv("TEST_ACTIVATION", "sin")
     with pytest.raises(ConfigError, match="a module that computes other values"):
         train_centrally(second)
 

@@ -41,6 +41,13 @@ class SelectiveLinear(nn.Linear):
         return outputs
 
 
+class IndexedLinear(nn.Linear):
+    """Fails with an index error for an input of magnitude 500 or more."""
+
+    def forward(self, inputs):
+        return super().forward(inputs) * torch.ones(1)[(inputs[:, :1].abs() / 500).long()]
+
+
 def create_in_place_activation(in_features, out_features):
     return nn.ELU(inplace=True)
 

@@ -1,7 +1,7 @@
 """Jobs and model files with a `torch` layer: whose code runs, and that it is the same code."""
 
 import os
-import sys
+import shutil
 from pathlib import Path
 
 import numpy as np
@@ -13,7 +13,8 @@ from duotrain import api
 from duotrain.config.job_file import parse_job
 from duotrain.errors import ConfigError
 from duotrain.nn.module_fingerprint import compute_module_fingerprint
-from duotrain.nn.silo_model import create_silo_model
+from duotrain.nn.pytorch.inspection import clear_cache
+from module_harness import create_module
 
 FACTORY = "bank_encoder:create_encoder"
 SOURCE = """
@@ -21,6 +22,14 @@ from torch import nn
 
 def create_encoder(in_features, out_features):
     return nn.Sequential(nn.Linear(in_features, 32), nn.{}(), nn.Linear(32, out_features))
+"""
+ZERO_OUTPUT_SOURCE = """
+from torch import nn
+
+def create_encoder(in_features, out_features):
+    last = nn.Linear(32, out_features)
+    nn.init.zeros_(last.weight)
+    return nn.Sequential(nn.Linear(in_features, 32), nn.{}, last)
 """
 JOB = f"""
 data = {{ label = "y", numeric = ["a", "b"] }}
@@ -44,15 +53,16 @@ def install_factory(tmp_path, monkeypatch):
     monkeypatch.syspath_prepend(tmp_path / "code")
     monkeypatch.setenv("PYTHONPATH", str(tmp_path / "code"), prepend=os.pathsep)
 
-    def write_factory(activation):
-        source = SOURCE.format(activation)
-        # Python validates cached bytecode by the source's size and whole-second timestamp.
-        (tmp_path / "code/bank_encoder.py").write_text(source + "\n" * (activation == "Tanh"))
-        sys.modules.pop("bank_encoder", None)
+    def write_factory(activation, source=SOURCE):
+        marker = f"open({str(tmp_path / 'imported')!r}, 'w').close()\n"
+        (tmp_path / "code/bank_encoder.py").write_text(source.format(activation) + marker)
+        (tmp_path / "imported").unlink(missing_ok=True)
+        # Python validates cached bytecode only by the source's size and whole-second timestamp.
+        shutil.rmtree(tmp_path / "code/__pycache__", ignore_errors=True)
+        clear_cache()
 
     write_factory("GELU")
-    yield write_factory
-    sys.modules.pop("bank_encoder", None)
+    return write_factory
 
 
 def test_model_file_runs_only_a_named_and_unchanged_factory(invoke, install_factory):
@@ -70,9 +80,10 @@ def test_model_file_runs_only_a_named_and_unchanged_factory(invoke, install_fact
     with pytest.raises(ConfigError, match="factories="):
         api.export_model("out", "m.onnx")
     assert invoke("export", "out", "-o", "copy.safetensors").exit_status == 0
-    assert "bank_encoder" not in sys.modules
+    assert not Path("imported").exists()
     for command in commands:
         assert invoke(*command, "--factory", FACTORY).exit_status == 0
+    assert Path("imported").exists()
     install_factory("Tanh")
     for command in [*commands, ("predict", "copy.safetensors", "data/beta.csv", "-o", "s.csv")]:
         assert "computes other values" in invoke(*command, "--factory", FACTORY).get_error()
@@ -88,19 +99,14 @@ def test_run_verifies_and_does_not_resume_with_other_code(invoke, install_factor
     assert "computes other values" in outcome.stderr
 
 
-def test_fingerprint_tells_similar_modules_apart(install_factory, monkeypatch):
+def test_fingerprint_tells_similar_modules_apart(install_factory):
     def compute_fingerprint(activation):
-        def create_encoder(in_features, out_features):
-            last = nn.Linear(32, out_features)
-            nn.init.zeros_(last.weight)
-            return nn.Sequential(nn.Linear(in_features, 32), activation, last)
-
-        monkeypatch.setattr("bank_encoder.create_encoder", create_encoder)
+        install_factory(activation, ZERO_OUTPUT_SOURCE)
         return compute_module_fingerprint(parse_job(JOB))
 
-    activations = [nn.GELU(), nn.GELU("tanh"), nn.Tanh(), nn.ReLU(), nn.ReLU6(), nn.LeakyReLU()]
+    activations = ["GELU()", "GELU('tanh')", "Tanh()", "ReLU()", "ReLU6()", "LeakyReLU()"]
     assert len(set(map(compute_fingerprint, activations))) == len(activations)
-    assert compute_fingerprint(nn.Sequential(nn.ReLU())) == compute_fingerprint(nn.ReLU())
+    assert compute_fingerprint("Sequential(nn.ReLU())") == compute_fingerprint("ReLU()")
 
 
 def test_modules_use_one_thread_and_the_api_restores_the_count(invoke, install_factory):
@@ -110,7 +116,7 @@ def test_modules_use_one_thread_and_the_api_restores_the_count(invoke, install_f
         "job.toml", "data", "out", on_step=lambda step: counts.add(torch.get_num_threads())
     )
     assert (counts, torch.get_num_threads()) == ({1}, 3)
-    create_silo_model(parse_job(JOB))
+    create_module(nn.Linear, 1, 1).forward(np.ones(2), np.ones((1, 1)), is_training=False)
     assert torch.get_num_threads() == 1
 
 

@@ -5,10 +5,8 @@ import pytest
 import torch
 from torch import nn
 
-from duotrain.config.job import TorchSpec
 from duotrain.errors import ConfigError
-from duotrain.nn.parameters import ParameterLayout
-from duotrain.nn.torch_model import TorchModule
+from module_harness import create_module
 
 
 class LazyFrequencies(nn.Module):
@@ -46,18 +44,13 @@ def create_lazy_matrix(in_features, out_features):
     return LazyMatrix()
 
 
-def create_module(factory):
-    spec = TorchSpec(f"{factory.__module__}:{factory.__name__}", 4)
-    return TorchModule("silo.0", spec, 4, 0, ParameterLayout())
-
-
 @pytest.mark.parametrize("factory", [create_lazy_frequencies, create_lazy_matrix])
 def test_constant_from_the_first_call_is_float64(factory):
     inputs = np.random.default_rng(0).normal(size=(5, 4))
-    outputs, _ = create_module(factory).forward(np.zeros(0), inputs, is_training=False)
+    outputs, _ = create_module(factory, 4, 4).forward(np.zeros(0), inputs, is_training=False)
     np.testing.assert_allclose(outputs, np.sin(inputs * np.logspace(0, 2.5, 4)), atol=1e-11)
 
 
 def test_initialization_from_the_first_batch_is_refused():
-    with pytest.raises(ConfigError, match="depends on its call count"):
+    with pytest.raises(ConfigError, match="changes a parameter in place"):
         create_module(FirstBatchInitialization)

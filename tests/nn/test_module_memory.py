@@ -7,7 +7,7 @@ import pytest
 import torch
 
 from duotrain.errors import RangeError
-from duotrain.nn.torch_model import TorchLayer
+from duotrain.nn.pytorch.layer import TorchLayer
 from duotrain.protocol.failures import TRANSIENT_PREFIX, describe_failure
 
 

@@ -1,21 +1,19 @@
-"""A module with a weight constraint or a custom backward pass matches PyTorch, or is refused."""
+"""A new run refuses weight constraints and custom backward passes, and a stored run keeps them."""
 
 import numpy as np
 import pytest
 import torch
 from torch import nn
-from torch.utils._python_dispatch import TorchDispatchMode
 
 from cluster_harness import create_workspace
 from duotrain import api
 from duotrain.config.job_file import load_job
-from duotrain.config.run_rules import RunRules
+from duotrain.config.run_rules import SETUP_VERSION, RunRules
 from duotrain.errors import ConfigError
 from duotrain.float_reference import FloatRun
 from duotrain.model_file import MODEL_FILE_NAME, compute_model_digest, read_model
-from duotrain.nn.parameters import ParameterLayout
-from duotrain.nn.torch_model import TorchModule
 from duotrain.reference import CentralRun, run_reference
+from module_harness import BATCH_SIZE, create_module
 from torch_oracle import OracleData, OracleRun, compute_distance
 
 STEP_COUNT = 10
@@ -127,6 +125,11 @@ class ClippedGradient(ActivationHook):
         return gradient.clamp(-1e-3, 1e-3)
 
 
+class NormalizedGradient(ActivationHook):
+    def transform_gradient(self, gradient, signs):
+        return 1e-3 * nn.functional.normalize(gradient)
+
+
 class StoredGate(nn.Linear):
     def forward(self, inputs):
         outputs = super().forward(inputs)
@@ -181,6 +184,12 @@ class ActivationPenalty(ActivationHook):
 class ReversedGradient(ActivationHook):
     def transform_gradient(self, gradient, signs):
         return -0.3 * gradient
+
+
+class DetachedReversal(nn.Linear):
+    def forward(self, inputs):
+        outputs = super().forward(inputs)
+        return 1.3 * outputs.detach() - 0.3 * outputs
 
 
 class ScheduledReversal(ActivationHook):
@@ -289,8 +298,9 @@ def train_tensors(directory, job, name="model", **options):
         (QuantizedWeight, {}, "changes a parameter in place"),
         (TrainingOnlyMask, {}, "changes a parameter in place"),
         (PostAccumulateClip, {}, "register_post_accumulate_grad_hook"),
-        (ScheduledReversal, {}, "depends on its call count"),
-        (DecayHook, {}, "not a sum over rows"),
+        (ScheduledReversal, {}, "has a gradient hook"),
+        (DecayHook, {}, "has a gradient hook"),
+        (NormalizedGradient, {}, "has a gradient hook"),
     ],
 )
 def test_only_a_new_run_is_refused(tmp_path, factory, optimizer, message):
@@ -302,59 +312,48 @@ def test_only_a_new_run_is_refused(tmp_path, factory, optimizer, message):
     api.predict_file(*paths, factories=[job.model.silo[1].factory])
 
 
-@pytest.mark.xfail(strict=True, reason="the probe moves a weight by at most 16")
 def test_constraint_outside_the_probe_range_is_refused(tmp_path):
     with pytest.raises(ConfigError, match="changes a parameter in place"):
         train_tensors(tmp_path, create_job(tmp_path, WidelyClampedWeight))
 
 
-@pytest.mark.xfail(strict=True, reason="the probe's parameter gradients are below 5")
 def test_post_accumulate_hook_outside_the_probe_range_is_refused(tmp_path):
     with pytest.raises(ConfigError, match="register_post_accumulate_grad_hook"):
         train_tensors(tmp_path, create_job(tmp_path, WidePostAccumulateClip))
 
 
-def check_penalty_scale(directory, factory):
-    spec = create_job(directory, factory).model.silo[1]
-    module = TorchModule("silo.1", spec, 1, 0, ParameterLayout(), gradient_divisor=50)
-    outputs, backward = module.forward(np.ones(16), np.array([[factory.threshold]]), True)
+@pytest.mark.parametrize("factory", [WideRangePenalty, LargeInputGate])
+def test_activation_hook_outside_the_probe_range_is_refused(tmp_path, factory):
+    with pytest.raises(ConfigError, match="has a gradient hook"):
+        train_tensors(tmp_path, create_job(tmp_path, factory))
+
+
+def test_penalty_on_large_activations_is_scaled():
+    module = create_module(RangePenalty, 1, setup_version=5)
+    outputs, backward = module.forward(np.ones(16), np.array([[RangePenalty.threshold]]), True)
     bias_gradient = backward(np.zeros_like(outputs))[1][8:]
-    assert bias_gradient == pytest.approx(50 * 0.01)
+    assert bias_gradient == pytest.approx(BATCH_SIZE * 0.01)
 
 
-def test_penalty_on_large_activations_is_scaled(tmp_path):
-    check_penalty_scale(tmp_path, RangePenalty)
+@pytest.mark.parametrize("sign", [1, -1])
+def test_conditional_module_takes_the_branch_of_its_current_weights(sign):
+    outputs, backward = create_module(ConditionalActivation, 1).forward(
+        np.full(16, 0.25 * sign), np.ones((2, 1)), is_training=True
+    )
+    value, slope = (np.tanh(0.5), np.cosh(0.5) ** -2) if sign > 0 else (np.sin(-0.5), np.cos(0.5))
+    assert outputs == pytest.approx(value)
+    assert backward(np.ones((2, 8)))[1] == pytest.approx(2 * slope)
 
 
-@pytest.mark.xfail(strict=True, reason="the probe's activations are below 500")
-def test_penalty_outside_the_probe_range_is_scaled(tmp_path):
-    check_penalty_scale(tmp_path, WideRangePenalty)
+def test_conditional_module_trains(tmp_path):
+    assert "silo.1.weight" in train_tensors(tmp_path, create_job(tmp_path, ConditionalActivation))
 
 
 @pytest.mark.parametrize(
     "factory", [StoredGate, ZeroScaledGate, StoredSolverState, MaskedWeightWithClip]
 )
-def test_backward_pass_is_independent_of_a_later_chunk(tmp_path, factory):
-    check_interleaved_calls(tmp_path, factory)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the probe's inputs are below 2")
-def test_stored_tensor_outside_the_probe_range_is_independent_of_a_later_chunk(tmp_path):
-    check_interleaved_calls(tmp_path, LargeInputGate)
-
-
-@pytest.mark.xfail(
-    not hasattr(TorchDispatchMode, "supports_higher_order_operators"),
-    strict=True,
-    reason="this PyTorch version cannot observe the operators of torch.cond",
-)
-def test_conditional_module_trains(tmp_path):
-    assert "silo.1.weight" in train_tensors(tmp_path, create_job(tmp_path, ConditionalActivation))
-
-
-def check_interleaved_calls(tmp_path, factory):
-    spec = create_job(tmp_path, factory).model.silo[1]
-    module = TorchModule("silo.1", spec, 1, 0, ParameterLayout(), gradient_divisor=50)
+def test_backward_pass_is_independent_of_a_later_chunk(factory):
+    module = create_module(factory, 1, setup_version=5)
     weights, inputs, gradient = np.ones(16), np.full((2, 1), 2000.0), np.ones((2, 8))
     expected = module.forward(weights, inputs, True)[1](gradient)
     _, backward = module.forward(weights, inputs, True)
@@ -363,9 +362,18 @@ def check_interleaved_calls(tmp_path, factory):
 
 
 @pytest.mark.parametrize("run_type", [CentralRun, FloatRun])
-@pytest.mark.parametrize("factory", [ClippedGradient, ActivationPenalty, ClampedCopy, MaxNormCopy])
-def test_training_matches_pytorch(tmp_path, factory, run_type):
-    job = create_job(tmp_path, factory)
+@pytest.mark.parametrize(
+    ("factory", "setup_version"),
+    [
+        (ClippedGradient, 5),
+        (ActivationPenalty, 5),
+        (ClampedCopy, SETUP_VERSION),
+        (MaxNormCopy, SETUP_VERSION),
+        (DetachedReversal, SETUP_VERSION),
+    ],
+)
+def test_training_matches_pytorch(tmp_path, factory, setup_version, run_type):
+    job = create_job(tmp_path, factory).replace_rules(RunRules(setup_version))
     initial = train_tensors(tmp_path, job, "initial", steps=0)
     oracle = OracleRun(job, OracleData(job, tmp_path / "data"), tensors=initial)
     expected = oracle.train_until(STEP_COUNT)

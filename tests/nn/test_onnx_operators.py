@@ -1,5 +1,6 @@
 """A module's ONNX scores are within 1e-5 of `predict` with any operator, or it is refused."""
 
+import functools
 import io
 import itertools
 
@@ -20,7 +21,8 @@ from duotrain.model_file import Model
 from duotrain.nn.float_model import FloatModel
 from duotrain.nn.losses import compute_scores
 from duotrain.ring.fixed import encode_fixed
-from nn.test_torch_modules import Float32Gate, get_factory_name
+from module_harness import get_factory_name
+from nn.test_torch_modules import Float32Gate
 
 LARGE_TARGET_LOSS = 'type = "mse", target_std = 1e6'
 
@@ -118,16 +120,59 @@ def create_inexactly_converted_layers(*widths):
     return ParallelLayers(*widths, (4, 12), layers)
 
 
-def create_determinant_layer(*widths):
-    return ParallelLayers(*widths, (12, 2, 2), [lambda x: x.tanh().det()])
+def create_rare_layers(*widths):
+    layers = [
+        lambda x: x[..., :3, :3].tanh().det(),
+        lambda x: x.clamp(-3, 3).diagonal(0, 2, 3),
+        lambda x: nn.functional.fold(x.flatten(1, 2), (3, 4), 2),
+        lambda x: x.asinh() + (x.abs() + 2).acosh() + (x.sin() / 2).atanh(),
+        lambda x: x.sin().sinh() + 2 * x.sin().cosh(),
+        lambda x: nn.functional.scaled_dot_product_attention(
+            x, x[:, :1], x[:, :1], enable_gqa=True
+        ),
+        nn.Upsample(scale_factor=2, mode="bicubic"),
+        nn.Softplus(threshold=12),
+    ]
+    return ParallelLayers(*widths, (2, 4, 6), layers)
 
 
-def create_bicubic_layer(*widths):
-    return ParallelLayers(*widths, (2, 4, 6), [nn.Upsample(scale_factor=2, mode="bicubic")])
+def create_adaptive_pooling(*widths):
+    layers = [
+        nn.AdaptiveAvgPool1d(5),
+        nn.AdaptiveAvgPool1d(17),
+        nn.AdaptiveAvgPool2d((3, None)),
+        nn.AdaptiveMaxPool1d(5),
+        nn.AdaptiveMaxPool2d((3, 4)),
+    ]
+    return ParallelLayers(*widths, (4, 12), layers)
 
 
-def create_softplus_with_threshold(*widths):
-    return ParallelLayers(*widths, (48,), [nn.Softplus(threshold=12)])
+def create_scalar_arithmetic(*widths):
+    layers = [
+        lambda x: 0.1 * x + 0.3,
+        lambda x: (0.7 - x / 0.7).clamp(-0.9, 1 - 1e-9),
+        lambda x: torch.where(x > 0.1, x.abs() ** 0.3, 0.3).masked_fill(x < -0.7, 0.7),
+        lambda x: x.add(torch.full_like(x, 0.1), alpha=0.3) + torch.linspace(0.1, 0.7, 48),
+        nn.Hardtanh(-0.3, 0.7),
+        nn.Softshrink(0.3),
+    ]
+    return ParallelLayers(*widths, (48,), layers)
+
+
+def create_large_determinant(*widths):
+    return ParallelLayers(*widths, (6, 8), [lambda x: x[:, :5, :5].tanh().det()])
+
+
+def create_float16_layer(*widths):
+    return ParallelLayers(*widths, (48,), [lambda x: x.tanh().half().double()])
+
+
+class SaturatedTopUnit(nn.Linear):
+    """Units tie only where `tanh` is 1, and the score of nearly every such row is saturated."""
+
+    def forward(self, inputs):
+        indexes = (inputs[:, :1] * torch.arange(1, 6) / 5 + torch.arange(5)).tanh().topk(1).indices
+        return 1000 * super().forward(inputs) + indexes * (inputs[:, :1] > 100)
 
 
 class MaskedAttention(nn.Module):
@@ -188,6 +233,7 @@ def create_ceil_mode_max_pool(*widths):
     return ParallelLayers(*widths, (2, 3, 8), layers)
 
 
+@functools.cache
 def export_module(factory, loss):
     """Export the module with its initial weights. Also return a function for `predict` scores."""
     name = get_factory_name(factory)
@@ -211,7 +257,7 @@ def export_module(factory, loss):
     return exported, predict_scores
 
 
-def check_scores(factory, loss, values=None):
+def check_scores(factory, loss, values=None, relative_tolerance=0):
     """Compare the scores of the exported module with `predict`, and return the graph."""
     exported, predict_scores = export_module(factory, loss)
     if values is None:
@@ -221,7 +267,9 @@ def check_scores(factory, loss, values=None):
     session = create_session(exported)
     for row_count in 0, 1, len(values):
         (scores,) = session.run(["scores"], {"numeric": values[:row_count]})
-        np.testing.assert_allclose(scores, expected[:row_count], rtol=0, atol=1e-5, strict=True)
+        np.testing.assert_allclose(
+            scores, expected[:row_count], relative_tolerance, atol=1e-5, strict=True
+        )
     return exported.graph
 
 
@@ -235,6 +283,11 @@ def check_scores(factory, loss, values=None):
         create_elementwise_layers,
         create_inexactly_converted_layers,
         create_size_arithmetic,
+        create_scalar_arithmetic,
+        create_adaptive_pooling,
+        create_rare_layers,
+        Float32Gate,
+        Float32Output,
     ],
 )
 def test_rewritten_operators_are_within_the_tolerance(factory):
@@ -254,9 +307,10 @@ def test_rows_with_nulls_and_ties_are_within_the_tolerance(factory):
     check_scores(factory, LARGE_TARGET_LOSS, values)
 
 
-def test_module_that_differs_only_on_ties_is_refused():
+@pytest.mark.parametrize("factory", [TopInput, SaturatedTopUnit])
+def test_module_that_differs_only_on_ties_is_refused(factory):
     with pytest.raises(ConfigError, match="`topk` of equal values"):
-        export_module(TopInput, 'type = "bce"')
+        export_module(factory, 'type = "bce"')
 
 
 def test_max_pool_is_exported_without_ceil_mode():
@@ -269,7 +323,6 @@ def test_classifier_whose_logits_differ_where_scores_saturate_is_exported():
     check_scores(create_float32_softmax, 'type = "bce"')
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the export checks only a sample")
 def test_float32_classifier_with_large_features_near_the_decision_boundary():
     _, predict_scores = export_module(create_float32_softmax, 'type = "bce"')
     values = np.random.default_rng(0).uniform(-8000, 8000, (100_000, 3))
@@ -277,30 +330,13 @@ def test_float32_classifier_with_large_features_near_the_decision_boundary():
     check_scores(create_float32_softmax, 'type = "bce"', values[is_near_boundary])
 
 
-@pytest.mark.parametrize("loss_type", ["bce", "mse"])
 @pytest.mark.parametrize(
-    "factory", [create_determinant_layer, Float32Gate, Float32Output, create_diagonal_layer]
+    ("factory", "cause"),
+    [(create_large_determinant, "Det only in float32"), (create_float16_layer, "or float16")],
 )
-def test_float32_operator_within_the_tolerance_is_exported(factory, loss_type):
-    check_scores(factory, f'type = "{loss_type}"')
-
-
-@pytest.mark.parametrize(
-    ("factory", "loss", "cause"),
-    [
-        (create_determinant_layer, LARGE_TARGET_LOSS, "silo.0 computes Det in float32"),
-        (Float32Gate, LARGE_TARGET_LOSS, "silo.0 computes Cast, Sigmoid in float32"),
-        (
-            create_bicubic_layer,
-            'type = "mse", target_std = 10',
-            "silo.0 computes Resize in float32",
-        ),
-        (create_softplus_with_threshold, LARGE_TARGET_LOSS, "a function of silo.0"),
-    ],
-)
-def test_export_outside_the_tolerance_is_refused(factory, loss, cause):
+def test_operator_below_float64_is_refused(factory, cause):
     with pytest.raises(ConfigError, match=f"{cause}.*; score with `predict`"):
-        check_scores(factory, loss)
+        export_module(factory, 'type = "bce"')
 
 
 def create_feature_pooling(in_features, out_features):
@@ -317,17 +353,13 @@ def test_pooling_without_a_channel_axis_is_exported(factory):
     check_scores(factory, 'type = "bce"')
 
 
-def create_grouped_query_attention(*widths):
-    def compute_attention(query):
-        key = query[:, :2]
-        return nn.functional.scaled_dot_product_attention(query, key, key, enable_gqa=True)
-
-    return ParallelLayers(*widths, (4, 3, 4), [compute_attention])
+def create_digamma_layer(*widths):
+    return ParallelLayers(*widths, (48,), [lambda x: (x.abs() + 1).digamma()])
 
 
 def test_failed_conversion_prints_nothing(capfd):
-    with pytest.raises(ConfigError, match="enable_gqa is not supported"):
-        export_module(create_grouped_query_attention, 'type = "bce"')
+    with pytest.raises(ConfigError, match=r"to ONNX \(.*digamma"):
+        export_module(create_digamma_layer, 'type = "bce"')
     assert capfd.readouterr() == ("", "")
 
 

@@ -18,10 +18,9 @@ def create_polynomial_layer(*widths):
     return ParallelLayers(*widths, (48,), [lambda hidden: hidden**5])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="1e-5 is below float64's spacing")
-def test_huge_regression_scores_are_within_the_absolute_tolerance():
+def test_huge_regression_scores_are_within_the_relative_tolerance():
     values = np.random.default_rng(0).uniform(-7000, 7000, (1000, 3))
-    check_scores(create_polynomial_layer, 'type = "mse"', values)
+    check_scores(create_polynomial_layer, 'type = "mse"', values, relative_tolerance=1e-9)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="Log differs in the last bit")

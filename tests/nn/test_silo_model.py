@@ -10,6 +10,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from duotrain.config.job_file import parse_job
+from duotrain.config.run_rules import SETUP_VERSION, RunRules
 from duotrain.data.rows import Rows
 from duotrain.errors import ConfigError, RangeError
 from duotrain.nn.silo_model import create_silo_model
@@ -251,10 +252,21 @@ def test_unsuitable_module_is_refused_with_the_reason(factory, message):
         create_silo_model(create_job([format_torch_layer(factory)]))
 
 
-@pytest.mark.parametrize(("feature", "gradient"), [(777, 0), (-777, 0), (1, 77)])
-def test_module_that_fails_for_some_values_fails_a_range_check(feature, gradient):
+@pytest.mark.parametrize(
+    ("factory", "setup_version", "feature", "gradient", "cause"),
+    [
+        ("IndexedLinear", SETUP_VERSION, 777, 0, "IndexError at torch_modules"),
+        ("SelectiveLinear", 5, 777, 0, "ValueError at torch_modules"),
+        ("SelectiveLinear", 5, -777, 0, "ValueError at layer"),
+        ("SelectiveLinear", 5, 1, 77, "ValueError at torch_modules"),
+    ],
+)
+def test_module_that_fails_for_some_values_fails_a_range_check(
+    factory, setup_version, feature, gradient, cause
+):
     """Any other exception is retried, so a server could provoke it again and again."""
-    model = create_silo_model(create_job([format_torch_layer("torch_modules:SelectiveLinear")]))
+    job = create_job([format_torch_layer(f"torch_modules:{factory}")])
+    model = create_silo_model(job.replace_rules(RunRules(setup_version)))
     weights = model.encode_weights(model.create_initial_weights())
 
     def run_passes(feature, gradient):
@@ -263,7 +275,7 @@ def test_module_that_fails_for_some_values_fails_a_range_check(feature, gradient
         return model.backward(weights, tape, np.full((2, 6), float(gradient)))
 
     assert run_passes(1, 1).any()
-    with pytest.raises(RangeError, match=r"silo.0 raised ValueError at \w+.py:\d+; make") as info:
+    with pytest.raises(RangeError, match=rf"silo.0 raised {cause}.py:\d+; make") as info:
         run_passes(feature, gradient)
     assert info.value.__suppress_context__
 

@@ -1,5 +1,6 @@
 """A `torch` layer computes what PyTorch does, in training, `predict` and ONNX, or is refused."""
 
+import itertools
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -16,10 +17,10 @@ from torch.utils.checkpoint import checkpoint
 from cluster_harness import create_table, create_workspace
 from duotrain import api
 from duotrain.config.job import TorchSpec
-from duotrain.config.job_file import parse_job
+from duotrain.config.job_file import load_job, parse_job
+from duotrain.config.run_rules import SETUP_VERSION, RunRules
 from duotrain.data.statistics import Statistics
 from duotrain.errors import ConfigError, RangeError
-from duotrain.inference.onnx_float64 import iterate_graphs
 from duotrain.model_file import (
     MODEL_FILE_NAME,
     Model,
@@ -28,8 +29,9 @@ from duotrain.model_file import (
     read_runnable_model,
     save_model,
 )
-from duotrain.nn.parameters import ParameterLayout
-from duotrain.nn.torch_model import TorchModule
+from duotrain.nn.pytorch.inspection import create_module_source, describe_module
+from duotrain.reference import run_reference
+from module_harness import create_module, get_factory_name
 
 
 class GatedBranch(nn.Module):
@@ -308,7 +310,7 @@ class PythonRowCount(GatedBranch):
         return hidden.reshape(len(hidden), -1)
 
 
-class MistranslatedOperator(nn.Linear):
+class SoftplusThreshold(nn.Linear):
     def forward(self, inputs):
         return nn.functional.softplus(super().forward(inputs), threshold=1)
 
@@ -361,22 +363,15 @@ def create_tied_layers(in_features, out_features):
     return nn.Sequential(nn.Linear(in_features, out_features), shared, nn.Tanh(), shared)
 
 
-def get_factory_name(factory):
-    return f"{factory.__module__}:{factory.__name__}"
-
-
-def create_module(factory):
-    return TorchModule("silo.0", TorchSpec(get_factory_name(factory), 8), 4, 0, ParameterLayout())
-
-
-def train_model(directory, factory, **model):
+def train_model(directory, factory, setup_version=SETUP_VERSION, **model):
     layer = {"type": "torch", "factory": get_factory_name(factory), "out_features": 8}
     job = {
         "model": {"silo": [layer], **model},
         "training": {"optimizer": {"type": "adam", "lr": 0.05}},
     }
     workspace = create_workspace(directory, (100,), job)
-    return api.train_reference(workspace.job_path, workspace.data_directory, directory, steps=3)
+    job = load_job(workspace.job_path).replace_rules(RunRules(setup_version))
+    return run_reference(job, workspace.data_directory, directory, steps=3)
 
 
 def predict_scores(directory, factory, output_name="scores"):
@@ -410,18 +405,21 @@ def test_problem_that_the_initial_outputs_hide_is_refused(factory, message):
         create_module(factory)
 
 
-@pytest.mark.xfail(strict=True, reason="the probe advances only counters in attributes")
 def test_call_counter_in_a_container_is_refused():
-    with pytest.raises(ConfigError):
+    with pytest.raises(ConfigError, match="depends on its call count"):
         create_module(ContainerCounter)
 
 
 @pytest.mark.parametrize(
-    "factory",
-    [Checkpointing, ReplacedWeight, ClampedWeight, ListedParameter, CreatedTensor, StepFunction],
+    ("factory", "setup_version"),
+    [
+        *itertools.product([Checkpointing, CreatedTensor, StepFunction], [5, SETUP_VERSION]),
+        *itertools.product([ReplacedWeight, ClampedWeight, ListedParameter], [5]),
+    ],
 )
-def test_both_passes_use_the_given_weights(factory):
-    module, generator = create_module(factory), np.random.default_rng(0)
+def test_both_passes_use_the_given_weights(factory, setup_version):
+    module = create_module(factory, setup_version=setup_version)
+    generator = np.random.default_rng(0)
     weights, inputs, gradient = (
         generator.normal(size=shape) for shape in (module.indexes.stop, (5, 4), (5, 8))
     )
@@ -461,7 +459,7 @@ def test_fingerprint_of_format_2_is_accepted_if_the_outputs_are_unchanged(
         model.server = []
         training = {{ batch_size = 8, steps = 1 }}
         data = {{ label = "y", numeric = ["x"] }}
-    """)
+    """).replace_rules(RunRules(2, 2))
     path, factories = tmp_path / MODEL_FILE_NAME, [name]
     save_model(path, Model(job, {}, Statistics(np.zeros(1), np.ones(1)), 0, fingerprint))
     if factory is Checkpointing:
@@ -471,9 +469,16 @@ def test_fingerprint_of_format_2_is_accepted_if_the_outputs_are_unchanged(
             read_runnable_model(path, factories)
 
 
-@pytest.mark.parametrize("factory", [EvaluationCache, FoldedWeight, MergedWeight])
-def test_evaluation_uses_the_given_weights(factory):
-    module, generator = create_module(factory), np.random.default_rng(0)
+EVALUATION_STATE_CASES = [
+    *itertools.product([EvaluationCache, FoldedWeight], [5, SETUP_VERSION]),
+    (MergedWeight, 5),
+]
+
+
+@pytest.mark.parametrize(("factory", "setup_version"), EVALUATION_STATE_CASES)
+def test_evaluation_uses_the_given_weights(factory, setup_version):
+    module = create_module(factory, setup_version=setup_version)
+    generator = np.random.default_rng(0)
     inputs = generator.normal(size=(5, 4))
     for weights in generator.normal(size=(2, module.indexes.stop)):
         oracle = factory(4, 8).double()
@@ -489,8 +494,7 @@ def test_single_row_may_lose_its_row_axis(out_features):
         generator.normal(size=shape) for shape in (5 * out_features, (1, 4), (1, out_features))
     )
     for factory in BareSqueeze, nn.Linear:
-        spec = TorchSpec(get_factory_name(factory), out_features)
-        module = TorchModule("silo.0", spec, 4, 0, ParameterLayout())
+        module = create_module(factory, 4, out_features)
         outputs, backward = module.forward(weights, inputs, is_training=True)
         results.append((outputs, *backward(gradient)))
     for actual, expected in zip(*results, strict=True):
@@ -500,24 +504,35 @@ def test_single_row_may_lose_its_row_axis(out_features):
 @pytest.mark.parametrize("factory", [BareSqueeze, SqueezedOutputs, SqueezedRowAxis, RowTransformer])
 def test_onnx_export_scores_any_row_count(tmp_path, factory):
     train_model(tmp_path, factory)
-    for row_count in 0, 1, 2, 100:
-        check_exported_scores(tmp_path, factory, row_count)
+    check_exported_scores(tmp_path, factory)
 
 
 @pytest.mark.parametrize("factory", [Float32Gate, Float32Expert])
 def test_module_with_a_float32_function_is_accepted_with_any_seed(factory):
     spec = TorchSpec(get_factory_name(factory), 6)
     for seed in range(30):
-        assert TorchModule("silo.0", spec, 4, seed, ParameterLayout()).has_gradient
+        description = describe_module(create_module_source("silo.0", spec, 4, seed))
+        assert None not in description.initial_projections
+    create_module(factory)
 
 
-def test_counter_that_does_not_affect_the_outputs_is_accepted():
-    assert create_module(UnusedCounter).module.call_count < 1000
-
-
-def test_counter_that_indexes_a_log_is_accepted():
-    module = create_module(IndexedLog).module
-    assert module.call_count == len(module.row_counts)
+@pytest.mark.parametrize(
+    ("factory", "message"),
+    [
+        (UnusedCounter, "changes Python state in every call.*remove the counter"),
+        (IndexedLog, "changes Python state in every call.*remove the counter"),
+        (MergedWeight, "changes a parameter in place"),
+        (ListedParameter, "read each parameter as an attribute"),
+        (PythonBranch, r"on tensor values at test_torch_modules.py:\d+.*use torch.where"),
+        (create_scripted_cosine, "without torch.jit.script"),
+    ],
+)
+@pytest.mark.filterwarnings("ignore:.*torch.jit.script")
+def test_module_without_an_equal_graph_runs_only_in_a_stored_run(tmp_path, factory, message):
+    with pytest.raises(ConfigError, match=message):
+        train_model(tmp_path, factory)
+    train_model(tmp_path, factory, setup_version=5)
+    assert np.isfinite(predict_scores(tmp_path, factory)).all()
 
 
 def test_onnx_scores_of_large_inputs_are_within_the_tolerance(tmp_path):
@@ -530,17 +545,23 @@ def test_onnx_scores_of_large_inputs_are_within_the_tolerance(tmp_path):
 
 
 def test_initial_weights_are_those_of_training_mode():
-    layouts = ParameterLayout(), ParameterLayout()
-    for factory, layout in zip((nn.Linear, MergedWeight), layouts, strict=True):
-        TorchModule("silo.0", TorchSpec(get_factory_name(factory), 8), 4, 0, layout)
-    expected, actual = (layout.create_initial_weights(0) for layout in layouts)
+    specs = (TorchSpec(get_factory_name(factory), 8) for factory in (nn.Linear, MergedWeight))
+    expected, actual = (
+        describe_module(create_module_source("silo.0", spec, 4, 0)).initial_weights
+        for spec in specs
+    )
     np.testing.assert_array_equal(actual[: len(expected)], expected)
 
 
-@pytest.mark.parametrize("loss_type", ["bce", "mse"])
-@pytest.mark.parametrize("factory", [EvaluationCache, FoldedWeight, MergedWeight])
-def test_onnx_export_of_a_module_with_evaluation_state(tmp_path, factory, loss_type):
-    train_model(tmp_path, factory, loss={"type": loss_type})
+@pytest.mark.parametrize(
+    ("factory", "setup_version"),
+    [
+        *EVALUATION_STATE_CASES,
+        *itertools.product([ReplacedWeight, ClampedWeight, ListedParameter, CreatedTensor], [5]),
+    ],
+)
+def test_onnx_export_of_a_module_with_evaluation_state(tmp_path, factory, setup_version):
+    train_model(tmp_path, factory, setup_version, loss={"type": "mse"})
     check_exported_scores(tmp_path, factory)
 
 
@@ -559,20 +580,6 @@ def test_concurrent_calls_give_equal_scores_and_restore_the_settings(tmp_path):
     assert [future.result() for future in futures] == [expected] * len(futures)
     assert torch.get_default_dtype() == torch.float32
     assert torch.get_rng_state().equal(generator_state)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="PyTorch's defaults are process-wide")
-def test_factory_call_does_not_affect_a_thread_of_the_caller(monkeypatch):
-    observed_dtypes = []
-
-    def create_observed_module(in_features, out_features):
-        with ThreadPoolExecutor(1) as executor:
-            observed_dtypes.append(executor.submit(torch.zeros, 1).result().dtype)
-        return nn.Linear(in_features, out_features)
-
-    monkeypatch.setitem(globals(), create_observed_module.__name__, create_observed_module)
-    create_module(create_observed_module)
-    assert set(observed_dtypes) == {torch.float32}
 
 
 @pytest.mark.parametrize("row_counts", [(2048, 2048), (4092, 4)])
@@ -595,7 +602,7 @@ def test_range_error_does_not_depend_on_the_cut(tmp_path, row_counts, magnitude,
 
 
 @pytest.mark.parametrize(
-    "factory", [RandomConstant, CreatedTensor, RowTransformer, create_tied_layers]
+    "factory", [create_tied_layers, PythonRowCount, SoftplusThreshold, Float32Expert]
 )
 def test_onnx_export_gives_the_scores_of_predict(tmp_path, factory):
     train_model(tmp_path, factory)
@@ -631,28 +638,30 @@ def test_optimized_float64_graph_has_no_operator_that_needs_a_new_runtime(tmp_pa
     assert not [node.op_type for node in nodes if node.domain or node.op_type in ("Cos", "Tan")]
 
 
-@pytest.mark.filterwarnings("ignore:.*torch.jit.script")
-def test_operator_without_a_float64_kernel_in_old_runtimes_is_rewritten_in_a_loop(tmp_path):
-    train_model(tmp_path, create_scripted_cosine)
-    check_exported_scores(tmp_path, create_scripted_cosine)
-    graphs = iterate_graphs(onnx.load(tmp_path / "model.onnx").graph)
-    assert {node.op_type for graph in graphs for node in graph.node} & {"Cos", "Loop"} == {"Loop"}
-
-
-def check_exported_scores(tmp_path, factory, row_count=None):
+def check_exported_scores(tmp_path, factory):
     api.export_model(tmp_path, tmp_path / "model.onnx", factories=[get_factory_name(factory)])
     numeric = np.column_stack(pq.read_table(tmp_path / "data/bank-000.parquet").columns[:4])
     session = onnxruntime.InferenceSession(tmp_path / "model.onnx")
-    (scores,) = session.run(["scores"], {"numeric": numeric[:row_count]})
-    expected = predict_scores(tmp_path, factory)[:row_count]
-    np.testing.assert_allclose(scores[:, 0], expected, rtol=0, atol=1e-5, strict=True)
+    expected = np.array(predict_scores(tmp_path, factory))
+    for row_count in 0, 1, 2, 100:
+        (scores,) = session.run(["scores"], {"numeric": numeric[:row_count]})
+        np.testing.assert_allclose(
+            scores[:, 0], expected[:row_count], rtol=0, atol=1e-5, strict=True
+        )
 
 
-@pytest.mark.parametrize("factory", [PythonBranch, PythonRowCount, MistranslatedOperator])
-@pytest.mark.parametrize("loss_type", ["bce", "mse"])
-def test_onnx_trace_that_differs_from_the_module_is_refused(tmp_path, factory, loss_type):
-    train_model(tmp_path, factory, loss={"type": loss_type})
-    with pytest.raises(ConfigError, match=r"to ONNX \((a Python branch|the graph computes other)"):
+@pytest.mark.parametrize(
+    ("factory", "message"),
+    [
+        (PythonBranch, "data-dependent"),
+        (Float32Gate, "rounds values to float32"),
+        (create_scripted_cosine, "without torch.jit.script"),
+    ],
+)
+@pytest.mark.filterwarnings("ignore:.*torch.jit.script")
+def test_stored_model_without_an_equal_onnx_graph_is_refused(tmp_path, factory, message):
+    train_model(tmp_path, factory, setup_version=5)
+    with pytest.raises(ConfigError, match=f"to ONNX .*{message}"):
         api.export_model(tmp_path, tmp_path / "model.onnx", factories=[get_factory_name(factory)])
     assert not (tmp_path / "model.onnx").exists()
 

@@ -1,1 +1,1 @@
-"""What only the stored runs and models of earlier releases need."""
+"""What only the stored runs and the models of earlier releases need."""

@@ -9,9 +9,9 @@ from onnxscript import ir
 from torch.fx.node import map_aggregate
 from torch.onnx._internal.exporter import _building
 
+from duotrain.compatibility.module_export import capture_stored_module
 from duotrain.errors import ConfigError
 from duotrain.inference.onnx_decompositions import find_decomposition
-from duotrain.nn.pytorch.capture import capture_unchecked_graph
 from duotrain.nn.pytorch.eager import apply_torch_settings, draw_probe_inputs
 from duotrain.nn.pytorch.function import raise_resource_error
 from duotrain.nn.pytorch.graph import (
@@ -48,7 +48,7 @@ def convert_module(
     """
     try:
         if captured_module is None:
-            graph, default_dtype = capture_unchecked_graph(source, parameters)
+            graph, default_dtype = capture_stored_module(source, parameters)
         else:
             graph, default_dtype = GraphFunction(captured_module).graphs[False], torch.float64
         module, inputs = _GraphModule(graph, parameters), torch.tensor(draw_probe_inputs(source))
@@ -80,7 +80,8 @@ def _decompose_operators(value: Any) -> Any:
     if isinstance(value, AtenOperator):
         return find_decomposition(value) or value
     if isinstance(value, Instruction):
-        function, arguments = map_aggregate((value.function, value.arguments), _decompose_operators)
+        function = _decompose_operators(value.function)
+        arguments = map_aggregate(value.arguments, _decompose_operators)
         return dataclasses.replace(value, function=function, arguments=arguments)
     if isinstance(value, Graph):
         return Graph(list(map(_decompose_operators, value.instructions)), value.results)

@@ -1,6 +1,5 @@
 """Replaces the operators that PyTorch's ONNX exporter lacks, or converts inexactly in float64."""
 
-import functools
 import math
 import re
 from collections.abc import Callable, Sequence
@@ -92,11 +91,16 @@ def _compute_determinant(x: Tensor) -> Tensor:
         (-1) ** index * x[..., 0, index] * _compute_determinant(minor)
         for index, minor in enumerate(minors)
     )
-    return functools.reduce(torch.add, terms)
+    return torch.stack(list(terms)).sum(0)
 
 
 def _compute_distances(x: Tensor, y: Tensor, p: float = 2.0, _mode: int | None = None) -> Any:
     return torch.linalg.vector_norm(x[..., None, :] - y[..., None, :, :], p, -1)
+
+
+def _squeeze_static_axes(x: Tensor, axes: int | Sequence[int] | None = None) -> Tensor:
+    """ONNX's Squeeze fails for an axis whose size is not 1, such as the row axis."""
+    return x.reshape((x.squeeze() if axes is None else x.squeeze(axes)).shape)  # type: ignore[arg-type]
 
 
 _DECOMPOSITIONS: dict[str, Callable[..., Any]] = {
@@ -106,8 +110,12 @@ _DECOMPOSITIONS: dict[str, Callable[..., Any]] = {
     "arctan2": _compute_atan2,
     "atan2": _compute_atan2,
     "cdist": _compute_distances,
+    "celu": lambda x, alpha=1.0: alpha * torch.nn.functional.elu(x / alpha),
     "det": _compute_determinant,
     "linalg_det": _compute_determinant,
+    "log10": lambda x: x.log() / math.log(10),
+    "log2": lambda x: x.log() / math.log(2),
     "log_sigmoid": lambda x: -torch.nn.functional.softplus(-x, threshold=math.inf),
     "scaled_dot_product_attention": _compute_attention,
+    "squeeze": _squeeze_static_axes,
 }

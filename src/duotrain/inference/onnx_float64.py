@@ -42,9 +42,7 @@ def rewrite_float64_nodes(builder: GraphBuilder, model: onnx.ModelProto) -> None
             if float64_names.intersection(node.input[:1]) and narrow_names.intersection(
                 node.output
             ):
-                raise ValueError(
-                    "it rounds values to float32 or float16, so no tolerance would hold"
-                )
+                raise ValueError("it rounds values to float32 or float16, which has no error bound")
     _prevent_fusions(model.graph, float64_names)
     for graph in iterate_graphs(model.graph):
         start = len(builder.nodes)

@@ -7,7 +7,7 @@ import pickle
 import re
 import sys
 import traceback
-from collections.abc import Sequence, Sized
+from collections.abc import Sized
 from pathlib import Path
 from typing import Any
 
@@ -31,7 +31,6 @@ from duotrain.nn.pytorch.inspection import ModuleSource
 from duotrain.nn.pytorch.precision import convert_to_float64
 from duotrain.nn.pytorch.python_state import is_library_module
 from duotrain.nn.pytorch.structure import CUSTOM_BACKWARD_PROBLEM, find_structure_problem
-from duotrain.nn.pytorch.tensors import flatten_tensors
 from duotrain.nn.pytorch.values import add_weight_noise, are_values_close, draw_probe_values
 from duotrain.ring.types import Floats
 
@@ -87,13 +86,13 @@ def _capture_checked_graphs(source: ModuleSource) -> bytes:
     # This comes first, because an export may leave fake tensors in state that modules share.
     expected = _compute_results(source, reference, weights)
     programs = {
-        is_training: _export_program(source, create_function(source), is_training)
+        is_training: export_program(source, create_function(source), is_training)
         for is_training in (True, False)
     }
 
     def serialize_programs() -> bytes:
         graphs = {
-            is_training: _convert_program(source, program, reference)
+            is_training: convert_program(source, program, reference)
             for is_training, program in programs.items()
         }
         return pickle.dumps((shapes, graphs))
@@ -114,18 +113,7 @@ def _capture_checked_graphs(source: ModuleSource) -> bytes:
     return content
 
 
-def capture_unchecked_graph(
-    source: ModuleSource, parameters: Sequence[Floats]
-) -> tuple[graph.Graph, torch.dtype]:
-    """Return an evaluation graph that may hold only for `parameters`, and its default dtype."""
-    function = create_function(source)
-    weights = flatten_tensors(map(torch.tensor, parameters))
-    function.forward(weights, draw_probe_inputs(source), is_training=False)
-    program = _export_program(source, function, is_training=False)
-    return _convert_program(source, program, function), function.default_dtype
-
-
-def _export_program(
+def export_program(
     source: ModuleSource, function: ModuleFunction, is_training: bool
 ) -> ExportedProgram:
     """Export for any row count. `function` is unusable afterwards."""
@@ -157,7 +145,7 @@ def _compute_results(source: ModuleSource, function: Function, weights: Floats) 
     return results
 
 
-def _convert_program(
+def convert_program(
     source: ModuleSource, program: ExportedProgram, function: ModuleFunction
 ) -> graph.Graph:
     indexes = {parameter: index for index, parameter in enumerate(function.parameters, 1)}

@@ -34,18 +34,18 @@ def _widen(value: Any) -> Any:
     return _WIDE_DTYPES.get(value, value) if isinstance(value, torch.dtype) else value
 
 
-def _get_dtype(node: torch.fx.Node) -> torch.dtype | None:
+def get_node_dtype(node: torch.fx.Node) -> torch.dtype | None:
     return getattr(node.meta.get("val"), "dtype", None)
 
 
 def _convert_node(node: Any) -> None:
     node.args, node.kwargs = map_aggregate((node.args, node.kwargs), _widen)
-    if node.target == _aten.rms_norm.default and _get_dtype(node) == torch.float32:
+    if node.target == _aten.rms_norm.default and get_node_dtype(node) == torch.float32:
         inputs, shape, weight, eps = (*node.args, None, None)[:4]
         node.args = inputs, shape, weight, torch.finfo(torch.float32).eps if eps is None else eps
-    operands = {each: dtype for each in node.all_input_nodes if (dtype := _get_dtype(each))}
+    operands = {each: dtype for each in node.all_input_nodes if (dtype := get_node_dtype(each))}
     has_default_dtype = (
-        _get_dtype(node) in (torch.float32, torch.float64)
+        get_node_dtype(node) in (torch.float32, torch.float64)
         and not any(dtype.is_floating_point or dtype.is_complex for dtype in operands.values())
         and not any(isinstance(each, torch.dtype) for each in node.args)
     )

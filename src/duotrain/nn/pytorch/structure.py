@@ -67,8 +67,8 @@ def find_structure_problem(source: ModuleSource, default_dtype: torch.dtype) -> 
     """Check a new module from its first call, in both modes, with several rows and with one."""
     inputs = torch.tensor(draw_probe_inputs(source), requires_grad=True)
     with _disable_compilation(), create_seeded_module(source) as module:
-        if any(isinstance(each, torch.jit.ScriptModule) for each in module.modules()):
-            return _SCRIPT_PROBLEM
+        if problem := find_script_problem(module):
+            return problem
         with suppress(RuntimeError):  # As in `select_default_dtype`, for lazy constants.
             if problem := _find_call_problem(module, inputs):
                 return problem
@@ -81,6 +81,11 @@ def find_structure_problem(source: ModuleSource, default_dtype: torch.dtype) -> 
         if read_generator_states(module) != generator_states:
             return RANDOMNESS_PROBLEM
     return None if read_python_state(module) == state else _STATE_PROBLEM
+
+
+def find_script_problem(module: torch.nn.Module) -> str | None:
+    is_scripted = any(isinstance(each, torch.jit.ScriptModule) for each in module.modules())
+    return _SCRIPT_PROBLEM if is_scripted else None
 
 
 @contextmanager
