@@ -7,14 +7,14 @@ from pathlib import Path
 import numpy as np
 import pytest
 import torch
-from torch import nn
 
 from duotrain import api
 from duotrain.config.job_file import parse_job
 from duotrain.errors import ConfigError
 from duotrain.nn.module_fingerprint import compute_module_fingerprint
-from duotrain.nn.pytorch.inspection import clear_cache
-from module_harness import create_module
+from duotrain.nn.pytorch.inspection import expire_descriptions, list_module_sources
+from duotrain.nn.pytorch.layer import load_graph
+from duotrain.nn.silo_model import create_silo_model
 
 FACTORY = "bank_encoder:create_encoder"
 SOURCE = """
@@ -59,7 +59,7 @@ def install_factory(tmp_path, monkeypatch):
         (tmp_path / "imported").unlink(missing_ok=True)
         # Python validates cached bytecode only by the source's size and whole-second timestamp.
         shutil.rmtree(tmp_path / "code/__pycache__", ignore_errors=True)
-        clear_cache()
+        expire_descriptions()
 
     write_factory("GELU")
     return write_factory
@@ -99,6 +99,24 @@ def test_run_verifies_and_does_not_resume_with_other_code(invoke, install_factor
     assert "computes other values" in outcome.stderr
 
 
+def test_run_does_not_resume_with_a_hook_that_the_fingerprint_misses(invoke, install_factory):
+    assert invoke("local", *RUN_ARGUMENTS, "--workers=1", "--steps=4").exit_status == 0
+    hook = "nn.modules.module.register_module_full_backward_hook(lambda *_: None)\n"
+    install_factory("GELU", SOURCE + hook)
+    outcome = invoke("local", *RUN_ARGUMENTS, "--workers=1")
+    assert outcome.exit_status != 0
+    assert "or a backward hook" in outcome.stderr
+
+
+def test_next_api_call_captures_an_edit_that_the_fingerprint_misses(invoke, install_factory):
+    inputs, outputs = np.full((1, 2), 1000.0), []
+    for limit in 200, 300:
+        install_factory(f"Hardtanh(-200, {limit})", ZERO_OUTPUT_SOURCE)
+        graph = load_graph(*list_module_sources(parse_job(JOB)))
+        outputs.append(graph.forward(np.ones(360), inputs, is_training=False)[0][0, 0])
+    assert outputs == [32 * 200 + 1, 32 * 300 + 1]
+
+
 def test_fingerprint_tells_similar_modules_apart(install_factory):
     def compute_fingerprint(activation):
         install_factory(activation, ZERO_OUTPUT_SOURCE)
@@ -116,7 +134,7 @@ def test_modules_use_one_thread_and_the_api_restores_the_count(invoke, install_f
         "job.toml", "data", "out", on_step=lambda step: counts.add(torch.get_num_threads())
     )
     assert (counts, torch.get_num_threads()) == ({1}, 3)
-    create_module(nn.Linear, 1, 1).forward(np.ones(2), np.ones((1, 1)), is_training=False)
+    create_silo_model(parse_job(JOB))
     assert torch.get_num_threads() == 1
 
 

@@ -6,7 +6,6 @@ import signal
 import subprocess
 import sys
 import textwrap
-import types
 
 import numpy as np
 import psutil
@@ -19,128 +18,29 @@ from duotrain.config.run_rules import RunRules
 from duotrain.errors import ConfigError
 from duotrain.nn.pytorch import child_process, inspection
 from duotrain.nn.pytorch.layer import load_graph
+from module_examples.constructs import (
+    ClassCounter,
+    CustomBackward,
+    CustomBackwardInInactiveBranch,
+    DefaultDtypeOperators,
+    GlobalCounter,
+    GradientModes,
+    LargeBatchBranch,
+    NodeHook,
+    NumpyFunction,
+    RareRandomEvent,
+    Recurrent,
+    SingleRowHook,
+    WideConstraint,
+    create_closure_counter,
+    create_module_hook,
+    create_parametrized_layer,
+    exit_process,
+    kill_process,
+)
+from module_examples.layers import RandomConstant, RowTransformer
 from module_harness import JOB, create_module, get_factory_name
-from nn.test_torch_modules import RandomConstant, RowTransformer, predict_scores, train_model
-
-CALL_STATISTICS = types.SimpleNamespace(count=0)
-
-
-class WideClip(torch.autograd.Function):
-    @staticmethod
-    def forward(context, values):
-        return values.clone()
-
-    @staticmethod
-    def backward(context, gradient):
-        return gradient.clamp(-1e6, 1e6)
-
-
-class CustomBackward(nn.Linear):
-    def forward(self, inputs):
-        return WideClip.apply(super().forward(inputs))
-
-
-class CustomBackwardInInactiveBranch(nn.Linear):
-    def forward(self, inputs):
-        branches = (lambda values: WideClip.apply(values)), (lambda values: values.sin())
-        return torch.cond(self.bias.sum() > 100, *branches, (super().forward(inputs),))
-
-
-class NodeHook(nn.Linear):
-    def forward(self, inputs):
-        outputs = super().forward(inputs)
-        outputs.grad_fn.register_prehook(lambda gradients: (gradients[0].clamp(-1e6, 1e6),))
-        return outputs
-
-
-class SingleRowHook(nn.Linear):
-    def forward(self, inputs):
-        if inputs.size(0) == 1:
-            inputs.register_hook(lambda gradient: gradient.clamp(-1e6, 1e6))
-        return super().forward(inputs)
-
-
-def create_module_hook(in_features, out_features):
-    module = nn.Linear(in_features, out_features)
-    module.register_full_backward_hook(lambda _, gradients, __: (gradients[0].clamp(-1e6, 1e6),))
-    return module
-
-
-class WideConstraint(nn.Linear):
-    def forward(self, inputs):
-        with torch.no_grad():
-            self.weight[0].clamp_(-1e6, 1e6)
-        return super().forward(inputs)
-
-
-class LargeBatchBranch(nn.Linear):
-    def forward(self, inputs):
-        return super().forward(inputs) * (2 if len(inputs) > 100 else 1)
-
-
-class NumpyFunction(nn.Linear):
-    def forward(self, inputs):
-        return super().forward(torch.from_numpy(np.sin(inputs.detach().numpy())))
-
-
-class RareRandomEvent(nn.Linear):
-    def forward(self, inputs):
-        return super().forward(inputs) * (torch.rand((), dtype=inputs.dtype) > 1e-300)
-
-
-class GlobalCounter(nn.Linear):
-    def forward(self, inputs):
-        CALL_STATISTICS.count += 1
-        return super().forward(inputs) * (1 if CALL_STATISTICS.count > 10**6 else 0.5)
-
-
-class ClassCounter(nn.Linear):
-    call_count = 0
-
-    def forward(self, inputs):
-        type(self).call_count += 1
-        return super().forward(inputs) * (1 if self.call_count > 10**6 else 0.5)
-
-
-def create_closure_counter(in_features, out_features):
-    module, counter = nn.Linear(in_features, out_features), itertools.count()
-    module.register_forward_hook(lambda _, __, outputs: outputs * (1 + (next(counter) > 10**6)))
-    return module
-
-
-class Recurrent(nn.GRU):
-    def __init__(self, in_features, out_features):
-        super().__init__(1, out_features, batch_first=True)
-
-    def forward(self, inputs):
-        return super().forward(inputs[..., None])[1][0]
-
-
-class GradientModes(nn.Linear):
-    def forward(self, inputs):
-        hidden = super().forward(inputs)
-        with torch.no_grad():
-            self.scale = hidden.abs().amax(1, keepdim=True)
-        with torch.autocast("cpu", enabled=False):
-            return (hidden / self.scale).view(len(inputs), -1)
-
-
-def create_parametrized_layer(in_features, out_features):
-    return nn.utils.parametrizations.weight_norm(nn.Linear(in_features, out_features))
-
-
-class DefaultDtypeOperators(nn.Linear):
-    def forward(self, inputs):
-        offsets = (inputs > 0) * 0.1 + torch.where(inputs > 0, 0.3, 0.7) + torch.arange(4) / 3
-        return (inputs + offsets + torch.linspace(0, 1, 4)).float().sin()
-
-
-def kill_process(in_features, out_features):
-    os.kill(os.getpid(), signal.SIGKILL)
-
-
-def exit_process(in_features, out_features):
-    sys.exit()
+from nn.test_torch_modules import predict_scores, train_model
 
 
 def format_job(factory_name):
@@ -222,7 +122,8 @@ def test_only_a_new_run_is_refused_for_an_old_pytorch_version(monkeypatch):
 def test_executor_reuses_the_capture_of_its_silo(monkeypatch):
     job = parse_job(format_job("torch.nn:Linear"))
     content = inspection.serialize_cache(job)
-    inspection.clear_cache()
+    for name in "_descriptions", "_captures":
+        monkeypatch.setattr(inspection, name, {})
     monkeypatch.setattr(inspection, "call_in_child", lambda *_, **__: pytest.fail("a child ran"))
     inspection.load_cache(content)
     graph = load_graph(*inspection.list_module_sources(job))

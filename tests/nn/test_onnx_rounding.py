@@ -11,7 +11,8 @@ from duotrain.inference.onnx_graph import build_onnx_model
 from duotrain.inference.onnx_module import create_session
 from duotrain.model_file import Model
 from duotrain.ring.fixed import decode_fixed, encode_fixed
-from nn.test_onnx_operators import ParallelLayers, check_scores
+from module_examples.operators import ParallelLayers
+from nn.test_onnx_operators import check_scores
 
 
 def create_polynomial_layer(*widths):

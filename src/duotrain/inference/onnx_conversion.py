@@ -1,13 +1,14 @@
 """Converts a module's captured graph with PyTorch's exporter. Only a child process imports this."""
 
 import dataclasses
+import functools
 from collections.abc import Sequence
 from typing import Any
 
 import torch
 from onnxscript import ir
 from torch.fx.node import map_aggregate
-from torch.onnx._internal.exporter import _building
+from torch.onnx._internal.exporter import _building, _registration
 
 from duotrain.compatibility.module_export import capture_stored_module
 from duotrain.errors import ConfigError
@@ -33,7 +34,8 @@ class _GraphModule(torch.nn.Module):
         self.weights = torch.nn.ParameterList(map(torch.tensor, parameters))
 
     def forward(self, inputs: torch.Tensor) -> Any:
-        return self.run_graph(inputs, *self.weights)[0].double()
+        # The module of an earlier release's model may change a parameter in place.
+        return self.run_graph(inputs, *map(torch.clone, self.weights))[0].double()
 
 
 def convert_module(
@@ -101,5 +103,12 @@ def _keep_scalars_in_float64() -> None:
     _building._determine_input_dtype = determine_dtype  # type: ignore[assignment]
 
 
+def _reuse_operator_registry() -> None:
+    """The exporter builds it again for every module, which takes 0.7 s."""
+    registry_type: Any = _registration.ONNXRegistry
+    registry_type.from_torchlib = staticmethod(functools.cache(registry_type.from_torchlib))
+
+
 _keep_scalars_in_float64()
+_reuse_operator_registry()
 _export_module(torch.nn.Linear(1, 1), torch.ones(2, 1), 20)  # Runs lazy imports in the fork server.

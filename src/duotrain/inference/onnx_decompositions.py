@@ -21,6 +21,8 @@ def find_decomposition(operator: AtenOperator) -> Callable[..., Any] | None:
         return _LinearMap(operator, int(match[1]))
     if name == "col2im":
         return _LinearMap(lambda x, *arguments: operator(x[:, 0], *arguments)[:, None], 2)
+    if operator.name in ("arange.start", "arange.start_step"):
+        return _compute_range
     return _DECOMPOSITIONS.get(name)
 
 
@@ -98,6 +100,12 @@ def _compute_distances(x: Tensor, y: Tensor, p: float = 2.0, _mode: int | None =
     return torch.linalg.vector_norm(x[..., None, :] - y[..., None, :, :], p, -1)
 
 
+def _compute_range(start: float, end: float, step: float = 1, **options: Any) -> Tensor:
+    if not isinstance(start + step, float):
+        return torch.arange(start, end, step, **options)
+    return start + step * torch.arange(math.ceil((end - start) / step), **options)
+
+
 def _squeeze_static_axes(x: Tensor, axes: int | Sequence[int] | None = None) -> Tensor:
     """ONNX's Squeeze fails for an axis whose size is not 1, such as the row axis."""
     return x.reshape((x.squeeze() if axes is None else x.squeeze(axes)).shape)  # type: ignore[arg-type]
@@ -112,6 +120,8 @@ _DECOMPOSITIONS: dict[str, Callable[..., Any]] = {
     "cdist": _compute_distances,
     "celu": lambda x, alpha=1.0: alpha * torch.nn.functional.elu(x / alpha),
     "det": _compute_determinant,
+    "hardtanh": lambda x, minimum=-1, maximum=1: x.clamp(minimum, maximum),
+    "hardtanh_": lambda x, minimum=-1, maximum=1: x.clamp_(minimum, maximum),
     "linalg_det": _compute_determinant,
     "log10": lambda x: x.log() / math.log(10),
     "log2": lambda x: x.log() / math.log(2),

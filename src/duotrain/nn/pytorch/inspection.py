@@ -7,6 +7,7 @@ import pkgutil
 import sys
 import threading
 from collections.abc import Callable
+from functools import partial
 from typing import Any, NamedTuple
 
 from duotrain.config.job import Job, TorchSpec, get_output_width
@@ -42,10 +43,14 @@ class ModuleDescription(NamedTuple):
     tied_names: dict[str, str]
     """Maps each further name of a shared parameter to its name in `parameter_shapes`."""
     torch_version: tuple[int, ...]
+    code_digest: bytes
+    """Of the factory's source files, the module's Python state and the environment variables."""
 
 
-_results: dict[tuple[object, ...], Any] = {}
-_results_lock = threading.Lock()
+_descriptions: dict[object, Any] = {}
+"""Also holds the pickled factories. It expires with each API call."""
+_captures: dict[object, Any] = {}
+_cache_lock = threading.Lock()
 
 
 def create_module_source(
@@ -55,7 +60,7 @@ def create_module_source(
         raise ConfigError(f"{layer_name} is a PyTorch module; install duotrain[torch]")
     seed = derive_key(job_seed, "initial weights", layer_name)
     pickled_factory = _get_cached(
-        (spec.factory,), lambda: _pickle_factory(layer_name, spec.factory)
+        _descriptions, spec.factory, lambda: _pickle_factory(layer_name, spec.factory)
     )
     return ModuleSource(
         layer_name, spec.factory, in_features, spec.out_features, seed, pickled_factory
@@ -99,55 +104,46 @@ def _is_importable(module_name: str) -> bool:
     )
 
 
-def _call_with_cache(
-    function_name: str, *arguments: object, while_waiting: Callable[[], object] = lambda: None
-) -> Any:
-    """Return the result of `call_in_child` for hashable `arguments`."""
-    return _get_cached(
-        (function_name, *arguments),
-        lambda: call_in_child(function_name, *arguments, while_waiting=while_waiting),
-    )
-
-
-def _get_cached(key: tuple[object, ...], compute_result: Callable[[], object]) -> Any:
+def _get_cached(cache: dict[object, Any], key: object, compute_result: Callable[[], object]) -> Any:
     """A refusal is cached too."""
-    with _results_lock:
-        if key not in _results:
+    with _cache_lock:
+        if key not in cache:
             try:
-                _results[key] = compute_result()
+                cache[key] = compute_result()
             except ConfigError as error:
                 if is_transient_error(error):
                     raise
-                _results[key] = error
-        result = _results[key]
+                cache[key] = error
+        result = cache[key]
     if isinstance(result, ConfigError):
         raise ConfigError(*result.args)
     return result
 
 
-def clear_cache() -> None:
+def expire_descriptions() -> None:
     """Call this where the code behind a factory's name may have changed."""
-    with _results_lock:
-        _results.clear()
+    with _cache_lock:
+        _descriptions.clear()
 
 
 def describe_module(source: ModuleSource) -> ModuleDescription:
     """Raise ConfigError for a module that no release has accepted."""
-    description: ModuleDescription = _call_with_cache(
-        "duotrain.nn.pytorch.probes:describe_module", source
-    )
+    describe = partial(call_in_child, "duotrain.nn.pytorch.probes:describe_module", source)
+    description: ModuleDescription = _get_cached(_descriptions, source, describe)
     return description
 
 
 def capture_module(source: ModuleSource) -> bytes:
     """Return the argument of `GraphFunction`. Raise ConfigError unless it equals the module."""
-    if (version := describe_module(source).torch_version) < MIN_TORCH_VERSION:
+    description = describe_module(source)
+    if (version := description.torch_version) < MIN_TORCH_VERSION:
         raise source.create_refusal(
             "needs PyTorch {}.{} or newer, and {}.{} is installed; upgrade it with "
             "`pip install --upgrade torch`".format(*MIN_TORCH_VERSION, *version)
         )
     function_name = "duotrain.nn.pytorch.capture:capture_module"
-    return bytes(_call_with_cache(function_name, source, while_waiting=_import_pytorch))
+    capture = partial(call_in_child, function_name, source, while_waiting=_import_pytorch)
+    return bytes(_get_cached(_captures, (source, description.code_digest), capture))
 
 
 def find_module_refusal(job: Job) -> str | None:
@@ -167,12 +163,14 @@ def serialize_cache(job: Job) -> bytes:
     if not list_module_sources(job):
         return b""
     find_module_refusal(job)
-    return pickle.dumps(_results)
+    return pickle.dumps((_descriptions, _captures))
 
 
 def load_cache(content: bytes) -> None:
     if content:
-        _results.update(pickle.loads(content))
+        descriptions, captures = pickle.loads(content)
+        _descriptions.update(descriptions)
+        _captures.update(captures)
         _import_pytorch()
 
 

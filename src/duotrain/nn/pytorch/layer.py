@@ -22,9 +22,9 @@ from duotrain.nn.pytorch.function import Backward, Function, raise_resource_erro
 from duotrain.nn.pytorch.inspection import (
     ModuleSource,
     capture_module,
-    clear_cache,
     create_module_source,
     describe_module,
+    expire_descriptions,
 )
 from duotrain.nn.silo_layers import SiloTape
 from duotrain.nn.silo_limits import ACTIVATION_FRACTION_BITS, WEIGHT_FRACTION_BITS, BackwardPlan
@@ -39,7 +39,7 @@ _previous_thread_counts: list[int] = []
 @contextmanager
 def isolate_module_state() -> Iterator[None]:
     """Capture the factories' current code, and restore PyTorch's thread count on exit."""
-    clear_cache()
+    expire_descriptions()
     try:
         yield
     finally:
@@ -87,6 +87,8 @@ class TorchModule:
         self._job = job
         self._source = create_module_source(name, spec, in_features, job.seed)
         self.indexes = add_module_parameters(layout, self._source)
+        if "torch" in sys.modules:
+            _limit_thread_count()
 
     def forward(
         self, weights: Floats, inputs: Floats, is_training: bool

@@ -3,6 +3,13 @@
 Only a child process imports this file.
 """
 
+import hashlib
+import inspect
+import os
+import pickle
+import sys
+from pathlib import Path
+
 import numpy as np
 import torch
 
@@ -15,7 +22,11 @@ from duotrain.nn.pytorch.eager import (
     translate_factory_errors,
 )
 from duotrain.nn.pytorch.inspection import ModuleDescription, ModuleSource
-from duotrain.nn.pytorch.python_state import read_generator_states
+from duotrain.nn.pytorch.python_state import (
+    is_library_module,
+    read_generator_states,
+    read_python_state,
+)
 from duotrain.nn.pytorch.tensors import flatten_tensors
 from duotrain.nn.pytorch.values import add_weight_noise, are_values_close, draw_probe_values
 from duotrain.nn.silo_limits import WEIGHT_FRACTION_BITS
@@ -50,6 +61,7 @@ class _InPlaceFunction(ModuleFunction):
 
 
 def describe_module(source: ModuleSource) -> ModuleDescription:
+    preloaded_names = set(sys.modules)
     with translate_factory_errors(source):
         with create_seeded_module(source) as module, create_seeded_module(source) as second_module:
             problem = _find_state_problem(module, second_module)
@@ -72,7 +84,17 @@ def describe_module(source: ModuleSource) -> ModuleDescription:
         function.compute_projections(weights, source.in_features),
         {name: names[parameter] for name, parameter in all_names if name != names[parameter]},
         tuple(map(int, torch.__version__.split(".")[:2])),
+        _compute_code_digest(module, sys.modules.keys() - preloaded_names),
     )
+
+
+def _compute_code_digest(module: torch.nn.Module, imported_names: set[str]) -> bytes:
+    digest = hashlib.sha256(pickle.dumps([dict(os.environ), read_python_state(module)]))
+    for name in sorted(imported_names):
+        path = Path(inspect.getattr_static(sys.modules[name], "__file__", None) or "")
+        if not is_library_module(name) and path.is_file():
+            digest.update(path.read_bytes())
+    return digest.digest()
 
 
 def _find_state_problem(module: torch.nn.Module, second_module: torch.nn.Module) -> str | None:
