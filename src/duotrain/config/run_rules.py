@@ -8,7 +8,7 @@ from typing import Annotated
 import msgspec
 
 SETUP_VERSION = 6
-CATEGORY_VERSION = 3
+CATEGORY_VERSION = 4
 
 SetupVersionNumber = Annotated[int, msgspec.Meta(ge=1, le=SETUP_VERSION)]
 CategoryVersionNumber = Annotated[int, msgspec.Meta(ge=1, le=CATEGORY_VERSION)]
@@ -25,3 +25,7 @@ class RunRules(msgspec.Struct, frozen=True):
     def captures_modules(self) -> bool:
         """Whether a PyTorch module runs as its captured graph, and not as the user's code."""
         return self.setup_version >= 6
+
+    def folds_categories(self) -> bool:
+        """Whether letter case, typography and a writer's notation leave a category unchanged."""
+        return self.category_version >= 4
