@@ -26,6 +26,7 @@ class RunRules(msgspec.Struct, frozen=True):
         """Whether a PyTorch module runs as its captured graph, and not as the user's code."""
         return self.setup_version >= 6
 
+    @property
     def folds_categories(self) -> bool:
         """Whether letter case, typography and a writer's notation leave a category unchanged."""
         return self.category_version >= 4
