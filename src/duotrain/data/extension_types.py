@@ -42,7 +42,7 @@ class _SparkSchema(msgspec.Struct):
 
 def find_intervals(metadata: pq.FileMetaData) -> set[str]:
     """Return the columns of Parquet's and Spark's interval types, which Arrow does not decode."""
-    names = {column.path for column in metadata.schema if column.logical_type.type == "INTERVAL"}
+    names = {column.path for column in metadata.schema if column.converted_type == "INTERVAL"}
     with suppress(msgspec.DecodeError):
         text = (metadata.metadata or {}).get(b"org.apache.spark.sql.parquet.row.metadata", b"")
         fields = msgspec.json.decode(text, type=_SparkSchema).fields
@@ -57,7 +57,7 @@ def decode_intervals(column: pa.Array, location: ColumnLocation) -> pa.Array:
     if column.type != pa.binary(12):  # Another program converted it and kept Spark's metadata.
         return column
     content = b"".join(column.fill_null(bytes(12)).to_pylist())
-    months, days, milliseconds = np.frombuffer(content, "<i4").astype(np.int64).reshape(-1, 3).T
+    months, days, milliseconds = np.frombuffer(content, "<u4").astype(np.int64).reshape(-1, 3).T
     if months.any():
         raise location.create_error(
             0, "the column has intervals of months, whose length varies; store them as numbers"
