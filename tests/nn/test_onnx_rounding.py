@@ -1,7 +1,6 @@
 """Float64 rounding differences between ONNX Runtime and `predict`, against the tolerances."""
 
 import numpy as np
-import pytest
 
 from duotrain import exact_math
 from duotrain.config.job_file import parse_job

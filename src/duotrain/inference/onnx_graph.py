@@ -29,9 +29,9 @@ from duotrain.data.rows import FEATURE_FRACTION_BITS, FEATURE_LIMIT
 from duotrain.data.statistics import RAW_VALUE_LIMIT
 from duotrain.inference.onnx_builder import ML_DOMAIN, RUNTIME_DOMAIN, STANDARD_DOMAIN, GraphBuilder
 from duotrain.inference.onnx_categories import add_category_indexes
+from duotrain.inference.onnx_log import add_signed_log1p
 from duotrain.inference.onnx_module import convert_module
 from duotrain.inference.onnx_tolerance import check_tolerance
-from duotrain.inference.onnx_log import add_signed_log1p
 from duotrain.model_file import FORMAT_VERSION, Model, compute_model_digest
 from duotrain.nn.float_model import iterate_layers
 from duotrain.nn.inputs import get_embedding_name
