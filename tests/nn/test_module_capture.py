@@ -64,7 +64,7 @@ def run_script(directory, factory_name, source):
         (SingleRowHook, "has a gradient hook"),
         (WideConstraint, "changes a parameter in place.*constrained copy"),
         (LargeBatchBranch, "depends on the row count"),
-        (NumpyFunction, r"fails in torch.export at test_module_capture.py:\d+.*tensor operations"),
+        (NumpyFunction, r"fails in torch.export at constructs.py:\d+.*tensor operations"),
         (RareRandomEvent, "is random"),
         (GlobalCounter, "depends on its call count"),
         (ClassCounter, "depends on its call count"),

@@ -238,7 +238,7 @@ def test_module_with_a_float32_function_is_accepted_with_any_seed(factory):
         (IndexedLog, "changes Python state in every call.*remove the counter"),
         (MergedWeight, "changes a parameter in place"),
         (ListedParameter, "read each parameter as an attribute"),
-        (PythonBranch, r"on tensor values at test_torch_modules.py:\d+.*use torch.where"),
+        (PythonBranch, r"on tensor values at layers.py:\d+.*use torch.where"),
         (create_scripted_cosine, "without torch.jit.script"),
     ],
 )
