@@ -8,7 +8,7 @@ import types
 
 import numpy as np
 import torch
-from torch import nn
+from torch import cond, nn
 
 CALL_STATISTICS = types.SimpleNamespace(count=0)
 
@@ -76,6 +76,17 @@ class RareRandomEvent(nn.Linear):
         return super().forward(inputs) * (torch.rand((), dtype=inputs.dtype) > 1e-300)
 
 
+class RareRowCoupling(nn.Linear):
+    def forward(self, inputs):
+        return super().forward(inputs / inputs.abs().max().clamp(min=100))
+
+
+class BatchCondition(nn.Linear):
+    def forward(self, inputs):
+        branches = (lambda values: values.tanh()), (lambda values: values.sin())
+        return cond((inputs > 100).any(), *branches, (super().forward(inputs),))
+
+
 class GlobalCounter(nn.Linear):
     def forward(self, inputs):
         CALL_STATISTICS.count += 1
@@ -111,6 +122,14 @@ class GradientModes(nn.Linear):
             self.scale = hidden.abs().amax(1, keepdim=True)
         with torch.autocast("cpu", enabled=False):
             return (hidden / self.scale).view(len(inputs), -1)
+
+
+class CenterDistances(nn.Linear):
+    """Reads the dtype and the mean of all rows, but neither couples them."""
+
+    def forward(self, inputs):
+        self.input_mean = inputs.detach().mean().double()
+        return torch.cdist(inputs, self.weight.type_as(inputs)) + self.bias * inputs.new_ones(1)
 
 
 def create_parametrized_layer(in_features, out_features):

@@ -130,6 +130,7 @@ def create_scalar_arithmetic(*widths):
         lambda x: (0.7 - x / 0.7).clamp(-0.9, 1 - 1e-9),
         lambda x: torch.where(x > 0.1, x.abs() ** 0.3, 0.3).masked_fill(x < -0.7, 0.7),
         lambda x: x.add(torch.full_like(x, 0.1), alpha=0.3) + torch.linspace(0.1, 0.7, 48),
+        lambda x: x.sqrt().nan_to_num(0.3).addcmul(x, x.sinc(), value=0.3),
         nn.Hardtanh(-0.3, 0.7),
         nn.Softshrink(0.3),
     ]

@@ -19,6 +19,8 @@ from duotrain.errors import ConfigError
 from duotrain.nn.pytorch import child_process, inspection
 from duotrain.nn.pytorch.layer import load_graph
 from module_examples.constructs import (
+    BatchCondition,
+    CenterDistances,
     ClassCounter,
     CustomBackward,
     CustomBackwardInInactiveBranch,
@@ -29,6 +31,7 @@ from module_examples.constructs import (
     NodeHook,
     NumpyFunction,
     RareRandomEvent,
+    RareRowCoupling,
     Recurrent,
     SingleRowHook,
     WideConstraint,
@@ -66,6 +69,8 @@ def run_script(directory, factory_name, source):
         (LargeBatchBranch, "depends on the row count"),
         (NumpyFunction, r"fails in torch.export at constructs.py:\d+.*tensor operations"),
         (RareRandomEvent, "is random"),
+        (RareRowCoupling, "couples the rows"),
+        (BatchCondition, "couples the rows"),
         (GlobalCounter, "depends on its call count"),
         (ClassCounter, "depends on its call count"),
         (create_closure_counter, "depends on its call count"),
@@ -89,6 +94,13 @@ def test_graph_equals_the_module_bit_for_bit(factory):
         passes = [module.forward(weights, inputs, is_training) for module in modules]
         modules[0].forward(-weights, -inputs, is_training)
         np.testing.assert_equal(*((outputs, *backward(gradient)) for outputs, backward in passes))
+
+
+@pytest.mark.parametrize("row_count", [1, 144])
+def test_distances_are_captured_for_any_row_count(row_count):
+    inputs = np.random.default_rng(0).normal(size=(row_count, 4))
+    outputs, _ = create_module(CenterDistances, 4, 1).forward(np.ones(5), inputs, True)
+    np.testing.assert_allclose(outputs[:, 0], np.linalg.norm(inputs - 1, axis=1) + 1, rtol=1e-14)
 
 
 def test_graph_computes_in_float64_only():

@@ -106,6 +106,15 @@ def _compute_range(start: float, end: float, step: float = 1, **options: Any) ->
     return start + step * torch.arange(math.ceil((end - start) / step), **options)
 
 
+def _replace_nonfinite_values(
+    x: Tensor, nan: float | None = None, posinf: float | None = None, neginf: float | None = None
+) -> Tensor:
+    limit = torch.finfo(x.dtype).max
+    result = x.masked_fill(x == math.inf, limit if posinf is None else posinf)
+    result = result.masked_fill(x == -math.inf, -limit if neginf is None else neginf)
+    return result.masked_fill(x.isnan(), nan or 0.0)
+
+
 def _squeeze_static_axes(x: Tensor, axes: int | Sequence[int] | None = None) -> Tensor:
     """ONNX's Squeeze fails for an axis whose size is not 1, such as the row axis."""
     return x.reshape((x.squeeze() if axes is None else x.squeeze(axes)).shape)  # type: ignore[arg-type]
@@ -115,6 +124,7 @@ _DECOMPOSITIONS: dict[str, Callable[..., Any]] = {
     "adaptive_max_pool1d": _compute_adaptive_max_pool,
     "adaptive_max_pool2d": _compute_adaptive_max_pool,
     "adaptive_max_pool3d": _compute_adaptive_max_pool,
+    "addcmul": lambda x, first, second, value=1: x + value * first * second,
     "arctan2": _compute_atan2,
     "atan2": _compute_atan2,
     "cdist": _compute_distances,
@@ -126,6 +136,8 @@ _DECOMPOSITIONS: dict[str, Callable[..., Any]] = {
     "log10": lambda x: x.log() / math.log(10),
     "log2": lambda x: x.log() / math.log(2),
     "log_sigmoid": lambda x: -torch.nn.functional.softplus(-x, threshold=math.inf),
+    "nan_to_num": _replace_nonfinite_values,
     "scaled_dot_product_attention": _compute_attention,
+    "sinc": lambda x: ((math.pi * x).sin() / (math.pi * x)).masked_fill(x == 0, 1),
     "squeeze": _squeeze_static_axes,
 }

@@ -17,6 +17,7 @@ from torch.export import ExportedProgram
 from torch.export.graph_signature import InputKind
 from torch.fx.experimental.symbolic_shapes import GuardOnDataDependentSymNode
 from torch.fx.node import map_arg
+from torch.overrides import TorchFunctionMode
 
 from duotrain.errors import ConfigError
 from duotrain.nn.pytorch import graph
@@ -30,7 +31,11 @@ from duotrain.nn.pytorch.function import Function, raise_resource_error
 from duotrain.nn.pytorch.inspection import ModuleSource
 from duotrain.nn.pytorch.precision import convert_to_float64
 from duotrain.nn.pytorch.python_state import is_library_module
-from duotrain.nn.pytorch.structure import CUSTOM_BACKWARD_PROBLEM, find_structure_problem
+from duotrain.nn.pytorch.structure import (
+    CUSTOM_BACKWARD_PROBLEM,
+    find_reduction_problem,
+    find_structure_problem,
+)
 from duotrain.nn.pytorch.values import add_weight_noise, are_values_close, draw_probe_values
 from duotrain.ring.types import Floats
 
@@ -52,6 +57,14 @@ _DEFAULT_DTYPE_PROBLEM = (
 )
 
 
+class _DirectDistanceMode(TorchFunctionMode):
+    """Keeps `torch.cdist` from choosing its algorithm by the row count."""
+
+    def __torch_function__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
+        options = {"compute_mode": "donot_use_mm_for_euclid_dist"} if func is torch.cdist else {}
+        return func(*args, **(kwargs or {}) | options)
+
+
 class _ModeSelector(torch.nn.Module):
     """Sets the mode within the capture, so that a graph includes what `train` derives."""
 
@@ -62,8 +75,8 @@ class _ModeSelector(torch.nn.Module):
     def forward(self, inputs: torch.Tensor) -> Any:
         self.module.train(True)
         self.module.train(self.is_training)
-        # The copy allows in-place operations on the input, such as ReLU(inplace=True).
-        return self.module(inputs.clone())
+        with _DirectDistanceMode():
+            return self.module(inputs.clone())  # The copy allows ReLU(inplace=True).
 
 
 def capture_module(source: ModuleSource) -> bytes:
@@ -105,6 +118,8 @@ def _capture_checked_graphs(source: ModuleSource) -> bytes:
     if not all(are_values_close(*pair, _TOLERANCE) for pair in zip(actual, expected, strict=True)):
         raise source.create_refusal(_DIFFERENCE_PROBLEM)
     for program in programs.values():
+        if problem := find_reduction_problem(program):
+            raise source.create_refusal(problem)
         convert_to_float64(program)
     content = serialize_programs()
     pairs = zip(run_graphs(content, torch.float32), run_graphs(content, torch.float64), strict=True)

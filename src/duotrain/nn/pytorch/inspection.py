@@ -13,7 +13,7 @@ from typing import Any, NamedTuple
 from duotrain.config.job import Job, TorchSpec, get_output_width
 from duotrain.errors import ConfigError
 from duotrain.exit_status import is_transient_error
-from duotrain.nn.pytorch.child_process import call_in_child
+from duotrain.nn.pytorch.child_process import call_in_child, stop_fork_server
 from duotrain.ring.keyed import derive_key
 from duotrain.ring.types import Floats
 
@@ -163,6 +163,7 @@ def serialize_cache(job: Job) -> bytes:
     if not list_module_sources(job):
         return b""
     find_module_refusal(job)
+    stop_fork_server()  # A node makes no further request, so this frees the memory at once.
     return pickle.dumps((_descriptions, _captures))
 
 

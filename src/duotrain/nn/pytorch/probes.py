@@ -43,7 +43,7 @@ _SPAN_TOLERANCE = 2e-6  # A float32 kernel's last bit depends on the element's i
 _GRADIENT_TOLERANCE = 1e-5  # A module may sum over rows in float32.
 # Stochastic depth changes only a few calls.
 _RANDOM_CALL_COUNT = 1024
-_COUPLING_PROBLEM = (
+COUPLING_PROBLEM = (
     "couples the rows of a batch, which no single silo holds; "
     "replace BatchNorm or attention across rows with a per-row layer"
 )
@@ -178,7 +178,7 @@ def _find_forward_problem(
     is_per_row = all(
         has_same_outputs(rows, _SPAN_TOLERANCE) and ignores_other_rows(rows) for rows in _ROW_SPANS
     )
-    return None if is_per_row else _COUPLING_PROBLEM
+    return None if is_per_row else COUPLING_PROBLEM
 
 
 def _find_backward_problem(
@@ -210,4 +210,4 @@ def _find_backward_problem(
         np.concatenate(input_gradients),
         np.sum(weight_gradients, axis=0),
     )
-    return None if has_same_results(joined) else _COUPLING_PROBLEM
+    return None if has_same_results(joined) else COUPLING_PROBLEM
