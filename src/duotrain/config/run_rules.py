@@ -27,6 +27,11 @@ class RunRules(msgspec.Struct, frozen=True):
         return self.setup_version >= 6
 
     @property
+    def hashes_holdout(self) -> bool:
+        """Whether a row is held out by the hash of its split key, instead of by its index."""
+        return self.setup_version >= 6
+
+    @property
     def folds_categories(self) -> bool:
         """Whether letter case, typography and a writer's notation leave a category unchanged."""
         return self.category_version >= 4

@@ -218,14 +218,15 @@ class SiloAttempt:
         if silo_index not in attempt.participants:
             refuse_attempt(attempt, "this silo is not among its participants")
         context.rules.check_plan(attempt, attempt.row_counts)  # Only the helper knows all counts.
-        if attempt.kind == "setup" and (refusal := context.follower.state.split.refusal):
+        if attempt.kind == "setup" and (refusal := context.follower.state.model_refusal):
             raise HaltError(refusal)
         if refusal := context.follower.state.module_refusal:
             raise HaltError(refusal)
         if attempt.kind == "step":
             debt, count = attempt.debts[silo_index] if attempt.debts else 0, attempt.row_counts
             indexes = layout.stream.get_rows(attempt.step, silo_index, debt, count[silo_index])
-            return indexes - int(layout.stream.offsets[silo_index])
+            ranks = indexes - int(layout.stream.offsets[silo_index])
+            return context.data.holdout.find_training_rows(ranks)
         if attempt.kind == "validation":
             indexes = context.data.get_validation_indexes(layout.stream, silo_index)
             if attempt.row_counts[silo_index] != len(indexes):
