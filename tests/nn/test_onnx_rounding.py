@@ -1,7 +1,6 @@
 """Float64 rounding differences between ONNX Runtime and `predict`, against the tolerances."""
 
 import numpy as np
-import pytest
 
 from duotrain import exact_math
 from duotrain.config.job_file import parse_job
@@ -11,17 +10,17 @@ from duotrain.inference.onnx_graph import build_onnx_model
 from duotrain.inference.onnx_module import create_session
 from duotrain.model_file import Model
 from duotrain.ring.fixed import decode_fixed, encode_fixed
-from nn.test_onnx_operators import ParallelLayers, check_scores
+from module_examples.operators import ParallelLayers
+from nn.test_onnx_operators import check_scores
 
 
 def create_polynomial_layer(*widths):
     return ParallelLayers(*widths, (48,), [lambda hidden: hidden**5])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="1e-5 is below float64's spacing")
-def test_huge_regression_scores_are_within_the_absolute_tolerance():
+def test_huge_regression_scores_are_within_the_relative_tolerance():
     values = np.random.default_rng(0).uniform(-7000, 7000, (1000, 3))
-    check_scores(create_polynomial_layer, 'type = "mse"', values)
+    check_scores(create_polynomial_layer, 'type = "mse"', values, relative_tolerance=1e-9)
 
 
 def test_log1p_at_a_rounding_boundary_is_within_the_tolerance():
