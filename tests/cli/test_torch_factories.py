@@ -1,18 +1,19 @@
 """Jobs and model files with a `torch` layer: whose code runs, and that it is the same code."""
 
 import os
-import sys
+import shutil
 from pathlib import Path
 
 import numpy as np
 import pytest
 import torch
-from torch import nn
 
 from duotrain import api
 from duotrain.config.job_file import parse_job
 from duotrain.errors import ConfigError
 from duotrain.nn.module_fingerprint import compute_module_fingerprint
+from duotrain.nn.pytorch.inspection import expire_descriptions, list_module_sources
+from duotrain.nn.pytorch.layer import load_graph
 from duotrain.nn.silo_model import create_silo_model
 
 FACTORY = "bank_encoder:create_encoder"
@@ -21,6 +22,14 @@ from torch import nn
 
 def create_encoder(in_features, out_features):
     return nn.Sequential(nn.Linear(in_features, 32), nn.{}(), nn.Linear(32, out_features))
+"""
+ZERO_OUTPUT_SOURCE = """
+from torch import nn
+
+def create_encoder(in_features, out_features):
+    last = nn.Linear(32, out_features)
+    nn.init.zeros_(last.weight)
+    return nn.Sequential(nn.Linear(in_features, 32), nn.{}, last)
 """
 JOB = f"""
 data = {{ label = "y", numeric = ["a", "b"] }}
@@ -44,15 +53,16 @@ def install_factory(tmp_path, monkeypatch):
     monkeypatch.syspath_prepend(tmp_path / "code")
     monkeypatch.setenv("PYTHONPATH", str(tmp_path / "code"), prepend=os.pathsep)
 
-    def write_factory(activation):
-        source = SOURCE.format(activation)
-        # Python validates cached bytecode by the source's size and whole-second timestamp.
-        (tmp_path / "code/bank_encoder.py").write_text(source + "\n" * (activation == "Tanh"))
-        sys.modules.pop("bank_encoder", None)
+    def write_factory(activation, source=SOURCE):
+        marker = f"open({str(tmp_path / 'imported')!r}, 'w').close()\n"
+        (tmp_path / "code/bank_encoder.py").write_text(source.format(activation) + marker)
+        (tmp_path / "imported").unlink(missing_ok=True)
+        # Python validates cached bytecode only by the source's size and whole-second timestamp.
+        shutil.rmtree(tmp_path / "code/__pycache__", ignore_errors=True)
+        expire_descriptions()
 
     write_factory("GELU")
-    yield write_factory
-    sys.modules.pop("bank_encoder", None)
+    return write_factory
 
 
 def test_model_file_runs_only_a_named_and_unchanged_factory(invoke, install_factory):
@@ -70,9 +80,10 @@ def test_model_file_runs_only_a_named_and_unchanged_factory(invoke, install_fact
     with pytest.raises(ConfigError, match="factories="):
         api.export_model("out", "m.onnx")
     assert invoke("export", "out", "-o", "copy.safetensors").exit_status == 0
-    assert "bank_encoder" not in sys.modules
+    assert not Path("imported").exists()
     for command in commands:
         assert invoke(*command, "--factory", FACTORY).exit_status == 0
+    assert Path("imported").exists()
     install_factory("Tanh")
     for command in [*commands, ("predict", "copy.safetensors", "data/beta.csv", "-o", "s.csv")]:
         assert "computes other values" in invoke(*command, "--factory", FACTORY).get_error()
@@ -88,19 +99,32 @@ def test_run_verifies_and_does_not_resume_with_other_code(invoke, install_factor
     assert "computes other values" in outcome.stderr
 
 
-def test_fingerprint_tells_similar_modules_apart(install_factory, monkeypatch):
-    def compute_fingerprint(activation):
-        def create_encoder(in_features, out_features):
-            last = nn.Linear(32, out_features)
-            nn.init.zeros_(last.weight)
-            return nn.Sequential(nn.Linear(in_features, 32), activation, last)
+def test_run_does_not_resume_with_a_hook_that_the_fingerprint_misses(invoke, install_factory):
+    assert invoke("local", *RUN_ARGUMENTS, "--workers=1", "--steps=4").exit_status == 0
+    hook = "nn.modules.module.register_module_full_backward_hook(lambda *_: None)\n"
+    install_factory("GELU", SOURCE + hook)
+    outcome = invoke("local", *RUN_ARGUMENTS, "--workers=1")
+    assert outcome.exit_status != 0
+    assert "or a backward hook" in outcome.stderr
 
-        monkeypatch.setattr("bank_encoder.create_encoder", create_encoder)
+
+def test_next_api_call_captures_an_edit_that_the_fingerprint_misses(invoke, install_factory):
+    inputs, outputs = np.full((1, 2), 1000.0), []
+    for limit in 200, 300:
+        install_factory(f"Hardtanh(-200, {limit})", ZERO_OUTPUT_SOURCE)
+        graph = load_graph(*list_module_sources(parse_job(JOB)))
+        outputs.append(graph.forward(np.ones(360), inputs, is_training=False)[0][0, 0])
+    assert outputs == [32 * 200 + 1, 32 * 300 + 1]
+
+
+def test_fingerprint_tells_similar_modules_apart(install_factory):
+    def compute_fingerprint(activation):
+        install_factory(activation, ZERO_OUTPUT_SOURCE)
         return compute_module_fingerprint(parse_job(JOB))
 
-    activations = [nn.GELU(), nn.GELU("tanh"), nn.Tanh(), nn.ReLU(), nn.ReLU6(), nn.LeakyReLU()]
+    activations = ["GELU()", "GELU('tanh')", "Tanh()", "ReLU()", "ReLU6()", "LeakyReLU()"]
     assert len(set(map(compute_fingerprint, activations))) == len(activations)
-    assert compute_fingerprint(nn.Sequential(nn.ReLU())) == compute_fingerprint(nn.ReLU())
+    assert compute_fingerprint("Sequential(nn.ReLU())") == compute_fingerprint("ReLU()")
 
 
 def test_modules_use_one_thread_and_the_api_restores_the_count(invoke, install_factory):

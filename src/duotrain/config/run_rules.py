@@ -22,6 +22,11 @@ class RunRules(msgspec.Struct, frozen=True):
     """Selects the mapping of cells to category indexes. A warm start keeps that of its file."""
 
     @property
+    def captures_modules(self) -> bool:
+        """Whether a PyTorch module runs as its captured graph, and not as the user's code."""
+        return self.setup_version >= 6
+
+    @property
     def hashes_holdout(self) -> bool:
         """Whether a row is held out by the hash of its split key, instead of by its index."""
         return self.setup_version >= 6
