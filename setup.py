@@ -1,4 +1,4 @@
-"""Builds the native kernels. All other metadata is in pyproject.toml."""
+"""Builds the native modules. All other metadata is in pyproject.toml."""
 
 from pathlib import Path
 
@@ -26,6 +26,11 @@ setup(
                 *("-O3", "-g0", "-Wextra"),
                 *("-fno-trapping-math", "-fno-math-errno", "-ffp-contract=off"),
             ],
-        )
+        ),
+        Extension(
+            "duotrain.net._records",
+            sources=["src/duotrain/net/_records.c"],
+            extra_compile_args=["-O2", "-g0", "-Wextra"],
+        ),
     ]
 )

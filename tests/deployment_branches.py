@@ -2,8 +2,7 @@
 
 from collections.abc import Callable
 
-from duotrain.silo.executor.attempt import ExecutorAttempt
-from duotrain.silo.executor.material_queue import MaterialQueue
+from duotrain.net.bulk_queue import BulkQueue
 from duotrain.worker.shard_moves import ShardMoves
 from duotrain.worker.task_engine import TaskLink
 
@@ -25,8 +24,12 @@ BRANCHES: dict[str, tuple[type, str, Callable[..., object]]] = {
         "__init__",
         lambda link, work, task, *_: task.silo_index in work.attempt.direct_silos,
     ),
-    "material spread": (MaterialQueue, "_send_next", lambda *_: True),
-    "upload confirmed": (ExecutorAttempt, "count_receipt", lambda *_: True),
+    "chunk of a slow silo": (
+        TaskLink,
+        "__init__",
+        lambda link, work, task, *_: task.silo_index in work.attempt.slow_silos,
+    ),
+    "sum held for a slow silo": (BulkQueue, "set_priority_limit", lambda *_: True),
 }
 
 

@@ -20,10 +20,10 @@ from duotrain.net.probe import LinkMeasurement
 from duotrain.preflight import checks
 from duotrain.preflight.measurements import PartyMeasurement, read_measurement
 from duotrain.preflight.prediction import compute_step_bound
-from duotrain.preflight.step_cost import measure_parameter_cost, measure_row_cost
 from duotrain.protocol.messages import FailedCheck
 from duotrain.runtime.failed_checks import FAILED_CHECK_FILE_NAME, FailedCheckFile
 from duotrain.training.model import SplitModel
+from duotrain.training.step_cost import measure_parameter_cost, measure_row_cost
 
 SILO_ARGUMENTS = [
     "--identity",

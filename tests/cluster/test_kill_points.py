@@ -144,14 +144,12 @@ def test_kill_of_a_shards_owner_around_each_sibling_message(
 @pytest.mark.parametrize(
     ("node_name", "message_name"),
     [
-        ("bank-000", "Receipt"),
-        ("helper/worker-0", "Receipt"),
         ("helper/worker-0", "TaskBatch"),
         ("orchestrator/worker-0", "TaskBatch"),
     ],
 )
-def test_kill_around_receipts_and_task_batches(tmp_path, node_name, message_name):
-    """Receipts need separate hosts, and batches need several small tasks at one worker."""
+def test_kill_around_task_batches(tmp_path, node_name, message_name):
+    """Batches need several small tasks at one worker."""
     workspace = create_workspace(tmp_path, [100] * 6, {"training": {"steps": 60}})
     with start_run(workspace, has_separate_hosts=True) as run:
         run.advance_to(1)
@@ -162,6 +160,21 @@ def test_kill_around_receipts_and_task_batches(tmp_path, node_name, message_name
         for timing in ("before", "after")
         for verb in ("send", "receive")
     }
+
+
+@pytest.mark.parametrize(
+    ("node_name", "verb"), [("bank-000", "send"), ("helper/worker-0", "receive")]
+)
+def test_kill_around_the_limits_of_a_slow_bank(tmp_path, node_name, verb):
+    workspace = create_workspace(tmp_path, ROW_COUNTS, {"training": {"steps": 30}})
+    with start_run(
+        workspace, has_separate_hosts=True, planted_bug="divide_sums_on_slow_links"
+    ) as run:
+        run.advance_to(1)
+        run.control.add_kill(node_name, "* SumLimit")
+        run.finish_and_verify()
+    points = {event["point"] for event in run.control.find_events(event="kill")}
+    assert points == {f"{timing} {verb} SumLimit" for timing in ("before", "after")}
 
 
 def test_kill_between_the_messages_of_one_phase(tmp_path):

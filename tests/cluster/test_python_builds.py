@@ -1,12 +1,10 @@
 """Nodes run on a Python that lacks the same optional attributes as conda-forge's."""
 
 import os
-import socket
 
 import pytest
 
 from cluster_harness import create_workspace
-from duotrain.net.sockets import set_unsent_limit
 from fault_injection.runner import start_run
 
 STARTUP_SOURCE = """
@@ -14,7 +12,6 @@ import os, socket
 vars(os).pop("memfd_create", None)
 vars(socket).pop("TCP_NOTSENT_LOWAT", None)
 """
-TCP_NOTSENT_LOWAT = 25
 
 
 @pytest.mark.cluster
@@ -24,10 +21,3 @@ def test_silo_with_child_processes_needs_no_os_memfd_create(tmp_path, monkeypatc
     job = {"training": {"batch_size": 1024, "steps": 3}}
     with start_run(create_workspace(tmp_path, (3000, 100), job), has_separate_hosts=True) as run:
         run.finish_and_verify()
-
-
-def test_unsent_limit_needs_no_socket_constant(monkeypatch):
-    monkeypatch.delattr(socket, "TCP_NOTSENT_LOWAT", raising=False)
-    with socket.socket() as sock:
-        set_unsent_limit(sock, 4096)
-        assert sock.getsockopt(socket.IPPROTO_TCP, TCP_NOTSENT_LOWAT) == 4096

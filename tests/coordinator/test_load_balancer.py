@@ -4,8 +4,8 @@ import random
 
 import pytest
 
-from duotrain.coordinator.load_balancer import SiloBalancer, WorkerBalancer
-from duotrain.training.topology import MAX_WORKER_WEIGHT, choose_dealers
+from duotrain.coordinator.load_balancer import RATE_REPORT_COUNT, SiloBalancer, WorkerBalancer
+from duotrain.training.topology import MAX_WORKER_WEIGHT
 
 HOSTS = ["a", "b", "c", "d"] * 2
 
@@ -51,8 +51,25 @@ def test_some_worker_always_has_a_weight(seed):
 
 def test_late_small_silo_stops_dealing():
     balancer, row_counts = SiloBalancer(4096), {0: 2000, 1: 700, 2: 650, 3: 646, 4: 100}
-    assert 4 in choose_dealers(balancer.estimate_loads(row_counts), [400] * 3)
+    assert 4 in balancer.choose_dealers(row_counts, 0, [400] * 3)
     for _ in range(10):
         balancer.record_step({0: 0.15, 1: 0.1, 2: 0.1, 3: 0.1, 4: 0.3}, 0.3)
-    assert sorted(choose_dealers(balancer.estimate_loads(row_counts), [400] * 3)) == [1, 2, 3]
+    assert sorted(balancer.choose_dealers(row_counts, 0, [400] * 3)) == [1, 2, 3]
     assert balancer.list_idle_silos(row_counts) == [1, 2, 3]
+
+
+def test_silo_deals_only_while_its_link_is_as_fast_as_the_others():
+    balancer, row_counts = SiloBalancer(4096, 10**6), {0: 3000, 1: 1000, 2: 96}
+
+    def choose_dealers_after(*reports):
+        for silo_index, upload_mbit in reports:
+            balancer.record_rate(silo_index, upload_mbit)
+        return balancer.choose_dealers(row_counts, 1_500_000, [10, 140])
+
+    assert choose_dealers_after() == [2, 2]
+    assert choose_dealers_after((2, 100), *[(2, 0)] * (RATE_REPORT_COUNT - 1)) == [1, 1]
+    for _ in range(3):
+        balancer.record_step(dict.fromkeys(row_counts, 0.0), 0.25)
+    assert [*filter(balancer.is_limited_by_link, row_counts)] == [2]
+    assert choose_dealers_after((2, 0)) == [2, 2]
+    assert choose_dealers_after((0, 100), (1, 100), (2, 100)) == [2, 2]

@@ -110,12 +110,12 @@ class Hooks:
     def _hook_connections(self) -> None:
         @wrap_function(Connection, "send")
         @wrap_function(Connection, "send_bulk")
-        def send(original, connection, message, *arrays):
+        def send(original, connection, message, *arrays, **options):
             name = type(message).__name__
             with self._surround_with_points(f"send {describe_message(message)}"):
                 if name in MESSAGE_FIELDS:
                     self._record_event("send", type=name, **MESSAGE_FIELDS[name](message))
-                original(connection, message, *arrays)
+                original(connection, message, *arrays, **options)
 
         @wrap_function(Connection, "deliver_message")
         def deliver_message(original, connection, message, payload):

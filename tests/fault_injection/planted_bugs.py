@@ -14,11 +14,15 @@ from duotrain.coordinator.load_balancer import WorkerBalancer
 from duotrain.coordinator.orchestrator import Orchestrator
 from duotrain.coordinator.planner import StragglerPolicy
 from duotrain.coordinator.release_gate import ReleaseGate
+from duotrain.net import link_meter
 from duotrain.net.connection import Connection
+from duotrain.net.rate_estimator import RateEstimator
 from duotrain.protocol import messages
 from duotrain.protocol.attempts import AttemptRules
 from duotrain.protocol.data_messages import ReleaseSeed
+from duotrain.silo import sum_window
 from duotrain.silo.attempt import SiloAttempt
+from duotrain.training import model
 from duotrain.training.silo_state import SiloState
 from duotrain.training.topology import MAX_WORKER_WEIGHT
 from duotrain.worker.links import WorkerLinks
@@ -115,6 +119,24 @@ def close_running_attempt() -> None:
             original(connection, messages.Close(message.attempt.id))
 
 
+def assume_slow_links() -> None:
+    """Each node that measures its link finds a limit, although loopback has none."""
+    link_meter.START_BYTES = sum_window.BURST_SECONDS = 0
+
+    @wrap_function(RateEstimator, "__init__")
+    def initialize(original, estimator, *_):
+        original(estimator, 2e7)
+        estimator.has_measurement = True
+
+    RateEstimator.add_observation = lambda *_: None
+
+
+def divide_sums_on_slow_links() -> None:
+    """Not a bug: uploads are paced, and the workers hold parts of each sum."""
+    model.MAX_SILO_PART_SIZE = 16
+    assume_slow_links()
+
+
 def rotate_worker_weights() -> None:
     """Not a bug: another worker is the slowest in each plan, so shards and routes keep moving."""
     call_counts = itertools.count()
@@ -194,6 +216,7 @@ PLANTED_BUGS = {
         omit_payload_fsync,
         skip_silo,
         double_step,
+        divide_sums_on_slow_links,
         rotate_worker_weights,
         release_seeds_under_defer,
         send_wrong_sum,

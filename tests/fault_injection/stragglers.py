@@ -63,11 +63,11 @@ def install_pause_points(directory: Path, party_name: str) -> None:
 
     @wrap_function(Connection, "send")
     @wrap_function(Connection, "send_bulk")
-    def send(original, connection, message, *arrays):
+    def send(original, connection, message, *arrays, **options):
         if isinstance(message, messages.Subscribe) and (directory / f"delay-{party_name}").exists():
             time.sleep(SUBSCRIBE_DELAY_SECONDS)
         reach_point("before send", message)
-        original(connection, message, *arrays)
+        original(connection, message, *arrays, **options)
         reach_point("after send", message)
 
     @wrap_function(Connection, "deliver_message")

@@ -1,12 +1,13 @@
 """Coverage-guided fuzzing of the frame decoder and the message decoders. Needs atheris.
 
-    python tests/net/fuzz_decoders.py CORPUS_DIRECTORY -max_total_time=120 -keep_seed=1
+    PYTHONPATH=tests python -m net.fuzz_decoders CORPUS_DIRECTORY -max_total_time=120 -keep_seed=1
 
-Any input must give frames and messages or a ProtocolError, however it is cut into reads, and each
-decoded message must survive a round trip. The corpus starts with one frame of each message type.
+Any input must give frames and messages or a ProtocolError, and each decoded message must survive a
+round trip. The corpus starts with one frame of each message type.
 msgspec's native code gives no coverage feedback, so -keep_seed=1 keeps those frames in the corpus.
 """
 
+import contextlib
 import sys
 from pathlib import Path
 from typing import get_args
@@ -18,9 +19,11 @@ from msgspec import inspect
 with atheris.instrument_imports(include=["duotrain.net.frames"]):
     from duotrain.net import frames
 
+from duotrain.protocol.links import Message
+
 from duotrain.net.control import CONTROL_DECODER, Greeting, Probe
 from duotrain.net.errors import ProtocolError
-from duotrain.protocol.messages import Message
+from net.frame_reader import iterate_frames
 
 DECODERS = CONTROL_DECODER, msgspec.msgpack.Decoder(Message)
 SCALARS = {
@@ -64,36 +67,10 @@ def check_header(header):
 
 
 @atheris.instrument_func
-def decode_frames(data, read_size):
-    decoder, results, offset = frames.FrameDecoder(), [], 0
-    try:
-        while offset < len(data):
-            count = min(read_size, len(decoder.buffer), len(data) - offset)
-            decoder.buffer[:count] = data[offset : offset + count]
-            offset += count
-            if (frame := decoder.advance(count)) is not None:
-                results.append((frame.kind, bytes(frame.header), frame.payload.tobytes()))
-    except ProtocolError as error:
-        results.append((0, str(error).encode(), b""))
-    return results
-
-
-@atheris.instrument_func
-def decode_blocks(data, block_size):
-    decoder, results = frames.FrameDecoder(), []
-    try:
-        for offset in range(0, len(data), block_size):
-            for frame in decoder.decode_block(memoryview(data)[offset : offset + block_size]):
-                results.append((frame.kind, bytes(frame.header), frame.payload.tobytes()))
-    except ProtocolError as error:
-        results.append((0, str(error).encode(), b""))
-    return results
-
-
-@atheris.instrument_func
 def check_input(data):
-    results = decode_frames(data, len(data))
-    assert decode_frames(data, 7) == decode_blocks(data, 61) == results
+    results = []
+    with contextlib.suppress(ProtocolError):
+        results.extend(iterate_frames(data))
     # A mutation that changes a header's length breaks its frame, so the rest is also a header.
     for header in [data[frames.PREFIX.size :], *(header for _, header, _ in results)]:
         check_header(bytearray(header))
@@ -104,7 +81,7 @@ if __name__ == "__main__":
     corpus_directory.mkdir(exist_ok=True)
     for message_type in (Greeting, Probe, *get_args(Message)):
         example = create_example(inspect.type_info(message_type))
-        frame_parts = frames.encode_message(example, [])
+        frame_parts, _ = frames.encode_message(example, [])
         (corpus_directory / message_type.__name__).write_bytes(b"".join(frame_parts))
     # Zeroing the largest header would take most of the time.
     frames.MAX_HEADER_BYTES = frames.MAX_PAYLOAD_BYTES = 2**16

@@ -1,112 +1,112 @@
-"""Bulk messages: order, overtaking, cancellation and backpressure."""
+"""Bulk messages on real connections: order, overtaking, holding, cancellation and backpressure."""
 
 import asyncio
+import math
 import time
-from random import Random
 
 import numpy as np
 import pytest
 
-from duotrain.net import frames, sender, stream
+from duotrain.net import frames, stream
+from duotrain.net.access_link import LinkRates, get_link_memory_bytes
 from duotrain.net.errors import ConnectionClosed, PeerRefused
 from duotrain.net.frames import FrameKind, encode_head
-from duotrain.net.sockets import read_send_state
-from net.harness import Hello, Tensor, run_on_network
+from duotrain.net.link_scheduler import MAX_LEAD_SECONDS
+from duotrain.net.sockets import get_arrival_time
+from net.harness import Hello, Tensor, run_on_network, wait_until
 
-LARGE_WORD_COUNT = 2**22
+BYTES_PER_SECOND = 4e6
+WORDS = np.arange(2**16)
 
 
-async def receive_all(connection):
-    await connection.wait_closed()
+async def create_paced_pair(network):
+    client, server = await network.create_pair()
+    network.endpoints["bank"].link.limit_upload_rate(BYTES_PER_SECOND)
+    return client, server
+
+
+def record_messages(*connections):
     received = []
-    connection.set_handler(lambda *item: received.append(item))
+    for connection in connections:
+        connection.set_handler(lambda message, _: received.append(message.index))
     return received
 
 
 @run_on_network
-async def test_ordinary_message_overtakes_a_partly_sent_bulk_message(network):
+async def test_bulk_message_is_written_at_once_on_a_link_without_a_limit(network):
     client, server = await network.create_pair()
-    array = np.arange(LARGE_WORD_COUNT)
-    client.send_bulk(Tensor(1), array)
-    client.send_bulk(Tensor(2))
-    assert 0 < client.queued_bytes < array.nbytes
-    client.send(Hello(3), array[:5])
-    assert (await server.receive())[0] == Hello(3)
-    message, payload = await server.receive()
-    assert message == Tensor(1)
-    assert np.array_equal(payload, array)
-    assert (await server.receive())[0] == Tensor(2)
-    assert client.queued_bytes == 0
+    network.endpoints["bank"].link.set_measured_rates(LinkRates())
+    client.send_bulk(Tensor(1), WORDS, priority=9)
+    client.send(Hello(2))
+    assert [(await server.receive())[0].index for _ in range(2)] == [1, 2]
 
 
-@pytest.mark.parametrize("seed", range(8))
 @run_on_network
-async def test_random_traffic_keeps_the_order_of_each_class(network, seed):
-    client, server = await network.create_pair()
-    random, sent, discarded_indexes = Random(seed), [], set()
-    for index in range(60):
-        sizes = random.choices([0, 1, 2047, 4096, 32768, 32769, 300_001], k=random.randrange(3))
-        arrays = [np.arange(size) * index for size in sizes]
-        message = random.choice([Hello, Tensor])(index)
-        (client.send_bulk if isinstance(message, Tensor) else client.send)(message, *arrays)
-        sent.append((message, np.concatenate([np.arange(0), *arrays])))
-        if random.random() < 0.1:
-            discarded_indexes.add(random.randint(index - 5, index))
-            client.discard_bulk(lambda message: message.index in discarded_indexes)
-        if random.random() < 0.3:
-            await asyncio.sleep(0)
-    received = []
-    server.set_handler(lambda *item: received.append(item))
+async def test_ordinary_message_and_lower_priority_overtake_a_partly_sent_message(network):
+    client, server = await create_paced_pair(network)
+    client.send_bulk(Tensor(1), np.tile(WORDS, 40), priority=2)
+    assert 0 < client.queued_bytes < 40 * WORDS.nbytes
+    client.send(Hello(2))
+    client.send_bulk(Tensor(3), -WORDS, priority=1)
+    assert (await server.receive())[0] == Hello(2)
+    assert np.array_equal((await server.receive())[1], -WORDS)
     client.close()
-    await server.wait_closed()
-    missing_indexes = set(range(60)) - {message.index for message, _ in received}
-    assert missing_indexes <= discarded_indexes
-    assert all(isinstance(sent[index][0], Tensor) for index in missing_indexes)
-    for position, (message, payload) in enumerate(received):
-        assert message == sent[message.index][0]
-        assert np.array_equal(payload, sent[message.index][1])
-        for overtaken in (later for later, _ in received[position:] if later.index < message.index):
-            assert (type(message), type(overtaken)) == (Hello, Tensor)
+    assert np.array_equal((await server.receive())[1], np.tile(WORDS, 40))
+
+
+@run_on_network
+async def test_endpoints_that_share_a_link_keep_one_order_and_one_rate(network):
+    address, memory, pairs = await network.listen(), bytearray(get_link_memory_bytes(2)), []
+    for process_index in range(2):
+        pairs.append(await network.connect(address))
+        network.endpoints["bank"].link.limit_upload_rate(BYTES_PER_SECOND)
+        network.endpoints["bank"].link.attach_memory(memory, process_index)
+    received, start_time = record_messages(*(server for _, server in pairs)), time.monotonic()
+    pairs[0][0].send_bulk(Tensor(0), WORDS, priority=2)
+    pairs[1][0].send_bulk(Tensor(1), WORDS, WORDS, priority=1)
+    await wait_until(lambda: len(received) == 2)
+    assert received == [1, 0]
+    expected_seconds = 3 * WORDS.nbytes / BYTES_PER_SECOND
+    assert time.monotonic() - start_time > expected_seconds - 5 * MAX_LEAD_SECONDS
+
+
+@run_on_network
+async def test_held_message_waits_for_a_higher_limit_and_delays_no_other(network):
+    client, server = await network.create_pair()
+    network.endpoints["bank"].link.set_measured_rates(LinkRates())
+    received = record_messages(server)
+    client.set_priority_limit(2)
+    for priority in 3, 2, 1:
+        client.send_bulk(Tensor(priority), WORDS, priority=priority)
+    for limit in 3, math.inf:
+        client.send(Hello(0))
+        client.set_priority_limit(limit)
+    await wait_until(lambda: len(received) == 5)
+    assert received == [1, 0, 2, 0, 3]
 
 
 @run_on_network
 async def test_partly_sent_message_can_be_discarded(network):
-    client, server = await network.create_pair()
-    for index in range(3):
-        client.send_bulk(Tensor(index), np.full(LARGE_WORD_COUNT, index))
-    client.discard_bulk(lambda message: message.index != 1)
-    client.close()
-    [(message, payload)] = await receive_all(server)
-    assert message == Tensor(1)
-    assert np.array_equal(payload, np.full(LARGE_WORD_COUNT, 1))
-
-
-@run_on_network
-async def test_bulk_data_waits_outside_the_kernel_and_ordinary_data_does_not(network):
-    client, server = await network.create_pair()
-    server.stream.pause_reading()
-    client.send_bulk(Tensor(), np.arange(LARGE_WORD_COUNT))
-    capacity = asyncio.create_task(client.wait_for_capacity(2**20))
-    await asyncio.sleep(0.1)
-    unsent_bytes = read_send_state(client.stream._socket)[1]
-    assert 0 < unsent_bytes < 1.01 * sender.MAX_UNSENT_BYTES
-    client.send(Hello(), np.arange(2**14))
-    assert client.stream.sender.backlog_bytes == 0
-    assert not capacity.done()
-    server.stream.resume_reading()
-    await capacity
-    assert client.queued_bytes <= 2**20
+    client, server = await create_paced_pair(network)
+    client.send_bulk(Tensor(0), np.tile(WORDS, 40), priority=0)
+    client.send_bulk(Tensor(1), -WORDS, priority=0)
+    drained = asyncio.create_task(client.drain())
+    await asyncio.sleep(0.01)
+    assert not drained.done()
+    client.discard_bulk(lambda message: not message.index)
+    await drained
+    assert np.array_equal((await server.receive())[1], -WORDS)
 
 
 @run_on_network
 async def test_bulk_queue_past_the_limit_closes_the_connection(network):
-    client, _ = await network.create_pair()
-    array = np.zeros(LARGE_WORD_COUNT, np.int64)
-    client.send_bulk(Tensor(), array)
+    client, _ = await create_paced_pair(network)
+    array = np.zeros(2**22, np.int64)
+    client.send_bulk(Tensor(), array, priority=0)
     capacity = asyncio.create_task(client.wait_for_capacity(0))
     await asyncio.sleep(0)
     for _ in range(stream.MAX_QUEUED_BYTES // array.nbytes + 4):
-        client.send_bulk(Tensor(), array)
+        client.send_bulk(Tensor(), array, priority=0)
     await capacity
     assert client.queued_bytes == 0
     with pytest.raises(ConnectionClosed, match=f"more than {2**30} bytes unread"):
@@ -123,7 +123,7 @@ START = encode_head(FrameKind.BULK_START, b"x", 16)
         frames.BULK_CANCEL_FRAME,
         encode_head(FrameKind.BULK_START, b"x", 0),
         encode_head(FrameKind.BULK_START, b"", 8),
-        START + START,
+        START * (frames.MAX_INCOMPLETE_COUNT + 1),
         START + encode_head(FrameKind.FRAGMENT, b"", 0),
         START + encode_head(FrameKind.FRAGMENT, b"", 24),
         START + encode_head(FrameKind.FRAGMENT, b"x", 8),
@@ -137,11 +137,12 @@ async def test_invalid_fragment_sequence_is_refused(network, frame):
         await server.receive()
 
 
-@pytest.mark.parametrize("method_name", ["send", "send_bulk"])
+@pytest.mark.parametrize("bytes_per_second", [2e8, math.inf])
 @run_on_network
-async def test_queued_output_flows_while_the_event_loop_is_blocked(network, method_name):
+async def test_queued_output_flows_while_the_event_loop_is_blocked(network, bytes_per_second):
     client, server = await network.create_pair()
-    getattr(client, method_name)(Tensor(), np.arange(2 * LARGE_WORD_COUNT))
+    network.endpoints["bank"].link.set_measured_rates(LinkRates(), bytes_per_second)
+    client.send_bulk(Tensor(), np.arange(2**23), priority=0)
     assert client.queued_bytes > 0
     deadline = time.monotonic() + 20
     while client.queued_bytes:
@@ -150,4 +151,16 @@ async def test_queued_output_flows_while_the_event_loop_is_blocked(network, meth
         time.sleep(0.001)
     client.close()
     await client.stream.wait_released()
-    assert np.array_equal((await server.receive())[1], np.arange(2 * LARGE_WORD_COUNT))
+    assert np.array_equal((await server.receive())[1], np.arange(2**23))
+
+
+@run_on_network
+async def test_arrival_time_excludes_the_delay_of_the_event_loop(network):
+    client, server = await network.create_pair()
+    await asyncio.sleep(0.2)  # Linux enables timestamps in a deferred task.
+    start_time = time.monotonic()
+    client.send(Hello())
+    time.sleep(0.3)
+    read_time = time.monotonic()
+    await server.receive()
+    assert start_time - 0.01 < get_arrival_time(server.stream.timestamp) < read_time

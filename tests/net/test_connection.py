@@ -1,4 +1,5 @@
 import asyncio
+import io
 import socket
 import struct
 import weakref
@@ -45,6 +46,24 @@ async def test_payloads_arrive_in_order_across_record_and_chunk_boundaries(netwo
             assert payload.flags.aligned
             assert np.array_equal(payload, draw_words(count, index))
         assert sender.bytes_sent >= receiver.bytes_received > 8 * sum(counts)
+
+
+@run_on_network
+async def test_frames_survive_any_division_into_parts_and_records(network):
+    client, server = await network.create_pair()
+    generator, counts = np.random.default_rng(3), [0, 1, 3, 2048, 0, 5, 70_000, 2] * 4
+    arrays = [draw_words(count, index) for index, count in enumerate(counts)]
+    messages = [frames.encode_message(Tensor(i), [array])[0] for i, array in enumerate(arrays)]
+    source = io.BytesIO(frames.HEARTBEAT_FRAME.join(map(b"".join, messages)))
+    sizes = [0, 1, 1, 2, 3, 7, 9, 10, 11, 30, 16383, 16384, 16385, 40_000]
+    while source.tell() < source.getbuffer().nbytes:
+        part_sizes = generator.choice(sizes, generator.integers(1, 4))
+        client.stream.write([source.read(n if source.tell() > 150 else 1) for n in part_sizes])
+        await asyncio.sleep(0)
+    for index, array in enumerate(arrays):
+        message, payload = await server.receive()
+        assert message == Tensor(index)
+        assert np.array_equal(payload, array)
 
 
 @run_on_network

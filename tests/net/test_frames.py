@@ -8,33 +8,24 @@ from hypothesis import strategies as st
 
 from duotrain.net import frames
 from duotrain.net.errors import ProtocolError
+from net.frame_reader import iterate_frames
 from net.harness import Hello, Tensor
 
 DECODER = msgspec.msgpack.Decoder(Hello | Tensor)
 
 
 def encode_frame(message, words):
-    return b"".join(frames.encode_message(message, [np.array(words, np.int64)]))
+    return b"".join(frames.encode_message(message, [np.array(words, np.int64)])[0])
 
 
-def decode_stream(content, generator):
-    """Feed `content` in pieces of random sizes, and return the decoded messages and refusals."""
-    decoder, results = frames.FrameDecoder(), []
-    while content:
-        assert len(decoder.buffer) > 0
-        if generator.random() < 0.3:
-            count = generator.randint(0, 200)
-            new_frames = decoder.decode_block(memoryview(content[:count]))
-        else:
-            count = min(generator.randint(0, 40), len(content), len(decoder.buffer))
-            decoder.buffer[:count] = content[:count]
-            new_frames = filter(None, [decoder.advance(count)])
-        content = content[count:]
-        for kind, header, payload in new_frames:
-            if kind == frames.FrameKind.MESSAGE:
-                results.append((frames.decode_message(DECODER, header), payload.tolist()))
-            elif kind == frames.FrameKind.REFUSAL:
-                results.append(frames.decode_refusal(header))
+def decode_stream(content):
+    """Return the decoded messages and refusals."""
+    results = []
+    for kind, header, payload in iterate_frames(content):
+        if kind == frames.FrameKind.MESSAGE:
+            results.append((frames.decode_message(DECODER, header), payload.tolist()))
+        elif kind == frames.FrameKind.REFUSAL:
+            results.append(frames.decode_refusal(header))
     return results
 
 
@@ -45,18 +36,16 @@ def decode_stream(content, generator):
             st.lists(st.integers(-(2**63), 2**63 - 1)),
         )
     ),
-    st.integers(),
 )
-def test_frames_survive_any_fragmentation(messages, seed):
+def test_frames_survive_a_round_trip(messages):
     content = frames.HEARTBEAT_FRAME.join(encode_frame(*message) for message in messages)
-    assert decode_stream(content, random.Random(seed)) == messages
+    assert decode_stream(content) == messages
 
 
-def test_small_frame_is_one_part_and_large_array_is_not_copied():
-    assert len(frames.encode_message(Tensor(), [np.arange(100), np.arange(5)])) == 1
+def test_contiguous_array_is_not_copied():
     array = np.arange(10_000)
-    _, view = frames.encode_message(Tensor(), [array])
-    assert np.shares_memory(array, np.frombuffer(view, np.uint8))
+    (_, part), _ = frames.encode_message(Tensor(), [array])
+    assert np.shares_memory(array, part)
 
 
 def test_deeply_nested_header_is_a_protocol_error():
@@ -65,12 +54,12 @@ def test_deeply_nested_header_is_a_protocol_error():
         frames.PREFIX.pack(frames.PROTOCOL_VERSION, frames.FrameKind.MESSAGE, len(header), 0)
         + header
     )
-    assert classify_outcome(content, random.Random(0)).startswith("malformed frame")
+    assert classify_outcome(content).startswith("malformed frame")
 
 
-def classify_outcome(content, generator):
+def classify_outcome(content):
     try:
-        results = decode_stream(content, generator)
+        results = decode_stream(content)
     except ProtocolError as error:
         return str(error)
     assert all(result.isprintable() for result in results if isinstance(result, str))
@@ -94,7 +83,7 @@ def test_fuzzed_input_raises_only_protocol_errors_that_quote_nothing():
             index, removed_count = generator.randrange(len(content)), generator.choice([0, 1, 1, 2])
             inserted = generator.randbytes(generator.choice([0, 1, 1, 2]))
             content[index : index + removed_count] = inserted
-        outcome = classify_outcome(bytes(content), generator)
+        outcome = classify_outcome(bytes(content))
         outcomes["version" if outcome.startswith("the protocol versions") else outcome] += 1
     # Success, the version error, two oversized errors and four malformed errors: each has one
     # fixed text, so none depends on the input.

@@ -167,9 +167,8 @@ async def test_busy_loop_loses_its_connections_within_a_minute(network, monkeypa
         ("TIMEOUT_TICKS", 20),
         ("BUSY_CHECK_SECONDS", 2),
         ("MAX_BUSY_SECONDS", 5),
-        ("MIN_STALL_TIMEOUT_SECONDS", 0.5),
-        ("MIN_STALL_TIMEOUT_SECONDS", 5),
-        ("REPLACEMENT_TIMEOUT_SECONDS", 0.3),
+        ("REPLACEMENT_TIMEOUT_SECONDS", 0.2),
+        ("REPLACEMENT_TIMEOUT_SECONDS", 6),
     ],
 )
 def test_inconsistent_limits_are_rejected(monkeypatch, name, value):

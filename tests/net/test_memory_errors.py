@@ -1,6 +1,7 @@
 """A failed allocation in mid-frame ends the connection, so no later byte is misread."""
 
 import asyncio
+import contextlib
 import threading
 from unittest import mock
 
@@ -11,6 +12,7 @@ import uvloop
 from duotrain.exit_status import EXIT_TRANSIENT_FAILURE
 from duotrain.internal_errors import install_error_handlers
 from duotrain.net import frames
+from duotrain.net.access_link import LinkRates
 from duotrain.net.errors import ConnectionClosed
 from duotrain.net.send_thread import SendThread
 from duotrain.net.tls import TlsSession
@@ -34,19 +36,25 @@ async def test_failed_allocation_in_the_decoder_closes_the_connection(network):
     assert [type(error) for error in errors] == [MemoryError]
 
 
-@pytest.mark.parametrize("method_name", ["send", "send_bulk"])
+@pytest.mark.parametrize("mode", ["ordinary", "bulk", "paced"])
 @run_on_network
-async def test_later_messages_do_not_complete_a_partly_sent_payload(network, method_name):
+async def test_later_messages_do_not_complete_a_partly_sent_payload(network, mode):
     client, server = await network.create_pair()
     encrypt = TlsSession.encrypt
 
-    def encrypt_only_headers(session, chunk):
-        if len(chunk) > 1000:
-            raise MemoryError
-        encrypt(session, chunk)
+    def encrypt_only_headers(session, parts, offset):
+        encrypt(session, parts[:1], offset)
+        raise MemoryError
 
-    with mock.patch.object(TlsSession, "encrypt", encrypt_only_headers), pytest.raises(MemoryError):
-        getattr(client, method_name)(Tensor(0), PAYLOAD)
+    if mode == "paced":  # The scheduler may write for any connection, so it raises nothing.
+        network.endpoints["bank"].link.set_measured_rates(LinkRates(), 1e7)
+    expectation = contextlib.nullcontext() if mode == "paced" else pytest.raises(MemoryError)
+    with mock.patch.object(TlsSession, "encrypt", encrypt_only_headers), expectation:
+        if mode == "ordinary":
+            client.send(Tensor(0), PAYLOAD)
+        else:
+            client.send_bulk(Tensor(0), PAYLOAD, priority=0)
+    assert client.queued_bytes == 0
     client.send(Tensor(1), -PAYLOAD)
     with pytest.raises(ConnectionClosed, match="lost the connection"):
         await server.receive()

@@ -26,6 +26,7 @@ from duotrain.ring.prg import Seed, Stream
 from duotrain.silo.executor import attempt as executor_attempt
 from duotrain.training import model
 from fault_injection.hooks import wrap_function
+from fault_injection.planted_bugs import assume_slow_links
 from key_use import get_caller_name, list_key_wrappers
 from mutation import apply_edits
 from seed_mutants import SEED_MUTANTS
@@ -84,6 +85,7 @@ def install_hooks(arguments: list[str]) -> None:
     executor_attempt.MATERIAL_MESSAGE_BYTES = 2**12  # The small jobs also divide their material.
     model.MIN_SHARD_SIZE = model.MIN_ADAM_SHARD_SIZE = model.MIN_SILO_PART_SIZE = 16  # And sums.
     model.MAX_SILO_PART_SIZE = 2**13  # A server pads several parts of a validation's sum.
+    assume_slow_links()
     _vary_placement(recorder.party)
     for name in settings.modifications:
         if name in SEED_MUTANTS:
@@ -106,6 +108,11 @@ def _vary_placement(party_name: str) -> None:
         # could get [4, 0]. With this order, step 1 has two owners and thus a ClipFactor message.
         weight_cycle = itertools.cycle([[3, 4], [4, 0], [4, 4]])
     direct_cycle = itertools.cycle([False, True])
+
+    @wrap_function(SiloBalancer, "is_limited_by_link")
+    def is_limited_by_link(original, balancer, silo_index):
+        """Each silo but the first is slow once it has reported a rate, late or not."""
+        return silo_index > 0 and silo_index in balancer._rate_reports
 
     @wrap_function(WorkerBalancer, "get_weights")
     def get_weights(original, balancer):
@@ -246,10 +253,10 @@ def _raise_exceptions(recorder: Recorder) -> None:
 
     @wrap_function(Connection, "send")
     @wrap_function(Connection, "send_bulk")
-    def send(original, connection, message, *arrays):
+    def send(original, connection, message, *arrays, **options):
         if arrays:
             raise_if_due("send", arrays)
-        original(connection, message, *arrays)
+        original(connection, message, *arrays, **options)
 
     @wrap_function(Connection, "set_handler")
     def set_handler(original, connection, handler):

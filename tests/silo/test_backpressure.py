@@ -36,7 +36,7 @@ class StalledConnection:
         self.opened_tasks = set()
         self._has_flushed = asyncio.Event()
 
-    def send(self, message, *arrays):
+    def send(self, message, *arrays, priority=0):
         self.queued_bytes += sum(array.nbytes for array in arrays)
         if isinstance(message, TaskSeed):
             self.opened_tasks.add(message.task)
@@ -59,7 +59,7 @@ def run_simulated(coroutine):
         return runner.run(coroutine)
 
 
-async def measure_material(kind, route_count, route_row_count, spread_seconds=0.0):
+async def measure_material(kind, route_count, route_row_count):
     """Return the bytes queued in each second before the rows start, and the opened task count."""
     row_counts = [route_count * route_row_count]
     topology = mock.Mock(routes=[[(0, 0)] * route_count])
@@ -83,7 +83,7 @@ async def measure_material(kind, route_count, route_row_count, spread_seconds=0.
         row_indexes=dict.fromkeys(range(route_count), np.arange(route_row_count).tobytes()),
         route_pairs=[(0, 0)] * route_count,
         task_pairs={},
-        spread_seconds=spread_seconds,
+        record_index=1,
         chunk_plan=plan_chunks(model, kind, CHUNK_ROW_COUNT, topology, row_counts),
     )
     task, byte_counts = asyncio.create_task(ExecutorAttempt(context, command).run()), []
@@ -94,12 +94,9 @@ async def measure_material(kind, route_count, route_row_count, spread_seconds=0.
     return byte_counts, len(connection.opened_tasks)
 
 
-@pytest.mark.parametrize("spread_seconds", [0.0, 0.5])
-def test_silo_deals_only_while_its_send_queue_has_capacity(spread_seconds):
+def test_silo_deals_only_while_its_send_queue_has_capacity():
     row_count = CHUNK_WINDOW * CHUNK_ROW_COUNT
-    byte_counts, task_count = run_simulated(
-        measure_material("step", ROUTE_COUNT, row_count, spread_seconds)
-    )
+    byte_counts, task_count = run_simulated(measure_material("step", ROUTE_COUNT, row_count))
     assert task_count == ROUTE_COUNT * CHUNK_WINDOW
     assert max(byte_counts) < 100 * 10**6 < sum(byte_counts) / 2
 

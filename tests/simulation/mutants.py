@@ -214,10 +214,10 @@ MUTANTS = {
         [Edit("worker.sums:Sums._serve_last_silo", "remaining_count=1", "remaining_count=2")],
         _FINAL_PLANS,
     ),
-    "drop_each_receipt": Mutant(
+    "hold_parts_of_a_sum_forever": Mutant(
         "does not end",
-        [Edit("worker.process:Worker._serve_silo", "connection.send(message)", "pass")],
-        {"model": "linear"},
+        [Edit("worker.links:hold_sums", "math.inf if index is None", "0 if True")],
+        _FINAL_PLANS | _ALL_DERIVATIONS | {"has_clipping": True},  # Else the log supplies the sum.
     ),
     "commit_a_step_twice": Mutant(
         "has step 2, not 3",

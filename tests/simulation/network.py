@@ -9,13 +9,18 @@ from random import Random
 import msgspec
 import numpy as np
 
+from duotrain.net import frames
+from duotrain.net.access_link import AccessLink, LinkRates
+from duotrain.net.bulk_queue import BulkChannel, BulkQueue
 from duotrain.net.errors import ConnectionClosed, PeerRefused
+from duotrain.training.topology import is_remote
 from simulation.process import Process, Scheduler, get_current_process
 
 TIMEOUT_TICK_COUNT = 4
 BACKOFF_SECONDS = 0.05
 REFUSAL_BACKOFF_SECONDS = 0.25
 SLOW_MESSAGE_SECONDS = 0.05
+SLOW_BYTES_PER_SECOND = 1e6
 
 _get_decoder = functools.cache(msgspec.msgpack.Decoder)
 
@@ -82,6 +87,10 @@ class SimulatedEndpoint:
         self.run_table = consortium.run
         self.other_table_names = set()
         self.is_closed = False
+        self.link, self.bulk_queue = AccessLink(), BulkQueue()
+        if is_remote(consortium):
+            rates = (network.random.choice([SLOW_BYTES_PER_SECOND, math.inf]) for _ in range(2))
+            self.link.set_measured_rates(LinkRates(*rates))
         self._last_connections = {}
         self._tasks = {}
 
@@ -113,6 +122,15 @@ class SimulatedEndpoint:
             task.cancel()
         for connection in list(self.process.connections):
             connection.close()
+
+    def schedule_bulk(self):
+        """After a random delay, send the first bulk message of any connection."""
+        delay = self.network.draw_latency() * self.network.random.choice([0, 1, 1, 4, 10])
+        self.network.scheduler.call_later(delay, self.process.call_soon, self._send_first_bulk)
+
+    def _send_first_bulk(self):
+        if entry := self.bulk_queue.find_first():
+            self.bulk_queue.write_fragment(entry, frames.MAX_PAYLOAD_BYTES)
 
     def start_serving(self, connection):
         def start_task():
@@ -150,7 +168,8 @@ class SimulatedConnection:
         self.input_time = self._delivery_time = -math.inf
         self._endpoint, self._network = endpoint, endpoint.network
         self._handler = self._handler_error = None
-        self._in_flight, self._queue, self._bulk_queue = deque(), deque(), deque()
+        self._in_flight, self._queue = deque(), deque()
+        self._channel, self._bulk_frames = BulkChannel(self._transmit_bulk), {}
         self._queue_changed, self._closed = asyncio.Event(), asyncio.Event()
         self._bulk_queue_shrunk = asyncio.Event()
         self._network.connection_count += 1
@@ -162,23 +181,32 @@ class SimulatedConnection:
         return self._number
 
     @property
+    def bytes_acknowledged(self):
+        return self.peer.bytes_received
+
+    @property
     def queued_bytes(self):
-        return sum(len(header) + len(payload) for _, _, (_, header, payload) in self._bulk_queue)
+        return self._channel.byte_count
 
     def send(self, message, *arrays):
         if frame := self._encode_frame(message, arrays):
-            self._transmit(self.peer._receive_frame, *frame)
+            self._transmit_frame(*frame)
 
-    def send_bulk(self, message, *arrays):
-        """The message leaves after a random delay, during which `send` overtakes it."""
+    def send_bulk(self, message, *arrays, priority):
+        """Until the message leaves, `send` and any lower priority overtake it."""
         if frame := self._encode_frame(message, arrays):
-            self._bulk_queue.append((message, arrays, frame))
-            network = self._network
-            delay = network.draw_latency() * network.random.choice([0, 1, 1, 4, 10])
-            network.scheduler.call_later(delay, self.process.call_soon, self._transmit_bulk)
+            self._bulk_frames[b"".join(frames.encode_message(message, arrays)[0])] = frame
+            content = frames.encode_content(message, arrays)
+            self._endpoint.bulk_queue.add_message(self._channel, message, content, priority, 0.0)
+            self._endpoint.schedule_bulk()
+
+    def set_priority_limit(self, limit):
+        for _ in self._channel.held_entries:
+            self._endpoint.schedule_bulk()
+        self._endpoint.bulk_queue.set_priority_limit(self._channel, limit)
 
     def discard_bulk(self, is_obsolete):
-        self._bulk_queue = deque(item for item in self._bulk_queue if not is_obsolete(item[0]))
+        self._endpoint.bulk_queue.discard_messages(self._channel, is_obsolete)
         self._bulk_queue_shrunk.set()
 
     async def wait_for_capacity(self, max_queued_bytes=0):
@@ -190,13 +218,13 @@ class SimulatedConnection:
     async def drain(self):
         await self.wait_for_capacity(0)
 
-    def _transmit_bulk(self):
-        if self._bulk_queue:
-            message, arrays, frame = self._bulk_queue.popleft()
-            payload = b"".join([array.tobytes() for array in arrays])
-            assert payload == frame[2], f"an array of {message} changed after send_bulk"
-            self._transmit(self.peer._receive_frame, *frame)
-            self._bulk_queue_shrunk.set()
+    def _transmit_bulk(self, parts):
+        frame = self._bulk_frames.get(b"".join(parts))
+        assert frame, "an array changed after send_bulk"
+        if len(self._channel.entries) == 1:
+            self._bulk_frames.clear()
+        self._transmit_frame(*frame)
+        self._bulk_queue_shrunk.set()
 
     def _encode_frame(self, message, arrays):
         """Return None if the message is dropped."""
@@ -207,7 +235,6 @@ class SimulatedConnection:
         if not self.is_closed and self.process.is_alive:
             header = msgspec.msgpack.encode(message)
             payload = b"".join([array.tobytes() for array in arrays])
-            self.bytes_sent += len(header) + len(payload)
             self._network.on_message(self.process, self.peer.process, message, payload)
             if self.on_transfer is not None:
                 self.on_transfer(message, len(header) + len(payload), False)
@@ -234,8 +261,7 @@ class SimulatedConnection:
 
     def close(self):
         self._queue.clear()
-        while self._bulk_queue:
-            self._transmit_bulk()
+        self._endpoint.bulk_queue.flush_channel(self._channel)
         self._end_stream(ConnectionClosed("closed"), is_silent=False)
 
     def refuse(self, reason):
@@ -260,6 +286,10 @@ class SimulatedConnection:
                 self._endpoint.on_refusal(error.reason)
             if not is_silent:
                 self._transmit(self.peer._end_stream, type(error)(error.reason), True)
+
+    def _transmit_frame(self, name, header, payload):
+        self.bytes_sent += len(header) + len(payload)
+        self._transmit(self.peer._receive_frame, name, header, payload)
 
     def _transmit(self, *call):
         self._in_flight.append(call)

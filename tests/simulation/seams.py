@@ -29,6 +29,8 @@ EARLY_SUM_EVENT = "sum unmasked before its commit"
 
 SCALED_CONSTANTS = {
     "duotrain.training.topology.CHUNK_ROW_COUNT": 4,
+    "duotrain.training.row_memory.SLOW_CHUNK_ROW_COUNT": 3,
+    "duotrain.silo.sum_window.BURST_SECONDS": 0,
     "duotrain.worker.round_trips.PROBE_INTERVAL_SECONDS": 0.2,
     "duotrain.commit.synchronization.RECORD_BATCH_SIZE_BYTES": 1000,
     "duotrain.commit.synchronization.PAYLOAD_WINDOW_COUNT": 3,

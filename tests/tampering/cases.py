@@ -83,7 +83,7 @@ DATA_ROUTES = {
     for link, names in {
         Link(sender, peer_name): ["ReleasedPart"],
         Link(sender, peer_name, is_worker=True): ["TaskWords", "TaskBatch", "MaskedShare", "Echo"],
-        Link(sender, SILO, is_worker=True): ["TaskWords", "ReleasedPart", "ReleaseSeed", "Receipt"],
+        Link(sender, SILO, is_worker=True): ["TaskWords", "ReleasedPart", "ReleaseSeed"],
     }.items()
 }
 """The same for the data messages. Both servers send them only with two workers on two hosts."""

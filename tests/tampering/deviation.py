@@ -33,7 +33,6 @@ ADDRESS_FIELDS = {
     "MaskedShare": {"attempt_id", "part_index"},
     "ReleasedPart": {"attempt_id", "lacks_own_term", "is_validation"},
     "ReleaseSeed": {"attempt_id", "is_validation"},
-    "Receipt": {"attempt_id"},
 }
 """Altering one of these withholds the message, which only delays. So the original follows."""
 

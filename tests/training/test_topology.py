@@ -112,7 +112,8 @@ def test_each_server_divides_its_work_by_its_own_weights():
     st.lists(st.integers(1, 500), max_size=40),
 )
 def test_only_participants_deal_and_no_dealer_could_pass_a_task_on(row_counts, task_costs):
-    dealers, loads = choose_dealers(row_counts, task_costs), dict(row_counts)
+    dealers = choose_dealers(row_counts, task_costs, dict.fromkeys(row_counts, 1))
+    loads = dict(row_counts)
     assert set(dealers) <= row_counts.keys()
     tasks = list(zip(dealers, task_costs, strict=True))
     for dealer, cost in tasks:
@@ -121,4 +122,4 @@ def test_only_participants_deal_and_no_dealer_could_pass_a_task_on(row_counts, t
 
 
 def test_the_costliest_task_goes_to_the_silo_with_the_fewest_rows():
-    assert choose_dealers({0: 300, 1: 100, 2: 200}, [10, 500, 150]) == [0, 1, 2]
+    assert choose_dealers({0: 300, 1: 100, 2: 200}, [10, 500, 150], {0: 1, 1: 1, 2: 1}) == [0, 1, 2]

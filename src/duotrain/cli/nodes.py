@@ -3,6 +3,7 @@
 import asyncio
 import dataclasses
 import gc
+import math
 import signal
 from collections.abc import Awaitable, Callable
 from pathlib import Path
@@ -194,13 +195,26 @@ def start_silo(
         int | None,
         Option("--processes", min=1, help="Processes to compute with. Default: by the workload."),
     ] = None,
+    max_upload_mbit: Annotated[
+        int | None,
+        Option(
+            "--max-upload-mbit",
+            min=1,
+            max=10**6,
+            help="The most Mbit/s to upload. Default: the measured rate of the link.",
+        ),
+    ] = None,
     metrics: MetricsOption = None,
 ) -> None:
     """Run a data owner's node. It only makes outbound connections."""
     from duotrain.silo.process import run_silo
 
     options = _load_options(job, consortium, identity, state_directory, None, metrics)
-    options = dataclasses.replace(options, allows_gradient_sharing=allows_gradient_sharing)
+    options = dataclasses.replace(
+        options,
+        allows_gradient_sharing=allows_gradient_sharing,
+        max_upload_mbit=max_upload_mbit or math.inf,
+    )
     _check_role(options, "silo")
 
     async def run_checked_silo(monitor: Monitor) -> None:

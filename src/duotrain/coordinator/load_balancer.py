@@ -4,10 +4,11 @@ journal/placement.md has the measurements behind the constants.
 """
 
 import statistics
-from collections import defaultdict
+from collections import defaultdict, deque
 from collections.abc import Mapping, Sequence
 
-from duotrain.training.topology import MAX_WORKER_WEIGHT
+from duotrain.net.access_link import BYTES_PER_MBIT
+from duotrain.training.topology import MAX_WORKER_WEIGHT, choose_dealers
 
 SMOOTHING = 0.3
 TOLERANCE_SECONDS = 0.003
@@ -20,6 +21,14 @@ LATENESS_SMOOTHING = 0.2
 MIN_LATENESS = 0.15
 """A silo that finishes this fraction of a step after the median silo counts as having more rows."""
 MAX_IDLE_LATENESS = 0.08
+
+ROW_COST_BYTES = 5392
+"""The upload for one row of the benchmark job, which is the unit of a task's cost."""
+FAST_LINK_MBIT = 1000
+"""The rate of a link without a known limit."""
+SLOW_LINK_MBIT = 200
+RATE_REPORT_COUNT = 12
+"""A silo's rate is the lowest of this many reports, because a task at a slow silo costs a step."""
 
 
 class WorkerBalancer:
@@ -66,17 +75,38 @@ class WorkerBalancer:
 
 
 class SiloBalancer:
-    """Estimates each silo's load in rows, from its row count and from how late it finishes."""
+    """Knows how late each silo finishes, and the rate of its uplink.
 
-    def __init__(self, batch_size: int) -> None:
+    A silo reports Done when it has queued its last term_bytes.
+    """
+
+    def __init__(self, batch_size: int, term_bytes: int = 0) -> None:
+        self._term_mbit = term_bytes / BYTES_PER_MBIT
         self._batch_size = batch_size
         self._lateness: dict[int, float] = {}
+        self._rate_reports: dict[int, deque[int]] = {}
+
+    def record_rate(self, silo_index: int, upload_mbit: int) -> None:
+        """upload_mbit is that of a Done."""
+        if upload_mbit or silo_index in self._rate_reports:
+            reports = self._rate_reports.setdefault(silo_index, deque(maxlen=RATE_REPORT_COUNT))
+            reports.append(min(upload_mbit or FAST_LINK_MBIT, FAST_LINK_MBIT))
+
+    def get_rate_deficit(self, silo_index: int) -> int:
+        """Return the Mbit/s by which the silo's uplink is below SLOW_LINK_MBIT, or 0."""
+        return max(0, SLOW_LINK_MBIT - self._get_rate(silo_index))
+
+    def is_limited_by_link(self, silo_index: int) -> bool:
+        """If a server's link is full, every silo measures a low rate, but few finish late."""
+        is_late = self._lateness.get(silo_index, 0.0) >= MAX_IDLE_LATENESS
+        return is_late and self.get_rate_deficit(silo_index) > 0
 
     def record_step(self, done_times: Mapping[int, float], step_seconds: float) -> None:
         """done_times maps each participant to the time of its Done."""
-        median_time = statistics.median_low(done_times.values() or [0.0])
-        for silo_index, done_time in done_times.items():
-            lateness = min(1.0, (done_time - median_time) / max(step_seconds, 1e-3))
+        end_times = {i: t + self._term_mbit / self._get_rate(i) for i, t in done_times.items()}
+        median_time = statistics.median_low(end_times.values() or [0.0])
+        for silo_index, end_time in end_times.items():
+            lateness = min(1.0, (end_time - median_time) / max(step_seconds, 1e-3))
             previous = self._lateness.get(silo_index, 0.0)
             self._lateness[silo_index] = previous + LATENESS_SMOOTHING * (lateness - previous)
 
@@ -93,9 +123,18 @@ class SiloBalancer:
             if self._lateness.get(index, float(2 * count > largest_count)) < MAX_IDLE_LATENESS
         ]
 
-    def estimate_loads(self, row_counts: Mapping[int, int]) -> dict[int, float]:
-        return {
+    def choose_dealers(
+        self, row_counts: Mapping[int, int], term_bytes: float, task_costs: Sequence[float]
+    ) -> list[int]:
+        """Each participant uploads term_bytes besides its rows. task_costs are in rows."""
+        loads = {
             index: count
+            + term_bytes / ROW_COST_BYTES
             + self._batch_size * max(0.0, self._lateness.get(index, 0.0) - MIN_LATENESS)
             for index, count in row_counts.items()
         }
+        return choose_dealers(loads, task_costs, {i: 1 / self._get_rate(i) for i in loads})
+
+    def _get_rate(self, silo_index: int) -> int:
+        reports = self._rate_reports.get(silo_index)
+        return min(reports) if reports else FAST_LINK_MBIT

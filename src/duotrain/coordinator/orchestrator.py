@@ -27,16 +27,17 @@ from duotrain.coordinator.step_timing import StepTimingLog
 from duotrain.errors import ConfigError, DuotrainError, RangeError
 from duotrain.monitoring.wait_report import WaitFilter, WaitForwarder
 from duotrain.protocol import messages
+from duotrain.protocol.attempts import may_shorten_chunks
 from duotrain.protocol.failures import ProtocolViolation, RunHalted, quote_failure
 from duotrain.runtime.links import ExclusiveLink, refuse_message
 from duotrain.runtime.options import NodeOptions
 from duotrain.training.plan_history import PLAN_REFUSAL
 from duotrain.training.programs import UPDATE_KINDS, list_parameter_tasks
 from duotrain.training.schedule import ChainHead, Kind, get_next_kind, get_stop_step
+from duotrain.training.step_cost import count_term_bytes
 from duotrain.training.topology import (
     MAX_WORKER_WEIGHT,
     choose_chunk_row_count,
-    choose_dealers,
     is_remote,
 )
 
@@ -282,6 +283,8 @@ class Orchestrator:
         task_costs = [task.cost for task in list_parameter_tasks(context.model, kind)]
         counts = plan.row_counts or [0] * len(context.silos.names)
         row_counts = {link.silo_index: counts[link.silo_index] for link in plan.links}
+        silo_loads = self._stragglers.silo_loads
+        slow_candidates = row_counts if may_shorten_chunks(context.model, kind) else {}
         proposal = messages.Attempt(
             attempt.proposal_id,
             kind,
@@ -291,7 +294,9 @@ class Orchestrator:
             list(row_counts),
             plan.row_counts,
             list(position.debts),
-            choose_dealers(self._stragglers.silo_loads.estimate_loads(row_counts), task_costs),
+            silo_loads.choose_dealers(
+                row_counts, count_term_bytes(context.model, kind), task_costs
+            ),
             self._cache_id if kind in UPDATE_KINDS else b"",
             [context.workers.balancer.get_weights(), self._helper_weights]
             * context.workers.can_use_weights(),
@@ -300,6 +305,7 @@ class Orchestrator:
             else [],
             kind in UPDATE_KINDS and self._cache_id == self._newest_step_id,
             chunk_row_count=self._chunk_row_count,
+            slow_silos=[*filter(silo_loads.is_limited_by_link, slow_candidates)],
         )
         context.peer.send(messages.Propose(proposal))
         acceptance = await attempt.acceptance

@@ -18,6 +18,7 @@ from duotrain.coordinator.progress_watchdog import MIN_ATTEMPT_TIMEOUT_SECONDS
 from duotrain.coordinator.record_stream import SiloLink
 from duotrain.coordinator.replica_failures import TOLERATED_FAILURE_COUNT, ReplicaFailures
 from duotrain.protocol import messages
+from duotrain.ring.types import WORD_BYTES
 from duotrain.training.plan_history import PlanHistory
 from duotrain.training.schedule import ChainHead, Kind
 
@@ -61,7 +62,9 @@ def _get_replica_key(link: SiloLink) -> tuple[int, int]:
 
 class StragglerPolicy:
     def __init__(self, context: ServerContext, is_server_down: Callable[[], object]) -> None:
-        self.silo_loads = SiloBalancer(context.model.job.training.batch_size)
+        self.silo_loads = SiloBalancer(
+            context.model.job.training.batch_size, WORD_BYTES * context.model.silo.layout.size
+        )
         self._context = context
         self._silos = context.silos
         self._detector = LatenessDetector(context.ledger, is_server_down)
@@ -125,6 +128,7 @@ class StragglerPolicy:
 
     def handle_message(self, link: SiloLink, message: Any) -> None:
         if isinstance(message, messages.Done):
+            self.silo_loads.record_rate(link.silo_index, message.upload_mbit)
             done_times = self._done_times.setdefault(message.attempt_id, {})
             done_times[link] = asyncio.get_running_loop().time()
             if len(self._done_times) > MAX_TIMED_ATTEMPT_COUNT:
@@ -309,10 +313,11 @@ class StragglerPolicy:
             row_counts = []
         participants = [index for index, count in enumerate(row_counts) if count]
         if kind in ("checkpoint", "export"):  # One silo shares its state, or deals for the update.
-            sizes = silos.layout.table_sizes
-            participants = [
-                min(range(len(sizes)), key=lambda i: (not best_links[i], i in late_silos, sizes[i]))
-            ]
+            ranks = (
+                (not best_links[i], i in late_silos, self.silo_loads.get_rate_deficit(i), size, i)
+                for i, size in enumerate(silos.layout.table_sizes)
+            )
+            participants = [min(ranks)[-1]]
         return row_counts, {index: best_links[index] for index in participants}
 
     def _plan_step(self, position: ChainHead, late_silos: set[int]) -> list[int]:

@@ -4,8 +4,9 @@ import asyncio
 import copy
 import math
 import socket
+import time
 from collections import deque
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Sequence
 from typing import Any, TypeAlias
 
 import msgspec
@@ -13,10 +14,14 @@ import msgspec
 from duotrain.backlog import BacklogFullError
 from duotrain.config.consortium import Role
 from duotrain.net import frames
+from duotrain.net.bulk_queue import BulkChannel
 from duotrain.net.errors import ConnectionClosed, PeerRefused, ProtocolError
+from duotrain.net.link_meter import LinkMeter, PathMeter
+from duotrain.net.link_scheduler import LinkScheduler
 from duotrain.net.send_thread import SendThread
+from duotrain.net.sockets import get_arrival_time
 from duotrain.net.stream import TlsStream
-from duotrain.net.tls import BLOCK_BYTES, TlsContext, TlsSession
+from duotrain.net.tls import TlsContext, TlsSession
 from duotrain.ring.types import Words
 
 __all__ = ["Connection", "ConnectionClosed", "MessageHandler", "TransferHandler"]
@@ -26,6 +31,7 @@ MAX_QUEUE_LENGTH = 4096
 SEND_CAPACITY_BYTES = 16 * 2**20
 TASK_CAPACITY_BYTES = 128 * 2**20
 """For a running task's messages, which must not wait for the material of later tasks."""
+CAPACITY_POLL_SECONDS = 0.003
 
 MessageHandler: TypeAlias = Callable[[Any, Words], object]
 TransferHandler: TypeAlias = Callable[[Any, int, bool], None]
@@ -48,6 +54,7 @@ class Connection:
         sock: socket.socket,
         context: TlsContext,
         send_thread: SendThread,
+        scheduler: LinkScheduler,
         message_decoder: msgspec.msgpack.Decoder[Any],
         peer_label: str,
         on_refusal: Callable[[str], None],
@@ -60,6 +67,7 @@ class Connection:
         self._get_time = asyncio.get_running_loop().time
         self._on_refusal = on_refusal
         self._frame_decoder = frames.FrameDecoder()
+        self._input_offset = 0
         self._handler: MessageHandler | None = None
         self._handler_error: Exception | None = None
         self._queue: deque[tuple[Any, Words, int]] = deque()
@@ -67,6 +75,12 @@ class Connection:
         self._header_bytes = 0
         self._queue_changed = asyncio.Event()
         self._closed = asyncio.Event()
+        self._scheduler = scheduler
+        self._channel = BulkChannel(
+            lambda parts: self.stream.write_from_thread(parts),
+            lambda: self.stream.sender.fail_stream(),
+        )
+        self._meters: tuple[LinkMeter, PathMeter] | None = None
         self.stream = TlsStream(sock, context, send_thread, self, peer_label)
 
     @property
@@ -85,6 +99,11 @@ class Connection:
         return self.stream.sender.bytes_sent + self.stream.sender.backlog_bytes
 
     @property
+    def bytes_acknowledged(self) -> int:
+        """The part of `bytes_sent` that the peer's TCP has acknowledged."""
+        return self.stream.sender.count_acknowledged_bytes()
+
+    @property
     def bytes_received(self) -> int:
         """The TLS bytes read from the kernel."""
         return self.stream.bytes_received
@@ -92,7 +111,19 @@ class Connection:
     @property
     def queued_bytes(self) -> int:
         """The bytes of ordinary and bulk messages that wait to enter the kernel."""
-        return self.stream.sender.queued_bytes
+        return self.stream.sender.backlog_bytes + self._channel.byte_count
+
+    def attach_meter(self, meter: LinkMeter) -> None:
+        """Take part in measuring the link to the other parties, which this connection crosses."""
+        if not self.is_closed:
+            path = PathMeter(
+                self.peer_role,
+                lambda: self.stream.write_from_thread([frames.TIME_REQUEST_FRAME]),
+                lambda: self.bytes_sent + self.bytes_received,
+            )
+            self._meters = meter, path
+            meter.add_path(path)
+            self.stream.measure_input(meter.count_download)
 
     def send(self, message: msgspec.Struct, *arrays: Words) -> None:
         """Send `message`, with the concatenation of `arrays` in C order as its payload.
@@ -100,29 +131,43 @@ class Connection:
         The arrays are encrypted before this returns, so the caller may reuse them. On a closed
         connection the message is dropped. A message above the frame limits raises NetworkError.
         """
-        parts = frames.encode_message(message, arrays)
-        self.stream.write(parts)
-        if self.on_transfer is not None:
-            self.on_transfer(message, sum(map(len, parts)) - frames.PREFIX.size, False)
+        self._write_message(message, arrays)
 
-    def send_bulk(self, message: msgspec.Struct, *arrays: Words) -> None:
-        """Like `send`, but any later `send` may overtake `message`, even in mid-payload.
+    def send_bulk(self, message: msgspec.Struct, *arrays: Words, priority: int) -> None:
+        """Like `send`, but through the link's scheduler, where the lowest `priority` goes first.
 
-        It overtakes no earlier message of either class. The arrays are not copied, so the caller
-        must not modify them afterwards.
+        Any later `send` or lower priority may overtake `message`, even in mid-payload. The arrays
+        are not copied, so the caller must not modify them afterwards.
         """
-        header, views, payload_bytes = frames.encode_content(message, arrays)
-        self.stream.write_bulk(message, header, views)
+        byte_count = sum(array.nbytes for array in arrays)
+        if self._meters is not None:
+            self._meters[0].prepare_upload(byte_count)
+        if self._scheduler.admit_write(self._channel, priority, byte_count):
+            self._write_message(message, arrays)
+            return
+        content = frames.encode_content(message, arrays)
+        if self.stream.admit_write(self._channel.byte_count):
+            self._scheduler.add_message(self._channel, message, content, priority)
         if self.on_transfer is not None:
-            self.on_transfer(message, len(header) + payload_bytes, False)
+            self.on_transfer(message, len(content[0]) + byte_count, False)
+
+    def set_priority_limit(self, limit: float) -> None:
+        """Hold later bulk messages whose priority is `limit` or more, until the limit rises."""
+        self._scheduler.set_priority_limit(self._channel, limit)
 
     def discard_bulk(self, is_obsolete: Callable[[Any], bool]) -> None:
         """Drop each bulk message that is not completely sent and that `is_obsolete` selects."""
-        self.stream.discard_bulk(is_obsolete)
+        self._scheduler.discard_messages(self._channel, is_obsolete)
 
     async def wait_for_capacity(self, max_queued_bytes: int = SEND_CAPACITY_BYTES) -> None:
-        """Wait until `queued_bytes` is at most `max_queued_bytes`, or the connection is lost."""
-        await self.stream.wait_flushed(max_queued_bytes)
+        """Wait until `queued_bytes` is at most `max_queued_bytes`, or the connection is lost.
+
+        Held messages do not count, because the peer may release them only after the caller's.
+        """
+        while self.queued_bytes - self._channel.count_held_bytes() > max_queued_bytes:
+            if self._channel.byte_count:
+                await asyncio.sleep(CAPACITY_POLL_SECONDS)
+            await self.stream.wait_flushed(max_queued_bytes)
 
     async def drain(self) -> None:
         """Wait until everything sent is in the kernel, or the connection is lost."""
@@ -181,48 +226,58 @@ class Connection:
             self.stream.pause_reading()
 
     def consume_input(self, session: TlsSession) -> None:
-        """Decrypt a long payload straight into its array, and all other input in blocks."""
+        """Decrypt each frame straight into its buffers."""
         decoder, stream = self._frame_decoder, self.stream
-        has_input = True
-        while has_input and stream.error is None:
-            if (free_bytes := len(decoder.buffer)) >= BLOCK_BYTES:
-                byte_count = session.decrypt_into(decoder.buffer)
-                has_input = byte_count == free_bytes
+        while stream.error is None:
+            if not decoder.is_reading_prefix:  # A heartbeat has only a prefix.
                 self.input_time = self._get_time()
-                if (frame := decoder.advance(byte_count)) is not None:
-                    self._handle_frames([frame])
-                continue
-            block = session.decrypt_block()
-            if not block or (block == frames.HEARTBEAT_FRAME and decoder.is_between_frames):
+            self._input_offset = session.decrypt_into(decoder.parts, self._input_offset)
+            if self._input_offset < decoder.byte_count:
                 return
-            has_input = len(block) == BLOCK_BYTES
-            self.input_time = self._get_time()
-            self._handle_frames(decoder.decode_block(block))
+            self._input_offset = 0
+            try:
+                if frame := decoder.advance():
+                    self._handle_frame(*frame)
+            except ProtocolError as error:
+                self.refuse(str(error))
+
+    def flush_output(self) -> None:
+        """Write the bulk messages."""
+        self._scheduler.flush_channel(self._channel)
 
     def handle_close(self, error: ConnectionClosed) -> None:
         """Wake all waiters, free a partial frame and report a refusal."""
         self._frame_decoder = frames.FrameDecoder()
+        self._scheduler.discard_messages(self._channel, lambda _: True)
+        if self._meters is not None:
+            self._meters[0].remove_path(self._meters[1])
         self._queue_changed.set()
         self._closed.set()
         if isinstance(error, PeerRefused):
             self._on_refusal(error.reason)
 
-    def _handle_frames(self, new_frames: Iterable[frames.Frame]) -> None:
-        try:
-            for kind, header, payload in new_frames:
-                if self.stream.error is not None:
-                    return
-                if kind == frames.MESSAGE_KIND:
-                    self._header_bytes = len(header)
-                    message = frames.decode_message(self.message_decoder, header)
-                    if self.on_transfer is not None:
-                        self.on_transfer(message, len(header) + payload.nbytes, True)
-                    self.deliver_message(message, payload)
-                elif kind == frames.FrameKind.REFUSAL:
-                    reason = f"refused by {self.stream.peer_label}: {frames.decode_refusal(header)}"
-                    self.stream.close(PeerRefused(reason))
-        except ProtocolError as error:
-            self.refuse(str(error))
+    def _write_message(self, message: msgspec.Struct, arrays: Sequence[Words]) -> None:
+        parts, byte_count = frames.encode_message(message, arrays)
+        self.stream.write(parts)
+        if self.on_transfer is not None:
+            self.on_transfer(message, byte_count, False)
+
+    def _handle_frame(self, kind: int, header: bytearray, payload: Words) -> None:
+        if kind == frames.MESSAGE_KIND:
+            self._header_bytes = len(header)
+            message = frames.decode_message(self.message_decoder, header)
+            if self.on_transfer is not None:
+                self.on_transfer(message, len(header) + payload.nbytes, True)
+            self.deliver_message(message, payload)
+        elif kind == frames.FrameKind.TIME_REQUEST:
+            arrival_time = get_arrival_time(self.stream.timestamp)
+            self.stream.write([frames.encode_time_reply(arrival_time, time.monotonic())])
+        elif kind == frames.FrameKind.TIME_REPLY and self._meters is not None:
+            (meter, path), times = self._meters, frames.decode_time_reply(header)
+            meter.handle_reply(path, *times, get_arrival_time(self.stream.timestamp))
+        elif kind == frames.FrameKind.REFUSAL:
+            reason = f"refused by {self.stream.peer_label}: {frames.decode_refusal(header)}"
+            self.stream.close(PeerRefused(reason))
 
     def _call_handler(self, handler: MessageHandler, message: Any, payload: Words) -> None:
         try:

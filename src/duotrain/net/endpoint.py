@@ -21,8 +21,15 @@ from typing import Any, TypeAlias
 import msgspec
 
 from duotrain.concurrency import discard_futures
-from duotrain.config.consortium import Address, Consortium, Role, decode_certificate
+from duotrain.config.consortium import (
+    Address,
+    Consortium,
+    Role,
+    decode_certificate,
+    is_loopback_host,
+)
 from duotrain.errors import ConfigError
+from duotrain.net.access_link import AccessLink
 from duotrain.net.connection import Connection
 from duotrain.net.control import (
     CONTROL_DECODER,
@@ -40,6 +47,8 @@ from duotrain.net.errors import (
 )
 from duotrain.net.heartbeats import HeartbeatMonitor
 from duotrain.net.identity import Credential, Identity
+from duotrain.net.link_meter import LinkMeter
+from duotrain.net.link_scheduler import LinkScheduler
 from duotrain.net.listener import Listener
 from duotrain.net.probe import PROBE_TIMEOUT_SECONDS, LinkMeasurement, answer_probes, measure_link
 from duotrain.net.sockets import bind_socket, configure_socket, connect_socket
@@ -81,6 +90,10 @@ class Endpoint:
         self._consortium = consortium
         self._credential = select_credential(identity, consortium)
         is_silo = consortium.get_party(identity.name)[1] == "silo"
+        self.link = AccessLink()
+        self._scheduler = LinkScheduler(self.link)
+        self._meter = None if _is_on_one_host(consortium) else LinkMeter(self.link, is_silo)
+        self._name = identity.name
         scaled_seconds = is_silo * len(consortium.silos) * BACKOFF_SECONDS_PER_SILO
         self._max_backoff_seconds = min(
             max(SHORT_BACKOFF_SECONDS, scaled_seconds), MAX_BACKOFF_SECONDS
@@ -136,7 +149,7 @@ class Endpoint:
                 limit_seconds = MAX_BACKOFF_SECONDS if is_refusal else self._max_backoff_seconds
                 backoff_seconds = min(2 * backoff_seconds, limit_seconds)
             else:
-                connection.message_decoder = self._message_decoder
+                self._finish_handshake(connection)
                 connection.send(hello)
                 self._last_connections[address] = connection
                 self.heartbeats.set_overdue_handler(
@@ -190,6 +203,7 @@ class Endpoint:
             for stream in streams:
                 stream.abort("this node is stopping")
             self.heartbeats.send_thread.stop()
+            self._scheduler.stop_thread()
 
     async def _open_connection(
         self, address: Address, expected_name: str, is_probe: bool
@@ -257,9 +271,14 @@ class Endpoint:
         self.heartbeats.extend_timeout(connection.stream, greeting.starvation_seconds)
         connection.send(self._create_greeting(is_probe=False))
         if not greeting.is_probe:
-            connection.message_decoder = self._message_decoder
+            self._finish_handshake(connection)
             connection.hello, _ = await connection.receive()
         return greeting.is_probe
+
+    def _finish_handshake(self, connection: Connection) -> None:
+        connection.message_decoder = self._message_decoder
+        if self._meter is not None and connection.peer_name != self._name:
+            connection.attach_meter(self._meter)
 
     async def _identify_peer(self, connection: Connection) -> None:
         await connection.stream.wait_established()
@@ -327,7 +346,9 @@ class Endpoint:
         self, sock: socket.socket, context: TlsContext, label: str
     ) -> Connection:
         thread = self.heartbeats.send_thread
-        connection = Connection(sock, context, thread, CONTROL_DECODER, label, self._report_refusal)
+        connection = Connection(
+            sock, context, thread, self._scheduler, CONTROL_DECODER, label, self._report_refusal
+        )
         self.heartbeats.add_stream(connection.stream)
         return connection
 
@@ -351,6 +372,11 @@ def select_credential(identity: Identity, consortium: Consortium) -> Credential:
         f"the consortium file lists no certificate of the identity in {identity.directory} for "
         f"{identity.name!r}; add its certificate.pem, or use the party's original identity"
     )
+
+
+def _is_on_one_host(consortium: Consortium) -> bool:
+    hosts = {worker.host for server in consortium.servers for worker in server.workers}
+    return len(hosts) == 1 and is_loopback_host(*hosts)
 
 
 @contextlib.asynccontextmanager

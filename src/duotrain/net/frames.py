@@ -9,13 +9,17 @@ The payload of a MESSAGE is an array of int64 words.
 
 A message can also be split, so that other frames overtake it. BULK_START has its header and
 announces `payload_bytes` without carrying them, and each FRAGMENT carries the next part.
-BULK_CANCEL discards the incomplete message. At most one message is incomplete at a time.
+BULK_CANCEL discards the message. A split message may interrupt another, and FRAGMENT and
+BULK_CANCEL refer to the newest incomplete one.
+
+A TIME_REQUEST is empty. The header of its TIME_REPLY has two i64: the nanoseconds of the replying
+side's monotonic clock at the request's arrival, and at the reply.
 """
 
 import struct
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 from enum import IntEnum
-from typing import Any, NamedTuple
+from typing import Any, TypeAlias
 
 import msgspec
 import numpy as np
@@ -27,8 +31,16 @@ PROTOCOL_VERSION = 10
 MAX_HEADER_BYTES = 64 * 2**20
 MAX_PAYLOAD_BYTES = 2**30
 MAX_REASON_LENGTH = 1000
+MAX_INCOMPLETE_COUNT = 4
 PREFIX = struct.Struct("<BBII")
-_TLS_RECORD_BYTES = 16384
+_TIMES = struct.Struct("<qq")
+
+Part: TypeAlias = bytes | bytearray | memoryview | Words
+"""Some consecutive bytes of a frame, in C-contiguous memory."""
+Frame: TypeAlias = tuple[int, bytearray, Words]
+"""A frame's kind, header and payload, which the receiver owns."""
+Content: TypeAlias = tuple[bytes, list[memoryview], int]
+"""A message's header, its payload's non-empty parts, and their length."""
 
 
 class FrameKind(IntEnum):
@@ -40,46 +52,32 @@ class FrameKind(IntEnum):
     BULK_START = 4
     FRAGMENT = 5
     BULK_CANCEL = 6
-
-
-class Frame(NamedTuple):
-    """A complete frame. The receiver owns `header` and `payload`."""
-
-    kind: int
-    header: bytearray
-    payload: Words
+    TIME_REQUEST = 7
+    TIME_REPLY = 8
 
 
 HEARTBEAT_FRAME = PREFIX.pack(PROTOCOL_VERSION, FrameKind.HEARTBEAT, 0, 0)
 BULK_CANCEL_FRAME = PREFIX.pack(PROTOCOL_VERSION, FrameKind.BULK_CANCEL, 0, 0)
+TIME_REQUEST_FRAME = PREFIX.pack(PROTOCOL_VERSION, FrameKind.TIME_REQUEST, 0, 0)
 _KINDS = frozenset(FrameKind)
 MESSAGE_KIND = FrameKind.MESSAGE.value  # A plain int compares faster than an enum member.
-_NO_WORDS = np.empty(0, np.int64)
+_WORD_TYPE = np.dtype(np.int64)
+_NO_WORDS = np.empty(0, _WORD_TYPE)
+_SPLIT_KINDS = frozenset({FrameKind.BULK_START, FrameKind.FRAGMENT, FrameKind.BULK_CANCEL})
 _PAYLOAD_KINDS = frozenset({FrameKind.MESSAGE, FrameKind.BULK_START, FrameKind.FRAGMENT})
 
 
-def encode_message(message: msgspec.Struct, arrays: Sequence[Words]) -> list[bytes | memoryview]:
-    """Return a MESSAGE frame as non-empty parts. Large contiguous arrays are not copied."""
-    header, views, payload_bytes = encode_content(message, arrays)
+def encode_message(message: msgspec.Struct, arrays: Sequence[Words]) -> tuple[list[Part], int]:
+    """Return a MESSAGE frame and the bytes after its prefix. Contiguous arrays are not copied."""
+    header, payload_bytes = _encode_header(message, arrays)
     head = encode_head(MESSAGE_KIND, header, payload_bytes)
-    if len(head) + payload_bytes <= _TLS_RECORD_BYTES:
-        return [b"".join([head, *views])]
-    return [head, *views]
+    return [head, *map(np.ascontiguousarray, arrays)], len(header) + payload_bytes
 
 
-def encode_content(
-    message: msgspec.Struct, arrays: Sequence[Words]
-) -> tuple[bytes, list[memoryview], int]:
-    """Return a header, a payload's non-empty parts and their length, or raise NetworkError."""
-    header = msgspec.msgpack.encode(message)
-    views = [_view_bytes(array) for array in arrays if array.size]
-    payload_bytes = sum(map(len, views))
-    if len(header) > MAX_HEADER_BYTES or payload_bytes > MAX_PAYLOAD_BYTES:
-        raise NetworkError(
-            f"cannot send {type(message).__name__}: {_describe_excess(len(header))}; "
-            "reduce batch_size or the model's size, or add workers"
-        )
-    return header, views, payload_bytes
+def encode_content(message: msgspec.Struct, arrays: Sequence[Words]) -> Content:
+    """Return a message in the form that can be split."""
+    header, payload_bytes = _encode_header(message, arrays)
+    return header, [array.ravel().data.cast("B") for array in arrays if array.size], payload_bytes
 
 
 def encode_head(kind: int, header: bytes, payload_bytes: int) -> bytes:
@@ -90,6 +88,20 @@ def encode_head(kind: int, header: bytes, payload_bytes: int) -> bytes:
 def encode_refusal(reason: str) -> bytes:
     """Return a REFUSAL frame."""
     return encode_head(FrameKind.REFUSAL, reason[:MAX_REASON_LENGTH].encode(errors="replace"), 0)
+
+
+def encode_time_reply(arrival_time: float, send_time: float) -> bytes:
+    """Return a TIME_REPLY frame for two times in seconds."""
+    header = _TIMES.pack(int(arrival_time * 1e9), int(send_time * 1e9))
+    return encode_head(FrameKind.TIME_REPLY, header, 0)
+
+
+def decode_time_reply(header: bytearray) -> tuple[float, float]:
+    """Return the arguments of `encode_time_reply`."""
+    if len(header) != _TIMES.size:
+        raise _create_malformed_error("invalid length of a time reply")
+    arrival_nanoseconds, send_nanoseconds = _TIMES.unpack(header)
+    return arrival_nanoseconds / 1e9, send_nanoseconds / 1e9
 
 
 def decode_message(decoder: msgspec.msgpack.Decoder[Any], header: bytearray) -> Any:
@@ -109,75 +121,35 @@ def decode_refusal(header: bytearray) -> str:
 class FrameDecoder:
     """An incremental decoder that has each part of a frame written into its final buffer.
 
-    Write into the start of `buffer`, which is never empty, then call `advance`. Sizes are checked
+    Fill `parts`, which have `byte_count` bytes in all, then call `advance`. Sizes are checked
     before any allocation. The decoder must be discarded after a ProtocolError.
     """
 
     def __init__(self) -> None:
-        self._prefix = memoryview(bytearray(PREFIX.size))
-        self._is_reading_prefix = True
+        self._prefix = bytearray(PREFIX.size)
+        self.parts: list[Part] = [self._prefix]
+        self.byte_count = PREFIX.size
+        self.is_reading_prefix = True
         self._frame: Frame | None = None
-        self._next_buffers: list[memoryview] = []
-        self._bulk_frame: Frame | None = None
-        self._bulk_offset = 0
-        self.buffer = self._prefix
+        self._incomplete_frames: list[tuple[Frame, int]] = []
+        """Each split message, and the number of its payload bytes so far."""
 
-    @property
-    def is_between_frames(self) -> bool:
-        """Whether the next byte starts a frame."""
-        return self.buffer is self._prefix
-
-    def decode_block(self, block: memoryview) -> Iterator[Frame]:
-        """Yield the frames that `block` ends, and copy the start of an incomplete one.
-
-        This is quicker than `advance` for a message whose prefix and header are in `block`.
-        """
-        offset, size = 0, len(block)
-        while offset < size:
-            if self.buffer is self._prefix and (start := offset + PREFIX.size) <= size:
-                version, kind, header_bytes, payload_bytes = PREFIX.unpack_from(block, offset)
-                middle = start + header_bytes
-                end, word_count = middle + payload_bytes, payload_bytes // WORD_BYTES
-                is_message = version == PROTOCOL_VERSION and kind == MESSAGE_KIND
-                is_valid = payload_bytes <= MAX_PAYLOAD_BYTES and not payload_bytes % WORD_BYTES
-                if is_message and is_valid and middle <= size:
-                    payload = np.empty(word_count, np.int64) if word_count else _NO_WORDS
-                    frame = Frame(kind, bytearray(block[start:middle]), payload)
-                    offset = min(end, size)
-                    if word_count:
-                        target = payload.data.cast("B")
-                        target[: offset - middle] = block[middle:offset]
-                    if end > size:
-                        self._frame, self._is_reading_prefix = frame, False
-                        self.buffer = target[offset - middle :]
-                        return
-                    yield frame
-                    continue
-            byte_count = min(len(self.buffer), size - offset)
-            self.buffer[:byte_count] = block[offset : offset + byte_count]
-            offset += byte_count
-            if (last_frame := self.advance(byte_count)) is not None:
-                yield last_frame
-
-    def advance(self, byte_count: int) -> Frame | None:
-        """Account for `byte_count` bytes written into `buffer`. Return a frame that they end.
+    def advance(self) -> Frame | None:
+        """Replace the filled `parts` with the next ones, and return a frame that they end.
 
         A split message is returned as one MESSAGE frame, after its last fragment.
         """
-        if byte_count < len(self.buffer):
-            self.buffer = self.buffer[byte_count:]
-            return None
-        if self._is_reading_prefix:
-            self._frame = self._start_frame()
-        self._is_reading_prefix = not self._next_buffers
-        if self._next_buffers:
-            self.buffer = self._next_buffers.pop()
-            return None
-        frame, self._frame, self.buffer = self._frame, None, self._prefix
+        if self.is_reading_prefix:
+            self._frame, self.parts, self.byte_count = self._start_frame()
+            if self.byte_count:
+                self.is_reading_prefix = False
+                return None
+        frame, self._frame = self._frame, None
+        self.parts, self.byte_count, self.is_reading_prefix = [self._prefix], PREFIX.size, True
         return frame
 
-    def _start_frame(self) -> Frame | None:
-        """Queue the buffers for the frame of the prefix. Return the frame that they complete."""
+    def _start_frame(self) -> tuple[Frame | None, list[Part], int]:
+        """Return the frame that the bytes after the prefix end, their buffers and their number."""
         version, kind, header_bytes, payload_bytes = PREFIX.unpack(self._prefix)
         if version != PROTOCOL_VERSION:
             raise ProtocolError(
@@ -190,43 +162,50 @@ class FrameDecoder:
             raise ProtocolError(f"oversized frame: {_describe_excess(header_bytes)}")
         if payload_bytes % WORD_BYTES or (payload_bytes and kind not in _PAYLOAD_KINDS):
             raise _create_malformed_error("invalid payload length")
-        if kind >= FrameKind.BULK_START:
+        if kind in _SPLIT_KINDS:
             return self._start_bulk_frame(kind, header_bytes, payload_bytes)
         header = bytearray(header_bytes)
-        payload = np.empty(payload_bytes // WORD_BYTES, np.int64)
-        if payload_bytes:
-            self._next_buffers.append(payload.data.cast("B"))
-        if header_bytes:
-            self._next_buffers.append(memoryview(header))
-        return Frame(kind, header, payload)
+        if not payload_bytes:
+            return (kind, header, _NO_WORDS), [header], header_bytes
+        payload = np.empty(payload_bytes // WORD_BYTES, _WORD_TYPE)
+        return (kind, header, payload), [header, payload], header_bytes + payload_bytes
 
-    def _start_bulk_frame(self, kind: int, header_bytes: int, payload_bytes: int) -> Frame | None:
-        frame, start = self._bulk_frame, self._bulk_offset
-        if kind == FrameKind.BULK_START and frame is None and header_bytes and payload_bytes:
-            payload = np.empty(payload_bytes // WORD_BYTES, np.int64)
-            self._bulk_frame = Frame(FrameKind.MESSAGE, bytearray(header_bytes), payload)
-            self._bulk_offset = 0
-            self._next_buffers.append(memoryview(self._bulk_frame.header))
-            return None
-        if kind == FrameKind.BULK_START or frame is None or header_bytes:
+    def _start_bulk_frame(
+        self, kind: int, header_bytes: int, payload_bytes: int
+    ) -> tuple[Frame | None, list[Part], int]:
+        incomplete = self._incomplete_frames
+        may_start = header_bytes and payload_bytes and len(incomplete) < MAX_INCOMPLETE_COUNT
+        if kind == FrameKind.BULK_START and may_start:
+            header = bytearray(header_bytes)
+            payload = np.empty(payload_bytes // WORD_BYTES, _WORD_TYPE)
+            incomplete.append(((MESSAGE_KIND, header, payload), 0))
+            return None, [header], header_bytes
+        if kind == FrameKind.BULK_START or not incomplete or header_bytes:
             raise _create_malformed_error("unexpected part of a split message")
+        frame, start = incomplete.pop()
         if kind == FrameKind.BULK_CANCEL:
-            self._bulk_frame = None
-            return None
-        self._bulk_offset = end = start + payload_bytes
-        if not start < end <= frame.payload.nbytes:
+            return None, [], 0
+        end, content = start + payload_bytes, frame[2].data.cast("B")
+        if not start < end <= len(content):
             raise _create_malformed_error("invalid fragment length")
-        self._next_buffers.append(frame.payload.data.cast("B")[start:end])
-        if end < frame.payload.nbytes:
-            return None
-        self._bulk_frame = None
-        return frame
+        if end < len(content):
+            incomplete.append((frame, end))
+        return frame if end == len(content) else None, [content[start:end]], payload_bytes
 
 
-def _view_bytes(array: Words) -> memoryview:
-    if array.dtype != np.int64:
-        raise TypeError(f"a payload array must have dtype int64, not {array.dtype}")
-    return array.ravel().data.cast("B")
+def _encode_header(message: msgspec.Struct, arrays: Sequence[Words]) -> tuple[bytes, int]:
+    """Also return the payload's bytes. Raise NetworkError above the limits of a frame."""
+    header, payload_bytes = msgspec.msgpack.encode(message), 0
+    for array in arrays:
+        if array.dtype is not _WORD_TYPE and array.size and array.dtype != _WORD_TYPE:
+            raise TypeError(f"a payload array must have dtype int64, not {array.dtype}")
+        payload_bytes += array.nbytes
+    if len(header) > MAX_HEADER_BYTES or payload_bytes > MAX_PAYLOAD_BYTES:
+        raise NetworkError(
+            f"cannot send {type(message).__name__}: {_describe_excess(len(header))}; "
+            "reduce batch_size or the model's size, or add workers"
+        )
+    return header, payload_bytes
 
 
 def _describe_excess(header_bytes: int) -> str:

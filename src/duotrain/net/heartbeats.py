@@ -108,7 +108,7 @@ class HeartbeatMonitor:
         try:
             for stream, activity in self.streams.copy().items():
                 if _count_idle_ticks(stream, activity, missed_count):
-                    stream.write_from_thread(HEARTBEAT_FRAME)
+                    stream.write_from_thread([HEARTBEAT_FRAME])
         finally:
             sys.setswitchinterval(_DEFAULT_SWITCH_SECONDS)
 

@@ -3,11 +3,14 @@
 import asyncio
 import contextlib
 import errno
+import fcntl
 import functools
 import os
 import resource
 import socket
 import struct
+import termios
+import time
 from pathlib import Path
 
 from duotrain.config.consortium import Address, is_loopback_host
@@ -15,6 +18,7 @@ from duotrain.net.errors import NetworkError, UnresolvedHost
 
 # Above the bandwidth-delay product of 1 Gbit/s at 80 ms, which is 10 MB.
 SOCKET_BUFFER_BYTES = 16 * 2**20
+INITIAL_RECEIVE_WINDOW_BYTES = 2**20
 CONNECT_TIMEOUT_SECONDS = 1.5
 # TCP repeats a lost SYN only after 1 s (RFC 6298), which is half of the time for a recovery.
 CONNECT_INTERVAL_SECONDS = 0.15
@@ -23,9 +27,9 @@ MAX_ACK_DELAY_MICROSECONDS = 10_000
 MIN_RETRANSMISSION_MICROSECONDS = 45_000  # Above the 40 ms by which older kernels delay an ACK.
 MAX_RETRANSMISSION_MILLISECONDS = 1000  # The lowest value that Linux accepts.
 _TCP_RTO_MAX_MS, _TCP_RTO_MIN_US, _TCP_DELACK_MAX_US = 44, 45, 46  # In linux/tcp.h since 6.15.
-_TCP_NOTSENT_LOWAT = 25  # In linux/tcp.h. The socket module of conda-forge's Python lacks it.
-# tcpi_pacing_rate and tcpi_notsent_bytes of `struct tcp_info` in linux/tcp.h, since Linux 4.6.
-_TCP_INFO = struct.Struct("=104xQ32xI")
+_SO_TIMESTAMPNS = 35  # In asm-generic/socket.h.
+_TIMESPEC = struct.Struct("@ll")
+_TIMESTAMP_SPACE_BYTES = socket.CMSG_SPACE(_TIMESPEC.size)
 
 
 def configure_socket(sock: socket.socket, peer_host: str) -> None:
@@ -42,6 +46,17 @@ def configure_socket(sock: socket.socket, peer_host: str) -> None:
             sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"reno")
     elif hasattr(socket, "TCP_CONGESTION"):
         _shorten_timeouts(sock)
+        _grow_receive_buffer(sock)
+
+
+def _grow_receive_buffer(sock: socket.socket) -> None:
+    """The default buffer stalls some of a run's first steps (journal/fixed-chain.md).
+
+    Linux grows the buffer to fit SO_RCVLOWAT. Unlike SO_RCVBUF, that leaves autotuning on.
+    """
+    with contextlib.suppress(OSError):
+        for byte_count in INITIAL_RECEIVE_WINDOW_BYTES, 1:
+            sock.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, byte_count)
 
 
 def _shorten_timeouts(sock: socket.socket) -> None:
@@ -60,26 +75,31 @@ def _shorten_timeouts(sock: socket.socket) -> None:
             sock.setsockopt(socket.IPPROTO_TCP, _TCP_RTO_MIN_US, MIN_RETRANSMISSION_MICROSECONDS)
 
 
-def read_send_state(sock: socket.socket) -> tuple[int, int]:
-    """Return TCP's sending rate in bytes per second, and the bytes that it has not yet sent.
-
-    Both are 0 on a kernel that does not report them.
-    """
-    with contextlib.suppress(OSError, struct.error):
-        return _TCP_INFO.unpack(
-            sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
-        )
-    return 0, 0
+def count_unacknowledged_bytes(sock: socket.socket) -> int:
+    """Return the bytes that the kernel has taken and that the peer's TCP has not acknowledged."""
+    byte_count: int = struct.unpack("i", fcntl.ioctl(sock, termios.TIOCOUTQ, bytes(4)))[0]
+    return byte_count
 
 
-def set_unsent_limit(sock: socket.socket, byte_count: int) -> None:
-    """Make `sock` unwritable while it has `byte_count` unsent bytes. 0 removes the limit.
-
-    Unacknowledged bytes do not count, so the limit does not restrict the TCP window. Linux wakes
-    a writer at half of the limit.
-    """
+def enable_arrival_times(sock: socket.socket) -> None:
+    """Have the kernel stamp each packet for `read_with_timestamp`."""
     with contextlib.suppress(OSError):
-        sock.setsockopt(socket.IPPROTO_TCP, _TCP_NOTSENT_LOWAT, byte_count)
+        sock.setsockopt(socket.SOL_SOCKET, _SO_TIMESTAMPNS, 1)
+
+
+def read_with_timestamp(sock: socket.socket, buffer: memoryview) -> tuple[int, bytes]:
+    """Like `recv_into`, but also return the argument of `get_arrival_time`."""
+    byte_count, items, _, _ = sock.recvmsg_into([buffer], _TIMESTAMP_SPACE_BYTES)
+    return byte_count, items[0][2] if items else b""
+
+
+def get_arrival_time(timestamp: bytes) -> float:
+    """Return the `time.monotonic` at which a read's last byte arrived, or now if it is unknown."""
+    if len(timestamp) != _TIMESPEC.size:
+        return time.monotonic()
+    seconds, nanoseconds = _TIMESPEC.unpack(timestamp)
+    age_seconds: float = time.time() - seconds - nanoseconds / 1e9
+    return time.monotonic() - max(0.0, age_seconds)
 
 
 async def connect_socket(address: Address) -> socket.socket:

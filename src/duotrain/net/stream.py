@@ -3,13 +3,14 @@
 import asyncio
 import contextlib
 import socket
-from collections.abc import Callable, Sequence
-from typing import Any, Protocol
+from collections.abc import Callable
+from typing import Protocol
 
 from duotrain.net.errors import ConnectionClosed, PeerRefused, ProtocolError
+from duotrain.net.frames import Part
 from duotrain.net.send_thread import SendThread
 from duotrain.net.sender import TlsSender
-from duotrain.net.sockets import describe_os_error
+from duotrain.net.sockets import describe_os_error, enable_arrival_times, read_with_timestamp
 from duotrain.net.tls import TlsContext, TlsSession
 
 MAX_QUEUED_BYTES = 2**30
@@ -25,6 +26,9 @@ class StreamConsumer(Protocol):
 
     def consume_input(self, session: TlsSession) -> None:
         """Decrypt all input of `session`, or close the stream."""
+
+    def flush_output(self) -> None:
+        """Write any messages that are waiting, because the stream is about to end in order."""
 
     def handle_close(self, error: ConnectionClosed) -> None:
         """Learn that the stream has ended. It is called once."""
@@ -56,6 +60,9 @@ class TlsStream:
         self.is_reading = False
         self.is_released = False
         self.error: ConnectionClosed | None = None
+        self.timestamp = b""
+        """The kernel's timestamp of the latest input, after `measure_input`."""
+        self._count_input: Callable[[int], None] | None = None
         self._socket = sock
         self._consumer = consumer
         self._input_buffer = context.input_buffer
@@ -76,7 +83,7 @@ class TlsStream:
 
     async def wait_flushed(self, max_queued_bytes: int) -> None:
         """Wait until all but `max_queued_bytes` are in the kernel or have been discarded."""
-        while self.sender.queued_bytes > max_queued_bytes:
+        while self.sender.backlog_bytes > max_queued_bytes:
             self._queue_shrunk.clear()
             await self._queue_shrunk.wait()
 
@@ -84,32 +91,34 @@ class TlsStream:
         """Wait until the socket is closed."""
         await self._released.wait()
 
-    def write(self, parts: Sequence[bytes | memoryview]) -> None:
+    def write(self, parts: list[Part]) -> None:
         """Encrypt and send `parts` in chunks. Do nothing on a closed stream.
 
         The write that reaches MAX_BYTES_PER_KEY is delivered, and closes the stream.
         """
-        if self._admit_write():
+        if self.admit_write():
             self.sender.write(parts)
             self._finish_write()
 
-    def write_bulk(self, message: Any, header: bytes, views: list[memoryview]) -> None:
-        """Queue an encoded `message` behind all other output. Do nothing on a closed stream."""
-        if self._admit_write():
-            self.sender.write_bulk(message, header, views)
-            self._finish_write()
-
-    def write_from_thread(self, frame: bytes) -> None:
-        """Send `frame`. Unlike all other methods, this one may run outside the event loop."""
+    def write_from_thread(self, parts: list[Part]) -> None:
+        """Send `parts`. Unlike all other methods, this one may run outside the event loop."""
         if self.error is None:
-            self.sender.write([frame])
-            if self.sender.has_queued_output:
+            # The loop's thread closes a stream whose TLS session has failed.
+            with contextlib.suppress(ProtocolError):
+                self.sender.write(parts)
+            if self.sender.has_queued_output or self.sender.bytes_sent >= MAX_BYTES_PER_KEY:
                 self._call_in_loop(self._finish_write)
 
-    def discard_bulk(self, is_obsolete: Callable[[Any], bool]) -> None:
-        """Remove the bulk messages that `is_obsolete` selects."""
-        self.sender.discard_bulk(is_obsolete)
-        self._finish_write()
+    def admit_write(self, waiting_bytes: int = 0) -> bool:
+        """Return whether the stream is open. Abort it above MAX_QUEUED_BYTES of output."""
+        if self.sender.backlog_bytes + waiting_bytes > MAX_QUEUED_BYTES and not self.error:
+            self.abort(f"it left more than {MAX_QUEUED_BYTES} bytes unread")
+        return self.error is None
+
+    def measure_input(self, count_input: Callable[[int], None]) -> None:
+        """Call `count_input` with the size of each read, and keep `timestamp` current."""
+        self._count_input = count_input
+        enable_arrival_times(self._socket)
 
     def pause_reading(self) -> None:
         """Leave input in the kernel, so that TCP flow control stops the peer."""
@@ -127,11 +136,11 @@ class TlsStream:
         """End the stream with `error` and start to linger. Later calls do nothing."""
         if self.error is not None:
             return
+        if not self.is_released and not isinstance(error, PeerRefused):
+            self._consumer.flush_output()
         self.error = error
         self._handshake_ended.set()
         self.resume_reading()
-        if isinstance(error, PeerRefused):
-            self.sender.clear_bulk()
         self._finish_write()
         self._consumer.handle_close(error)
 
@@ -157,7 +166,13 @@ class TlsStream:
             if not self.is_reading:
                 return
             try:
-                byte_count = self._socket.recv_into(self._input_buffer)
+                if self._count_input is None:
+                    byte_count = self._socket.recv_into(self._input_buffer)
+                else:
+                    byte_count, self.timestamp = read_with_timestamp(
+                        self._socket, self._input_buffer
+                    )
+                    self._count_input(byte_count)
             except BlockingIOError:
                 return
             except OSError as error:
@@ -190,12 +205,6 @@ class TlsStream:
             self._handshake_ended.set()
         return self.is_established
 
-    def _admit_write(self) -> bool:
-        sender = self.sender
-        if sender.has_queued_output and not self.error and sender.queued_bytes > MAX_QUEUED_BYTES:
-            self.abort(f"it left more than {MAX_QUEUED_BYTES} bytes unread")
-        return self.error is None
-
     def _flush_queues(self) -> None:
         self.sender.flush()
         self._finish_write()
@@ -207,11 +216,10 @@ class TlsStream:
             reason = f"the TLS key for {self.peer_label} has reached its usage limit"
             self.close(ConnectionClosed(reason))
         has_output = sender.has_queued_output
-        if self._is_writer_registered:
-            self._queue_shrunk.set()
-            if not has_output:
-                self._loop.remove_writer(self._socket.fileno())
-        elif has_output:
+        self._queue_shrunk.set()
+        if self._is_writer_registered and not has_output:
+            self._loop.remove_writer(self._socket.fileno())
+        elif has_output and not self._is_writer_registered:
             self._loop.add_writer(self._socket.fileno(), self._flush_queues)
         self._is_writer_registered = has_output
         if self.error is not None and not has_output:

@@ -2,30 +2,36 @@
 
 OpenSSL does all of TLS. This module calls the build inside `cryptography` through the binding
 that pyOpenSSL uses, because `ssl` has the system's older AES-GCM code and both `ssl` and
-pyOpenSSL add copies (journal/transport.md).
+pyOpenSSL add copies. The calls that every message needs go through _records.c instead
+(journal/transport.md).
 """
 
 import mmap
 import os
+import struct
 import threading
 from datetime import UTC, datetime
 from pathlib import Path
 from typing import Any
 
+from cryptography.hazmat.bindings._rust import _openssl
 from cryptography.hazmat.bindings.openssl.binding import Binding
 
 from duotrain.errors import ConfigError
+from duotrain.net import _records
 from duotrain.net.errors import ProtocolError
+from duotrain.net.frames import Part
 
 # Plaintext bytes per socket call. A chunk stays in the L2 cache between the cipher and the kernel.
 CHUNK_BYTES = 256 * 1024
-RECORD_OVERHEAD_BYTES = 22
-# Plaintext bytes that are decrypted ahead of the frame decoder, at the cost of one more copy.
-BLOCK_BYTES = 4096
 _CIPHER_SUITE = b"TLS_AES_256_GCM_SHA384"
 
 _binding: Any = Binding()
 _ffi, _lib = _binding.ffi, _binding.lib
+_NATIVE_FUNCTION_NAMES = (
+    *("BIO_new_mem_buf", "BIO_set_mem_eof_return", "BIO_read", "ERR_clear_error"),
+    *("SSL_get_error", "SSL_read", "SSL_set_bio", "SSL_write"),
+)
 
 _UNKNOWN = "is unknown; add it to every party's consortium file"
 _EXPIRED = "has expired; rotate it and add the new one to every party's consortium file"
@@ -37,7 +43,7 @@ _ALERT_PROBLEMS = {1042: _NOT_YET_VALID, 1045: _EXPIRED, 1048: _UNKNOWN}
 
 
 class TlsContext:
-    """One side's key and pinned certificates, and the input buffers that its sessions share.
+    """One side's key and pinned certificates, and the input buffer that its sessions share.
 
     All sessions of a context must receive in one thread.
     """
@@ -45,8 +51,7 @@ class TlsContext:
     def __init__(self, key_path: Path, is_server: bool) -> None:
         self.is_server = is_server
         self.handle = _ffi.gc(_lib.SSL_CTX_new(_lib.TLS_method()), _lib.SSL_CTX_free)
-        self.input_buffer, self.input_pointer = _allocate_scratch(CHUNK_BYTES)
-        self.plaintext_buffer, self.plaintext_pointer = _allocate_scratch(BLOCK_BYTES)
+        self.input_buffer, self.input_address = _allocate_scratch(CHUNK_BYTES)
         verify_mode = _lib.SSL_VERIFY_PEER | _lib.SSL_VERIFY_FAIL_IF_NO_PEER_CERT
         _lib.SSL_CTX_set_verify(self.handle, verify_mode, _ffi.NULL)
         # Without resumption, every connection verifies the peer's certificate.
@@ -74,17 +79,17 @@ class TlsContext:
 class TlsSession:
     """One connection's TLS state. A method that raises ProtocolError may leave an alert to send.
 
-    After the handshake, any thread may call `encrypt` and `take_output` while it holds `lock`.
-    The methods for input acquire `lock` themselves.
+    After the handshake, one thread at a time may call `encrypt` and `take_output`, beside the
+    thread that receives.
     """
 
     def __init__(self, context: TlsContext) -> None:
-        self.lock = threading.RLock()
         self._context = context
         self._handle = _ffi.gc(_lib.SSL_new(context.handle), _lib.SSL_free)
         # SSL_set_bio transfers ownership, so SSL_free frees both BIOs.
-        self._output = _lib.BIO_new(_lib.BIO_s_mem())
-        _lib.SSL_set_bio(self._handle, _lib.BIO_new(_lib.BIO_s_mem()), self._output)
+        sink = _lib.BIO_new(_lib.BIO_s_mem())
+        _lib.SSL_set_bio(self._handle, _lib.BIO_new(_lib.BIO_s_mem()), sink)
+        self._address, self._sink_address = _get_address(self._handle), _get_address(sink)
         set_state = _lib.SSL_set_accept_state if context.is_server else _lib.SSL_set_connect_state
         set_state(self._handle)
 
@@ -93,19 +98,16 @@ class TlsSession:
 
         The caller must consume all of them before it overwrites that buffer.
         """
-        source = _lib.BIO_new_mem_buf(self._context.input_pointer, byte_count)
-        _lib.BIO_set_mem_eof_return(source, -1)
-        with self.lock:
-            _lib.SSL_set_bio(self._handle, source, self._output)
-        # SSL_get_error would mistake another caller's queued error for this session's.
-        _lib.ERR_clear_error()
+        _records.set_input(
+            self._address, self._sink_address, self._context.input_address, byte_count
+        )
 
     def advance_handshake(self) -> bool:
         """Process the input and return whether the handshake is complete."""
         _lib.ERR_clear_error()
         result = _lib.SSL_do_handshake(self._handle)
-        if result != 1:
-            self._raise_unless_input_is_needed(result)
+        if result != 1 and _lib.SSL_get_error(self._handle, result) != _lib.SSL_ERROR_WANT_READ:
+            raise self._create_error()
         return bool(result == 1)
 
     def get_peer_certificate(self) -> bytes:
@@ -117,61 +119,45 @@ class TlsSession:
         byte_count = _lib.BIO_get_mem_data(sink, pointer)
         return bytes(_ffi.buffer(pointer[0], byte_count))
 
-    def decrypt_into(self, target: memoryview) -> int:
-        """Fill `target` and return the byte count, which is smaller once the input is consumed."""
-        # The block releases the pointer even if a traceback keeps this frame alive.
-        with _ffi.from_buffer(target) as pointer:
-            return self._decrypt(pointer, len(target))
+    def decrypt_into(self, parts: list[Part], offset: int) -> int:
+        """Fill `parts` from byte `offset` on, as far as the input goes. Return the new offset."""
+        offset = _records.decrypt_into(self._address, parts, offset)
+        if offset < 0:
+            raise self._create_error()
+        return offset
 
-    def decrypt_block(self) -> memoryview:
-        """Return BLOCK_BYTES of plaintext, or fewer once the input is consumed.
-
-        The context's next call overwrites the view.
-        """
-        byte_count = self._decrypt(self._context.plaintext_pointer, BLOCK_BYTES)
-        return self._context.plaintext_buffer[:byte_count]
-
-    def encrypt(self, plaintext: bytes | memoryview) -> None:
-        """Append the records for `plaintext`, which must not be empty, to the output."""
-        source = plaintext if type(plaintext) is bytes else _ffi.from_buffer(plaintext)
-        if _lib.SSL_write(self._handle, source, len(plaintext)) <= 0:
+    def encrypt(self, parts: list[Part], offset: int) -> int:
+        """Encrypt up to CHUNK_BYTES of `parts` from byte `offset` on. Return the new offset."""
+        offset = _records.encrypt_parts(self._address, parts, offset, offset + CHUNK_BYTES)
+        if offset < 0:
             raise ProtocolError(f"TLS cannot encrypt ({_pop_error()[1]})")
+        return offset
 
     def take_output(self) -> memoryview:
         """Remove and return the output, as a view that this thread's next call overwrites."""
-        buffer, pointer = _thread_buffers.output
-        byte_count = _lib.BIO_read(self._output, pointer, len(buffer))
-        return buffer[: max(byte_count, 0)]
+        buffer, address = _thread_buffers.output
+        return buffer[: _records.read_output(self._sink_address, address, len(buffer))]
 
-    def _decrypt(self, pointer: Any, size: int) -> int:
-        read, handle, offset = _lib.SSL_read, self._handle, 0
-        with self.lock:
-            while offset < size:
-                result = read(handle, pointer + offset, size - offset)
-                if result <= 0:
-                    self._raise_unless_input_is_needed(result)
-                    break
-                offset += result
-        return offset
-
-    def _raise_unless_input_is_needed(self, result: int) -> None:
-        if _lib.SSL_get_error(self._handle, result) == _lib.SSL_ERROR_WANT_READ:
-            return
+    def _create_error(self) -> ProtocolError:
         code, text = _pop_error()
         verify_result = _lib.SSL_get_verify_result(self._handle)
         if verify_result != 0:
-            raise ProtocolError(f"its certificate {_VERIFY_PROBLEMS.get(verify_result, _UNKNOWN)}")
+            return ProtocolError(f"its certificate {_VERIFY_PROBLEMS.get(verify_result, _UNKNOWN)}")
         if code in _ALERT_PROBLEMS:
-            raise ProtocolError(f"it reports that this party's certificate {_ALERT_PROBLEMS[code]}")
-        raise ProtocolError(f"TLS failed ({text}); check that the peer is a duotrain node")
+            return ProtocolError(
+                f"it reports that this party's certificate {_ALERT_PROBLEMS[code]}"
+            )
+        return ProtocolError(f"TLS failed ({text}); check that the peer is a duotrain node")
 
 
-def _allocate_scratch(byte_count: int) -> tuple[memoryview, Any]:
-    """Return a view and a pointer for a mapping whose pages cost no memory until used."""
+def _get_address(pointer: Any) -> int:
+    return int(_ffi.cast("uintptr_t", pointer))
+
+
+def _allocate_scratch(byte_count: int) -> tuple[memoryview, int]:
+    """Return a view and the address of a mapping whose pages cost no memory until used."""
     mapping = mmap.mmap(-1, byte_count, flags=mmap.MAP_PRIVATE)
-    # A pointer into a memoryview must never reach the cycle collector, which crashes when it
-    # clears an exported memoryview in Python 3.11. This one points into the mapping itself.
-    return memoryview(mapping), _ffi.from_buffer(mapping)
+    return memoryview(mapping), _get_address(_ffi.from_buffer(mapping))
 
 
 class _ThreadBuffers(threading.local):
@@ -180,6 +166,8 @@ class _ThreadBuffers(threading.local):
 
 
 _thread_buffers = _ThreadBuffers()
+_addresses = [_get_address(_ffi.addressof(_openssl.lib, name)) for name in _NATIVE_FUNCTION_NAMES]
+_records.set_functions(struct.pack(f"{len(_addresses)}P", *_addresses))
 
 
 def _pop_error() -> tuple[int, str]:

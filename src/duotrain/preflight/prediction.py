@@ -10,10 +10,10 @@ from typing import NamedTuple
 from duotrain.config.consortium import Consortium
 from duotrain.errors import ConfigError
 from duotrain.preflight.measurements import PartyMeasurement
-from duotrain.preflight.step_cost import measure_parameter_cost, measure_row_cost
 from duotrain.ring.types import WORD_BYTES
 from duotrain.training.model import SplitModel
 from duotrain.training.passes import get_row_pass
+from duotrain.training.step_cost import count_term_bytes, measure_parameter_cost, measure_row_cost
 
 
 class StepBound(NamedTuple):
@@ -44,7 +44,7 @@ def _iterate_bounds(
     row, parameter = measure_row_cost(model), measure_parameter_cost(model)
     batch_size, parameter_count = model.job.training.batch_size, model.server.layout.size
     sum_bytes = WORD_BYTES * model.silo.layout.size
-    term_bytes = sum_bytes + parameter_count * model.get_ring("step").bit_count / 8
+    term_bytes = count_term_bytes(model)
     # A tiny silo takes part in only some of the steps.
     participations = {name: min(1, batch_size * share) for name, share in row_shares.items()}
     host_counts = {s.name: len({worker.host for worker in s.workers}) for s in consortium.servers}

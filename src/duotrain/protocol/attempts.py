@@ -82,6 +82,9 @@ class AttemptRules:
             refuse_attempt(attempt, "its direct_silos are not participants in secure mode")
         if attempt.chunk_row_count not in self._chunk_row_counts:
             refuse_attempt(attempt, f"its chunk_row_count is not one of {self._chunk_row_counts}")
+        may_be_slow = attempt.participants if may_shorten_chunks(self._model, attempt.kind) else []
+        if attempt.slow_silos != sorted({*attempt.slow_silos}.intersection(may_be_slow)):
+            refuse_attempt(attempt, "its slow_silos are not participants whose chunks may change")
         weights = attempt.worker_weights
         has_valid_weights = len(weights) == 2 and all(map(self.are_valid_weights, weights))
         if weights and not (self._allows_weights and has_valid_weights):
@@ -100,6 +103,12 @@ class AttemptRules:
         elif attempt.kind == "checkpoint":
             attempt_ids.insert(0, attempt.parent_attempts[-1])
         return ChainHead(attempt.index, attempt.kind, attempt.step, attempt_ids, debts)
+
+
+def may_shorten_chunks(model: SplitModel, kind: str) -> bool:
+    """Shorter chunks help only a silo that downloads a cut gradient."""
+    has_choice = len(list_chunk_row_counts(model.job)) > 1
+    return kind == "step" and model.silo.layout.size > 0 and has_choice
 
 
 def admit_attempt(

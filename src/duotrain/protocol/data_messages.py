@@ -133,13 +133,6 @@ class TaskBatch(BaseMessage, frozen=True):
     word_counts: list[Index]
 
 
-class Receipt(BaseMessage, frozen=True):
-    """Silo to the primary worker behind a task's first inputs, and back once they have arrived."""
-
-    attempt_id: bytes
-    task: TaskId
-
-
 class TermSeed(BaseMessage, frozen=True):
     """Silo to each collector: its share of each part for which its server is not the primary."""
 
@@ -179,6 +172,16 @@ class ReleasedPart(BaseMessage, frozen=True):
     is_validation: bool = False
 
 
+class SumLimit(BaseMessage, frozen=True):
+    """Silo to a collector: until the next SumLimit, hold this ReleasedPart and all after it.
+
+    The order is that of `get_sum_priority`. If part_index is None, hold nothing.
+    """
+
+    step: int
+    part_index: int | None
+
+
 class ReleaseSeed(BaseMessage, frozen=True):
     """A collector of each server to its silos, only if no retry of the step can have other rows:
     the seed that the server's Release will repeat. See ReleasedPart for is_validation."""
@@ -191,7 +194,7 @@ class ReleaseSeed(BaseMessage, frozen=True):
 
 DataMessage = (
     Assignment | StoredShare | ResultShare | SeedsReceived | PartialSum | Weights | ClipFactor
-    | TaskSeed | Material | TaskWords | TaskBatch | Receipt | TermSeed | Contribution
-    | MaskedShare | ReleasedPart | ReleaseSeed
+    | TaskSeed | Material | TaskWords | TaskBatch | TermSeed | Contribution
+    | MaskedShare | ReleasedPart | SumLimit | ReleaseSeed
 )  # fmt: skip
 Message = ControlMessage | DataMessage

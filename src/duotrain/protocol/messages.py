@@ -51,7 +51,7 @@ class Attempt(msgspec.Struct, frozen=True):
     empty, or each server's share of the work for each of its workers. direct_silos get each
     revealed tensor as two shares, which saves the servers a round and doubles the download.
     is_step_cached is whether cache_id names a step, whose intermediate values the update reuses.
-    chunk_row_count is the most rows of one row task.
+    chunk_row_count is the most rows of one row task. slow_silos get shorter ones.
     """
 
     id: bytes
@@ -68,6 +68,7 @@ class Attempt(msgspec.Struct, frozen=True):
     direct_silos: list[int] = []
     is_step_cached: bool = False
     chunk_row_count: int = CHUNK_ROW_COUNT
+    slow_silos: list[int] = []
 
 
 class FailedCheck(BaseMessage, frozen=True):
@@ -442,10 +443,14 @@ class ChecksPassed(BaseMessage, frozen=True):
 
 
 class Done(BaseMessage, frozen=True):
-    """Silo to orchestrator: it has computed its part. state_digest has a key that no server has."""
+    """Silo to orchestrator: it has computed its part. state_digest has a key that no server has.
+
+    upload_mbit is the rate of the silo's uplink in Mbit/s, or 0 if it has no known limit.
+    """
 
     attempt_id: bytes
     state_digest: bytes
+    upload_mbit: Annotated[int, msgspec.Meta(ge=0)] = 0
 
 
 ControlMessage = (

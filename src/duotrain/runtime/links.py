@@ -8,6 +8,7 @@ from typing import Any
 from duotrain.config.job_file import get_job_hash
 from duotrain.internal_errors import install_error_handlers
 from duotrain.monitoring.monitor import Monitor
+from duotrain.net.access_link import BYTES_PER_MBIT
 from duotrain.net.connection import Connection, MessageHandler
 from duotrain.net.endpoint import Endpoint
 from duotrain.net.liveness import REPLACEMENT_TIMEOUT_SECONDS, SERVER_PING_LIMITS
@@ -41,6 +42,7 @@ async def open_endpoint(
         fingerprint,
         worker_index,
     )
+    endpoint.link.limit_upload_rate(options.max_upload_mbit * BYTES_PER_MBIT)
     try:
         yield endpoint
     finally:

@@ -1,5 +1,6 @@
 """The settings that every node takes from its command line."""
 
+import math
 from dataclasses import dataclass, replace
 from pathlib import Path
 
@@ -43,6 +44,8 @@ class NodeOptions:
     """How long an orchestrator that starts at its stop_step waits for a further silo."""
     allows_gradient_sharing: bool = False
     """Whether this silo accepts that other banks receive gradients or intermediate models."""
+    max_upload_mbit: float = math.inf
+    """The most Mbit/s of bulk data that all processes of this silo send together."""
 
     def replace_setup_version(self, setup_version: int) -> "NodeOptions":
         """For a server's nodes, which read neither cells nor the warm-start file."""

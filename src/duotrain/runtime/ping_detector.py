@@ -27,10 +27,13 @@ class PingDetector:
         self._unanswered_seconds = 0.0
 
     @property
+    def has_unanswered_ping(self) -> bool:
+        return self._pinged_input_time == self.connection.input_time
+
+    @property
     def unanswered_seconds(self) -> float:
         """The age of the unanswered Ping at the latest `poll_peer`, or 0 if there is none."""
-        is_unanswered = self._pinged_input_time == self.connection.input_time
-        return self._unanswered_seconds if is_unanswered else 0.0
+        return self._unanswered_seconds if self.has_unanswered_ping else 0.0
 
     @property
     def is_unresponsive(self) -> bool:
@@ -39,7 +42,7 @@ class PingDetector:
     def poll_peer(self) -> bool:
         """Ping an idle connection, and return `is_unresponsive`."""
         now, input_time = self._get_time(), self.connection.input_time
-        if self._pinged_input_time == input_time:
+        if self.has_unanswered_ping:
             self._unanswered_seconds += min(now - self._poll_time, self._limits.max_poll_seconds)
         elif now - max(input_time, self._start_time) >= self._limits.idle_seconds:
             self._pinged_input_time, self._unanswered_seconds = input_time, 0.0

@@ -1,6 +1,7 @@
 """A silo's part of one attempt: it selects rows, directs its executors and shares their sums."""
 
 import asyncio
+import math
 from collections.abc import Callable, Sequence
 from concurrent.futures import Executor
 from typing import NamedTuple
@@ -11,6 +12,7 @@ from blake3 import blake3
 from duotrain.commit.fingerprints import FingerprintLog
 from duotrain.concurrency import Notifier
 from duotrain.errors import HaltError
+from duotrain.net.access_link import BYTES_PER_MBIT
 from duotrain.net.connection import Connection
 from duotrain.nn.metrics import compute_metrics
 from duotrain.nn.sub_bins import count_sub_bins, refine_summary
@@ -35,12 +37,14 @@ from duotrain.ring.prg import Seed
 from duotrain.ring.types import Words
 from duotrain.runtime.mailbox import Mailbox
 from duotrain.runtime.options import NodeOptions
+from duotrain.silo.dealing_timer import DealingTimer
 from duotrain.silo.executor.group import ExecutorGroup
-from duotrain.silo.executor.messages import Prepare, TaskInput
+from duotrain.silo.executor.messages import Prepare, Start, TaskInput
 from duotrain.silo.follower import SiloFollower
 from duotrain.silo.metrics_encryption import encrypt_metrics
 from duotrain.silo.plan_writer import PlanWriter
 from duotrain.silo.released_sums import ReleasedSums
+from duotrain.silo.sum_window import SumWindow
 from duotrain.silo.term_sharing import TermSharing
 from duotrain.silo.validation_sums import receive_summary
 from duotrain.training.model import SILO_TERM_SUMS, SplitModel, Sum
@@ -74,6 +78,7 @@ class SiloContext(NamedTuple):
     plan_writer: PlanWriter
     metrics_pool: Executor  # Runs no disk I/O, so a blocked fsync cannot delay a validation.
     broadcast: Callable[[messages.BaseMessage], None]
+    dealing_timer: DealingTimer | None
 
 
 class SiloAttempt:
@@ -84,7 +89,7 @@ class SiloAttempt:
     ) -> None:
         self.attempt = attempt
         self.executor_events = Mailbox()
-        self.has_uploaded = self.has_sent_terms = False
+        self.has_started = self.has_sent_terms = False
         self._context = context
         self._earlier = [other for other in earlier if other.attempt.kind != "checkpoint"]
         self._sum_sizes = context.model.get_sum_sizes(attempt.kind)
@@ -93,15 +98,17 @@ class SiloAttempt:
         self._parent_index = attempt.index - len(attempt.parent_attempts)
         self._parent_step = attempt.step - (attempt.kind == "step")
         self._has_run_ahead = False
+        self._window: SumWindow | None = None
 
     def close(self) -> None:
-        self.has_uploaded = self.has_sent_terms = True
+        self.has_started = self.has_sent_terms = True
         self._earlier = []
+        if self._window is not None:
+            self._window.release_all()
 
     async def run(self, orchestrator: Connection) -> None:
         context, attempt = self._context, self.attempt
-        # Material follows the parent's activations, so that it uses the uplink while that is idle.
-        await context.changes.wait_until(lambda: all(other.has_uploaded for other in self._earlier))
+        await self._wait_for_uplink()
         indexes = self._select_rows()
         if not admit_attempt(context.plans, context.layout, attempt, context.follower.record):
             orchestrator.send(messages.Failure(attempt.id, PLAN_REFUSAL))
@@ -120,9 +127,11 @@ class SiloAttempt:
         sharing = TermSharing(context.model, attempt, root_seed, collectors)
         sharing.send_seeds()
         await self._start_rows()
-        for _ in self._row_executors if context.executors.shares_uplink else ():
-            await self.executor_events.get("upload")
-        self.has_uploaded = True
+        self._open_window(sharing)
+        timer = context.dealing_timer if attempt.kind == "step" else None
+        if timer is not None:
+            timer.record_start()
+        self.has_started = True
         context.changes.notify()
         state_digest, key_arrays = b"", []
         for name in SILO_TERM_SUMS:
@@ -146,12 +155,34 @@ class SiloAttempt:
                 context.metrics_pool, count_sub_bins, context.model.job, summary, key_arrays
             )
             sharing.send_words(Sum.SUB_BINS, counts)
+        if self._window is not None:
+            self._window.start_releases()
+        if timer is not None:
+            timer.record_end()
         self.has_sent_terms = True
         context.changes.notify()
         if self._clip_executor is not None:
             await self._send_silo_squares(self._clip_executor)
         await self._verify_weights(state_digest)
-        orchestrator.send(messages.Done(attempt.id, state_digest))
+        rate = context.executors.link.rates.upload / BYTES_PER_MBIT
+        upload_mbit = math.ceil(rate) if rate < math.inf else 0
+        orchestrator.send(messages.Done(attempt.id, state_digest, upload_mbit))
+
+    async def _wait_for_uplink(self) -> None:
+        """Material follows the parent's activations, so it uses the uplink while that is idle."""
+        context, earlier = self._context, self._earlier
+        await context.changes.wait_until(lambda: all(other.has_started for other in earlier))
+        if context.dealing_timer and (seconds := context.dealing_timer.get_delay_seconds()) > 0:
+            await context.changes.wait_with_timeout(
+                lambda: all(other.has_sent_terms for other in earlier), seconds
+            )
+
+    def _open_window(self, sharing: TermSharing) -> None:
+        context, attempt, link = self._context, self.attempt, self._context.executors.link
+        parts = context.model.list_parts(attempt.kind, Sum.SILO)
+        if attempt.kind == "step" and len(parts) > 1 and link.rates.download < math.inf:
+            self._window = SumWindow(link, attempt.step, parts, [*map(sharing.get_primary, parts)])
+            context.sums.attach_window(attempt.id, attempt.step, self._window)
 
     async def _verify_weights(self, state_digest: bytes) -> None:
         """Wait for the parent's commit, and compare its weights with those that the rows used.
@@ -185,7 +216,7 @@ class SiloAttempt:
         else:
             follower.prepare_step(parent_id, masked, context.executors.memory.weights)
             self._has_run_ahead = True
-        context.executors.start_rows(attempt.id)
+        context.executors.broadcast(Start(attempt.id))
         if attempt.kind == "step":
             context.sums.newest_step = attempt.step
 
@@ -243,11 +274,11 @@ class SiloAttempt:
             [derive_weight_seed(key, attempt_id).key for key in context.silo_keys]
             for attempt_id in (attempt.id, attempt.cache_id)
         )
-        is_ahead = not all(other.has_sent_terms for other in self._earlier)
-        spread_seconds = executors.get_spread_seconds() if is_ahead else 0.0
         chunk_plan = plan_chunks(
             context.model, attempt.kind, attempt.chunk_row_count, topology, attempt.row_counts
         )
+        if context.silo_index in attempt.slow_silos:
+            chunk_plan = chunk_plan.shorten_chunks()
         commands = [
             Prepare(
                 attempt.id,
@@ -259,8 +290,7 @@ class SiloAttempt:
                 {},
                 context.silo_index in attempt.direct_silos,
                 cached_seeds if attempt.is_step_cached else [],
-                spread_seconds,
-                executors.shares_uplink,
+                attempt.index,
                 chunk_plan,
             )
             for _ in executors.executors

@@ -40,7 +40,8 @@ from duotrain.protocol.attempts import AttemptRules, refuse_attempt
 from duotrain.protocol.failures import ProtocolViolation, describe_failure
 from duotrain.protocol.release_policy import check_gradient_sharing
 from duotrain.ring.prg import Seed
-from duotrain.ring.types import Words
+from duotrain.ring.types import WORD_BYTES, Words
+from duotrain.runtime.congestion_detector import CongestionDetector
 from duotrain.runtime.disk_space import retry_while_disk_is_full, retry_write_periodically
 from duotrain.runtime.links import open_endpoint, refuse_message
 from duotrain.runtime.mailbox import MAX_REMEMBERED_ATTEMPTS, Mailbox
@@ -48,6 +49,7 @@ from duotrain.runtime.options import NodeOptions
 from duotrain.runtime.ping_detector import PingDetector
 from duotrain.runtime.run_end import wait_until_idle
 from duotrain.silo.attempt import SiloAttempt, SiloContext
+from duotrain.silo.dealing_timer import DealingTimer
 from duotrain.silo.executor.executor import open_silo_data
 from duotrain.silo.executor.group import ExecutorGroup
 from duotrain.silo.executor.messages import (
@@ -57,7 +59,6 @@ from duotrain.silo.executor.messages import (
     OpenTables,
     RangeExceeded,
     SumReady,
-    UploadReceived,
 )
 from duotrain.silo.final_metrics import needs_final_metrics, store_final_metrics
 from duotrain.silo.follower import SiloFollower
@@ -77,6 +78,7 @@ from duotrain.silo.table_digest import TableDigestFile, compute_table_digest
 from duotrain.silo.validation_sums import SUMMARY_KEY
 from duotrain.training.plan_history import PlanHistory
 from duotrain.training.silo_data import DataSummary
+from duotrain.training.topology import is_remote
 from duotrain.training.warm_start import check_output_directories
 
 
@@ -159,6 +161,7 @@ class Silo:
         self._exit_error: Exception | None = None
         self._connections: list[Connection] = []
         self._helper_detector: PingDetector
+        self._congestion = CongestionDetector(endpoint.link)
         self._result: asyncio.Future[None] = asyncio.get_running_loop().create_future()
 
     async def run(self, replica_index: int, is_fallback: bool, setup_refusal: str | None) -> None:
@@ -395,6 +398,7 @@ class Silo:
             self._handle_executor_event,
             self._handle_sum,
         )
+        timer = DealingTimer(self._endpoint.link, WORD_BYTES * self._model.silo.layout.size)
         return SiloContext(
             silo_index,
             self._model,
@@ -413,6 +417,7 @@ class Silo:
             self._plan_writer,
             self._metrics_pool,
             self._broadcast,
+            timer if is_remote(options.consortium) else None,
         )
 
     def _broadcast(self, message: messages.BaseMessage) -> None:
@@ -472,7 +477,7 @@ class Silo:
         has_tables = self._has_open_tables
         is_ready = has_tables and all(pong.is_ready for pong in executor_pongs)
         is_ready &= not self._plan_writer.is_blocked()
-        is_stalled = self._helper_detector.poll_peer() or any(
+        is_stalled = self._congestion.poll_peers([self._helper_detector]) or any(
             pong.is_stalled for pong in executor_pongs
         )
         progress_count = sum(pong.progress_count for pong in executor_pongs)
@@ -539,9 +544,6 @@ class Silo:
             if isinstance(event, SumReady):
                 if event.attempt_id == attempt_id:
                     attempt.executor_events.put(event.name, event.keys)
-            elif isinstance(event, UploadReceived):
-                if event.attempt_id == attempt_id:
-                    attempt.executor_events.put("upload", None)
             elif event.attempt_id in (attempt_id, b""):
                 self._connections[0].send(messages.Failure(attempt_id, event.reason))
 

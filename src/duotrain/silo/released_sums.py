@@ -11,6 +11,7 @@ from duotrain.protocol.failures import ProtocolViolation
 from duotrain.protocol.sharing import get_computing_servers
 from duotrain.ring.prg import Seed
 from duotrain.ring.types import Words
+from duotrain.silo.sum_window import SumWindow
 from duotrain.training.model import SplitModel, Sum
 
 MAX_SUM_COUNT = 8
@@ -27,8 +28,17 @@ class MaskedSum:
         self._seeds: dict[int, Seed] = {}
         self._own_words: dict[int, Words] = {}
         self._incomplete_parts: dict[int, Words] = {}
+        self._window: SumWindow | None = None
+
+    def attach_window(self, window: SumWindow) -> None:
+        """Report each part's arrival to window. Only incomplete parts can precede this call."""
+        self._window = window
+        for index in self._incomplete_parts:
+            window.record_arrival(index)
 
     def add_part(self, message: ReleasedPart, words: Words) -> None:
+        if self._window is not None:
+            self._window.record_arrival(message.part_index)
         if message.lacks_own_term:
             self._incomplete_parts[message.part_index] = words
             self._complete_parts()
@@ -98,6 +108,9 @@ class ReleasedSums:
     def add_own_term(self, attempt_id: bytes, step: int, payloads: Sequence[Words]) -> None:
         self._open_sum(attempt_id, step).add_own_term(payloads)
         self._changes.notify()
+
+    def attach_window(self, attempt_id: bytes, step: int, window: SumWindow) -> None:
+        self._open_sum(attempt_id, step).attach_window(window)
 
     def _open_sum(self, attempt_id: bytes, step: int) -> MaskedSum:
         if attempt_id not in self._sums:

@@ -7,10 +7,11 @@ import numpy as np
 from duotrain.net.connection import Connection
 from duotrain.protocol.data_messages import Contribution, TermSeed
 from duotrain.protocol.messages import Attempt
+from duotrain.protocol.priorities import Stage, get_upload_priority
 from duotrain.protocol.sharing import draw_term_pad
 from duotrain.ring.prg import Seed
 from duotrain.ring.types import Words
-from duotrain.training.model import SplitModel, Sum
+from duotrain.training.model import SplitModel, Sum, SumPart
 
 
 class TermSharing:
@@ -38,16 +39,23 @@ class TermSharing:
             for connection in dict.fromkeys(connections):
                 connection.send(TermSeed(self._attempt.id, self._seeds[server_index].key))
 
+    def get_primary(self, part: SumPart) -> Connection:
+        """Return the connection that carries a part of the term, and that part of the sum."""
+        return self._collectors[part.owner_index][part.primary_index]
+
     def send_words(self, name: Sum, term: Words) -> list[Words]:
         """Return the payload of each part's message."""
         model, attempt, payloads = self._model, self._attempt, []
         ring = model.get_ring(attempt.kind, name)
+        priority = get_upload_priority(attempt.index, Stage.TERMS)
         for part in model.list_parts(attempt.kind, name):
             words = model.take_part(part, term)
             if model.job.mode == "secure":
                 pad = draw_term_pad(self._seeds[1 - part.primary_index], part)
                 words = ring.pack(np.subtract(words, pad, out=pad))
-            connection = self._collectors[part.owner_index][part.primary_index]
-            connection.send(Contribution(attempt.id, name, part.part_index), words)
+            else:
+                words = words.copy()  # The next attempt overwrites the term.
+            message = Contribution(attempt.id, name, part.part_index)
+            self.get_primary(part).send_bulk(message, words, priority=priority)
             payloads.append(words)
         return payloads

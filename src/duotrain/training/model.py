@@ -31,6 +31,9 @@ MIN_ADAM_SHARD_SIZE = 4_200  # Adam costs several times as much per parameter as
 MAX_SHARD_SIZE = 2**16
 MIN_SILO_PART_SIZE = 2**14
 MAX_SILO_PART_SIZE = 2**18
+STEP_PART_SIZE, STEP_PART_COUNT = 25_000, 8
+"""A slow silo downloads one part of a step's sum while it uploads the next. So that sum has parts
+of at most this size, or at least this many."""
 
 STOPPING_WORDS = 3
 """A checkpoint ends with the two words of the early stopping state and its decision."""
@@ -195,7 +198,8 @@ class SplitModel:
                 ]
                 owners = list(map(self.get_owner_index, range(len(spans))))
             elif name is Sum.SILO and kind != "setup":
-                count = self._count_silo_parts(size)
+                step_part_size = max(STEP_PART_SIZE, -(-size // STEP_PART_COUNT))
+                count = self._count_silo_parts(size, step_part_size if kind == "step" else size)
                 if kind == "validation":  # One task needs all limbs, so the first part has them.
                     count = 1 if self.hides_logits else min(count, size // get_sums_size(self.job))
                 spans = split_evenly(size, count)
@@ -241,8 +245,8 @@ class SplitModel:
         parity = (owner_index.bit_count() + (name is Sum.SILO)) % 2
         return SumPart(name, index, span, owner_index, parity if self.job.mode == "secure" else 0)
 
-    def _count_silo_parts(self, size: int) -> int:
-        return self._count_parts(size, MIN_SILO_PART_SIZE, MAX_SILO_PART_SIZE)
+    def _count_silo_parts(self, size: int, max_size: int = MAX_SILO_PART_SIZE) -> int:
+        return self._count_parts(size, MIN_SILO_PART_SIZE, min(max_size, MAX_SILO_PART_SIZE))
 
     def _count_parts(self, size: int, min_size: int, max_size: int) -> int:
         if not self.worker_count:

@@ -20,6 +20,8 @@ MIN_BUDGET_BYTES, MAX_BUDGET_BYTES = 2**26, 2**30
 LOAD_IMBALANCE = 1.25
 """A worker's budget for a step allows this multiple of an equal share of the batch."""
 MIN_CHUNK_ROW_COUNT = 8
+SLOW_CHUNK_ROW_COUNT = 48
+"""On a slow link, even a route of few rows gains if its uploads overlap its downloads."""
 
 
 class ChunkPlan(NamedTuple):
@@ -27,6 +29,12 @@ class ChunkPlan(NamedTuple):
 
     row_count: int
     window_size: int
+
+    def shorten_chunks(self) -> "ChunkPlan":
+        """Return the plan of a silo with a slow link, which has no more rows in progress."""
+        row_count = min(self.row_count, SLOW_CHUNK_ROW_COUNT)
+        window_size = self.row_count * self.window_size // row_count
+        return ChunkPlan(row_count, min(window_size, CHUNK_WINDOW))
 
 
 def estimate_row_bytes(model: SplitModel, kind: str = "validation") -> int:

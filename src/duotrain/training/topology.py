@@ -5,7 +5,6 @@ several. Every party derives all of this from the silos' table sizes and the att
 weights. None of it affects the result.
 """
 
-import heapq
 import itertools
 from collections.abc import Mapping, Sequence
 
@@ -134,12 +133,17 @@ def split_chunks(row_count: int, chunk_row_count: int = CHUNK_ROW_COUNT) -> list
     return split_evenly(row_count, -(-row_count // chunk_row_count))
 
 
-def choose_dealers(row_loads: Mapping[int, float], task_costs: Sequence[float]) -> list[int]:
-    """Return a silo index per task. The costliest task goes to the participant with least work."""
-    loads = [(load, silo_index) for silo_index, load in row_loads.items()]
-    heapq.heapify(loads)
-    dealers = [0] * len(task_costs)
+def choose_dealers(
+    loads: Mapping[int, float], task_costs: Sequence[float], unit_times: Mapping[int, float]
+) -> list[int]:
+    """Return a silo index per task. The costliest goes to the participant that finishes it first.
+
+    unit_times has each participant's time for one unit of load, in any one scale.
+    """
+    totals, dealers = dict(loads), [0] * len(task_costs)
     for task_index in sorted(range(len(task_costs)), key=task_costs.__getitem__, reverse=True):
-        load, dealers[task_index] = loads[0]
-        heapq.heapreplace(loads, (load + task_costs[task_index], dealers[task_index]))
+        cost = task_costs[task_index]
+        times = (((total + cost) * unit_times[index], index) for index, total in totals.items())
+        _, dealers[task_index] = min(times)
+        totals[dealers[task_index]] += cost
     return dealers

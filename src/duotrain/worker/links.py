@@ -1,12 +1,13 @@
 """A worker's connections, as its attempts use them."""
 
-import asyncio
+import math
 from collections import deque
 from collections.abc import Iterable
 from typing import Any, NamedTuple
 
 from duotrain.net.connection import Connection
-from duotrain.protocol.data_messages import ReleasedPart, ReleaseSeed
+from duotrain.protocol.data_messages import ReleasedPart, ReleaseSeed, SumLimit
+from duotrain.protocol.priorities import get_sum_priority
 from duotrain.ring.types import Words
 from duotrain.runtime.links import ExclusiveLink
 from duotrain.runtime.mailbox import MAX_OPEN_MAILBOXES
@@ -43,7 +44,6 @@ class WorkerLinks:
         }
         self.silos: dict[Connection, ConnectedSilo] = {}
         self.table_sizes: list[int] = []
-        self.sum_spread_seconds = 0.0
         self.sum_part_count = 1
         """The parts of a step's sum per owner, which leave in one burst."""
 
@@ -73,7 +73,7 @@ class WorkerLinks:
     ) -> None:
         """Send to the silos for which this worker collects. The largest go first.
 
-        A payload is spread over sum_spread_seconds, so the caller must not modify it.
+        The caller must not modify the payload afterwards.
         """
         items = [
             item
@@ -83,16 +83,26 @@ class WorkerLinks:
         if self.table_sizes:
             items.sort(key=lambda item: -self.table_sizes[item[1].silo_index])
         limit_bytes = MAX_SUM_BACKLOG_BYTES * self.sum_part_count
-        is_spread = bool(arrays) and not message.is_validation
-        interval_seconds = self.sum_spread_seconds / max(1, len(items)) if is_spread else 0.0
-        for position, (connection, silo) in enumerate(items):
+        for connection, silo in items:
             has_capacity = connection.queued_bytes < limit_bytes
             if (
                 has_capacity and not message.is_validation
             ) or message.attempt_id in silo.attempt_ids:
-                if delay_seconds := position * interval_seconds:
-                    asyncio.get_running_loop().call_later(
-                        delay_seconds, connection.send, message, *arrays
-                    )
-                else:
-                    connection.send(message, *arrays)
+                send_to_silo(connection, message, *arrays)
+
+
+def send_to_silo(
+    connection: Connection, message: ReleasedPart | ReleaseSeed, *arrays: Words
+) -> None:
+    """A sum is a worker's only bulk data, so the rounds and the rows' results overtake it."""
+    if isinstance(message, ReleaseSeed):
+        connection.send(message)
+    else:
+        priority = get_sum_priority(message.step, message.part_index)
+        connection.send_bulk(message, *arrays, priority=priority)
+
+
+def hold_sums(connection: Connection, limit: SumLimit) -> None:
+    index = limit.part_index
+    priority = math.inf if index is None else get_sum_priority(limit.step, index)
+    connection.set_priority_limit(priority)

@@ -30,7 +30,7 @@ from duotrain.training.model import Sum
 from duotrain.training.programs import UPDATE_KINDS
 from duotrain.training.topology import is_balanced, is_remote
 from duotrain.worker.attempt import WorkerAttempt
-from duotrain.worker.links import WorkerLinks
+from duotrain.worker.links import WorkerLinks, hold_sums
 from duotrain.worker.peer_outbox import is_valid_batch, split_batch
 from duotrain.worker.round_trips import RoundTripMeter
 from duotrain.worker.state_cache import ShardValues, StateCache
@@ -232,8 +232,8 @@ class Worker:
                 case data_messages.TermSeed(attempt_id, seed):
                     silo.attempt_ids.append(attempt_id)
                     put(attempt_id, "term seed", (silo_index, seed))
-                case data_messages.Receipt():
-                    connection.send(message)
+                case data_messages.SumLimit():
+                    hold_sums(connection, message)
                 case messages.Ping():
                     connection.send(messages.Pong())
                 case _:

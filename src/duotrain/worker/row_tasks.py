@@ -59,7 +59,7 @@ class RowTasks:
         self._weights[row_index].set_result(weights.get_share() if work.is_plaintext else weights)
 
     async def _run_route(self, silo_index: int, route_index: int, row_count: int) -> None:
-        work, chunks = self._work, self._work.split_route(row_count)
+        work, chunks = self._work, self._work.split_route(silo_index, row_count)
         program = get_row_pass(work.model, work.attempt.kind).run_rows
 
         async def run_chunk(index: int) -> None:

@@ -14,6 +14,7 @@ from duotrain.ring.prg import Seed, Stream
 from duotrain.ring.types import Words
 from duotrain.ring.wire import check_payload_size
 from duotrain.training.model import Sum, SumPart
+from duotrain.worker.links import send_to_silo
 from duotrain.worker.state_cache import ShardValues
 from duotrain.worker.work import Work
 
@@ -117,7 +118,7 @@ class Sums:
             if connection := work.links.find_participant(min(silo_indexes), attempt.id):
                 self._last_silos[part.part_index] = connection
                 header = data_messages.ReleasedPart(attempt.id, attempt.step, part.part_index, True)
-                connection.send(header, masked)
+                send_to_silo(connection, header, masked)
 
     async def _receive_seeds(self) -> None:
         """A silo sends its seed once it is connected, so it then gets all that is sent to it."""

@@ -45,7 +45,7 @@ class Work:
         self.row_workers: set[int] = set()
         if attempt.kind in ROW_KINDS and self.model.has_server_layers:
             self._assign_rows()
-        chunk_count = sum(len(self.split_route(row_count)) for *_, row_count in self.routes)
+        chunk_count = sum(len(self.split_route(index, count)) for index, _, count in self.routes)
         row_sums = [Sum.SERVER, Sum.ROW_CHECKS]
         if attempt.kind == "validation" and self.model.hides_logits:
             row_sums.append(Sum.SILO)
@@ -66,8 +66,11 @@ class Work:
                 self.collected_owners = owners
                 self.collected_silos = {i for i in attempt.participants if groups[i] == group_index}
 
-    def split_route(self, row_count: int) -> list[slice]:
-        return split_chunks(row_count, self._chunk_plan.row_count)
+    def split_route(self, silo_index: int, row_count: int) -> list[slice]:
+        plan = self._chunk_plan
+        if silo_index in self.attempt.slow_silos:
+            plan = plan.shorten_chunks()
+        return split_chunks(row_count, plan.row_count)
 
     def is_owner(self, owner_index: int) -> bool:
         return self.owner_workers[owner_index] == self.worker_index

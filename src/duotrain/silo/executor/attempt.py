@@ -18,7 +18,8 @@ from duotrain.mpc.dealer import DealerEngine
 from duotrain.mpc.engine import Owner
 from duotrain.mpc.plain import run_immediately
 from duotrain.net.connection import TASK_CAPACITY_BYTES, Connection
-from duotrain.protocol.data_messages import Material, Receipt, TaskId, TaskSeed
+from duotrain.protocol.data_messages import Material, TaskId, TaskSeed
+from duotrain.protocol.priorities import Stage, get_upload_priority
 from duotrain.protocol.sharing import (
     draw_weight_mask,
     draw_weight_mask_difference,
@@ -28,7 +29,6 @@ from duotrain.ring.prg import Seed, Stream
 from duotrain.ring.types import Words
 from duotrain.ring.wire import FULL_RING, Ring
 from duotrain.runtime.mailbox import Mailbox
-from duotrain.silo.executor.material_queue import MaterialQueue
 from duotrain.silo.executor.messages import (
     Event,
     ExecutorMemory,
@@ -36,7 +36,6 @@ from duotrain.silo.executor.messages import (
     Prepare,
     RangeExceeded,
     SumReady,
-    UploadReceived,
 )
 from duotrain.training.dealer_ports import DealerParameterPort, DealerRowPort, create_row_masks
 from duotrain.training.model import SILO_TERM_SUMS, SplitModel, Sum
@@ -71,7 +70,6 @@ class ExecutorAttempt:
     def __init__(self, context: ExecutorContext, command: Prepare) -> None:
         self.id, self.step = command.attempt_id, command.step
         self.mailbox = Mailbox()
-        self.material = MaterialQueue(command.spread_seconds)
         self.progress_count = 0
         """The computations that have begun. Their number depends only on the public plan."""
         self._context = context
@@ -101,19 +99,12 @@ class ExecutorAttempt:
         }
         chunk_count = sum(map(len, self._chunks.values()))
         self._missing_chunk_counts = dict.fromkeys(Sum, chunk_count)
-        self._missing_receipt_count = chunk_count
         self._key_arrays: list[Words] = []
 
     def start(self) -> None:
         for term in self._terms.values():
             term.fill(0)
-        self.material.flush()
         self._has_started.set()
-
-    def count_receipt(self) -> None:
-        self._missing_receipt_count -= 1
-        if not self._missing_receipt_count:
-            self._context.send_event(UploadReceived(self.id))
 
     async def run(self) -> None:
         routes, tasks = self._row_indexes, self._command.task_pairs
@@ -165,7 +156,7 @@ class ExecutorAttempt:
             await primary.wait_for_capacity()
             dealer = _run_dealer(task, seeds, run_program, FULL_RING)
             for group in _group_material(dealer.take_independent_material()):
-                primary.send(Material(self.id, task, 0), *group)
+                self._send_bulk(primary, Material(self.id, task, 0), group)
             await asyncio.sleep(0)  # Rows and Pings are served between two tasks.
 
     async def _run_route(self, route_index: int) -> None:
@@ -226,8 +217,6 @@ class ExecutorAttempt:
         inputs = next(owner)
         for phase in range(1, row_pass.input_count + 1):
             self._send_inputs(task, connections, dealer, phase, inputs)
-            if phase == 1 and self._command.needs_receipts:
-                primary.send(Receipt(self.id, task))
             await self._wait_for_own_iteration()  # The other chunks' uploads come first.
             if phase == row_pass.input_count:
                 port.add_offsets(self._terms)
@@ -252,7 +241,21 @@ class ExecutorAttempt:
     ) -> None:
         material = inputs if dealer is None else dealer.take_input_material(inputs)
         primary = connections[0 if dealer is None else task.primary_index]
-        primary.send(Material(self.id, task, phase), *material)
+        message = Material(self.id, task, phase)
+        if task.route_index is not None and phase == 1:
+            self._send_bulk(primary, message, material, Stage.ROWS)
+        else:  # These few words end a task, so they overtake everything.
+            primary.send(message, *material)
+
+    def _send_bulk(
+        self,
+        connection: Connection,
+        message: Material | TaskSeed,
+        arrays: Sequence[Words],
+        stage: Stage = Stage.MATERIAL,
+    ) -> None:
+        priority = get_upload_priority(self._command.record_index, stage)
+        connection.send_bulk(message, *arrays, priority=priority)
 
     async def _open_task(
         self,
@@ -266,18 +269,19 @@ class ExecutorAttempt:
             connections[0].send(TaskSeed(self.id, task, b""))
             return None
         await self._wait_for_own_iteration()
-        await self.material.wait_for_capacity(connections[task.primary_index])
+        primary = connections[task.primary_index]
+        await primary.wait_for_capacity()
         seeds = self._derive_seeds(task)
         dealer = _run_dealer(task, seeds, run_program, ring)
         groups = _group_material(dealer.take_independent_material())
         if self._command.kind == "validation" and task.route_index is None:
             groups = [part for group in groups for part in _slice_group(group)]
         first_group, *groups = groups
-        for index, (seed, connection) in enumerate(zip(seeds, connections, strict=True)):
-            material = first_group if index == task.primary_index else []
-            self.material.send(connection, TaskSeed(self.id, task, seed.key), material)
+        messages = [TaskSeed(self.id, task, seed.key) for seed in seeds]
+        connections[1 - task.primary_index].send(messages[1 - task.primary_index])
+        self._send_bulk(primary, messages[task.primary_index], first_group)
         for group in groups:
-            self.material.send(connections[task.primary_index], Material(self.id, task, 0), group)
+            self._send_bulk(primary, Material(self.id, task, 0), group)
         return dealer
 
     def _derive_seeds(self, task: TaskId) -> list[Seed]:

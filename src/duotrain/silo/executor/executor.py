@@ -17,10 +17,11 @@ from duotrain.net.connection import Connection
 from duotrain.net.endpoint import Endpoint
 from duotrain.net.liveness import SILO_PING_LIMITS
 from duotrain.protocol import messages
-from duotrain.protocol.data_messages import Receipt, ReleasedPart, ReleaseSeed, TaskWords
+from duotrain.protocol.data_messages import ReleasedPart, ReleaseSeed, TaskWords
 from duotrain.protocol.failures import describe_failure
 from duotrain.protocol.sharing import get_computing_servers
 from duotrain.ring.types import Words
+from duotrain.runtime.congestion_detector import CongestionDetector
 from duotrain.runtime.key_limit import KeyLimitCounter
 from duotrain.runtime.links import refuse_message
 from duotrain.runtime.options import CACHE_DIRECTORY_NAME
@@ -68,6 +69,8 @@ class Executor:
         self._workers = set(self._own_workers)  # Also those that it has dealt for.
         self._settings = settings
         self._endpoint = endpoint
+        endpoint.link.attach_memory(memory.link_memory, executor_index)
+        self._congestion = CongestionDetector(endpoint.link)
         self._send_event = send_event
         self._detectors: dict[tuple[int, int], PingDetector] = {}
         self._changes = Notifier()
@@ -103,9 +106,9 @@ class Executor:
 
     def probe_connections(self) -> messages.Pong:
         """A dealer connects to a further worker on demand, so that gets a stall's timeout."""
-        stalls = [detector.poll_peer() for detector in self._detectors.values()]
+        has_silent_peer = self._congestion.poll_peers(self._detectors.values())
         is_ready = all(map(self._is_connected, self._own_workers))
-        is_stalled = any(stalls) or not all(map(self._is_connected, self._workers))
+        is_stalled = has_silent_peer or not all(map(self._is_connected, self._workers))
         progress_count = sum(attempt.progress_count for attempt, _ in self._attempts.values())
         progress_count += sum(each.progress_report_count for each in self._detectors.values())
         return messages.Pong(is_ready, is_stalled=is_stalled, progress_count=progress_count)
@@ -161,9 +164,9 @@ class Executor:
 
     def _close_attempt(self, attempt_id: bytes) -> None:
         if attempt_id in self._attempts:
-            attempt, task = self._attempts.pop(attempt_id)
-            task.cancel()
-            attempt.material.close()
+            self._attempts.pop(attempt_id)[1].cancel()
+        for detector in self._detectors.values():
+            detector.connection.discard_bulk(lambda message: message.attempt_id == attempt_id)
 
     async def _connect(self, server_index: int, worker_index: int) -> None:
         server = self._settings.consortium.servers[server_index]
@@ -175,9 +178,6 @@ class Executor:
                     self._attempts[message.attempt_id][0].mailbox.put(
                         (message.task, server_index), payload
                     )
-            elif type(message) is Receipt:
-                if message.attempt_id in self._attempts:
-                    self._attempts[message.attempt_id][0].count_receipt()
             elif isinstance(message, ReleasedPart | ReleaseSeed) and self._handle_sum is not None:
                 self._handle_sum(server_index, message, payload)
             else:

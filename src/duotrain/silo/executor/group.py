@@ -1,10 +1,7 @@
 """All executors of one silo replica."""
 
-import asyncio
-import itertools
 import math
 import os
-from collections import deque
 from collections.abc import Callable
 
 import msgspec
@@ -22,18 +19,15 @@ from duotrain.silo.executor.messages import (
     Event,
     ExecutorMemory,
     ExecutorSettings,
-    Start,
     get_memory_bytes,
 )
 from duotrain.silo.executor.process import ExecutorProcess
 from duotrain.training.model import SplitModel
 from duotrain.training.run_layout import RunLayout
-from duotrain.training.topology import is_balanced, is_remote
+from duotrain.training.topology import is_balanced
 
 PRODUCTS_PER_EXECUTOR = 2**24
 """Multiplications in a silo's forward pass of one step that justify another process."""
-SPREAD_STEP_FRACTION = 0.35
-TIMED_START_COUNT = 5
 
 
 class ExecutorGroup:
@@ -56,9 +50,7 @@ class ExecutorGroup:
         any_indexes = list(range(model.worker_count)) * is_balanced(settings.consortium)
         offset = int(layout.table_offsets[settings.silo_index])
         self.route_count = len(worker_indexes)
-        self.shares_uplink = is_remote(settings.consortium) and model.has_server_layers
-        """Whether material that is sent ahead competes with rows for a link."""
-        self._start_times: deque[float] = deque(maxlen=TIMED_START_COUNT)
+        self.link = endpoint.link
         share = layout.table_sizes[settings.silo_index] / sum(layout.table_sizes)
         row_products = model.silo.layout.size + model.server.layout.size
         row_products += model.count_loss_products()
@@ -107,15 +99,6 @@ class ExecutorGroup:
 
     async def run(self) -> None:
         await run_all(executor.run() for executor in self.executors)
-
-    def start_rows(self, attempt_id: bytes) -> None:
-        self._start_times.append(asyncio.get_running_loop().time())
-        self.broadcast(Start(attempt_id))
-
-    def get_spread_seconds(self) -> float:
-        """Return the time over which to send the next attempt's material."""
-        intervals = (end - start for start, end in itertools.pairwise(self._start_times))
-        return self.shares_uplink * SPREAD_STEP_FRACTION * min(intervals, default=0.0)
 
     def broadcast(self, command: Command) -> None:
         for executor in reversed(self.executors):

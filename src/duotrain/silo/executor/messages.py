@@ -11,6 +11,7 @@ import numpy as np
 
 from duotrain.config.consortium import Consortium
 from duotrain.config.job import Job
+from duotrain.net.access_link import get_link_memory_bytes
 from duotrain.protocol.messages import Close, Failure, Ping, Pong
 from duotrain.ring.types import Words
 from duotrain.training.model import SILO_TERM_SUMS, SplitModel, Sum
@@ -47,10 +48,7 @@ class OpenTables(msgspec.Struct, frozen=True, tag=True):
 
 
 class Prepare(msgspec.Struct, frozen=True, tag=True):
-    """Send the input-independent material. row_indexes maps a route to its local rows.
-
-    The material is spread over spread_seconds. With needs_receipts, UploadReceived follows.
-    """
+    """Send the input-independent material. row_indexes maps a route to its local rows."""
 
     attempt_id: bytes
     kind: Kind
@@ -62,8 +60,7 @@ class Prepare(msgspec.Struct, frozen=True, tag=True):
     is_direct: bool
     cached_weight_seeds: list[bytes]
     """The weight_seeds of the step that the workers have cached, or empty."""
-    spread_seconds: float
-    needs_receipts: bool
+    record_index: int
     chunk_plan: ChunkPlan
 
 
@@ -89,12 +86,6 @@ class SumReady(msgspec.Struct, frozen=True, tag=True):
     """With Sum.SILO of a validation that has sub-bins, the keys of the executor's rows."""
 
 
-class UploadReceived(msgspec.Struct, frozen=True, tag=True):
-    """The workers have the first inputs of all the executor's chunks."""
-
-    attempt_id: bytes
-
-
 class RangeExceeded(msgspec.Struct, frozen=True, tag=True):
     """One of the silo's own range checks failed. The reason names only a layer."""
 
@@ -110,18 +101,19 @@ class DataUnavailable(msgspec.Struct, frozen=True, tag=True):
 
 
 Command = OpenTables | Prepare | Start | TaskInput | Close
-Event = SumReady | UploadReceived | RangeExceeded | DataUnavailable | Failure
+Event = SumReady | RangeExceeded | DataUnavailable | Failure
 ChildCommand = Command | Ping
 ChildEvent = Event | Pong
 
 
 class ExecutorMemory:
-    """The silo weights, then each executor's term of each sum."""
+    """The silo weights, each executor's term of each sum, and the state of the link."""
 
     def __init__(self, model: SplitModel, executor_count: int, descriptor: int = -1) -> None:
-        words = np.frombuffer(
-            mmap.mmap(descriptor, get_memory_bytes(model, executor_count)), np.int64
-        )
+        memory = mmap.mmap(descriptor, get_memory_bytes(model, executor_count))
+        link_offset = len(memory) - get_link_memory_bytes(executor_count)
+        self.link_memory = memoryview(memory)[link_offset:]
+        words = np.frombuffer(memory, np.int64, link_offset // 8)
         self.weights = words[: model.silo.layout.size]
         self._terms = words[model.silo.layout.size :].reshape(
             executor_count, len(SILO_TERM_SUMS), -1
@@ -138,6 +130,6 @@ def _get_term_size(model: SplitModel) -> int:
 
 
 def get_memory_bytes(model: SplitModel, executor_count: int) -> int:
-    return 8 * (
+    return get_link_memory_bytes(executor_count) + 8 * (
         model.silo.layout.size + executor_count * len(SILO_TERM_SUMS) * _get_term_size(model)
     )

@@ -16,7 +16,7 @@ from duotrain.ring.prg import Seed, Stream
 from duotrain.ring.types import WORD_BYTES, Words
 from duotrain.ring.wire import FULL_RING, Ring
 from duotrain.training.dealer_ports import DealerRowPort
-from duotrain.training.model import SplitModel, Sum
+from duotrain.training.model import SILO_TERM_SUMS, SplitModel, Sum
 from duotrain.training.passes import get_row_pass
 from duotrain.training.programs import TaskContext, run_shard
 from duotrain.training.topology import CHUNK_ROW_COUNT
@@ -123,3 +123,11 @@ def measure_parameter_cost(model: SplitModel) -> Cost:
         run_shard(TaskContext(model, "step", 2, 0, is_step_cached=True), engine, _ZeroPort(engine))
     )
     return engine.cost
+
+
+def count_term_bytes(model: SplitModel, kind: str = "step") -> float:
+    """Return what each participant uploads for its terms of the sums."""
+    sizes = model.get_sum_sizes(kind)
+    return sum(
+        sizes.get(name, 0) * model.get_ring(kind, name).bit_count / 8 for name in SILO_TERM_SUMS
+    )

@@ -1,0 +1,42 @@
+"""When a silo deals the next attempt's material: as late as its uplink allows.
+
+Priorities order only this silo's own bytes, and only while its link is paced. Early material would
+compete with all silos' activations and with the update's rounds at the servers' links.
+"""
+
+import asyncio
+from collections import deque
+
+from duotrain.net.access_link import AccessLink
+
+MAX_BYTES_PER_SECOND = 125e6
+DEALING_SECONDS = 0.02
+IDLE_FRACTION = 0.9
+TIMED_STEP_COUNT = 4
+
+
+class DealingTimer:
+    """The material should have left before the silo's last term_bytes of the running step."""
+
+    def __init__(self, link: AccessLink, term_bytes: int) -> None:
+        self._link = link
+        self._term_bytes = term_bytes
+        self._get_time = asyncio.get_running_loop().time
+        self._durations: deque[float] = deque(maxlen=TIMED_STEP_COUNT)
+        self._start_time = self._due_time = self._sent_bytes = 0.0
+
+    def record_start(self) -> None:
+        """Call when a step's rows start. It is assumed to upload as much as the previous step."""
+        previous_bytes, self._sent_bytes = self._sent_bytes, self._link.get_byte_counts()[0]
+        byte_count = self._sent_bytes - previous_bytes - self._term_bytes
+        busy_seconds = byte_count / min(self._link.rates.upload, MAX_BYTES_PER_SECOND)
+        idle_seconds = min(self._durations, default=0.0) - max(0.0, busy_seconds) - DEALING_SECONDS
+        self._start_time = self._get_time()
+        self._due_time = self._start_time + IDLE_FRACTION * idle_seconds
+
+    def record_end(self) -> None:
+        """Call when that step's last term is queued."""
+        self._durations.append(self._get_time() - self._start_time)
+
+    def get_delay_seconds(self) -> float:
+        return self._due_time - self._get_time()
