@@ -1,0 +1,184 @@
+"""Runs a job over emulated links on one machine, and fails unless each digest is the reference's.
+
+    python benchmarks/emulated_job.py WORK --links mixed --tree . --tree ../release --runs 3
+    python benchmarks/emulated_job.py WORK --link 'bank-0[45]' up_mbit=20,loss_percent=0.1
+    python benchmarks/emulated_job.py WORK --change 20 bank-05 up_mbit=50 --congestion-control cubic
+
+The settings of a link are delay_ms (one way, to the network's centre), up_mbit, down_mbit, queue_ms
+and loss_percent. The default job is the benchmark job, with fewer banks and rows per batch.
+"""
+
+import argparse
+import dataclasses
+import fnmatch
+import itertools
+import shutil
+import signal
+import sys
+import time
+from pathlib import Path
+
+import numpy as np
+from link_emulator import EmulatedNetwork, LinkSettings
+from main_job import check_digest, create_job
+from source_tree import (
+    SERVER_NAMES,
+    Deployment,
+    Node,
+    SourceTree,
+    read_committed_step,
+    set_job_value,
+)
+
+from duotrain.launcher.results import summarize_commit_times
+
+POLL_SECONDS = 0.1
+STALL_TIMEOUT_SECONDS = 90
+SERVER_LINK = LinkSettings(1.25)
+BANK_LINKS = {
+    "regional": LinkSettings(8.75, 1000, 1000),
+    "mixed": LinkSettings(8.75, 1000, 1000),
+    "distant": LinkSettings(38.75, 100, 100),
+}
+SLOW_BANK_LINK = LinkSettings(8.75, 100, 100)
+SLOW_BANK_FRACTION = 4 / 14
+
+
+def parse_assignments(text):
+    return dict(item.split("=", 1) for item in text.split(",") if item)
+
+
+def change_links(network, pattern, assignments):
+    if not (names := fnmatch.filter(network.parties, pattern)):
+        sys.exit(f"{pattern!r} matches none of {', '.join(network.parties)}")
+    values = {key: float(value) for key, value in parse_assignments(assignments).items()}
+    for party in map(network.parties.get, names):
+        party.settings = dataclasses.replace(party.settings, **values)
+
+
+def create_network(arguments, silo_names):
+    settings = dict.fromkeys(SERVER_NAMES, SERVER_LINK)
+    settings |= dict.fromkeys(silo_names, BANK_LINKS[arguments.links])
+    if arguments.links == "mixed":
+        slow_count = max(1, round(SLOW_BANK_FRACTION * len(silo_names)))
+        settings |= dict.fromkeys(silo_names[-slow_count:], SLOW_BANK_LINK)
+    network = EmulatedNetwork(settings)
+    for pattern, assignments in arguments.link:
+        change_links(network, pattern, assignments)
+    return network
+
+
+def list_nodes(arguments, network):
+    nodes = []
+    for name, party in network.parties.items():
+        nodes.append(Node(party.get_host(), name if name in SERVER_NAMES else "silo", name))
+        for index in range(arguments.workers if name in SERVER_NAMES else 0):
+            nodes.append(Node(party.get_host(index % arguments.machines), "worker", name, index))
+    return nodes
+
+
+def wait_until(deployment, condition):
+    """`condition` gets the committed step."""
+    first_seen_times = {}
+    while not condition(step := read_committed_step(deployment.directory / "orchestrator")):
+        if failures := deployment.list_failures():
+            sys.exit(failures[0])
+        now = time.monotonic()
+        if now - first_seen_times.setdefault(step, now) > STALL_TIMEOUT_SECONDS:
+            sys.exit(f"no commit for {STALL_TIMEOUT_SECONDS} s after step {step}")
+        time.sleep(POLL_SECONDS)
+
+
+def measure_run(arguments, deployment, network):
+    """Return the run's figures as one line."""
+    changes = sorted((int(step), *change) for step, *change in arguments.change)
+    with network.connect_parties(arguments.mtu, arguments.congestion_control, arguments.machines):
+        try:
+            for node in deployment.nodes:
+                deployment.start_node(node, network.parties[node.party_name].command_prefix)
+            for change_step, *change in changes:
+                wait_until(deployment, lambda step, limit=change_step: step >= limit)
+                change_links(network, *change)
+            wait_until(deployment, lambda _: all(deployment.list_digests()))
+            counts = {n: party.read_retransmission_count() for n, party in network.parties.items()}
+        finally:
+            deployment.stop_nodes()
+    times = deployment.tree.read_commit_times(deployment.directory / "orchestrator")
+    drop_count = sum(p.uplink.drop_count + p.downlink.drop_count for p in network.parties.values())
+    top_name = max(counts, key=counts.get)
+    line = (
+        f"{deployment.describe_commits(times)}, retransmissions {sum(counts.values())} "
+        f"({top_name}: {counts[top_name]}), drops {drop_count}, "
+        f"emulator lateness p99 {1e3 * np.percentile(network.lateness_samples, 99):.1f} ms"
+    )
+    edges = sorted({0, *(change[0] for change in changes), len(times)})
+    for start, stop in itertools.pairwise(edges) if changes else ():
+        rate = summarize_commit_times(times[start:stop])["steps_per_minute"]
+        line += f", steps {start + 1} to {stop}: {rate:.0f}/min"
+    return line
+
+
+def run_trees(arguments):
+    job_path, data_directory = create_job(arguments)
+    job_text = set_job_value(job_path.read_text(), "steps", arguments.steps)
+    job_text = set_job_value(job_text, "batch_size", arguments.batch_size)
+    silo_names = sorted(path.stem for path in data_directory.glob("*.parquet"))
+    run_directory = arguments.work_directory / "run"
+    identity_directory = arguments.work_directory / "identities"
+    expected_digests = {}
+    for text in (arguments.tree or [str(Path(__file__).parents[1])]) * arguments.runs:
+        directory, _, assignments = text.partition(",")
+        tree = SourceTree(directory, parse_assignments(assignments))
+        tree.generate_identities(identity_directory, silo_names)
+        network = create_network(arguments, silo_names)
+        shutil.rmtree(run_directory, ignore_errors=True)
+        nodes = list_nodes(arguments, network)
+        deployment = Deployment(tree, nodes, run_directory, data_directory, identity_directory)
+        deployment.write_files(job_text)
+        if directory not in expected_digests:
+            expected_digests[directory] = tree.compute_reference_digest(
+                run_directory / "job.toml", data_directory, run_directory / "reference"
+            )
+        line = measure_run(arguments, deployment, network)
+        for digest in deployment.list_digests():
+            check_digest(digest, expected_digests[directory])
+        print(f"{text}: {line}, digest correct", flush=True)
+
+
+def main():
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    parser.add_argument("work_directory", type=Path, help="holds data and node state")
+    parser.add_argument("--links", choices=BANK_LINKS, default="regional")
+    parser.add_argument("--congestion-control", choices=["bbr", "cubic"], default="bbr")
+    parser.add_argument("--profile", default="benchmark", help="a profile of `duotrain synth`")
+    parser.add_argument(
+        "--tree",
+        action="append",
+        metavar="DIRECTORY[,VARIABLE=VALUE...]",
+        help="a built source tree; several alternate",
+    )
+    for name, metavar, help_text in (
+        ("link", ("PARTIES", "KEY=VALUE,..."), "set the links of the parties that match a glob"),
+        ("change", ("STEP", "PARTIES", "KEY=VALUE,..."), "the same, once STEP has committed"),
+        ("replace", ("OLD", "NEW"), "edit the job file's text"),
+    ):
+        parser.add_argument(
+            f"--{name}",
+            nargs=len(metavar),
+            action="append",
+            default=[],
+            metavar=metavar,
+            help=help_text,
+        )
+    defaults = {"silos": 4, "rows": 100_000, "batch-size": 512, "steps": 40, "seed": 7, "runs": 1}
+    for name, default in (defaults | {"workers": 4, "machines": 2, "mtu": 60000}).items():
+        parser.add_argument(f"--{name}", type=int, default=default, help=f"default: {default}")
+    parser.set_defaults(largest_share=0)
+    signal.signal(signal.SIGTERM, signal.default_int_handler)  # The namespaces are then removed.
+    run_trees(parser.parse_args())
+
+
+if __name__ == "__main__":
+    main()
