@@ -30,7 +30,7 @@ def write_parts(directory, parts):
     return directory
 
 
-@pytest.mark.parametrize("sample_size", [2**19, 1500])
+@pytest.mark.parametrize("sample_size", [2**18, 1500])
 @pytest.mark.parametrize(
     "parts",
     [
@@ -79,6 +79,11 @@ def test_several_codes_are_named(tmp_path, monkeypatch, codes, copy_count):
     assert f"{len(codes)} extreme values in {len(codes) * copy_count} rows dominate" in warning
 
 
-def test_continuous_tail_is_not_taken_for_codes(tmp_path):
-    table = create_table(np.r_[np.linspace(0, 1, 100), 2.0 ** np.arange(1, 12)])
+@pytest.mark.parametrize(
+    "values",
+    [np.r_[np.linspace(0, 1, 100), 2.0 ** np.arange(1, 12)], np.repeat([*range(20), 9.01], 50)],
+    ids=["continuous tail", "two close values among few"],
+)
+def test_ordinary_values_are_not_taken_for_codes(tmp_path, values):
+    table = create_table(values)
     assert list_warnings(write_parts(tmp_path / "bank", [table])) == []

@@ -45,10 +45,15 @@ class ExtremeValueFinder:
 
     def find_extremes(self, moments: ColumnMoments) -> ExtremeValues | None:
         """Return the fewest values that raise the standard deviation by STD_RATIO_LIMIT."""
+        distinct_count = len(np.union1d(self._low.values, -self._high.values))  # A lower bound.
         for low_count, high_count in sorted(self._list_candidates(), key=sum):
             extremes = self._low.list_extremes(low_count) + self._high.list_extremes(high_count)
+            row_count = sum(count for _, count in extremes)
+            is_majority = 2 * len(extremes) >= distinct_count and 2 * row_count > moments.count
+            if is_majority and max(low_count, high_count) > 1:
+                continue
             if (ratio := _compute_std_ratio(moments, extremes)) >= STD_RATIO_LIMIT:
-                return ExtremeValues(len(extremes), sum(count for _, count in extremes), ratio)
+                return ExtremeValues(len(extremes), row_count, ratio)
         return None
 
     def _list_candidates(self) -> list[list[int]]:

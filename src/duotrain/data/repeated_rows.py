@@ -13,7 +13,7 @@ from duotrain.data.profile import RepeatedPart, RepeatedRange
 from duotrain.data.row_samples import hash_rows
 from duotrain.ring.types import Words
 
-_MAX_SAMPLE_SIZE = 2**19
+_MAX_SAMPLE_SIZE = 2**18
 # A row with more copies is a frequent combination of values, and no evidence.
 _MAX_COPY_COUNT = 64
 _MAX_RANGE_COPY_COUNT = 3
@@ -126,7 +126,7 @@ def _find_repeated_part(
 
 def _bound_binomial_tail(success_count: int, failure_count: int, chance: float) -> float:
     """Return Chernoff's bound on the probability of at least `success_count` successes."""
-    share = success_count / (success_count + failure_count)
+    share = success_count / max(1, success_count + failure_count)
     if share <= chance:
         return 1.0
     exponent = success_count * math.log(chance / share)
