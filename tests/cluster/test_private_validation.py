@@ -7,6 +7,9 @@ import pytest
 from cluster_harness import create_workspace, run_cli
 from duotrain.commit.history import read_history
 from duotrain.commit.payload_files import read_payload_file
+from duotrain.config.job_file import load_job
+from duotrain.config.run_rules import RunRules
+from duotrain.reference import run_reference
 from scale_harness import list_layers
 
 pytestmark = pytest.mark.cluster
@@ -51,8 +54,10 @@ def test_validation_on_shares_keeps_the_metrics_and_the_model(tmp_path, job_name
     workspace = create_workspace(tmp_path, ROW_COUNTS, job)
     result, reference = workspace.run_cluster(**options), workspace.run_reference(replay=True)
     assert {key: result[key] for key in reference} == reference
-    assert result["model_digest"] == DIGESTS[job_name]
-    values = [*result["validation"].values()][: len(METRIC_VALUES[job_name])]  # Bounds follow.
+    stored_job = load_job(workspace.job_path).replace_rules(RunRules(5))  # That commit's holdout.
+    stored = run_reference(stored_job, workspace.data_directory, tmp_path / "stored")
+    assert stored["model_digest"] == DIGESTS[job_name]
+    values = [*stored["validation"].values()][: len(METRIC_VALUES[job_name])]  # Bounds follow.
     assert values == pytest.approx(METRIC_VALUES[job_name], abs=1e-6)
 
     helper_directory = workspace.run_directory / "helper"
@@ -69,7 +74,7 @@ def test_validation_on_shares_keeps_the_metrics_and_the_model(tmp_path, job_name
     loss_sum = sum(own["loss"] * own["row_count"] for own in own_metrics if own.get("row_count"))
     metrics = result["validation"]
     assert loss_sum / metrics["row_count"] == pytest.approx(metrics["loss"], rel=1e-4)
-    assert sum(metrics.get("row_count", 0) for metrics in own_metrics) == 776
+    assert sum(own.get("row_count", 0) for own in own_metrics) == metrics["row_count"]
     report_path = tmp_path / "report.html"
     run_cli("report", workspace.run_directory / "bank-000", "--output", report_path)
     assert "Whole consortium" in report_path.read_text()

@@ -66,7 +66,11 @@ def check_metrics(result, expected_metrics, excluded_names=()):
 def test_reference_result_is_unchanged(name, tmp_path):
     extract_archive("2c5c32f/reference_data", tmp_path / "data")
     job_path, directories = write_stored_job(name, tmp_path), (tmp_path / "data", tmp_path / "out")
-    result, expected = api.train_reference(job_path, *directories), JOBS[name]["result"]
+    job, expected = load_job(job_path), JOBS[name]["result"]
+    if job.data.validation_fraction:  # From setup version 6, other rows are held out.
+        result = run_reference(job.replace_rules(RunRules(5)), *directories)
+    else:
+        result = api.train_reference(job_path, *directories)
     assert result["steps"] == expected["steps"]
     assert result["model_digest"] == NEW_RUN_DIGESTS.get(name, expected["model_digest"])
     expected_metrics = expected.get("validation") or {}
