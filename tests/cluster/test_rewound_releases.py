@@ -6,7 +6,6 @@ import shutil
 import pytest
 
 from duotrain.commit.record import SERVER_NAMES
-from duotrain.compatibility.rewound_releases import REWOUND_RELEASES_FILE_NAME
 from duotrain.model_file import RESULT_FILE_NAME, read_result
 from fault_injection import runner
 from release_harness import (
@@ -129,10 +128,11 @@ def test_result_file_shows_a_model_without_a_release_file(tmp_path):
         assert list_steps(run, "step") == [1, 2]
 
 
-def test_rewound_release_that_an_earlier_version_stored_asks_for_one_rewind(tmp_path):
+@pytest.mark.parametrize("file_name", ["rewound-releases.v1", "rewind.v1", "rewind-approvals.v1"])
+def test_private_run_that_an_earlier_version_rewound_asks_for_one_rewind(tmp_path, file_name):
     with create_private_run(tmp_path, steps=6) as run:
         train_until_step(run, 2)
-        (run.get_state_directory("helper") / REWOUND_RELEASES_FILE_NAME).touch()
+        (run.get_state_directory("helper") / file_name).touch()
         head_hash = run.read_chain("helper").entries[-1].record_hash.hex()
         assert f"rewind --to {head_hash} --count 1" in expect_halt(run, 2, "helper")
         run.approve_rewind(head_hash)
