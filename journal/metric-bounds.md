@@ -37,13 +37,22 @@ training, so a much longer run may get the warning. The bounds enclosed the exac
 
 Its coarse histogram gives bounds without any new disclosure, but an average precision of 0.776 then lay in [0.700, 0.843]. On shares,
 the fine histogram gives [0.7745, 0.7769]. We chose that. It releases six more sums over all rows, and takes four divisions on shares
-instead of one. Their effect on membership inference was not measured.
+instead of one. An independent check found no gain from them in one membership test. It simulated 6,000 holdouts per size, with normal
+logits and 500 negative rows per positive one. Boosted trees got a fraud row's bin, its coarse bin's counts and the metrics, and trained on two thirds.
+
+| Positive rows in the holdout | 3 | 20 | 100 |
+|---|---|---|---|
+| Membership AUC without the bounds | 0.927 | 0.756 | 0.602 |
+| With them | 0.926 | 0.757 | 0.602 |
+
+A bank that knows nearly all other validation rows gets nine equations in place of three. That was not measured.
 
 ## Early stopping
 
 Counting every unproved improvement toward `patience` would stop an untrained model first, because its bounds are widest. So an
 undecided validation does not count. The cost is that a constant metric does not stop a run whose `min_delta` is below the bounds' distance.
-One test job that stopped at step 12 now runs all 40.
+One test job that stopped at step 12 now runs all 40. A job that overfits, with `min_delta` 0 or 0.001 and either of two metrics, stopped at steps
+525 to 700, against 525 to 650 in 0.2.0.
 
 ## Slow uplinks
 

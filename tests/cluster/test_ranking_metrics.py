@@ -6,7 +6,7 @@ import numpy as np
 import pyarrow.parquet
 import pytest
 
-from cluster_harness import DIVIDED_LAYERS, create_table, create_workspace
+from cluster_harness import DIVIDED_LAYERS, create_table, create_workspace, run_cli
 from duotrain import api
 from duotrain.config.job_file import load_job
 from duotrain.config.run_rules import RunRules
@@ -104,6 +104,24 @@ def test_fixed_point_logits_keep_the_metrics_within_the_bounds(tmp_path, widths,
     model = {"silo": layers[:cut_index], "server": layers[cut_index:]}
     job = {"model": model, "training": {"batch_size": 512}}
     check_final_metrics(*train_one_step(tmp_path, job))
+
+
+@pytest.mark.parametrize(("feature_scale", "warning_count"), [(1, 0), (1500, 1)])
+def test_local_run_prints_a_warning_if_the_bounds_may_not_hold(
+    tmp_path, feature_scale, warning_count
+):
+    job = {"model": {"server": list_layers(1)}, "training": {"steps": 1}}
+    workspace = create_workspace(tmp_path, job=job)
+    table = create_table(4000, seed=1)
+    for name in "f0", "f1", "f2":
+        values = table[name].to_numpy() * feature_scale
+        table = table.drop_columns(name).append_column(name, [values])
+    path = workspace.data_directory / "validation" / "bank-001.parquet"
+    path.parent.mkdir()
+    pyarrow.parquet.write_table(table, path)
+    process = run_cli("local", *workspace.get_arguments())
+    assert process.returncode == 0, process.stderr
+    assert process.stderr.count("warning: bank-001: fixed-point rounding") == warning_count
 
 
 def test_early_stopping_equals_the_reference(tmp_path):

@@ -5,6 +5,9 @@ from collections.abc import Iterable
 from pathlib import Path
 
 from duotrain.launcher.run_directory import get_replica_name
+from duotrain.monitoring.status_files import read_json_lines
+from duotrain.silo.validation_log import VALIDATION_FILE_NAME
+from duotrain.training.released_scores import format_margin_warning
 from duotrain.training.silo_profile import read_silo_profile
 
 MAX_PRINTED_WARNING_COUNT = 20
@@ -27,6 +30,16 @@ class WarningPrinter:
         ]
         self._known_lines.update(lines)
         print_warnings(lines)
+
+    def print_margin_warnings(self) -> None:
+        """Call once the run has finished."""
+        lines = [
+            f"{name}: {warning}"
+            for name, directory in self._directories.items()
+            for entry in read_json_lines(directory / VALIDATION_FILE_NAME, ["own"])[-1:]
+            if (warning := format_margin_warning(entry["own"]))
+        ]
+        print_warnings(lines[:MAX_PRINTED_WARNING_COUNT])
 
 
 def print_warnings(lines: list[str]) -> None:

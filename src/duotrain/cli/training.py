@@ -164,6 +164,7 @@ def run_launcher(options: LocalOptions) -> dict[str, Any]:
             result = launcher.run(show_status)
         # A silo without rows in the first step may have compared its data later.
         warning_printer.print_new_warnings()
+        warning_printer.print_margin_warnings()
         print_release_warnings(options.run_directory / ORCHESTRATOR, started_at)
         return result
     finally:

@@ -148,6 +148,8 @@ class Shutdown:
             if isinstance(message, messages.Finished):
                 self._finished_replicas.add(_get_replica_key(connection))
                 self._changes.notify()
+            elif isinstance(message, messages.Pong):  # It is scoring its validation rows.
+                self._record_progress(connection)
 
         connection.send(messages.Finish())
         connection.set_handler(handle_message)

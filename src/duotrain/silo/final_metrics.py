@@ -3,11 +3,12 @@
 import asyncio
 import contextlib
 import logging
+from collections.abc import Callable
 
 from duotrain.commit.errors import DiskFullError
 from duotrain.model_file import MODEL_FILE_NAME, read_model
 from duotrain.silo.attempt import SiloContext
-from duotrain.training.released_scores import EXCESS_COUNT_NAME, LOGIT_ERROR_NAME, ReleasedScores
+from duotrain.training.released_scores import ReleasedScores, format_margin_warning
 from duotrain.training.topology import split_chunks
 
 _CHUNK_ROW_COUNT = 512
@@ -24,7 +25,7 @@ def needs_final_metrics(context: SiloContext) -> bool:
     )
 
 
-async def store_final_metrics(context: SiloContext) -> None:
+async def store_final_metrics(context: SiloContext, report_progress: Callable[[], None]) -> None:
     """Call once the run has ended and the tables are open."""
     indexes = context.data.get_validation_indexes(context.layout.stream, context.silo_index)
     if not len(indexes):
@@ -33,16 +34,10 @@ async def store_final_metrics(context: SiloContext) -> None:
     scores = ReleasedScores(context.model, released)
     for span in split_chunks(len(indexes), _CHUNK_ROW_COUNT):
         scores.add_chunk(context.data.read_chunk(indexes[span], 0))
+        report_progress()
         await asyncio.sleep(0)
     metrics = scores.compute_metrics()
     with contextlib.suppress(DiskFullError):  # The validation's own metrics remain.
         context.follower.validations.replace_own_metrics(released.step, metrics)
-    if metrics[EXCESS_COUNT_NAME]:
-        logging.getLogger(__name__).warning(
-            "fixed-point rounding moved the logits of %d of this bank's %d validation rows beyond "
-            "the margin of the metrics' bounds, by up to %.2g; the consortium's bounds may not "
-            "hold for the scores of `predict`, but this bank's own metrics are exact",
-            metrics[EXCESS_COUNT_NAME],
-            len(indexes),
-            metrics[LOGIT_ERROR_NAME],
-        )
+    if warning := format_margin_warning(metrics):
+        logging.getLogger(__name__).warning(warning)

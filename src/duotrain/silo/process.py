@@ -227,10 +227,14 @@ class Silo:
             await self._changes.wait_for_change()
         if self._context and needs_final_metrics(self._context):
             await self._changes.wait_until(lambda: self._has_open_tables)
-            await store_final_metrics(self._context)
+            await store_final_metrics(self._context, self._report_scoring_progress)
         self._finish_sender.send(messages.Finished())
         self._finish(None)
         await asyncio.Event().wait()
+
+    def _report_scoring_progress(self) -> None:
+        if self._finish_sender is not None:
+            self._finish_sender.send(messages.Pong())
 
     def _scan_files(self) -> DataSummary:
         job = self._options.job

@@ -4,6 +4,8 @@ The validation's fixed-point logits are computed again beside them. That measure
 rows are within the margin that the bounds of the consortium's metrics allow.
 """
 
+from collections.abc import Mapping
+
 import numpy as np
 
 from duotrain.config.job import CrossEntropySpec
@@ -93,6 +95,19 @@ class ReleasedScores:
             if curve.has_both_classes:
                 class_values.append(curve.compute_metrics(self._job.validation.false_positive_rate))
         return average_classes(RANKING_METRIC_NAMES, class_values)
+
+
+def format_margin_warning(metrics: Mapping[str, float]) -> str | None:
+    """Return a warning if a bank's own metrics count rows outside the margin."""
+    if not metrics.get(EXCESS_COUNT_NAME):
+        return None
+    return (
+        f"fixed-point rounding moved the logits of {metrics[EXCESS_COUNT_NAME]:,} of this bank's "
+        f"{metrics['row_count']:,} validation rows beyond the margin of the metrics' bounds, by up "
+        f"to {metrics[LOGIT_ERROR_NAME]:.2g}, so the consortium's bounds may not hold for the "
+        "scores of `predict`; use the exact `own` metrics in validation.jsonl, and reduce large "
+        "inputs with data.log1p or data.standardize"
+    )
 
 
 def _build_exact_curve(scores: Floats, is_positive: Words) -> RankingCurve:
