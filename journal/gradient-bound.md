@@ -49,3 +49,10 @@ missing dither, which a test checks. In a tenth of the trained jobs it exceeds t
 
 The old tests drop rows with a ReLU input within 1e-3 of 0. No fixed margin suits large weights, so the new ones compare the signs
 of both arithmetics. That drops 1.1% of the benchmark's rows at step 0, and 0.5% at step 1,000.
+
+## Does the error of 11% matter?
+
+An independent check trained the benchmark job for 1,000 steps with a fifth of the rows held out, and measured `silo.0` on the next 64 batches,
+including rows with a switched ReLU. The error was 0.6% to 2.8% of the gradient, with a median of 1.2%, so it did not reproduce the single batch above.
+Its mean norm was 9.1e-5, against 7.7e-3 for a batch's deviation from the mean gradient. The mean of the 64 errors had a norm of 2.0e-5, where
+independent noise would give 1.1e-5. That is 1.3% of the mean gradient.

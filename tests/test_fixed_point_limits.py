@@ -18,6 +18,7 @@ from duotrain.reference import run_reference
 from duotrain.ring.fixed import encode_fixed
 from duotrain.training.plain_rows import create_central_model
 from gradient_bound import measure_gradient_errors
+from scale_harness import list_layers
 from torch_oracle import OracleData, OracleRun, compute_distance
 
 
@@ -37,6 +38,19 @@ def test_unstable_job_keeps_the_tolerance_of_one_update(tmp_path):
         errors, bounds, _ = measure_gradient_errors(central_model, tensors, rows).T
         assert (errors <= bounds).all(), step
     assert compute_distance(OracleRun(job, data, tensors=rounded).train_until(100), tensors) > 2e-4
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="runs separate once a rounding switches a ReLU"
+)
+def test_job_with_small_batches_is_within_the_benchmark_tolerance(tmp_path):
+    layers = list_layers(32, 16, 1)
+    overrides = {"model": {"silo": layers[:2], "server": layers[2:]}, "training": {"steps": 1000}}
+    workspace = create_workspace(tmp_path, (6000, 4000), overrides)
+    job = load_job(workspace.job_path)
+    run_reference(job, workspace.data_directory, tmp_path)
+    expected = OracleRun(job, OracleData(job, workspace.data_directory)).train_until(1000)
+    assert compute_distance(read_model(tmp_path / MODEL_FILE_NAME).tensors, expected) <= 2e-3
 
 
 def create_high_rate_arguments(directory, **precision):

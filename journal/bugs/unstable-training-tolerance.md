@@ -1,6 +1,6 @@
 # Unstable training ends far from float64
 
-**Status.** A limit, stated in docs/numerics.md: only the benchmark job has a tolerance for a whole run.
+**Status.** Open: only the benchmark job has a tolerance for a whole run.
 
 **Found by.** The accuracy benchmarks; see [accuracy](../accuracy.md).
 
@@ -34,6 +34,19 @@ are the distance from the unrounded run at step 100, and in brackets the first s
 The loss gradient's rounding is the largest, and alone gives the whole distance. But four other roundings each miss the tolerance of
 2e-4 alone on the test's seed, every one misses it on the other two, and so does float32 on seed 9.
 
+**Ordinary jobs drift too.** We took this for a limit of extreme class weights, and an independent check refuted that. It trained 9-32-16-1
+on 10,000 rows, for 1,000 steps of 128 rows. The figures are distances from `--arithmetic float64`; the validation losses were within 0.6%.
+
+| Job | SGD, `lr` 0.05, momentum 0.9 | Adam's defaults |
+|---|---|---|
+| `bce` | 5.2e-2 | 5.8e-3 |
+| With LayerNorm, dropout and an embedding | 5.2e-2 | 9.3e-3 |
+| `focal` | 1.6e-3 | 9.6e-3 |
+| 9 classes | 4.9e-2 | 4.6e-2 |
+| `mse` | 7.2e-2 | 8.2e-3 |
+| `bce` in PyTorch: float64 from weights rounded to 16 bits | 8.3e-2 | 4.3e-3 |
+| `bce` in PyTorch: float32 | 7.0e-7 | 7.8e-7 |
+
 **Fix.** None. [Headroom](../gradient-range.md) for SGD would give the loss gradient 5 bits. That lowers the error of step 10 by a
 factor of 4 to 37, but still misses the tolerance by a factor of 24 or more, and it needs a new setup version. The tolerance held on all
 three seeds only with 12 more bits in every value. A silo product already uses 62 bits and a logit 58.5, so that needs words of about 96 bits
@@ -41,5 +54,6 @@ in the kernels, the comparisons and the protocol.
 
 **Cost.** None.
 
-**Test.** `tests/test_fixed_point_limits.py::test_unstable_job_keeps_the_tolerance_of_one_update`. A first version claimed that
+**Test.** In `tests/test_fixed_point_limits.py`, `test_job_with_small_batches_is_within_the_benchmark_tolerance` is an expected failure, and
+`test_unstable_job_keeps_the_tolerance_of_one_update` passes. A first version claimed that
 fixed point ends at most 4 times as far away as float64 with initial weights rounded to 16 bits. That was wrong: 3.4e-2 against 5.1e-3.
