@@ -1,5 +1,6 @@
 """Modules with constructs that no probe activates, and unusual ones that a graph can hold."""
 
+import contextlib
 import itertools
 import os
 import signal
@@ -148,3 +149,71 @@ def kill_process(in_features, out_features):
 
 def exit_process(in_features, out_features):
     sys.exit()
+
+
+def count_outliers_without_gradient(inputs):
+    with torch.no_grad():
+        return (inputs > 1e6).long().cumsum(0)
+
+
+RARE_TERMS = {
+    "running_sum": lambda x: (x - 1e6).relu().cumsum(0),
+    "running_count": count_outliers_without_gradient,
+    "forward_fill": lambda x: torch.where(x == -999, x.roll(1, 0), 0),
+    "previous_row": lambda x: nn.functional.pad((x - 1e6).relu(), (0, 0, 1, 0))[:-1],
+    "softmax": lambda x: (x > 1e6) * x.softmax(0),
+    "rank": lambda x: (x > 1e6) * x.argsort(0),
+    "row_count": lambda x: (x - 1e6).relu() / len(x),
+    "large_row_count": lambda x: x * (len(x) // 128),
+    "row_index": lambda x: x * (torch.arange(len(x)) > 100)[:, None],
+    "merged_axes": lambda x: (x.flatten() - 5).relu().cumsum(0).view_as(x),
+}
+PER_ROW_TERMS = {
+    "row_index": lambda x: x[torch.arange(len(x)), x.argmax(1)][:, None],
+    "flat_index": lambda x: x.flatten()[torch.arange(len(x)) * 4 + x.argmax(1)][:, None],
+    "mask": lambda x: torch.zeros_like(x).index_put((x[:, 0] > 0,), x[x[:, 0] > 0].sin()),
+    "diagonal": lambda x: (x @ x.tanh().T).diag()[:, None],
+    "cholesky": lambda x: torch.linalg.cholesky(x[:, None] * x[..., None] + torch.eye(4)).sum(1),
+    "stacked_rows": lambda x: torch.mul(*torch.cat([x, -x]).tanh().chunk(2)),
+    "uninitialized": lambda x: torch.empty_like(x).copy_(x),
+    "feature_axis": lambda x: x.T.sort(0).values.cumsum(0).T,
+}
+
+
+class RareTerm(nn.Linear):
+    def forward(self, inputs):
+        return super().forward(inputs + RARE_TERMS[os.environ["RARE_TERM_NAME"]](inputs))
+
+
+class PerRowTerms(nn.Linear):
+    def forward(self, inputs):
+        return super().forward(sum(compute_term(inputs) for compute_term in PER_ROW_TERMS.values()))
+
+
+class FirstBatchMean(nn.Linear):
+    def forward(self, inputs):
+        if not hasattr(self, "mean"):
+            self.mean = inputs.detach().mean(0)
+        return super().forward(inputs - self.mean)
+
+
+class RunningMaximum(nn.Linear):
+    maximum = torch.tensor(5.0)
+
+    def forward(self, inputs):
+        outputs = super().forward(inputs / self.maximum)
+        self.maximum = self.maximum.maximum(inputs.detach().abs().max())
+        return outputs
+
+
+class BranchInTryBlock(nn.Linear):
+    def forward(self, inputs):
+        with contextlib.suppress(Exception):
+            if inputs.abs().max() > 5:
+                inputs = inputs.clamp(-5, 5)
+        return super().forward(inputs)
+
+
+class SingleRowClamp(nn.Linear):
+    def forward(self, inputs):
+        return super().forward(inputs.clamp(-5, 5) if len(inputs) == 1 else inputs)

@@ -1,5 +1,7 @@
 """Modules whose operators need a rewrite for ONNX Runtime, or have none."""
 
+import os
+
 import torch
 from torch import nn
 
@@ -222,3 +224,63 @@ def create_2d_feature_pooling(*widths):
 
 def create_digamma_layer(*widths):
     return ParallelLayers(*widths, (48,), [lambda x: (x.abs() + 1).digamma()])
+
+
+class SignBag(nn.EmbeddingBag):
+    def forward(self, inputs):
+        weights = inputs.tanh() if self.mode == "sum" else None
+        return super().forward((inputs > 0).long() + (inputs > 1).long(), None, weights)
+
+
+def create_embedding_bags(*widths):
+    modes = "sum", "mean", "max"
+    layers = [SignBag(3, 2, mode=mode, padding_idx=index) for mode in modes for index in (None, 0)]
+    return ParallelLayers(*widths, (48,), layers)
+
+
+class ItemScale(nn.Linear):
+    def forward(self, inputs):
+        return super().forward(inputs) * self.bias[0].item()
+
+
+def create_distribution_layers(*widths):
+    layers = [
+        lambda x: torch.distributions.Normal(0.0, 1.0).cdf(x),
+        lambda x: torch.distributions.Categorical(logits=x).entropy()[:, None],
+        lambda x: torch.mul(*torch.cat([x, 1 - x]).tanh().chunk(2)),
+        lambda x: nn.functional.rrelu(x, training=False),
+        ItemScale(48, 2),
+    ]
+    return ParallelLayers(*widths, (48,), layers)
+
+
+class ConstantBranches(nn.Linear):
+    def forward(self, inputs):
+        assert inputs.isfinite().all()
+        if inputs.isnan().any() or len(inputs) > 10**6:
+            inputs = inputs.nan_to_num()
+        self.last_mean = inputs.mean().item()
+        return super().forward(inputs) * float(self.bias[0]) * self.weight.detach().numpy().max()
+
+
+def create_constant_branches(*widths):
+    return nn.Sequential(ConstantBranches(*widths), ConstantBranches(widths[1], widths[1]))
+
+
+def create_traced_layers(in_features, out_features):
+    layers = nn.Sequential(nn.Linear(in_features, 4), nn.GELU(), nn.Linear(4, out_features))
+    return torch.jit.trace(layers, torch.randn(2, in_features))
+
+
+def create_loaded_script(*_):
+    return torch.jit.load(os.environ["SCRIPT_PATH"])
+
+
+class RoundedInput(nn.Linear):
+    def forward(self, inputs):
+        return super().forward((inputs / 64).exp().log().mul(64).round())
+
+
+class RareTopInput(nn.Linear):
+    def forward(self, inputs):
+        return super().forward(inputs + inputs.topk(1).indices * (inputs[:, :1] == 77.25))

@@ -19,20 +19,27 @@ from duotrain.errors import ConfigError
 from duotrain.nn.pytorch import child_process, inspection
 from duotrain.nn.pytorch.layer import load_graph
 from module_examples.constructs import (
+    RARE_TERMS,
     BatchCondition,
+    BranchInTryBlock,
     CenterDistances,
     ClassCounter,
     CustomBackward,
     CustomBackwardInInactiveBranch,
     DefaultDtypeOperators,
+    FirstBatchMean,
     GlobalCounter,
     GradientModes,
     LargeBatchBranch,
     NodeHook,
     NumpyFunction,
+    PerRowTerms,
     RareRandomEvent,
     RareRowCoupling,
+    RareTerm,
     Recurrent,
+    RunningMaximum,
+    SingleRowClamp,
     SingleRowHook,
     WideConstraint,
     create_closure_counter,
@@ -71,6 +78,10 @@ def run_script(directory, factory_name, source):
         (RareRandomEvent, "is random"),
         (RareRowCoupling, "couples the rows"),
         (BatchCondition, "couples the rows"),
+        (FirstBatchMean, "keeps values of an earlier batch"),
+        (RunningMaximum, "keeps values of an earlier batch"),
+        (BranchInTryBlock, "other values than its graph"),
+        (SingleRowClamp, "other values than its graph"),
         (GlobalCounter, "depends on its call count"),
         (ClassCounter, "depends on its call count"),
         (create_closure_counter, "depends on its call count"),
@@ -82,8 +93,16 @@ def test_construct_that_no_probe_activates_is_refused(factory, message):
     assert "\n" not in str(refusal.value)
 
 
+@pytest.mark.parametrize("term_name", RARE_TERMS)
+def test_row_coupling_that_only_rare_inputs_activate_is_refused(term_name, monkeypatch):
+    monkeypatch.setenv("RARE_TERM_NAME", term_name)
+    inspection.expire_descriptions()
+    with pytest.raises(ConfigError, match="couples the rows"):
+        create_module(RareTerm)
+
+
 @pytest.mark.parametrize(
-    "factory", [RowTransformer, Recurrent, GradientModes, create_parametrized_layer]
+    "factory", [RowTransformer, Recurrent, PerRowTerms, GradientModes, create_parametrized_layer]
 )
 def test_graph_equals_the_module_bit_for_bit(factory):
     modules = create_module(factory), create_module(factory, setup_version=5)

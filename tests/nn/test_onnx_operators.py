@@ -10,6 +10,7 @@ import torch
 from torch import nn
 
 from duotrain.config.job_file import parse_job
+from duotrain.config.run_rules import SETUP_VERSION, RunRules
 from duotrain.data.rows import FEATURE_FRACTION_BITS, Rows
 from duotrain.data.statistics import Statistics
 from duotrain.errors import ConfigError
@@ -21,11 +22,13 @@ from duotrain.model_file import Model
 from duotrain.nn.float_model import FloatModel
 from duotrain.nn.losses import compute_scores
 from duotrain.ring.fixed import encode_fixed
-from module_examples.layers import Float32Gate
+from module_examples.layers import Float32Gate, create_scripted_cosine
 from module_examples.operators import (
     Float32Output,
     InputAngle,
     MaskedAttention,
+    RareTopInput,
+    RoundedInput,
     SaturatedTopUnit,
     TopInput,
     create_1d_convolutions,
@@ -33,19 +36,24 @@ from module_examples.operators import (
     create_2d_layers,
     create_adaptive_pooling,
     create_ceil_mode_max_pool,
+    create_constant_branches,
     create_digamma_layer,
+    create_distribution_layers,
     create_elementwise_layers,
+    create_embedding_bags,
     create_feature_pooling,
     create_float16_layer,
     create_float32_softmax,
     create_inexactly_converted_layers,
     create_large_determinant,
+    create_loaded_script,
     create_normalization_layers,
     create_pooling_layers,
     create_rare_layers,
     create_recurrent_layers,
     create_scalar_arithmetic,
     create_size_arithmetic,
+    create_traced_layers,
 )
 from module_harness import get_factory_name
 
@@ -53,7 +61,7 @@ LARGE_TARGET_LOSS = 'type = "mse", target_std = 1e6'
 
 
 @functools.cache
-def export_module(factory, loss):
+def export_module(factory, loss, setup_version=SETUP_VERSION):
     """Export the module with its initial weights. Also return a function for `predict` scores."""
     name = get_factory_name(factory)
     job = parse_job(f"""
@@ -62,7 +70,7 @@ def export_module(factory, loss):
         model.loss = {{ {loss} }}
         training = {{ batch_size = 8, steps = 1 }}
         data = {{ label = "y", numeric = ["a", "b", "c"] }}
-    """)
+    """).replace_rules(RunRules(setup_version))
     float_model = FloatModel(job)
     weights = float_model.layout.create_initial_weights(0)
     statistics = Statistics(np.zeros(3), np.ones(3))
@@ -76,9 +84,9 @@ def export_module(factory, loss):
     return exported, predict_scores
 
 
-def check_scores(factory, loss, values=None, relative_tolerance=0):
+def check_scores(factory, loss, values=None, relative_tolerance=0, setup_version=SETUP_VERSION):
     """Compare the scores of the exported module with `predict`, and return the graph."""
-    exported, predict_scores = export_module(factory, loss)
+    exported, predict_scores = export_module(factory, loss, setup_version)
     if values is None:
         generator = np.random.default_rng(0)
         values = generator.uniform(-1, 1, (100, 3)) * np.geomspace(1, 500, 100)[:, None]
@@ -105,6 +113,8 @@ def check_scores(factory, loss, values=None, relative_tolerance=0):
         create_scalar_arithmetic,
         create_adaptive_pooling,
         create_rare_layers,
+        create_embedding_bags,
+        create_distribution_layers,
         Float32Gate,
         Float32Output,
     ],
@@ -151,7 +161,7 @@ def test_float32_classifier_with_large_features_near_the_decision_boundary():
 
 @pytest.mark.parametrize(
     ("factory", "cause"),
-    [(create_large_determinant, "Det only in float32"), (create_float16_layer, "or float16")],
+    [(create_large_determinant, "rounds values to float32"), (create_float16_layer, "or float16")],
 )
 def test_operator_below_float64_is_refused(factory, cause):
     with pytest.raises(ConfigError, match=f"{cause}.*; score with `predict`"):
@@ -161,6 +171,50 @@ def test_operator_below_float64_is_refused(factory, cause):
 @pytest.mark.parametrize("factory", [create_feature_pooling, create_2d_feature_pooling])
 def test_pooling_without_a_channel_axis_is_exported(factory):
     check_scores(factory, 'type = "bce"')
+
+
+@pytest.mark.parametrize(
+    "factory",
+    [
+        create_constant_branches,
+        create_scripted_cosine,
+        create_traced_layers,
+        create_large_determinant,
+        create_float16_layer,
+        Float32Output,
+    ],
+)
+@pytest.mark.filterwarnings("ignore:.*torch.jit", "ignore:Converting a tensor")
+def test_stored_model_that_its_release_exported_is_exported(factory, caplog):
+    check_scores(factory, 'type = "bce"', setup_version=5)
+    assert not caplog.text
+
+
+@pytest.mark.filterwarnings("ignore:.*torch.jit")
+def test_stored_model_with_a_torchscript_file_is_exported(tmp_path, monkeypatch):
+    monkeypatch.setenv("SCRIPT_PATH", path := str(tmp_path / "module.pt"))
+    torch.manual_seed(0)
+    create_traced_layers(3, 1).save(path)
+    check_scores(create_loaded_script, 'type = "bce"', setup_version=5)
+
+
+def test_stored_float32_model_whose_logits_differ_is_exported_with_a_warning(caplog):
+    check_scores(create_float32_softmax, 'type = "bce"', setup_version=5)
+    assert caplog.text.count("computes in float32, so ONNX logits differ") == 1
+
+
+def test_only_values_within_rounding_error_of_a_jump_can_miss_the_tolerance():
+    jumps = np.repeat(np.arange(-50, 50)[:, None] + 0.5, 3, axis=1)
+    offset = 2.0**-FEATURE_FRACTION_BITS
+    check_scores(RoundedInput, LARGE_TARGET_LOSS, np.vstack([jumps - offset, jumps + offset]))
+
+
+def test_tie_outside_the_checked_sample_changes_only_its_own_row():
+    exported, predict_scores = export_module(RareTopInput, LARGE_TARGET_LOSS)
+    values = np.array([[77.25, 77.25, 77.25], [77.25, 1, 2], [1, 1, 1]])
+    (scores,) = create_session(exported).run(["scores"], {"numeric": values})
+    np.testing.assert_allclose(scores[1:], predict_scores(values)[1:], rtol=0, atol=1e-5)
+    assert np.isfinite(scores[0]).all()
 
 
 def test_failed_conversion_prints_nothing(capfd):

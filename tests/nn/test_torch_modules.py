@@ -366,17 +366,11 @@ def check_exported_scores(tmp_path, factory):
 
 
 @pytest.mark.parametrize(
-    ("factory", "message"),
-    [
-        (PythonBranch, "data-dependent"),
-        (Float32Gate, "rounds values to float32"),
-        (create_scripted_cosine, "without torch.jit.script"),
-    ],
+    ("factory", "message"), [(PythonBranch, "data-dependent"), (Float32Gate, "above the tolerance")]
 )
-@pytest.mark.filterwarnings("ignore:.*torch.jit.script")
 def test_stored_model_without_an_equal_onnx_graph_is_refused(tmp_path, factory, message):
-    train_model(tmp_path, factory, setup_version=5)
-    with pytest.raises(ConfigError, match=f"to ONNX .*{message}"):
+    train_model(tmp_path, factory, setup_version=5, loss={"type": "mse", "target_std": 1e4})
+    with pytest.raises(ConfigError, match=f"ONNX .*{message}"):
         api.export_model(tmp_path, tmp_path / "model.onnx", factories=[get_factory_name(factory)])
     assert not (tmp_path / "model.onnx").exists()
 

@@ -66,7 +66,7 @@ def convert_module(
 
 
 def _export_module(module: torch.nn.Module, inputs: torch.Tensor, opset_version: int) -> bytes:
-    dynamic_shapes = ({0: torch.export.Dim("rows", min=2)},)
+    dynamic_shapes = ({0: torch.export.Dim.DYNAMIC},)
     program: Any = torch.onnx.export(
         torch.export.export(module, (inputs,), dynamic_shapes=dynamic_shapes, strict=False),
         input_names=["inputs"],

@@ -85,7 +85,7 @@ def _compute_atan2(y: Tensor, x: Tensor) -> Tensor:
 def _compute_determinant(x: Tensor) -> Tensor:
     """Expand along the first row, because ONNX Runtime's `Det` is float32."""
     if (size := x.size(-1)) > _MAX_DETERMINANT_SIZE:
-        return x.det()
+        return x.float().det().to(x.dtype)
     if size == 1:
         return x[..., 0, 0]
     minors = (torch.cat([x[..., 1:, :index], x[..., 1:, index + 1 :]], -1) for index in range(size))
@@ -98,6 +98,27 @@ def _compute_determinant(x: Tensor) -> Tensor:
 
 def _compute_distances(x: Tensor, y: Tensor, p: float = 2.0, _mode: int | None = None) -> Any:
     return torch.linalg.vector_norm(x[..., None, :] - y[..., None, :, :], p, -1)
+
+
+def _compute_embedding_bags(
+    weight: Tensor,
+    indexes: Tensor,
+    offsets: Tensor,
+    _scales_gradient: bool = False,
+    mode: int = 0,
+    _is_sparse: bool = False,
+    sample_weights: Tensor | None = None,
+    includes_last_offset: bool = False,
+    padding_index: int | None = None,
+) -> tuple[Tensor, None, None, None]:
+    """The exporter's loop is float32. The tolerance check refuses bags of unequal sizes."""
+    indexes = indexes.reshape(offsets.size(0) - int(includes_last_offset), -1)
+    is_used = (indexes != (-1 if padding_index is None else padding_index))[..., None]
+    vectors, counts = weight[indexes] * is_used.to(weight.dtype), is_used.to(weight.dtype).sum(1)
+    if sample_weights is not None:
+        vectors = vectors * sample_weights.reshape(is_used.shape)
+    maxima = vectors.masked_fill(~is_used, -math.inf).amax(1).masked_fill(counts == 0, 0)
+    return (vectors.sum(1), vectors.sum(1) / counts.clamp(min=1), maxima)[mode], None, None, None
 
 
 def _compute_range(start: float, end: float, step: float = 1, **options: Any) -> Tensor:
@@ -130,13 +151,16 @@ _DECOMPOSITIONS: dict[str, Callable[..., Any]] = {
     "cdist": _compute_distances,
     "celu": lambda x, alpha=1.0: alpha * torch.nn.functional.elu(x / alpha),
     "det": _compute_determinant,
+    "embedding_bag": _compute_embedding_bags,
     "hardtanh": lambda x, minimum=-1, maximum=1: x.clamp(minimum, maximum),
     "hardtanh_": lambda x, minimum=-1, maximum=1: x.clamp_(minimum, maximum),
+    "item": lambda x: x.reshape(()) if x.is_floating_point() else x.item(),
     "linalg_det": _compute_determinant,
     "log10": lambda x: x.log() / math.log(10),
     "log2": lambda x: x.log() / math.log(2),
     "log_sigmoid": lambda x: -torch.nn.functional.softplus(-x, threshold=math.inf),
     "nan_to_num": _replace_nonfinite_values,
+    "rrelu": lambda x, lower=1 / 8, upper=1 / 3, *_: x.where(x >= 0, x * ((lower + upper) / 2)),
     "scaled_dot_product_attention": _compute_attention,
     "sinc": lambda x: ((math.pi * x).sin() / (math.pi * x)).masked_fill(x == 0, 1),
     "squeeze": _squeeze_static_axes,

@@ -33,16 +33,20 @@ def iterate_graphs(graph: onnx.GraphProto) -> Iterator[onnx.GraphProto]:
     yield graph
 
 
-def rewrite_float64_nodes(builder: GraphBuilder, model: onnx.ModelProto) -> None:
-    """Raise ValueError if a value would lose precision. `builder` must be empty."""
+def has_narrowing_node(model: onnx.ModelProto) -> bool:
+    """Whether a node rounds float64 values to float32 or float16."""
     float64_names = _find_value_names(model, TensorProto.DOUBLE)
     narrow_names = _find_value_names(model, *_NARROW_TYPES)
-    for graph in iterate_graphs(model.graph):
-        for node in graph.node:
-            if float64_names.intersection(node.input[:1]) and narrow_names.intersection(
-                node.output
-            ):
-                raise ValueError("it rounds values to float32 or float16, which has no error bound")
+    return any(
+        float64_names.intersection(node.input[:1]) and narrow_names.intersection(node.output)
+        for graph in iterate_graphs(model.graph)
+        for node in graph.node
+    )
+
+
+def rewrite_float64_nodes(builder: GraphBuilder, model: onnx.ModelProto) -> None:
+    """Raise ValueError for an operator without a float64 equivalent. `builder` must be empty."""
+    float64_names = _find_value_names(model, TensorProto.DOUBLE)
     _prevent_fusions(model.graph, float64_names)
     for graph in iterate_graphs(model.graph):
         start = len(builder.nodes)

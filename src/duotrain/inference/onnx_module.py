@@ -11,7 +11,11 @@ from onnx import helper, numpy_helper
 from duotrain.config.job import TorchSpec
 from duotrain.errors import ConfigError
 from duotrain.inference.onnx_builder import GraphBuilder
-from duotrain.inference.onnx_float64 import iterate_graphs, rewrite_float64_nodes
+from duotrain.inference.onnx_float64 import (
+    has_narrowing_node,
+    iterate_graphs,
+    rewrite_float64_nodes,
+)
 from duotrain.model_file import Model
 from duotrain.nn.pytorch.child_process import call_in_child
 from duotrain.nn.pytorch.inspection import capture_module, create_module_source, describe_module
@@ -36,6 +40,8 @@ def convert_module(
         content = call_in_child(function_name, source, captured_module, parameters, opset_version)
         converted = onnx.load_from_string(content)
         _remove_node_metadata(converted.graph)
+        if captured_module is not None and has_narrowing_node(converted):
+            raise ValueError("it rounds values to float32 or float16, which has no error bound")
         rewrite_float64_nodes(GraphBuilder(model), converted)
         _add_padding_rows(converted.graph, padding)
         create_session(converted).run(None, {"inputs": padding})

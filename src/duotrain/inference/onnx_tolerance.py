@@ -1,5 +1,7 @@
 """Refuses an ONNX export whose `torch` layers move its scores too far from `predict`."""
 
+import logging
+
 import numpy as np
 import onnx
 
@@ -7,6 +9,7 @@ from duotrain.config.job import Job
 from duotrain.data.rows import FEATURE_FRACTION_BITS, FEATURE_LIMIT, Rows
 from duotrain.errors import ConfigError
 from duotrain.exit_status import is_transient_error
+from duotrain.inference.onnx_float64 import has_narrowing_node
 from duotrain.inference.onnx_module import create_session
 from duotrain.model_file import Model
 from duotrain.nn.float_model import FloatModel
@@ -26,7 +29,10 @@ def check_tolerance(model: Model, layers: onnx.ModelProto) -> None:
     """Compare `layers`, a graph from encoded rows to scores and logits, across the feature range.
 
     The logits count too, because a saturated score hides a difference that other rows would show.
+    For a float32 module of an earlier release, which exported it, they cause only a warning.
     """
+    is_captured = model.job.get_rules().captures_modules
+    allows_logit_errors, has_warned = not is_captured and has_narrowing_node(layers), False
     float_model, session = FloatModel(model.job), create_session(layers)
     encoder = InputEncoder(model.job.data, ParameterLayout())
     weights = float_model.layout.from_tensors(model.tensors)
@@ -44,16 +50,34 @@ def check_tolerance(model: Model, layers: onnx.ModelProto) -> None:
         if encoder.columns:
             parts.append(encoder.encode_categories(weights, rows.categories, 1))
         actual = np.stack(session.run(None, {layers.graph.input[0].name: np.hstack(parts)}))
-        actual, expected = actual[np.isfinite(expected)], expected[np.isfinite(expected)]
-        if not np.allclose(actual, expected, _RELATIVE_TOLERANCE, _ABSOLUTE_TOLERANCE):
+        score_error, logit_error = map(_measure_error, actual, expected)
+        if score_error or (logit_error and not allows_logit_errors):
             raise ConfigError(
-                f"ONNX differs from `predict` by {np.abs(actual - expected).max():.1e} for "
+                f"ONNX differs from `predict` by {max(score_error, logit_error):.1e} for "
                 f"features up to {bound:.0f}, above the tolerance of {_ABSOLUTE_TOLERANCE:g} plus "
                 f"{_RELATIVE_TOLERANCE:g} of the value, because a function of "
                 f"{' or '.join(list_factories(model.job))} amplifies rounding errors, as `topk` of "
                 "equal values does; score with `predict`, export the model as .safetensors, or "
                 "train a module without that function"
             )
+        if logit_error and not has_warned:
+            has_warned = True
+            logging.getLogger(__name__).warning(
+                "this model's module computes in float32, so ONNX logits differ from `predict` by "
+                "%.1e for features up to %.0f, and by more for larger ones; a warm start from it "
+                "computes in float64",
+                logit_error,
+                bound,
+            )
+
+
+def _measure_error(actual: Floats, expected: Floats) -> float:
+    """Return the largest difference outside the tolerance from a finite value, or 0."""
+    is_close = np.isclose(actual, expected, _RELATIVE_TOLERANCE, _ABSOLUTE_TOLERANCE)
+    is_error = np.isfinite(expected) & ~is_close
+    return float(
+        np.nan_to_num(np.abs(actual[is_error] - expected[is_error]), nan=np.inf).max(initial=0)
+    )
 
 
 def _draw_rows(job: Job, bound: float) -> Rows:

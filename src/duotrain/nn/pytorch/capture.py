@@ -8,6 +8,7 @@ import re
 import sys
 import traceback
 from collections.abc import Sized
+from contextlib import nullcontext
 from pathlib import Path
 from typing import Any
 
@@ -21,6 +22,7 @@ from torch.overrides import TorchFunctionMode
 
 from duotrain.errors import ConfigError
 from duotrain.nn.pytorch import graph
+from duotrain.nn.pytorch.coupling import has_row_count_branch, has_row_coupling
 from duotrain.nn.pytorch.eager import (
     ModuleFunction,
     apply_torch_settings,
@@ -30,16 +32,19 @@ from duotrain.nn.pytorch.eager import (
 from duotrain.nn.pytorch.function import Function, raise_resource_error
 from duotrain.nn.pytorch.inspection import ModuleSource
 from duotrain.nn.pytorch.precision import convert_to_float64
+from duotrain.nn.pytorch.probes import COUPLING_PROBLEM
 from duotrain.nn.pytorch.python_state import is_library_module
-from duotrain.nn.pytorch.structure import (
-    CUSTOM_BACKWARD_PROBLEM,
-    find_reduction_problem,
-    find_structure_problem,
+from duotrain.nn.pytorch.structure import CUSTOM_BACKWARD_PROBLEM, find_structure_problem
+from duotrain.nn.pytorch.values import (
+    add_weight_noise,
+    are_values_close,
+    draw_large_inputs,
+    draw_probe_values,
 )
-from duotrain.nn.pytorch.values import add_weight_noise, are_values_close, draw_probe_values
 from duotrain.ring.types import Floats
 
 _TOLERANCE = 1e-9
+_SUBSET_TOLERANCE = 1e-2  # Large inputs amplify the last bit of a float32 or float16 kernel.
 # `torch.export` assumes at least 2 rows, so only this comparison covers a single row.
 _COMPARED_ROW_COUNTS = (1, 37)
 _CONTROL_FUNCTIONS = {
@@ -49,7 +54,15 @@ _CONTROL_FUNCTIONS = {
 }
 _DIFFERENCE_PROBLEM = (
     "computes other values than its graph from torch.export; use the same tensor operations for "
-    "any row count, and read each parameter as an attribute of its module"
+    "any rows, without try/except, and read each parameter as an attribute of its module"
+)
+_ROW_COUNT_PROBLEM = (
+    "has a Python branch, loop or number that depends on the row count, which differs "
+    "between silos; apply tensor operations to all rows at once, with -1 as the row count"
+)
+_INPUT_STATE_PROBLEM = (
+    "keeps values of an earlier batch, such as the first batch's mean or a running maximum, which "
+    "differ between silos; use constants or parameters"
 )
 _DEFAULT_DTYPE_PROBLEM = (
     "depends on PyTorch's default dtype; convert integer and boolean tensors with "
@@ -68,14 +81,17 @@ class _DirectDistanceMode(TorchFunctionMode):
 class _ModeSelector(torch.nn.Module):
     """Sets the mode within the capture, so that a graph includes what `train` derives."""
 
-    def __init__(self, module: torch.nn.Module, is_training: bool) -> None:
+    def __init__(
+        self, module: torch.nn.Module, is_training: bool, function_mode: TorchFunctionMode | None
+    ) -> None:
         super().__init__()
         self.module, self.is_training = module, is_training
+        self.function_mode = function_mode or nullcontext()
 
     def forward(self, inputs: torch.Tensor) -> Any:
         self.module.train(True)
         self.module.train(self.is_training)
-        with _DirectDistanceMode():
+        with _DirectDistanceMode(), self.function_mode:
             return self.module(inputs.clone())  # The copy allows ReLU(inplace=True).
 
 
@@ -102,6 +118,8 @@ def _capture_checked_graphs(source: ModuleSource) -> bytes:
         is_training: export_program(source, create_function(source), is_training)
         for is_training in (True, False)
     }
+    if any(map(has_row_count_branch, programs.values())):
+        raise source.create_refusal(_ROW_COUNT_PROBLEM)
 
     def serialize_programs() -> bytes:
         graphs = {
@@ -114,13 +132,16 @@ def _capture_checked_graphs(source: ModuleSource) -> bytes:
         with apply_torch_settings(default_dtype):
             return _compute_results(source, graph.GraphFunction(content), weights)
 
-    actual = run_graphs(serialize_programs(), reference.default_dtype)
+    actual = run_graphs(content := serialize_programs(), reference.default_dtype)
     if not all(are_values_close(*pair, _TOLERANCE) for pair in zip(actual, expected, strict=True)):
         raise source.create_refusal(_DIFFERENCE_PROBLEM)
     for program in programs.values():
-        if problem := find_reduction_problem(program):
-            raise source.create_refusal(problem)
+        with apply_torch_settings(reference.default_dtype):
+            if has_row_coupling(program, source.in_features):
+                raise source.create_refusal(COUPLING_PROBLEM)
         convert_to_float64(program)
+    if problem := _find_large_input_problem(source, graph.GraphFunction(content), weights):
+        raise source.create_refusal(problem)
     content = serialize_programs()
     pairs = zip(run_graphs(content, torch.float32), run_graphs(content, torch.float64), strict=True)
     if not all(np.array_equal(*pair, equal_nan=True) for pair in pairs):
@@ -128,19 +149,57 @@ def _capture_checked_graphs(source: ModuleSource) -> bytes:
     return content
 
 
+def _find_large_input_problem(
+    source: ModuleSource, captured: Function, weights: Floats
+) -> str | None:
+    """Compare `captured` with a module whose first batch spans the range of the features.
+
+    Call this after the export, which refuses the loops that might not end for such inputs.
+    """
+    large_inputs = draw_large_inputs(source.in_features)
+    function = create_function(source, first_inputs=large_inputs)
+
+    def has_other_outputs(inputs: Floats, start: int, is_training: bool) -> bool:
+        try:
+            with apply_torch_settings(function.default_dtype):
+                actual, _ = captured.forward(weights, inputs[start:], is_training)
+            expected, _ = function.forward(weights, inputs, is_training)
+        except Exception as error:  # The module may accept only a narrower range.
+            raise_resource_error(error)
+            return False
+        return not are_values_close(
+            actual, expected[start:], _SUBSET_TOLERANCE if start else _TOLERANCE
+        )
+
+    for inputs, start, problem in (
+        (draw_probe_inputs(source), 0, _INPUT_STATE_PROBLEM),
+        (large_inputs, 0, _DIFFERENCE_PROBLEM),
+        (large_inputs[-1:], 0, _DIFFERENCE_PROBLEM),
+        (large_inputs, -3, COUPLING_PROBLEM),
+    ):
+        if has_other_outputs(inputs, start, True) or has_other_outputs(inputs, start, False):
+            return problem
+    return None
+
+
 def export_program(
-    source: ModuleSource, function: ModuleFunction, is_training: bool
+    source: ModuleSource,
+    function: ModuleFunction,
+    is_training: bool,
+    function_mode: TorchFunctionMode | None = None,
 ) -> ExportedProgram:
     """Export for any row count. `function` is unusable afterwards."""
+    # The validation consists of assertions on tensor values.
+    torch.distributions.Distribution.set_default_validate_args(False)
     for submodule in function.module.modules():
         for base in type(submodule).__mro__:
             for method in () if is_library_module(base.__module__) else vars(base).values():
                 getattr(method, "__globals__", {}).setdefault("len", _get_symbolic_length)
     with apply_torch_settings(function.default_dtype):
         return torch.export.export(
-            _ModeSelector(function.module, is_training),
+            _ModeSelector(function.module, is_training, function_mode),
             (torch.tensor(draw_probe_inputs(source)),),
-            dynamic_shapes=({0: torch.export.Dim("rows", min=2)},),
+            dynamic_shapes=({0: torch.export.Dim.DYNAMIC},),
             strict=False,
         )
 
@@ -231,11 +290,8 @@ def _describe_export_error(error: Exception) -> str:
             f"has a Python branch, loop or assertion on tensor values at {location}, which a "
             "captured graph cannot hold; use torch.where, a fixed iteration count, or no assertion"
         )
-    if "Constraints violated" in str(error):
-        return (
-            "has a Python branch, loop or number that depends on the row count, which differs "
-            "between silos; apply tensor operations to all rows at once, with -1 as the row count"
-        )
+    if re.search("Constraints violated|dim hint", str(error)):
+        return _ROW_COUNT_PROBLEM
     reason = str(error).strip().partition("\n")[0]
     return (
         f"fails in torch.export at {location} ({type(error).__name__}: {reason}); "

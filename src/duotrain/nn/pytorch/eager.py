@@ -16,7 +16,7 @@ import torch
 from torch.utils._python_dispatch import TorchDispatchMode
 
 from duotrain.errors import ConfigError
-from duotrain.nn.pytorch.function import Backward
+from duotrain.nn.pytorch.function import Backward, raise_resource_error
 from duotrain.nn.pytorch.inspection import ModuleSource
 from duotrain.nn.pytorch.projections import compute_projections
 from duotrain.nn.pytorch.tensors import (
@@ -169,10 +169,17 @@ def create_seeded_module(source: ModuleSource) -> Iterator[torch.nn.Module]:
 
 
 def create_function(
-    source: ModuleSource, function_type: type[ModuleFunction] = ModuleFunction
+    source: ModuleSource,
+    function_type: type[ModuleFunction] = ModuleFunction,
+    first_inputs: Floats | None = None,
 ) -> ModuleFunction:
     with create_seeded_module(source) as module:
         function = function_type(module)
+        try:
+            if first_inputs is not None:
+                function.forward(function.initial_weights, first_inputs, is_training=True)
+        except Exception as error:  # The module may accept only a narrower range.
+            raise_resource_error(error)
         function.select_default_dtype(function.initial_weights, draw_probe_inputs(source))
     return function
 

@@ -4,7 +4,6 @@ No verdict depends on values: a hook counts whether or not it changes a gradient
 take the only path through the module's code, because the export refuses a branch on values.
 """
 
-import re
 import sys
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
@@ -14,12 +13,11 @@ from unittest import mock
 import torch
 from torch.autograd.function import BackwardCFunction
 from torch.overrides import TorchFunctionMode
-from torch.utils._pytree import tree_leaves
 
 from duotrain.nn.pytorch.eager import apply_torch_settings, create_seeded_module, draw_probe_inputs
 from duotrain.nn.pytorch.graph import run_both_branches
 from duotrain.nn.pytorch.inspection import ModuleSource
-from duotrain.nn.pytorch.probes import COUPLING_PROBLEM, RANDOMNESS_PROBLEM
+from duotrain.nn.pytorch.probes import RANDOMNESS_PROBLEM
 from duotrain.nn.pytorch.python_state import read_generator_states, read_python_state
 
 CUSTOM_BACKWARD_PROBLEM = (
@@ -46,8 +44,6 @@ _SCRIPT_PROBLEM = (
     "has a TorchScript module, which torch.export cannot capture; "
     "return the module without torch.jit.script or torch.jit.trace"
 )
-# These read only the dtype of the operand that has rows, or hide its row axis for `torch.vmap`.
-_METADATA_OPERATOR = re.compile(r"aten\.(new_|type_as|to\.)|_add_batch_dim")
 _PROBLEMS_BY_NAME = {
     "register_hook": _HOOK_PROBLEM,
     "register_post_accumulate_grad_hook": _HOOK_PROBLEM,
@@ -73,8 +69,8 @@ def find_structure_problem(source: ModuleSource, default_dtype: torch.dtype) -> 
     """Check a new module from its first call, in both modes, with several rows and with one."""
     inputs = torch.tensor(draw_probe_inputs(source), requires_grad=True)
     with _disable_compilation(), create_seeded_module(source) as module:
-        if problem := find_script_problem(module):
-            return problem
+        if any(isinstance(each, torch.jit.ScriptModule) for each in module.modules()):
+            return _SCRIPT_PROBLEM
         with suppress(RuntimeError):  # As in `select_default_dtype`, for lazy constants.
             if problem := _find_call_problem(module, inputs):
                 return problem
@@ -87,38 +83,6 @@ def find_structure_problem(source: ModuleSource, default_dtype: torch.dtype) -> 
         if read_generator_states(module) != generator_states:
             return RANDOMNESS_PROBLEM
     return None if read_python_state(module) == state else _STATE_PROBLEM
-
-
-def find_script_problem(module: torch.nn.Module) -> str | None:
-    is_scripted = any(isinstance(each, torch.jit.ScriptModule) for each in module.modules())
-    return _SCRIPT_PROBLEM if is_scripted else None
-
-
-def find_reduction_problem(program: torch.export.ExportedProgram) -> str | None:
-    """Find a used operator that removes the row axis, such as the maximum of a whole batch."""
-
-    def has_row_axis(node: torch.fx.Node) -> bool | None:
-        """Return None unless the node's result has a tensor."""
-        tensors = [each for each in tree_leaves(node.meta.get("val")) if torch.is_tensor(each)]
-        sizes = [size for tensor in tensors for size in tensor.shape]
-        return any(isinstance(size, torch.SymInt) for size in sizes) if tensors else None
-
-    for module in program.graph_module.modules():
-        used_nodes: set[torch.fx.Node] = set()
-        for node in (
-            reversed(module.graph.nodes) if isinstance(module, torch.fx.GraphModule) else ()
-        ):
-            is_in_place = getattr(getattr(node.target, "_schema", None), "is_mutable", False)
-            if node.op == "output" or is_in_place or node in used_nodes:
-                used_nodes.update(node.all_input_nodes)
-                reads_rows = any(map(has_row_axis, node.all_input_nodes))
-                if (
-                    reads_rows
-                    and has_row_axis(node) is False
-                    and not _METADATA_OPERATOR.search(str(node.target))
-                ):
-                    return COUPLING_PROBLEM
-    return None
 
 
 @contextmanager
