@@ -13,6 +13,7 @@ from typing import Any
 
 import numpy as np
 import torch
+from torch.jit._fuser import optimized_execution
 from torch.overrides import TorchFunctionMode
 
 from duotrain.nn.pytorch.capture import convert_program, export_program
@@ -75,7 +76,7 @@ class _LoadedScript(torch.nn.Module):
     def forward(self, inputs: torch.Tensor) -> Any:
         for set_parameter, index in self.setters:
             set_parameter(self.weights[index])
-        with torch.jit.optimized_execution(False):  # Its profiler makes the row count a constant.
+        with optimized_execution(False):  # Its profiler makes the row count a constant.
             return self.call_script(inputs)
 
 
