@@ -56,3 +56,4 @@ An independent check trained the benchmark job for 1,000 steps with a fifth of t
 including rows with a switched ReLU. The error was 0.6% to 2.8% of the gradient, with a median of 1.2%, so it did not reproduce the single batch above.
 Its mean norm was 9.1e-5, against 7.7e-3 for a batch's deviation from the mean gradient. The mean of the 64 errors had a norm of 2.0e-5, where
 independent noise would give 1.1e-5. That is 1.3% of the mean gradient.
+After 3,000 steps, that job's weights were 6.0e-4 from PyTorch float64. The whole 14,649 steps were not measured.
