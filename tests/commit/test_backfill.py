@@ -2,7 +2,7 @@
 
 import asyncio
 import shutil
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 
 import pytest
 from msgspec.structs import replace
@@ -314,4 +314,46 @@ async def test_a_batch_that_does_not_link_is_not_stored(pair, monkeypatch):
         await pair.restart()
     assert pair.ledgers[1].get_uncopied_record_count() == 11
     await pair.connect()
+    check_whole_chains(pair, records)
+
+
+@each_server
+@pytest.mark.parametrize("is_hash_in_chain", [True, False])
+@run_with_pair
+async def test_a_rewind_hash_is_checked_against_uncopied_records(
+    pair, server_index, is_hash_in_chain
+):
+    records = await commit_chain(pair)
+    await begin_backfill(pair, server_index)
+    record_hash = compute_record_hash(records[2]) if is_hash_in_chain else b"x" * 32
+    pair.run = replace(pair.run, rewind_count=1, rewind_hash=record_hash.hex())
+    pair.should_drop = lambda message: isinstance(message, BackfillMessage)
+    await pair.restart(awaits_backfill=False)
+    with pytest.raises(SessionError, match="must first be copied"):
+        pair.ledgers[server_index].check_run_table()
+    pair.should_drop = lambda message: False
+    await pair.connect(awaits_backfill=False)
+    with nullcontext() if is_hash_in_chain else pytest.raises(HaltError, match="rewind_hash"):
+        pair.ledgers[server_index].check_run_table()
+    check_whole_chains(pair, records)
+
+
+@each_server
+@pytest.mark.parametrize("restored_name", ["chain.sqlite", "payloads", "."])
+@run_with_pair
+async def test_a_backup_from_the_middle_of_the_copy_is_restored(pair, server_index, restored_name):
+    records, directory = await commit_chain(pair), pair.directories[server_index]
+    await begin_backfill(pair, server_index, 12)
+    pair.close()
+    backup = shutil.copytree(directory, directory.with_name("backup"))
+    await pair.restart()
+    records += await pair.commit_kinds("validation", "export", "step", "step", "checkpoint")
+    for ledger in pair.ledgers:
+        await ledger.prune(records[-1].index)
+    pair.close()
+    (directory / restored_name).rename(directory.with_name("replaced"))
+    (backup / restored_name).rename(directory / restored_name)
+    await pair.restart()
+    empty_server(pair, 1 - server_index)
+    await pair.restart()
     check_whole_chains(pair, records)

@@ -99,3 +99,23 @@ def test_random_faults_on_a_chain_that_needs_a_backfill():
         assert not outcome.violations, seed
         events.update(outcome.counters)
     assert any(event.startswith("begin_backfill") for event in events)
+
+
+@pytest.mark.usefixtures("slow_down_backfill")
+@pytest.mark.parametrize("faulty_name", COORDINATORS)
+@pytest.mark.parametrize("name", COORDINATORS)
+def test_faults_while_the_end_of_the_run_awaits_the_copy(name, faulty_name):
+    with start_run(step_count=30, **SCENARIO) as run:
+        node = run.nodes[faulty_name]
+        run.advance_by(28)
+        empty_node(run, name)
+        run.wait_until(lambda: run.step == 30)
+        node.full_until = run.world.scheduler.now + 3
+        run.run_for(2.5)
+        node.process.pause(8)
+        run.run_for(8.5)
+        assert count_uncopied_records(run, name) > 0
+        run.world.crash_node(node, True)
+        empty_node(run, "bank-000.0")
+        run.wait_until(lambda: all(each.has_finished for each in run.nodes.values()), 300)
+        assert is_complete(run, name)
