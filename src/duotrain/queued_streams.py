@@ -7,6 +7,7 @@ import os
 import select
 import sys
 import threading
+from collections.abc import Iterable
 
 MAX_QUEUED_BYTES = 1 << 20
 EXIT_TIMEOUT_SECONDS = 5.0
@@ -23,6 +24,9 @@ class QueuedStream(io.RawIOBase):
 
     def fileno(self) -> int:
         return self.name
+
+    def isatty(self) -> bool:
+        return os.isatty(self.name)
 
     def writable(self) -> bool:
         return True
@@ -54,9 +58,15 @@ class QueuedStream(io.RawIOBase):
                 self._condition.notify_all()
 
 
-def install_queued_streams() -> None:
-    """Replace `sys.stdout` and `sys.stderr`, which covers libraries and `torch` layers too."""
-    for name, descriptor in ("stdout", 1), ("stderr", 2):
-        stream = QueuedStream(descriptor)
+def install_queued_streams(names: Iterable[str] = ("stdout", "stderr")) -> None:
+    """Replace these attributes of `sys`, which covers libraries and `torch` layers too."""
+    for name in names:
+        stream = QueuedStream(getattr(sys, name).fileno())
         atexit.register(stream.wait_until_written, EXIT_TIMEOUT_SECONDS)
         setattr(sys, name, io.TextIOWrapper(stream, errors="backslashreplace", line_buffering=True))
+
+
+def drain_standard_error() -> None:
+    """Wait up to EXIT_TIMEOUT_SECONDS, so that queued lines precede later standard output."""
+    if isinstance(stream := getattr(sys.stderr, "buffer", None), QueuedStream):
+        stream.wait_until_written(EXIT_TIMEOUT_SECONDS)

@@ -139,6 +139,7 @@ def test_endpoint_serves_metrics_and_health(tmp_path, monkeypatch):
         families = text_string_to_metric_families(send_request(address, "/metrics")[1])
         samples = {(s.name, *s.labels.values()): s.value for f in families for s in f.samples}
         assert samples["duotrain_committed_step",] == 3
+        assert samples["duotrain_uncopied_records",] == 0
         assert samples["duotrain_link_bytes_total", "between_servers"] == 200
         assert samples["duotrain_state", "waiting"] == 1
         page = (Path(__file__).parents[2] / "docs" / "monitoring.md").read_text(encoding="utf-8")

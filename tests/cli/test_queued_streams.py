@@ -7,6 +7,7 @@ import sys
 
 import pytest
 
+from cluster_harness import create_workspace
 from duotrain.queued_streams import MAX_QUEUED_BYTES, QueuedStream
 
 
@@ -39,3 +40,19 @@ def test_node_exits_while_its_standard_error_is_full(tmp_path):
     with open_full_pipe(is_blocking=True) as (_, writer):
         command = [sys.executable, "-m", "duotrain", "helper"]
         assert subprocess.run(command, cwd=tmp_path, stderr=writer, timeout=120).returncode == 2
+
+
+@pytest.mark.cluster
+def test_local_supervises_its_nodes_while_its_standard_error_is_full(tmp_path):
+    workspace = create_workspace(tmp_path, (90, 10))
+    command = [sys.executable, "-m", "duotrain", "local", *workspace.get_arguments()]
+    with open_full_pipe(is_blocking=True) as (_, writer):
+        output = subprocess.check_output(command, stderr=writer, text=True, timeout=120)
+    assert workspace.compute_reference_digest() in output
+
+
+def test_terminal_is_detected_for_the_progress_bar():
+    primary, secondary = os.openpty()
+    with os.fdopen(primary, "rb"), os.fdopen(secondary, "wb"), open_full_pipe(True) as (_, writer):
+        assert QueuedStream(secondary).isatty()
+        assert not QueuedStream(writer.fileno()).isatty()

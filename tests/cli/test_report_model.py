@@ -45,3 +45,26 @@ def test_model_without_a_release_file_is_unconfirmed(tmp_path):
     page = create_report(extract_silo("6bd944d/sgd", tmp_path))
     assert "unconfirmed" in page
     assert "The audit passed" in page
+
+
+def test_validation_log_of_another_run_fails_the_audit(tmp_path):
+    directory = extract_silo(RUN_NAME, tmp_path)
+    page = create_report(directory)
+    assert "Metric at step" in page
+    assert "metrics are unconfirmed" not in page
+    shutil.copy(extract_silo("6bd944d/sgd", tmp_path / "other") / "validation.jsonl", directory)
+    page = create_report(directory)
+    assert "Metric at step" not in page
+    assert "The audit failed" in page
+    assert "metrics are unconfirmed" in create_report(directory, [])
+
+
+def test_evidence_of_another_run_does_not_confirm_its_files(tmp_path):
+    directory = extract_silo(OTHER_RUN_NAME, tmp_path)
+    other_directory = extract_silo(RUN_NAME, tmp_path / "other")
+    for name in (*OUTPUT_NAMES, "validation.jsonl"):
+        shutil.copy(other_directory / name, directory)
+    page = create_report(directory, [other_directory, other_directory.with_name("helper")])
+    assert RUNS[RUN_NAME]["stop_digest"] not in page
+    assert "metrics are unconfirmed" in page
+    assert "The audit failed" in page

@@ -71,6 +71,8 @@ def main() -> NoReturn:
         sys.stdout.reconfigure(errors="backslashreplace")
     if sys.argv[1:] and _is_node(sys.argv[1]) and not {"-h", "--help"} & set(sys.argv):
         install_queued_streams()
+    elif sys.argv[1:2] in (["local"], ["demo"]):  # Their standard output is a result, not a log.
+        install_queued_streams(["stderr"])
     exit_status = run_command(sys.argv[1:])
     discard_unwritable_errors()
     sys.exit(exit_status)

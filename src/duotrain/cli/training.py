@@ -30,6 +30,7 @@ from duotrain.launcher.local import MAX_WORKER_COUNT, Launcher, LocalOptions
 from duotrain.launcher.run_directory import ORCHESTRATOR
 from duotrain.model_file import MODEL_FILE_NAME
 from duotrain.monitoring.status_files import read_events
+from duotrain.queued_streams import drain_standard_error
 
 
 def train_locally(
@@ -165,6 +166,7 @@ def run_launcher(options: LocalOptions) -> dict[str, Any]:
         # A silo without rows in the first step may have compared its data later.
         warning_printer.print_new_warnings()
         print_release_warnings(options.run_directory / ORCHESTRATOR, started_at)
+        drain_standard_error()
         return result
     finally:
         for number, handler in previous_handlers.items():

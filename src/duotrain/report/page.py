@@ -20,7 +20,7 @@ from duotrain.output_file import replace_file
 from duotrain.report.charts import Points, create_line_chart
 from duotrain.report.data_profile import create_profile_section
 from duotrain.report.markup import create_element, create_note, create_table
-from duotrain.report.released_model import describe_released_model
+from duotrain.report.released_model import confirm_validations, describe_released_model
 from duotrain.silo.validation_log import VALIDATION_FILE_NAME
 
 MAX_TABLE_ROWS = 40
@@ -64,15 +64,17 @@ def write_report_page(
         other_directories = [run.path / name for name in SERVER_NAMES] if is_local_run else []
     directories = list(dict.fromkeys(p.resolve() for p in [state_directory, *other_directories]))
     events = _read_node_events([path for path in directories if not path.is_file()])
+    validations = _read_validations(state_directory)  # A chain that is read later has them all.
     nodes = read_evidence(directories)
     audit = audit_evidence(nodes)
     model_rows, model_findings = describe_released_model(state_directory, nodes)
-    audit.findings += model_findings
+    confirmed, validation_findings = confirm_validations(state_directory, nodes, validations)
+    audit.findings += model_findings + validation_findings
     title = f"Training report for {status.party}"
     sections = {
         "Run": _create_summary(status, model_rows),
         "Data": create_profile_section(state_directory),
-        "Validation": _create_validation(state_directory, status.party),
+        "Validation": _create_validation(validations, confirmed, status.party),
         "Throughput": _create_throughput(state_directory),
         "Stalls by party": _create_stalls(events),
         "Recoveries": _create_recoveries(events),
@@ -112,15 +114,27 @@ def _create_summary(status: RunStatus, model_rows: list[tuple[str, str]]) -> lis
     return [create_table((), rows + model_rows)]
 
 
-def _create_validation(state_directory: Path, party_name: str) -> list[Element]:
-    path, keys = state_directory / VALIDATION_FILE_NAME, ("step", "own", "consortium", "curve")
-    entries = {
-        entry["step"]: entry
-        for entry in read_json_lines(path, keys)
-        if entry["curve"].keys() >= {"recall", "precision"}
-    }
-    if not entries:
+def _read_validations(state_directory: Path) -> list[dict[str, Any]]:
+    keys = "step", "own", "consortium", "curve"
+    entries = read_json_lines(state_directory / VALIDATION_FILE_NAME, keys)
+    return [entry for entry in entries if entry["curve"].keys() >= {"recall", "precision"}]
+
+
+def _create_validation(
+    validations: list[dict[str, Any]], confirmed: list[dict[str, Any]] | None, party_name: str
+) -> list[Element]:
+    if not validations:
         return [create_note("No validation has run. Only silos see metrics.")]
+    if confirmed is None:
+        note = "These metrics are unconfirmed: add a server's current evidence to the report."
+        return [create_note(note), *_create_metrics(validations, party_name)]
+    if not confirmed:
+        return [create_note(f"The servers' evidence has no entry of {VALIDATION_FILE_NAME}.")]
+    return _create_metrics(confirmed, party_name)
+
+
+def _create_metrics(validations: list[dict[str, Any]], party_name: str) -> list[Element]:
+    entries = {entry["step"]: entry for entry in validations}
     last = entries[max(entries)]
     labels = {"consortium": "Whole consortium", "own": f"Rows of {party_name}"}
     if last["own"].get("row_count") and "loss" not in last["own"]:

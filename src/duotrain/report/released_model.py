@@ -1,12 +1,15 @@
-"""Decides whether the model file in a state directory is the one that its run released."""
+"""Decides whether the model and the metrics in a state directory are from its own run."""
 
 from collections.abc import Sequence
 from pathlib import Path
+from typing import Any
 
+from duotrain.commit.chain import Entry
 from duotrain.commit.evidence import Finding, NodeEvidence
 from duotrain.errors import ConfigError
 from duotrain.model_file import MODEL_FILE_NAME, compute_model_digest, read_model
 from duotrain.silo.release_store import read_export_hash, read_verified_result
+from duotrain.silo.validation_log import VALIDATION_FILE_NAME
 
 _TITLE = "Released model"
 
@@ -16,7 +19,7 @@ def describe_released_model(
 ) -> tuple[list[tuple[str, str]], list[Finding]]:
     """Return the summary's rows, and a finding if the file contradicts the evidence of `nodes`.
 
-    The rows describe the model only if its export record is a silo's head or in a server's chain.
+    The rows describe the model only if its export record is the silo's head or in its chain.
     """
     path = state_directory / MODEL_FILE_NAME
     if not path.exists():
@@ -33,13 +36,11 @@ def describe_released_model(
         return refuse_model("is unreadable or corrupt")
     if not read_verified_result(state_directory, export_hash):
         return refuse_model("or its result file is not the one that this silo received")
-    chains = [node.chain.entries for node in nodes if node.chain is not None]
-    heads = [node.silo_head for node in nodes if node.silo_head is not None]
-    record_hashes = {entry.record_hash for entries in chains for entry in entries}
-    if export_hash not in record_hashes.union(head.record_hash for head in heads):
+    record_hashes = {entry.record_hash for entry in _find_own_chain(state_directory, nodes)}
+    if export_hash not in record_hashes | {_find_head_hash(state_directory, nodes)}:
         if not export_hash:
             return [(_TITLE, f"unconfirmed: nothing ties {path.name} to a record of this run")], []
-        if chains and all(head.record_hash in record_hashes for head in heads):
+        if record_hashes:
             return refuse_model("is from another run, or from before a rewind")
         return [(_TITLE, "unconfirmed: add a server's current evidence to the report")], []
     return [
@@ -48,3 +49,40 @@ def describe_released_model(
         ("Input columns", ", ".join([*model.job.data.numeric, *model.job.data.categorical])),
         (_TITLE, f"step {model.step:,}, digest {compute_model_digest(model.tensors)}"),
     ], []
+
+
+def confirm_validations(
+    state_directory: Path, nodes: Sequence[NodeEvidence], validations: list[dict[str, Any]]
+) -> tuple[list[dict[str, Any]] | None, list[Finding]]:
+    """Return the `validations` that the silo's chain has, or None if `nodes` lack that chain.
+
+    Any other validation is a finding, unless it may be newer than the evidence.
+    """
+    if not (chain := _find_own_chain(state_directory, nodes)):
+        return None, []
+    attempts = {entry.header.attempt.hex() for entry in chain if entry.header.kind == "validation"}
+    head = chain[-1].header
+    stop_step = head.step + (head.kind in ("validation", "export"))
+    findings = [
+        Finding(
+            "model",
+            f"step {item['step']} in {state_directory / VALIDATION_FILE_NAME} is from another run, "
+            "or from before a rewind; remove the file and finish the run with this silo",
+        )
+        for item in validations
+        if item.get("attempt") not in attempts and item["step"] < stop_step
+    ]
+    return [item for item in validations if item.get("attempt") in attempts], findings[:1]
+
+
+def _find_head_hash(state_directory: Path, nodes: Sequence[NodeEvidence]) -> bytes | None:
+    heads = (node.silo_head for node in nodes if node.directory == state_directory.resolve())
+    return next((head.record_hash for head in heads if head), None)
+
+
+def _find_own_chain(state_directory: Path, nodes: Sequence[NodeEvidence]) -> Sequence[Entry]:
+    """Return the longest chain that has the head of the silo in `state_directory`, if any."""
+    head_hash = _find_head_hash(state_directory, nodes)
+    chains = (node.chain.entries for node in nodes if node.chain is not None)
+    own_chains = (chain for chain in chains if any(e.record_hash == head_hash for e in chain))
+    return max(own_chains, key=len, default=[])
