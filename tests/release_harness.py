@@ -11,6 +11,12 @@ from fault_injection import runner
 REFUSING_NAME = "bank-001"
 CONSENT_FLAG = "allow-gradient-sharing"
 DEFER_SETTINGS = {"straggler_policy": "defer", "min_contributing_silos": 2}
+REFUSING_NODES = [
+    ("", "orchestrator"),
+    ("ignore_consent_at_orchestrator", "helper"),
+    ("ignore_consent_at_servers", REFUSING_NAME),
+]
+"""Each planted bug, and the node that must then refuse by itself."""
 
 
 def start_until_step(run, step, *absent_names):
@@ -72,6 +78,7 @@ def create_private_run(directory, planted_bug="", row_counts=(200, 100), **train
     job = {"model": {"silo": []}, "data": {"validation_fraction": 0.1}, "training": training}
     workspace = create_workspace(directory, row_counts, job)
     with runner.create_run(workspace, planted_bug=planted_bug) as run:
+        run.control.set_release_minimums()
         run.nodes[REFUSING_NAME].flags[CONSENT_FLAG] = None
         yield run
 
@@ -103,9 +110,9 @@ def release_after_hidden_rollback(run):
     return result
 
 
-def interrupt_release(run, step):
-    """Stop every node between the validation and the export."""
-    run.control.add_kill("orchestrator", "before store record export")
+def interrupt_release(run, step, kind="export"):
+    """Stop every node before the release's record of that kind."""
+    run.control.add_kill("orchestrator", f"before store record {kind}")
     start_until_step(run, step)
     run.nodes["orchestrator"].is_supervised = False
     run.wait_until(lambda: run.nodes["orchestrator"].process.poll(), "kill")
