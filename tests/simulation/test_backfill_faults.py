@@ -119,3 +119,29 @@ def test_faults_while_the_end_of_the_run_awaits_the_copy(name, faulty_name):
         empty_node(run, "bank-000.0")
         run.wait_until(lambda: all(each.has_finished for each in run.nodes.values()), 300)
         assert is_complete(run, name)
+
+
+@pytest.mark.usefixtures("slow_down_backfill")
+@pytest.mark.parametrize("is_silo_emptied", [False, True])
+@pytest.mark.parametrize("name", COORDINATORS)
+def test_a_disk_fills_while_a_silo_awaits_the_copy(name, is_silo_emptied):
+    with start_run(replica_counts=(2, 1, 1), **SCENARIO) as run:
+        run.advance_by(2)
+        run.stop_node("bank-000.1")
+        run.advance_by(18)
+        empty_node(run, name)
+        run.advance_by(1)
+        if is_silo_emptied:
+            run.nodes["bank-000.1"].image = DiskImage()
+        run.restart_node("bank-000.1")
+        run.run_for(0.5)
+        assert count_uncopied_records(run, name) > 4
+
+        def fill_disk_before_transaction(process, point):
+            if process.node.name == name and point.startswith("before transaction"):
+                process.node.full_until = run.world.scheduler.now + 0.5
+                run.world.on_point = lambda process, point: None
+
+        run.world.on_point = fill_disk_before_transaction
+        run.wait_until(lambda: run.world.counters[f"wait_for_disk_space on {name}"])
+        run.advance_by(2, 60)

@@ -19,7 +19,8 @@ On SessionError or DiskFullError, close the connection and reconnect. Other erro
 """
 
 import asyncio
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from contextlib import contextmanager
 from functools import partial
 from pathlib import Path
 from typing import SupportsInt
@@ -29,7 +30,7 @@ import numpy as np
 
 from duotrain.commit.chain import Entry, find_retained_payloads, get_head_hash
 from duotrain.commit.disk import ServerDisk
-from duotrain.commit.errors import PrunedPayloadError, SessionError
+from duotrain.commit.errors import DiskFullError, PrunedPayloadError, SessionError
 from duotrain.commit.host import Proposal
 from duotrain.commit.messages import ChainTag
 from duotrain.commit.payload_store import RecoveryCallback
@@ -57,6 +58,15 @@ from duotrain.ring.types import Words
 
 PAYLOAD_THREAD_COUNT = 3
 """One per payload of a step."""
+
+
+@contextmanager
+def _translate_disk_full_error() -> Iterator[None]:
+    """The session's owner waits for disk space. A reader learns only that the session has ended."""
+    try:
+        yield
+    except DiskFullError as error:
+        raise SessionError(str(error)) from error
 
 
 class Ledger:
@@ -320,12 +330,14 @@ class Ledger:
         and, on a contradiction, for one round trip to the peer.
         """
         session = self._get_session()
-        await session.wait_until_synchronized(should_settle_commit=False)
+        with _translate_disk_full_error():
+            await session.wait_until_synchronized(should_settle_commit=False)
         await self._wait_until_copied(head.index if head else 0)
         if head is None or self._is_consistent(head):
             return
         # The peer may have moved on with a second copy of this server, which is no data loss.
-        await session.probe_peer()
+        with _translate_disk_full_error():
+            await session.probe_peer()
         if not self._is_consistent(head):
             raise self._create_loss_error(
                 f"{head.index} (step {head.step}), which {silo_name} saw committed"
@@ -361,7 +373,9 @@ class Ledger:
 
     async def _wait_until_copied(self, index: int) -> None:
         if index in self._store.uncopied_indexes:
-            await self._get_session().wait_until(lambda: index not in self._store.uncopied_indexes)
+            session = self._get_session()
+            with _translate_disk_full_error():
+                await session.wait_until(lambda: index not in self._store.uncopied_indexes)
 
     def _list_retained_payloads(self) -> list[tuple[Entry, PayloadName]]:
         retained = self._store.retained
