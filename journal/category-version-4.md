@@ -23,7 +23,7 @@ in production.
 | `Y`, `t` and `1` in a hashed column | Keeping them apart splits flags from Oracle, PostgreSQL and MySQL. Merging joins the codes `F` and `N` | Merge, and refuse a training column with two such spellings and other values. Codes that occur only at different banks still share a bucket |
 | A bank's date format | A job key changes the job hash for all banks, and does not cover an input of `predict`. An option would be needed on every command that reads a table | A file beside the table. The scan's cache key covers it |
 | Unicode version | Python's tables differ by version | Fold only characters of Unicode 3.2 and a few later capitals. Python 3.11 and 3.14 gave the same digest of 139,263 folded code points |
-| `5411.` with an earlier model | A refusal would stop a model that was trained on such cells | `predict` and the profile warn. ONNX has no warning, so it marks the row |
+| `5411.` with an earlier model | A refusal would stop a model that was trained on such cells | `predict` and the profile warn. ONNX first marked the row, [which broke such a model](bugs/category-version-4-regressions.md) |
 | An invalid ONNX row | A flag alone is silent in a caller that reads only `scores` | `is_valid`, and NaN scores |
 
 ## Rewriting text in ONNX

@@ -96,6 +96,12 @@ def test_odd_text_marks_only_its_row(hashed_graph):
     assert compute_indexes(texts + clean_texts) == expected
 
 
+def test_long_user_agent_is_scored(hashed_graph):
+    compute_indexes, encoder = hashed_graph
+    texts = ["Mozilla/5.0 (iPhone) " * 45, "7-ELEVEN 2011"]
+    assert compute_indexes(texts) == encoder.encode_cells(texts)
+
+
 def test_rare_notation_is_marked_and_its_canonical_text_is_scored(hashed_graph):
     compute_indexes, encoder = hashed_graph
     for canonical, text in list_pairs(RARE_SPELLINGS):

@@ -421,6 +421,40 @@ def test_raw_bits_are_refused(read_parquet):
         read_parquet([b"\0", b"\1"])
 
 
+def test_names_and_ranges_that_resemble_values_are_text(read_csv):
+    texts = ["7-ELEVEN 2011", "7 Eleven 2041", "5 Guys 1987", "12-SHOP-2024", "1 Market 2020"]
+    texts += ["65+", "0+", "10+ years", "0x1f", "@ home", "b's"]
+    assert read_csv(texts) == compute_buckets(map(str.lower, texts))
+
+
+def test_boolean_words_among_many_names_are_an_ordinary_collision(read_parquet):
+    names = [f"shop {index}" for index in range(1000)]
+    assert read_parquet(["T", "Y", *names]) == compute_buckets(["1", "1", *names])
+
+
+def test_trailing_minus_follows_the_decimal_mark_of_the_file(read_csv):
+    assert read_csv(["5411,00-", "5,411-"], amount="1,5") == read_csv([-5411, -5.411])
+
+
+@pytest.mark.parametrize(
+    "stored_type", [pa.date32(), pa.timestamp("us"), pa.timestamp("ns", "UTC")]
+)
+def test_infinite_date_of_duckdb_equals_its_text(read_csv, read_parquet, stored_type):
+    limit = 2 ** (stored_type.bit_width - 1) - 1
+    cells = pa.array([limit, -limit, 0, None], stored_type)
+    assert read_parquet(cells) == read_csv(["infinity", "-infinity", "1970-01-01", ""])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a backslash may be part of the text")
+@pytest.mark.parametrize(("text", "value"), [(r"a\nb", "a\nb"), (r"\x616263", b"abc")])
+def test_escape_sequence_is_the_category_of_its_value_or_refused(
+    read_csv, read_parquet, text, value
+):
+    expected = read_parquet([value])
+    with contextlib.suppress(DataError):
+        assert read_csv([text]) == expected
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="an integer does not show its unit")
 @pytest.mark.parametrize(
     ("text", "value"), [("45352", date(2024, 3, 1)), ("90000000", timedelta(seconds=90))]

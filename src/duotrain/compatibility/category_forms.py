@@ -8,7 +8,7 @@ from duotrain.config.category_values import REGIONAL_DATE_PATTERN
 from duotrain.data.category_forms import find_matches, find_rounded_cells
 from duotrain.data.profile import SuspectForm
 
-TRAILING_POINT_PATTERN = r"(?:[+-] *)?[0-9]+\.(?:[eE][+-]?[0-9]+)?"
+_TRAILING_POINT_PATTERN = r"(?:[+-] *)?[0-9]+\.(?:[eE][+-]?[0-9]+)?"
 _YEAR_FIRST_PATTERN = "(?:19|20)[0-9]{2}(?:[/.][0-3]?[0-9]){2}(?: .*)?"
 _PADDING = r"\x00\x1a\x{a0}\x{202f}\x{feff}"
 _PATTERNS: dict[SuspectForm, str] = {
@@ -18,8 +18,9 @@ _PATTERNS: dict[SuspectForm, str] = {
         rf"[\x01-\x08\x0e-\x19\x1b\x{{200b}}]|[^\s{_PADDING}]\s*[{_PADDING}]+\s*[^\s{_PADDING}]"
     ),
     "notation": (
-        rf"^ *(?:{TRAILING_POINT_PATTERN}|[0-9]+-|'[0-9]+|[1-9][0-9]{{0,2}}(?:,[0-9]{{3}})+|[tf?.]"
-        r"|NaT|(?i:[(<\[]null[)>\]])|[0-9]{3,}:[0-9:]{5}|[0-9]+ days?, [0-9:.]+|INTERVAL '.*) *$"
+        rf"^ *(?:{_TRAILING_POINT_PATTERN}|[0-9]+-|'[0-9]+|[1-9][0-9]{{0,2}}(?:,[0-9]{{3}})+|[tf?.]"
+        r"|NaT|(?i:[(<\[]null[)>\]])|[0-9]{3,}:[0-9:]{5}|[0-9]+ days?, [0-9:.]+|INTERVAL '.*"
+        r"""|[+-]?[0-9]+,|0[0-9]+\+|=".*"|b'.*') *$"""
         r"|[\x{2018}\x{2019}]|\\\\"
     ),
 }

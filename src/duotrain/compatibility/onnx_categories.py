@@ -11,7 +11,6 @@ from typing import Any
 from onnx import TensorProto, helper
 
 from duotrain.compatibility.categories import LegacyEncoder
-from duotrain.compatibility.category_forms import TRAILING_POINT_PATTERN
 from duotrain.compatibility.text_patterns import (
     CANONICAL_TYPED_PATTERN,
     INTEGER_PATTERN,
@@ -61,10 +60,8 @@ def add_legacy_indexes(
         if encoder.category_version > 2:
             texts = _add_comma_normalization(builder, texts)
         texts = add_replacement(builder, texts, create_word_pattern(NULL_TEXTS), "")
-        return add_bucket_indexes(builder, texts, spec.category_count), builder.add_any(
-            _add_form_check(builder, texts, encoder.uses_canonical_text),
-            add_match(builder, texts, TRAILING_POINT_PATTERN),
-        )
+        is_invalid = _add_form_check(builder, texts, encoder.uses_canonical_text)
+        return add_bucket_indexes(builder, texts, spec.category_count), is_invalid
     indexes = add_index_lookup(builder, texts, encoder.listed_indexes, len(spec.values))
     is_unlisted = builder.add_node("Equal", indexes, builder.add_constant(len(spec.values)))
     texts = add_selection(builder, is_unlisted, texts)

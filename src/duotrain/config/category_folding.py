@@ -13,8 +13,9 @@ from duotrain.config.category_text import normalize_unicode
 # A repeated space, apostrophe or backslash, a backslash before a quote, and the dot that the
 # lower case of U+0130 adds. The ONNX graph has this rule as a pattern of three characters.
 _REDUNDANT_CHARACTER = re.compile(r"""([ '\\])(?=\1)|\\(?=['"])|(?<=i)\u0307""")
-# A spreadsheet marks digits as text with a leading apostrophe.
-QUOTED_TEXT = re.compile("\".*\"|'.*'|'[0-9]+")
+# Text for a spreadsheet is marked like '007 or ="007", and pandas writes bytes like b'007'.
+# The two apostrophes of an empty text are one by now.
+QUOTED_TEXT = re.compile("[=bB]?\".*\"|[bB]?'(?:.*')?|'[-+=@0-9].*")
 _ASCII_REPLACEMENTS = {
     **dict.fromkeys("`\xb4\u02b9\u02bc\u2018\u2019\u201a\u201b\u2032", "'"),
     **dict.fromkeys("\u201c\u201d\u201e\u201f", '"'),
@@ -35,7 +36,7 @@ def fold_text(text: str, case_sensitive: bool = False) -> str:
         text = "".join(map(fold_character, text, itertools.repeat(case_sensitive)))
         text = normalize_unicode(text, "NFD")
     text = _REDUNDANT_CHARACTER.sub("", text).strip(" ")
-    return text.strip(" '\"") if QUOTED_TEXT.fullmatch(text) else text
+    return text.lstrip("=bB").strip(" '\"") if QUOTED_TEXT.fullmatch(text) else text
 
 
 @functools.lru_cache(maxsize=2**14)

@@ -10,7 +10,6 @@ from contextlib import suppress
 from datetime import timedelta
 from decimal import Decimal
 from typing import Literal, NoReturn
-from uuid import UUID
 
 import numpy as np
 
@@ -20,14 +19,19 @@ CategoryType = Literal["text", "integer", "boolean", "date"]
 
 NULL_TEXT = re.compile(
     r"|na|n/a|#n/a|#na|<na>|-?nan|nat|none|\\n|[?.-]|null|\(null\)|<null>|\[null\]|#null!"
-    r"|0000-00-00(?:[t ]00:00:00(?:\.0+)?)?"
+    r"|#nv|#n/[bd]|0000-00-00(?:[t ]00:00:00(?:\.0+)?)?"
 )
 DIGIT_BY_BOOLEAN_WORD = {
     **dict.fromkeys(("true", "t", "yes", "y"), "1"),
     **dict.fromkeys(("false", "f", "no", "n"), "0"),
 }
+# A spreadsheet writes booleans in its user's language.
+DIGIT_BY_BOOLEAN_CATEGORY = DIGIT_BY_BOOLEAN_WORD | {
+    **dict.fromkeys(("wahr", "vrai", "verdadero", "verdadeiro", "vero", "waar"), "1"),
+    **dict.fromkeys(("falsch", "faux", "falso", "onwaar"), "0"),
+}
 # Access and Visual Basic store true as -1.
-DIGIT_BY_DECLARED_BOOLEAN = DIGIT_BY_BOOLEAN_WORD | {
+DIGIT_BY_DECLARED_BOOLEAN = DIGIT_BY_BOOLEAN_CATEGORY | {
     **dict.fromkeys(("1", "-1", "on"), "1"),
     **dict.fromkeys(("0", "off"), "0"),
 }
@@ -36,17 +40,23 @@ SECONDS_BY_UNIT = {"d": 86400, "h": 3600, "m": 60, "s": 1}
 _MAGNITUDE = r"(?:[0-9]+(?:\.[0-9]*)?|\.[0-9]+)"
 _SEPARATOR = re.compile("[,. ']")
 _FIRST_GROUP = "[+-]?[1-9][0-9]{0,2}"
-DECIMAL_PATTERN = rf"(?:[+-] ?)?{_MAGNITUDE}|{_MAGNITUDE}-|\({_MAGNITUDE}\)"
+# A trailing plus needs zero padding, because "65+" is a range.
+DECIMAL_PATTERN = (
+    rf"(?:[+-] ?)?(?:{_MAGNITUDE}|[0-9]+,)|{_MAGNITUDE}-|0{_MAGNITUDE}\+|\({_MAGNITUDE}\)"
+)
 GROUPED_INTEGER_PATTERN = (
     _FIRST_GROUP + r"(?:(?:,[0-9]{3}){2,}|(?:\.[0-9]{3}){2,}|(?:[ '][0-9]{3})+)"
 )
 INFINITY_PATTERN = "[+-]?inf(?:inity)?"
-_GROUPED_FRACTION_PATTERN = (
+GROUPED_FRACTION_PATTERN = (
     _FIRST_GROUP + r"(?:(?:[, '][0-9]{3})+\.[0-9]*|(?:[. '][0-9]{3})+,[0-9]+)"
 )
 # Exports write an exponent with a sign or after a point. Without both, "12E3" is a code.
 _EXPONENT_PATTERN = r"[+-]?(?:(?:[0-9]+\.[0-9]*|\.[0-9]+)e[+ -]?|[0-9]+e[+-])[0-9]{1,3}"
 _COMMA_PATTERN = "[+-]?[0-9]*,[0-9]+(?:e[+-]?[0-9]{1,3})?"
+_TRAILING_MINUS_TEXT = re.compile("[0-9]+(?:[,. '][0-9]{3})*(?:[.,][0-9]+)?-")
+# Binary values as PostgreSQL and SQL Server write them. Oracle writes only the digits.
+PREFIXED_HEX_PATTERN = r"[\\0]x[0-9a-f]{16,}"
 SINGLE_GROUP_TEXT = re.compile(_FIRST_GROUP + "[.,][0-9]{3}")
 
 _MONTH, _DAY = "(?:0?[1-9]|1[0-2])", "(?:0?[1-9]|[12][0-9]|3[01])"
@@ -55,6 +65,17 @@ _YEAR, _SHORT_YEAR = "(?:(?:19|2[0-9])[0-9]{2}|9999|0001)", "[0-9]{2}"
 _MONTH_NAME = (
     "(?:jan(?:uary)?|feb(?:ruary)?|mar(?:ch)?|apr(?:il)?|may|june?|july?|aug(?:ust)?"
     r"|sep(?:t|tember)?|oct(?:ober)?|nov(?:ember)?|dec(?:ember)?)\.?"
+)
+# German, Dutch, French, Spanish, Portuguese, Italian, Polish and Turkish; any non-Latin word.
+_FOREIGN_MONTH_NAME = (
+    "(?:januari?|februari?|ma\u0308r|ma\u0308rz|mrz|maart|mrt|mai|mei|ju[nl]i|augustus|okt|oktober"
+    "|dez|dezember|janv|janvier|fe\u0301vr|fe\u0301vrier|mars|avr|avril|juin|juil|juillet"
+    "|aou\u0302t|(?:septem|octo|novem|de\u0301cem)bre|de\u0301c|ene|enero|febrero|marzo|abr|abril"
+    "|mayo|ju[nl]io|ago|agosto|(?:septiem|octu|noviem|dicie?m|settem|otto)bre|dic|fev|set|out"
+    "|gen|gennaio|febbraio|aprile|mag|maggio|giu|giugno|lug|luglio|ott|sty|stycznia|lut|lutego"
+    "|marca|kwi|kwietnia|maja?|cze|czerwca|lip|lipca|sie|sierpnia|wrz|wrzes\u0301nia|paz\u0301"
+    "|paz\u0301dziernika|lis|listopada|gru|grudnia|ocak|s\u0327ubat|mart|nisan|mayis|haziran"
+    "|temmuz|ag\u0306ustos|eylu\u0308l|ekim|kasim|aralik|[^ -~]{3,12})"
 )
 DATE_PATTERN = f"([0-9]{{4}})[-/.]({_MONTH})[-/.]({_DAY})"
 COMPACT_DATE_TEXT = re.compile(f"((?:19|20)[0-9]{{2}}|9999)({_PADDED_MONTH})({_PADDED_DAY})")
@@ -68,8 +89,9 @@ REGIONAL_DATE_PATTERN = (
     f"(?:(?:{_DAY}[/.-] ?{_MONTH}|{_MONTH}[/.-]{_DAY})[/.-] ?{_YEAR}"
     f"|(?:{_DAY}/{_MONTH}|{_MONTH}/{_DAY})/{_SHORT_YEAR}"
     f"|(?:{_PADDED_DAY}[.-]{_PADDED_MONTH}|{_PADDED_MONTH}-{_PADDED_DAY})[.-]{_SHORT_YEAR}"
-    # A month's name in any language.
-    rf"|{_DAY}\.?(?: de |[ -])[^ -`]{{3,12}}\.?(?: de |[ -])(?:19|20)[0-9]{{2}}"
+    # Any word is a month only after "1." or "1 de", because "7-Eleven 2011" is a store.
+    rf"|{_DAY}(?:(?:\. | de )[^ -`]{{3,12}}|[ -]{_FOREIGN_MONTH_NAME})"
+    r"\.?(?: de |[ -])(?:19|20)[0-9]{2}"
     f"|(?:(?:mon|tue|wed|thu|fri|sat|sun)[a-z]*,? )?"
     rf"(?:{_DAY}\.?[ /-]?{_MONTH_NAME},?[ /-]?|{_MONTH_NAME}[ -]{_DAY},?[ -])"
     f"(?:{_YEAR}|{_SHORT_YEAR})|{_YEAR}-{_MONTH_NAME}-{_DAY})"
@@ -79,6 +101,17 @@ _FRACTION = "(?:[.,]([0-9]{1,9}))?"
 _CLOCK = "([0-9]{1,9}):([0-5][0-9]):([0-5][0-9])" + _FRACTION
 _DAYS, _HOURS, _MINUTES, _SECONDS = (
     f"(?:([0-9]{{1,12}}){unit})" for unit in ("d", "h", "m", _FRACTION + "s")
+)
+# Years and months of PostgreSQL, DuckDB and ISO 8601. The first two write any remainder alike.
+_COUNT = "-?[0-9]{1,9}"
+INTERVAL_REMAINDER_PATTERN = " [+-]?[0-9]+(?: day|:).*"
+MONTHS_PATTERN = (
+    f"(?:{_COUNT} years?|(?:{_COUNT} years? )?{_COUNT} mon(?:th)?s?)"
+    f"(?:{INTERVAL_REMAINDER_PATTERN})?|p{_COUNT}y|p(?:{_COUNT}y)?{_COUNT}m"
+)
+# PostgreSQL's verbose style, and ISO 8601 with signed fields and no days.
+_OTHER_INTERVAL_PATTERN = (
+    "@(?: -?[0-9.]+ (?:year|mon|day|hour|min|sec)s?)+(?: ago)?|pt(?:-[0-9.]+[hms])+"
 )
 UUID_PATTERN = r"\{?[0-9a-f]{8}(?:-[0-9a-f]{4}){3}-[0-9a-f]{12}\}?|[0-9a-f]{32}"
 
@@ -91,7 +124,7 @@ VALID_DATE_PATTERN = (
 NOTATION_BY_TYPE = {
     "integer": re.compile(
         f"{DECIMAL_PATTERN}|{_EXPONENT_PATTERN}|{_COMMA_PATTERN}|{GROUPED_INTEGER_PATTERN}"
-        f"|{_GROUPED_FRACTION_PATTERN}"
+        f"|{GROUPED_FRACTION_PATTERN}"
     ),
     "boolean": re.compile("|".join([DECIMAL_PATTERN, _COMMA_PATTERN, *DIGIT_BY_DECLARED_BOOLEAN])),
     "date": re.compile(f"{DECIMAL_PATTERN}|{_TIMESTAMP_PATTERN}"),
@@ -150,6 +183,8 @@ def _parse_value(text: str, has_decimal_commas: bool) -> str | None:
         return text.lstrip("0") or "0"
     if not VALUE_TEXT.fullmatch(text):
         return None
+    if _TRAILING_MINUS_TEXT.fullmatch(text):
+        return _parse_value(f"-{text[:-1]}", has_decimal_commas)
     has_comma = "," in text and re.fullmatch(_COMMA_PATTERN, text) is not None
     if has_comma != has_decimal_commas and SINGLE_GROUP_TEXT.fullmatch(text):
         raise CategoryError(
@@ -178,7 +213,7 @@ def _format_fraction(digits: str) -> str:
 
 def _parse_decimal(match: re.Match[str]) -> str:
     sign = "-" if "-" in match[0] or "(" in match[0] else ""
-    return _format_number(sign + match[0].strip("+- ()"))
+    return _format_number(sign + match[0].strip("+- (),"))
 
 
 def _parse_exponent(match: re.Match[str]) -> str:
@@ -199,7 +234,19 @@ def _parse_infinity(match: re.Match[str]) -> str:
 
 
 def _parse_uuid(match: re.Match[str]) -> str:
-    return str(UUID(match[0]))
+    digits = match[0].strip("{}").replace("-", "")
+    return f"{digits[:8]}-{digits[8:12]}-{digits[12:16]}-{digits[16:20]}-{digits[20:]}"
+
+
+def _parse_prefixed_hex(match: re.Match[str]) -> str:
+    digits = match[0][2:]
+    return _parse_value(digits, has_decimal_commas=False) or digits
+
+
+def _parse_months(match: re.Match[str]) -> str:
+    fields = re.findall(f"({_COUNT}) ?([ym])", re.sub(INTERVAL_REMAINDER_PATTERN, "", match[0]))
+    month_count = sum(int(count) * (12 if unit == "y" else 1) for count, unit in fields)
+    return f"{month_count} months" + "".join(re.findall(INTERVAL_REMAINDER_PATTERN, match[0]))
 
 
 def _parse_timestamp(match: re.Match[str]) -> str:
@@ -263,6 +310,12 @@ def _refuse_timestamp(match: re.Match[str]) -> NoReturn:
     )
 
 
+def _refuse_interval(match: re.Match[str]) -> NoReturn:
+    raise CategoryError(
+        f"looks like a duration in an unsupported notation; export it as seconds, or {TEXT_REMEDY}"
+    )
+
+
 def _refuse_regional_date(match: re.Match[str]) -> NoReturn:
     raise CategoryError(
         f"looks like a date in a regional notation; {_DATE_REMEDY}. If it is a code, {TEXT_REMEDY}"
@@ -276,7 +329,7 @@ _PARSER_BY_PATTERN: dict[str, Callable[[re.Match[str]], str]] = {
     _TIMESTAMP_PATTERN: _parse_timestamp,
     _EXPONENT_PATTERN: _parse_exponent,
     GROUPED_INTEGER_PATTERN: _parse_grouped_integer,
-    _GROUPED_FRACTION_PATTERN: _parse_grouped_fraction,
+    GROUPED_FRACTION_PATTERN: _parse_grouped_fraction,
     INFINITY_PATTERN: _parse_infinity,
     # A time of day is the duration since midnight, because writers store each as the other.
     f"([01]?[0-9]|2[0-4]):([0-5][0-9])(?::([0-5][0-9]){_FRACTION})?(?: ?([ap])m)?": _parse_time,
@@ -291,9 +344,14 @@ _PARSER_BY_PATTERN: dict[str, Callable[[re.Match[str]], str]] = {
     f"(-?)p{_DAYS}?t{_HOURS}{_MINUTES}?{_SECONDS}?": _parse_interval,
     f"(-?)p{_DAYS}?t{_HOURS}?{_MINUTES}{_SECONDS}?": _parse_interval,
     f"(-?)p{_DAYS}?t{_HOURS}?{_MINUTES}?{_SECONDS}": _parse_interval,
+    # PostgreSQL and Java repeat the sign in each field.
+    f"p(-){_DAYS}(?:t(?:-{_HOURS})?(?:-{_MINUTES})?(?:-{_SECONDS})?)?": _parse_interval,
+    MONTHS_PATTERN: _parse_months,
+    PREFIXED_HEX_PATTERN: _parse_prefixed_hex,
     _COMMA_PATTERN: _refuse_comma,
+    _OTHER_INTERVAL_PATTERN: _refuse_interval,
     _OTHER_TIMESTAMP_PATTERN: _refuse_timestamp,
     REGIONAL_DATE_PATTERN: _refuse_regional_date,
 }
 _PARSERS = [(re.compile(pattern), parse) for pattern, parse in _PARSER_BY_PATTERN.items()]
-VALUE_TEXT = re.compile("|".join(_PARSER_BY_PATTERN))
+VALUE_TEXT = re.compile("|".join([*_PARSER_BY_PATTERN, _TRAILING_MINUS_TEXT.pattern]))

@@ -8,7 +8,7 @@ import mmh3
 from duotrain.config.category_folding import fold_text
 from duotrain.config.category_values import (
     COMPACT_DATE_TEXT,
-    DIGIT_BY_BOOLEAN_WORD,
+    DIGIT_BY_BOOLEAN_CATEGORY,
     NULL_TEXT,
     VALUE_TEXT,
     CategoryError,
@@ -82,8 +82,8 @@ class CategoryEncoder:
         if text == BIT_TEXT:
             raise CategoryError("is a raw bit, whose 0 would be null; export the column as 1 and 0")
         folded = fold_text(text)
-        if self.merges_booleans and folded in DIGIT_BY_BOOLEAN_WORD:
-            return DIGIT_BY_BOOLEAN_WORD[folded]
+        if self.merges_booleans and folded in DIGIT_BY_BOOLEAN_CATEGORY:
+            return DIGIT_BY_BOOLEAN_CATEGORY[folded]
         value = normalize_value(folded, self.spec.type or None, has_decimal_commas)
         if value is not None:
             return value
@@ -107,11 +107,11 @@ class CategoryEncoder:
         """Return the canonical texts that may or may not denote the listed `value`."""
         stem = self._fold_text(value).rstrip(".")
         texts = [stem, f"{stem}."]
-        digit = DIGIT_BY_BOOLEAN_WORD.get(stem, stem)
+        digit = DIGIT_BY_BOOLEAN_CATEGORY.get(stem, stem)
         if digit in ("0", "1") and any(pair <= folded_values for pair in _WORD_PAIRS):
             texts += [
                 digit,
-                *(word for word, each in DIGIT_BY_BOOLEAN_WORD.items() if each == digit),
+                *(word for word, each in DIGIT_BY_BOOLEAN_CATEGORY.items() if each == digit),
             ]
         elif stem in ("0", "1"):
             texts.append("true" if stem == "1" else "false")

@@ -21,6 +21,8 @@ from duotrain.errors import DataError
 from duotrain.ring.types import Words
 
 _EXPONENT_BY_TIME_UNIT = {"s": 0, "ms": -3, "us": -6, "ns": -9}
+# Among more distinct cells, hash collisions are expected, and one more is no reason to refuse.
+_MAX_CODE_COUNT = 1000
 _KEY_ENCODER = CategoryEncoder(CategoricalSpec(buckets=2))
 
 
@@ -112,6 +114,7 @@ class CategoryDecoder:
                 indexes[position], texts[position] = encode_text(text)
             except CategoryError as error:
                 raise _create_cell_error(distinct, position, location, str(error)) from None
+        self._checks_codes &= len(texts) <= _MAX_CODE_COUNT
         if self._checks_codes:
             self._check_merged_codes(distinct, texts, location)
         if self._counter is not None:
@@ -171,7 +174,14 @@ class CategoryDecoder:
 
 
 def _convert_to_texts(distinct: DistinctCells) -> list[str]:
-    return ["" if cell is None else str(cell) for cell in convert_cells(distinct)]
+    texts = ["" if cell is None else str(cell) for cell in convert_cells(distinct)]
+    if pa.types.is_date(distinct.stored_type) or pa.types.is_timestamp(distinct.stored_type):
+        # DuckDB stores the date "infinity" as the largest integer.
+        integer_type = f"int{distinct.stored_type.bit_width}"
+        counts = distinct.cells.view(integer_type).fill_null(0).to_numpy()
+        for position in np.flatnonzero(np.abs(counts) == np.iinfo(integer_type).max):
+            texts[position] = "inf" if counts[position] > 0 else "-inf"
+    return texts
 
 
 def _create_cell_error(

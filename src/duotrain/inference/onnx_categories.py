@@ -2,7 +2,7 @@
 
 from onnx import helper
 
-from duotrain.config.category_values import DIGIT_BY_BOOLEAN_WORD, VALUE_TEXT
+from duotrain.config.category_values import DIGIT_BY_BOOLEAN_CATEGORY, VALUE_TEXT
 from duotrain.config.job import CategoricalSpec
 from duotrain.data.categories import AMBIGUOUS_INDEX, BIT_TEXT, CategoryEncoder
 from duotrain.inference.onnx_builder import GraphBuilder
@@ -69,7 +69,7 @@ def _add_normalization(
         lower_texts, is_unreadable = folded_texts, builder.add_constant(False)
     texts, is_invalid = add_value_normalization(builder, lower_texts, spec.type or None)
     if encoder.merges_booleans:
-        texts = add_translation(builder, texts, DIGIT_BY_BOOLEAN_WORD)
+        texts = add_translation(builder, texts, DIGIT_BY_BOOLEAN_CATEGORY)
     if spec.case_sensitive:
         is_text = add_node("Equal", texts, lower_texts)
         if spec.type != "text":

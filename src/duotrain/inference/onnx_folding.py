@@ -9,6 +9,7 @@ from duotrain.config.category_text import NEWER_NFC_CHARACTER
 from duotrain.inference.onnx_builder import GraphBuilder
 from duotrain.inference.onnx_text import (
     add_concatenation,
+    add_conditional_rewrite,
     add_join,
     add_match,
     add_search,
@@ -21,7 +22,8 @@ from duotrain.inference.onnx_text import (
 )
 
 # The character matrix has this many columns at most, whatever one row of a call holds.
-MAX_TEXT_LENGTH = 256
+# RE2 accepts no higher repetition count.
+MAX_TEXT_LENGTH = 1000
 _REDUNDANT_PAIR = r"""  |''|\\[\\'"]"""
 _DOTTED_I = r"i\x{307}"
 
@@ -39,25 +41,29 @@ def add_folding(builder: GraphBuilder, raw_texts: str, case_sensitive: bool) -> 
     texts = add_join(builder, characters)
     candidates = add_selection(builder, add_match(builder, texts, ".*[^ -~].*"), texts)
     is_unordered = add_match(builder, candidates, *_create_non_nfd_patterns())
-    texts = add_search(builder, _add_deduplication(builder, texts), "[^ ](?:.*[^ ])?")
-    contents = add_search(builder, texts, """[^ '"](?:.*[^ '"])?""")
-    texts = add_node("Where", add_match(builder, texts, QUOTED_TEXT.pattern), contents, texts)
+    is_redundant = add_match(builder, texts, f".*(?:{_REDUNDANT_PAIR}|{_DOTTED_I}).*")
+    texts = add_conditional_rewrite(builder, is_redundant, texts, "-", _add_deduplication)
+    texts = add_search(builder, texts, "[^ ](?:.*[^ ])?")
+    is_quoted = add_match(builder, texts, QUOTED_TEXT.pattern)
+    texts = add_conditional_rewrite(builder, is_quoted, texts, "", _add_unquoting)
     return texts, add_node("Or", add_node("Not", is_readable), is_unordered)
+
+
+def _add_unquoting(builder: GraphBuilder, texts: str) -> str:
+    return add_search(builder, add_search(builder, texts, """['"].*"""), """[^ '"](?:.*[^ '"])?""")
 
 
 def _add_deduplication(builder: GraphBuilder, texts: str) -> str:
     """Remove each character that its neighbors make redundant."""
     add_node, add_constant = builder.add_node, builder.add_constant
-    is_changed = add_match(builder, texts, f".*(?:{_REDUNDANT_PAIR}|{_DOTTED_I}).*")
-    tokens = add_tokens(builder, add_selection(builder, is_changed, texts, "-"))
+    tokens = add_tokens(builder, texts)
     previous, current, following = (
         add_node("Slice", tokens, add_constant([start]), add_constant([stop]), add_constant([1]))
         for start, stop in ((0, -2), (1, -1), (2, sys.maxsize))
     )
     windows = add_concatenation(builder, previous, current, following)
     is_removed = add_match(builder, windows, rf".(?:{_REDUNDANT_PAIR}|\x03)|{_DOTTED_I}.")
-    results = add_join(builder, add_node("Where", is_removed, add_constant(""), current))
-    return add_node("Where", is_changed, results, texts)
+    return add_join(builder, add_node("Where", is_removed, add_constant(""), current))
 
 
 @functools.cache

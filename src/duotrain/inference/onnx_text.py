@@ -3,11 +3,11 @@
 import itertools
 import re
 import unicodedata
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from functools import reduce
 from typing import Any
 
-from onnx import TensorProto, helper
+from onnx import GraphProto, TensorProto, helper
 
 from duotrain.inference.onnx_builder import ML_DOMAIN, RUNTIME_DOMAIN, GraphBuilder
 
@@ -30,6 +30,37 @@ def add_selection(builder: GraphBuilder, is_selected: str, texts: str, default: 
 def add_replacement(builder: GraphBuilder, texts: str, pattern: str, replacement: str) -> str:
     is_match = add_match(builder, texts, pattern)
     return builder.add_node("Where", is_match, builder.add_constant(replacement), texts)
+
+
+def add_conditional_rewrite(
+    builder: GraphBuilder,
+    is_selected: str,
+    texts: str,
+    example: str,
+    add_rewrite: Callable[[GraphBuilder, str], str],
+) -> str:
+    """Rewrite the selected texts, in a branch that runs only if there are any.
+
+    `add_rewrite` gets `example` instead of each other text.
+    """
+    then_body, else_body = (
+        GraphBuilder(builder.model, f"{builder.prefix}{name}_{len(builder.nodes)}/")
+        for name in ("then", "else")
+    )
+    rewritten = add_rewrite(then_body, add_selection(then_body, is_selected, texts, example))
+
+    def create_branch(body: GraphBuilder, operator: str, *inputs: str) -> GraphProto:
+        name = body.add_node(operator, *inputs)
+        output = helper.make_tensor_value_info(name, TensorProto.STRING, [None])
+        return helper.make_graph(body.nodes, body.prefix, [], [output], body.initializers)
+
+    flags = builder.add_node("Cast", is_selected, to=TensorProto.INT64)
+    return builder.add_node(
+        "If",
+        builder.add_node("Cast", builder.add_node("ReduceSum", flags), to=TensorProto.BOOL),
+        then_branch=create_branch(then_body, "Where", is_selected, rewritten, texts),
+        else_branch=create_branch(else_body, "Identity", texts),
+    )
 
 
 def add_concatenation(builder: GraphBuilder, *parts: str) -> str:
@@ -101,7 +132,7 @@ def add_join(builder: GraphBuilder, tokens: str) -> str:
 
     With `Scan`, ONNX Runtime hangs on long texts; see journal/category-version-4.md.
     """
-    body = GraphBuilder(builder.model, f"join_{len(builder.nodes)}/")
+    body = GraphBuilder(builder.model, f"{builder.prefix}join_{len(builder.nodes)}/")
     inputs = [body.prefix + name for name in ("index", "condition", "prefixes")]
     index, condition, prefixes = inputs
     outputs = [

@@ -4,7 +4,7 @@ Each rewrite takes texts that match its pattern. Any other text that `VALUE_TEXT
 so a notation without a rewrite cannot get another category than in `predict`.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 
 from onnx import TensorProto
 
@@ -14,6 +14,7 @@ from duotrain.inference.onnx_builder import GraphBuilder
 from duotrain.inference.onnx_text import (
     TOKEN_MARK_PATTERN,
     add_concatenation,
+    add_conditional_rewrite,
     add_join,
     add_match,
     add_replacement,
@@ -31,6 +32,7 @@ _UTC_TIMESTAMP_PATTERN = (
 )
 _CLOCK = r"[0-9]{1,9}:[0-5][0-9]:[0-5][0-9](?:\.[0-9]{1,9})?"
 _DURATION_PATTERN = f"{_HOUR_AND_MINUTE}|(?:[0-9]{{1,9}} days?,? )?{_CLOCK}|-?[0-9]{{1,9}} days?"
+_12_HOUR_PATTERN = r"(?:0?[1-9]|1[0-2]):[0-5][0-9](?::[0-5][0-9](?:\.[0-9]{1,9})?)? ?[ap]m"
 _ISO_DURATION_PATTERN = "p(?:#d)?(?:t(?:#h)?(?:#m)?(?:#s)?)?".replace("#", "[0-9]{1,12}")
 
 
@@ -42,11 +44,14 @@ def add_value_normalization(
     texts = add_replacement(builder, folded_texts, values.NULL_TEXT.pattern, "")
     if category_type == "text":
         return texts, add_node("Not", add_node("Equal", texts, texts))
+    if category_type is None:
+        is_hex = add_match(builder, texts, values.PREFIXED_HEX_PATTERN)
+        digits = add_search(builder, add_selection(builder, is_hex, texts), "[0-9a-f]{2,}")
+        texts = add_node("Where", is_hex, digits, texts)
     is_pending, results = add_match(builder, texts, values.VALUE_TEXT.pattern), texts
     for pattern, example, add_rewrite in _REWRITES:
         is_match = add_node("And", is_pending, add_match(builder, texts, pattern))
-        rewritten = add_rewrite(builder, add_selection(builder, is_match, texts, example))
-        results = add_node("Where", is_match, rewritten, results)
+        results = add_conditional_rewrite(builder, is_match, results, example, add_rewrite)
         is_pending = add_node("Xor", is_pending, is_match)
     is_grouped = add_match(builder, texts, values.SINGLE_GROUP_TEXT.pattern)
     flags = [is_pending, add_node("And", is_grouped, add_match(builder, texts, ".*,.*"))]
@@ -86,6 +91,12 @@ def _add_grouped_integer(builder: GraphBuilder, texts: str) -> str:
     return add_join(builder, add_replacement(builder, groups, TOKEN_MARK_PATTERN, ""))
 
 
+def _add_grouped_fraction(builder: GraphBuilder, texts: str) -> str:
+    integers = _add_grouped_integer(builder, add_search(builder, texts, ".*[.,]"))
+    fractions = _add_fraction(builder, add_search(builder, texts, "[.,][0-9]*$"))
+    return add_concatenation(builder, integers, fractions)
+
+
 def _add_infinity(builder: GraphBuilder, texts: str) -> str:
     return add_search(builder, texts, "-?inf")
 
@@ -112,6 +123,22 @@ def _add_duration(builder: GraphBuilder, texts: str) -> str:
     return add_concatenation(builder, seconds, _add_fraction(builder, texts))
 
 
+def _add_12_hour_time(builder: GraphBuilder, texts: str) -> str:
+    hours, periods, remainders = (
+        add_search(builder, texts, pattern) for pattern in ("[1-9][0-9]?", "[ap]", ":[0-9:.]+")
+    )
+    hour_by_text = {f"{hour % 12 or 12}{'ap'[hour // 12]}": str(hour) for hour in range(24)}
+    hours = add_translation(builder, add_concatenation(builder, hours, periods), hour_by_text)
+    return _add_duration(builder, add_concatenation(builder, hours, remainders))
+
+
+def _add_months(builder: GraphBuilder, texts: str) -> str:
+    prefixes = add_search(builder, texts, "^p.*|^(?: ?-?[0-9]+ [ym][a-z]+)+")
+    fields = [_add_count(builder, prefixes, unit) for unit in (" ?y", " ?m")]
+    remainders = add_search(builder, texts, values.INTERVAL_REMAINDER_PATTERN)
+    return _add_format(builder, "{} months{}", [_add_total(builder, fields, (12, 1)), remainders])
+
+
 def _add_iso_duration(builder: GraphBuilder, texts: str) -> str:
     return _add_seconds(
         builder, [_add_count(builder, texts, unit) for unit in values.SECONDS_BY_UNIT]
@@ -124,8 +151,12 @@ def _add_count(builder: GraphBuilder, texts: str, unit: str) -> str:
 
 def _add_seconds(builder: GraphBuilder, fields: Sequence[str]) -> str:
     """Return the text of the seconds in `fields`: days, hours, minutes and seconds."""
+    return _add_total(builder, fields, values.SECONDS_BY_UNIT.values())
+
+
+def _add_total(builder: GraphBuilder, fields: Sequence[str], factors: Iterable[int]) -> str:
     add_node, total = builder.add_node, builder.add_constant(0)
-    for field, factor in zip(fields, values.SECONDS_BY_UNIT.values(), strict=True):
+    for field, factor in zip(fields, factors, strict=True):
         counts = add_node("Cast", field, to=TensorProto.INT64)
         total = add_node("Add", total, add_node("Mul", counts, builder.add_constant(factor)))
     return add_node("Cast", total, to=TensorProto.STRING)
@@ -149,7 +180,10 @@ _REWRITES = [
     (values.UUID_PATTERN, "a" * 32, _add_uuid),
     (_UTC_TIMESTAMP_PATTERN, "2024-03-31", _add_timestamp),
     (values.GROUPED_INTEGER_PATTERN, "1 000", _add_grouped_integer),
+    (values.GROUPED_FRACTION_PATTERN, "1 000.5", _add_grouped_fraction),
     (values.INFINITY_PATTERN, "inf", _add_infinity),
     (_DURATION_PATTERN, "0:00", _add_duration),
     (_ISO_DURATION_PATTERN, "p0d", _add_iso_duration),
+    (_12_HOUR_PATTERN, "1:00 am", _add_12_hour_time),
+    (values.MONTHS_PATTERN, "p1m", _add_months),
 ]
