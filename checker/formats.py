@@ -30,19 +30,18 @@ METADATA_TYPES = {
 }
 
 
-class RewoundReleases(msgspec.Struct, array_like=True, forbid_unknown_fields=True):
-    releases: dict[Name, list[dict[Name, int | AttemptId]]]
-    consented_step_hash: Fingerprint
-    recipient_names: frozenset[Name] = frozenset()
-
-
 CHECKED_FILE_TYPES = {
     "deferred-plans.v1": list[tuple[int, list[int], list[int]]],
     "pending-nodes.v1": list[tuple[Name, int]],
-    "rewound-releases.v1": RewoundReleases,
 }
 # A power loss can leave zeros, or a partial line to which the next one is appended.
 FINGERPRINT_LINE = re.compile(rb"[0-9a-f]{0,64}")
+
+
+class RosterEntry(msgspec.Struct, array_like=True, forbid_unknown_fields=True):
+    name: str
+    table_digest: Fingerprint
+    held_out_count: int = 0
 
 
 class Record(msgspec.Struct, array_like=True, forbid_unknown_fields=True):
@@ -56,7 +55,7 @@ class Record(msgspec.Struct, array_like=True, forbid_unknown_fields=True):
     seed_hashes: tuple[Fingerprint, Fingerprint]
     row_counts: list[int]
     debts: list[int]
-    roster: list[tuple[str, Fingerprint]]
+    roster: list[RosterEntry]
     setup_version: Literal[0, 3, 4, 5, 6] = 0
     tags: tuple[Fingerprint, Fingerprint] | None = None
     rewind_count: int = 0
@@ -67,6 +66,7 @@ class RunEnd(msgspec.Struct, tag="RunEnded", forbid_unknown_fields=True):
     record_hash: Digest
     step: int
     is_final: bool
+    may_reopen: bool = False
 
 
 def decode_run_end(content):

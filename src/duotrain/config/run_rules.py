@@ -22,6 +22,21 @@ class RunRules(msgspec.Struct, frozen=True):
     """Selects the mapping of cells to category indexes. A warm start keeps that of its file."""
 
     @property
+    def captures_modules(self) -> bool:
+        """Whether a PyTorch module runs as its captured graph, and not as the user's code."""
+        return self.setup_version >= 6
+
+    @property
+    def hashes_holdout(self) -> bool:
+        """Whether a row is held out by the hash of its split key, instead of by its index."""
+        return self.setup_version >= 6
+
+    @property
     def folds_categories(self) -> bool:
         """Whether letter case, typography and a writer's notation leave a category unchanged."""
         return self.category_version >= 4
+
+    @property
+    def has_metric_bounds(self) -> bool:
+        """Whether ranking metrics have bounds, and banks score their rows with a released model."""
+        return self.setup_version >= 6

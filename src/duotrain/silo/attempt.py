@@ -23,6 +23,9 @@ from duotrain.protocol.attempts import (
     refuse_attempt,
 )
 from duotrain.protocol.release_policy import (
+    RELEASE_KINDS,
+    check_minimums,
+    check_release_step,
     check_rows_after_release,
     refuse_second_release,
     repeats_release,
@@ -218,12 +221,15 @@ class SiloAttempt:
         if silo_index not in attempt.participants:
             refuse_attempt(attempt, "this silo is not among its participants")
         context.rules.check_plan(attempt, attempt.row_counts)  # Only the helper knows all counts.
-        if attempt.kind == "setup" and (refusal := context.follower.state.split.refusal):
+        if attempt.kind == "setup" and (refusal := context.follower.state.model_refusal):
+            raise HaltError(refusal)
+        if refusal := context.follower.state.module_refusal:
             raise HaltError(refusal)
         if attempt.kind == "step":
             debt, count = attempt.debts[silo_index] if attempt.debts else 0, attempt.row_counts
             indexes = layout.stream.get_rows(attempt.step, silo_index, debt, count[silo_index])
-            return indexes - int(layout.stream.offsets[silo_index])
+            ranks = indexes - int(layout.stream.offsets[silo_index])
+            return context.data.holdout.find_training_rows(ranks)
         if attempt.kind == "validation":
             indexes = context.data.get_validation_indexes(layout.stream, silo_index)
             if attempt.row_counts[silo_index] != len(indexes):
@@ -290,20 +296,26 @@ class SiloAttempt:
 
     def _check_release(self) -> None:
         """This silo sends no rows after early stopping, and without its consent contributes
-        nothing to a second model."""
+        nothing to a second model, or to one that the minimums or the table forbid."""
         attempt, follower, options = self.attempt, self._context.follower, self._context.options
         if self._row_executors and follower.state.has_stopped:
             refuse_attempt(attempt, "early stopping has ended the run")
-        release, names = follower.releases.release, [options.identity.name]
-        if release is None or options.allows_gradient_sharing:
+        if options.allows_gradient_sharing:
             return
-        if release.record_hash == follower.logged_export_hash:
-            if self._row_executors:  # Any later step of this chain had every bank's consent.
+        job, release, names = options.job, follower.releases.release, [options.identity.name]
+        if release and release.record_hash == follower.logged_export_hash:
+            # Any later step of this chain had every bank's consent.
+            if self._row_executors and attempt.step > release.step:
                 check_rows_after_release(release.step, follower.state.step, names)
             return
-        ancestors = follower.get_ancestors()
-        if not repeats_release(options.job, release, attempt.kind, attempt.step, ancestors):
-            refuse_second_release(options.job, release, ancestors, names)
+        if release:
+            ancestors = follower.get_ancestors()
+            if not repeats_release(job, release, attempt.kind, attempt.step, ancestors):
+                refuse_second_release(job, release, ancestors, names)
+        elif attempt.kind in RELEASE_KINDS:
+            check_release_step(job, options.consortium.run, attempt.step, names)
+        step = attempt.step if attempt.kind in RELEASE_KINDS else job.training.steps
+        check_minimums(job, step, self._context.layout.stream.training_row_count, names)
 
     def _get_term(self, name: Sum) -> Words:
         context, kind = self._context, self.attempt.kind

@@ -16,6 +16,7 @@ import msgspec
 
 from duotrain.commit.fingerprints import FingerprintLog
 from duotrain.commit.silo_head import SiloDisk, SiloHeadStore
+from duotrain.compatibility.positional_split import list_holdout_warnings
 from duotrain.concurrency import (
     Notifier,
     create_thread_pool,
@@ -25,7 +26,6 @@ from duotrain.concurrency import (
 )
 from duotrain.config.job_file import get_job_hash
 from duotrain.config.run_rules import SETUP_VERSION
-from duotrain.data.validation_split import list_holdout_warnings
 from duotrain.errors import DataError, HaltError, RangeError, StorageError, quote_claim
 from duotrain.exit_status import is_transient_error
 from duotrain.model_file import resolve_run_rules
@@ -34,10 +34,11 @@ from duotrain.monitoring.wait_report import SiloStatus, publish_disk_fault, repl
 from duotrain.net.connection import Connection
 from duotrain.net.endpoint import Endpoint
 from duotrain.net.liveness import SILO_PING_LIMITS
+from duotrain.nn.pytorch.inspection import serialize_cache
 from duotrain.protocol import messages
 from duotrain.protocol.attempts import AttemptRules, refuse_attempt
 from duotrain.protocol.failures import ProtocolViolation, describe_failure
-from duotrain.protocol.release_policy import check_gradient_sharing, requires_consent
+from duotrain.protocol.release_policy import check_gradient_sharing
 from duotrain.ring.prg import Seed
 from duotrain.ring.types import Words
 from duotrain.runtime.disk_space import retry_while_disk_is_full, retry_write_periodically
@@ -58,6 +59,7 @@ from duotrain.silo.executor.messages import (
     SumReady,
     UploadReceived,
 )
+from duotrain.silo.final_metrics import needs_final_metrics, store_final_metrics
 from duotrain.silo.follower import SiloFollower
 from duotrain.silo.head_sync import sync_heads
 from duotrain.silo.plan_writer import PlanWriter
@@ -65,7 +67,7 @@ from duotrain.silo.profile_log import ProfileLog
 from duotrain.silo.range_checks import CheckOpener
 from duotrain.silo.release_reader import ReleaseReader
 from duotrain.silo.released_sums import ReleasedSums
-from duotrain.silo.session_configs import check_session_configs
+from duotrain.silo.session_configs import check_session_configs, get_table_counts
 from duotrain.silo.setup_version import (
     OtherSetupVersion,
     run_with_setup_version,
@@ -76,8 +78,6 @@ from duotrain.silo.validation_sums import SUMMARY_KEY
 from duotrain.training.plan_history import PlanHistory
 from duotrain.training.silo_data import DataSummary
 from duotrain.training.warm_start import check_output_directories
-
-MAX_HELPER_WAIT_SECONDS = 10.0
 
 
 async def run_silo(
@@ -111,7 +111,9 @@ async def run_silo(
             async def run_node(setup_version: int, is_fallback: bool) -> None:
                 job = resolve_run_rules(options.job, setup_version)
                 run_options = dataclasses.replace(options, job=job)
-                run_settings = msgspec.structs.replace(settings, job=job)
+                run_settings = msgspec.structs.replace(
+                    settings, job=job, module_cache=serialize_cache(job)
+                )
                 silo = Silo(run_options, run_settings, heads, endpoint, monitor, process_count)
                 await silo.run(replica_index, is_fallback, setup_refusal)
 
@@ -150,6 +152,7 @@ class Silo:
         self._context: SiloContext | None = None
         self._has_open_tables = False
         self._has_reached_server = False
+        self._finish_sender: Connection | None = None
         self._announced_indexes: dict[bytes, int] = {}
         self._checks = CheckOpener(self._model, monitor, self._broadcast, heads.get_run_id)
         self._is_exiting = asyncio.Event()
@@ -162,7 +165,7 @@ class Silo:
         self._monitor.set_state("preparing")
         self._follower.state.model_refusal = setup_refusal or self._follower.state.model_refusal
         summary = await run_in_daemon_thread(self._scan_files)
-        self._summary, self._row_count = summary, summary.row_count
+        self._summary = summary
         self._profile_log = ProfileLog(self._options.job, self._options.state_directory, summary)
         await run_in_daemon_thread(self._profile_log.publish_profile)
         digests = summary.content_digest, self._follower.state.warm_start_digest
@@ -183,6 +186,7 @@ class Silo:
                     follower.get_complete_export_hash(),
                     follower.index,
                     split_history=follower.state.earlier_history if holds_out_rows else None,
+                    held_out_count=summary.held_out_count,
                     setup_version=self._options.job.setup_version,
                     allows_gradient_sharing=self._options.allows_gradient_sharing,
                     failed_check=self._checks.file.failure,
@@ -192,7 +196,7 @@ class Silo:
                     setup_hash=follower.heads.setup_hash,
                 )
                 with self._delay_errors():
-                    await self._run_session(hello, is_finished)
+                    await self._run_session(hello)
 
         def is_needed() -> bool:
             roles = [connection.peer_role for connection in self._connections]
@@ -203,7 +207,7 @@ class Silo:
         release_writes = retry_write_periodically(
             self._monitor, self._follower.releases.write_changes
         )
-        loops = [run_sessions(), self._run_executors(), head_sync, release_writes]
+        loops = [run_sessions(), self._run_executors(), self._end_run(), head_sync, release_writes]
         if is_fallback and self._follower.heads.head is None:
             loops.append(self._limit_fallback(OtherSetupVersion(SETUP_VERSION)))
         elif setup_refusal and self._options.job.setup_version == SETUP_VERSION:
@@ -216,6 +220,17 @@ class Silo:
             await run_first(self._result, self._limit_exit_delay(), *loops)
         finally:
             self._status.cancel_timer()
+
+    async def _end_run(self) -> None:
+        """Answer Finish after the final metrics, because `local` then stops every node."""
+        while self._finish_sender is None:
+            await self._changes.wait_for_change()
+        if self._context and needs_final_metrics(self._context):
+            await self._changes.wait_until(lambda: self._has_open_tables)
+            await store_final_metrics(self._context)
+        self._finish_sender.send(messages.Finished())
+        self._finish(None)
+        await asyncio.Event().wait()
 
     def _scan_files(self) -> DataSummary:
         job = self._options.job
@@ -274,7 +289,7 @@ class Silo:
                 await run_until_replaced(self._context)
         await asyncio.Event().wait()
 
-    async def _run_session(self, hello: messages.SiloHello, is_finished: bool) -> None:
+    async def _run_session(self, hello: messages.SiloHello) -> None:
         servers, connections, inbox = self._options.consortium.servers, self._connections, Mailbox()
 
         async def serve_connection(index: int) -> None:
@@ -292,8 +307,6 @@ class Silo:
                 else:
                     self._handle_message(connection, message)
 
-            if is_finished and index == 0:
-                await self._wait_for_helper_connection()
             server = servers[index]
             connection = await self._endpoint.connect(server.address, server.name, hello)
             connections.insert(index, connection)
@@ -319,28 +332,21 @@ class Silo:
             for attempt_id in list(self._attempts):
                 self._close_attempt(attempt_id)
 
-    async def _wait_for_helper_connection(self) -> None:
-        """The orchestrator ends a finished silo at once, and the helper may need its consent."""
-        if self._options.allows_gradient_sharing and not requires_consent(self._model):
-            timeout_seconds = min(MAX_HELPER_WAIT_SECONDS, self._options.linger_seconds / 2)
-            await self._changes.wait_with_timeout(lambda: self._connections, timeout_seconds)
-
     async def _follow_log(self, inbox: Mailbox) -> None:
         follower = self._follower
         configs = [(await inbox.get(index))[0] for index in range(2)]
         if not all(isinstance(config, messages.SessionConfig) for config in configs):
             raise ProtocolViolation("a server sent a record before its SessionConfig")
-        if follower.heads.head is None and configs[0].table_sizes != configs[1].table_sizes:
+        table_counts = get_table_counts(configs[0])
+        if follower.heads.head is None and table_counts != get_table_counts(configs[1]):
             # Each server has seen another replica of some silo. One of them will end the session.
             reason = "the servers' table_sizes differ; give all replicas of a silo the same data"
             self._monitor.record_event("refusal", reason=reason)
             await asyncio.Event().wait()
-        pinned_sizes = (
-            self._context.layout.table_sizes if self._context and follower.record else None
-        )
-        check_session_configs(configs, self._settings, self._row_count, pinned_sizes)
-        if self._context is None or self._context.layout.table_sizes != configs[0].table_sizes:
-            self._context = self._create_context(configs[0].table_sizes)
+        pinned_layout = self._context.layout if self._context and follower.record else None
+        check_session_configs(configs, self._settings, self._summary, pinned_layout)
+        if self._context is None or get_table_counts(self._context.layout) != table_counts:
+            self._context = self._create_context(*table_counts)
             self._changes.notify()
         self._context.silo_keys[:] = (Seed(config.silo_key) for config in configs)
         subscription = follower.create_subscription(configs)
@@ -371,11 +377,13 @@ class Silo:
         digest = self._follower.state.warm_start_digest
         return first_key.derive("warm start", second_key.key, digest).get_fingerprint()
 
-    def _create_context(self, table_sizes: list[int]) -> SiloContext:
+    def _create_context(self, table_sizes: list[int], held_out_counts: list[int]) -> SiloContext:
         options, silo_index = self._options, self._settings.silo_index
         names = [silo.name for silo in options.consortium.silos]
         layout = self._follower.state.create_layout(
-            dict(zip(names, table_sizes, strict=True)), len(options.consortium.helper.workers)
+            dict(zip(names, table_sizes, strict=True)),
+            held_out_counts,
+            len(options.consortium.helper.workers),
         )
         executors = ExecutorGroup(
             self._settings,
@@ -453,8 +461,8 @@ class Silo:
                     self._finish(ProtocolViolation("a server ended the run without a model"))
                     return
                 self._digest_file.store_digest()
-                connection.send(messages.Finished())
-                self._finish(None)
+                self._finish_sender = connection
+                self._changes.notify()
             case messages.Finish(str(reason)):
                 self._finish(HaltError(quote_claim(connection.peer_name, reason)))
             case _:
