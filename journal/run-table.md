@@ -27,8 +27,8 @@ the chain lacks `rewind_hash`. That replaced three modules of 279 lines, three f
 
 - A bank that has not approved is refused and awaited. It used to halt the run again.
 - The consortium file must be writable by whoever approves. `rewind` keeps its owner and mode, and drops its comments.
-- Without an ID, or with a reused one, an earlier run's replica that connects before the setup still looks like a loss, and halts the run.
-- Without an ID, a replica that connects after a new setup counts as another run's, even if both servers and all other replicas lost their disks.
+- Without an ID, or with a reused one, an earlier run's replica still looks like a loss, and halts the run. Refusing it by its setup record
+  [hid a real loss](bugs/sole-survivor-refused.md).
 
 ## Checks
 

@@ -1,6 +1,6 @@
 # An earlier run's replica halts a new run if it connects before the setup
 
-**Status.** Fixed by [the run table](../run-table.md). The text below describes release 0.2.0.
+**Status.** Fixed by [the run table](../run-table.md) for a run with its own ID, and open without one. The text below describes release 0.2.0.
 
 **Found by.** The tests of [the earlier run's replica](earlier-run-replica.md).
 

@@ -55,6 +55,7 @@ def test_rewind_keeps_the_parties_the_permissions_and_a_symbolic_link(amend_tabl
     ("arguments", "expected_text"),
     [
         (("--to", "abc"), "not a record hash"),
+        (("--to", FIRST_HASH, "--count", 2**16), "use 0 to 65535"),
         (("helper", "--to", FIRST_HASH), "has no record"),
         (("helper", "--to", "00" * 32), "has no record"),
         (("north", "--to", FIRST_HASH), "not a node's state directory"),

@@ -1,18 +1,23 @@
 """A node with the consortium file or the state of an earlier run of the same job and data."""
 
+import re
 import shutil
 
 import pytest
 
-from cluster_harness import create_table, create_workspace
+from cluster_harness import create_table, create_workspace, run_cli
 from duotrain.cli.rewind import approve_rewind
 from duotrain.commit.record import SERVER_NAMES
+from duotrain.commit.silo_head import read_current_slot
 from duotrain.config.consortium import load_consortium
 from duotrain.config.job_file import get_job_hash
+from duotrain.launcher.run_directory import RunDirectory
+from duotrain.launcher.run_table import choose_run_table
 from duotrain.launcher.supervisor import NodeFailedError
+from duotrain.model_file import write_result
 from duotrain.runtime.failed_checks import FAILED_CHECK_FILE_NAME, read_failed_check
 from fault_injection.runner import create_run
-from release_harness import expect_halt, release_model
+from release_harness import expect_halt, release_model, train_until_step
 
 pytestmark = pytest.mark.cluster
 
@@ -54,26 +59,90 @@ def test_nodes_of_an_earlier_run_do_not_halt_the_setup(workspace):
         run.finish_and_verify(checks_history=False)
 
 
-def test_setup_record_identifies_a_run_without_a_table(workspace):
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="its files are those of a run that lost every step"
+)
+def test_replica_of_an_earlier_run_does_not_halt_a_run_without_an_id(workspace):
     with create_run(workspace) as run:
         finish_earlier_run(run, directory := workspace.run_directory / "earlier")
-        run.start_nodes(*run.nodes)
+        (directory / SILO / "finished.v1").unlink()  # The replica then retries forever.
+        names = [run.start_copy(name) for name in SERVER_NAMES]
+        names.append(run.start_copy(SILO, replica=1, **{"state-dir": directory / SILO}))
+        run.wait_until(lambda: any(run.nodes[name].process.poll() for name in names), "an exit")
+        assert "The servers lack record" not in "".join(map(run.read_output, names))
+
+
+@pytest.mark.parametrize("run_id", [None, "june"])
+def test_late_spare_replica_that_alone_survived_halts_until_every_party_approves(workspace, run_id):
+    with create_run(workspace) as run:
+        run.set_run_table(id=run_id)
+        train_until_step(run, 4)
+        node_names, party_names = list(run.nodes), [*SERVER_NAMES, *run.silo_names]
+        directory = shutil.copytree(run.get_state_directory(SILO), run.get_state_directory("spare"))
+        for name in party_names:
+            shutil.rmtree(run.get_state_directory(name))
+        run.control.set_step_limit(2)
+        run.start_nodes(*node_names)
         run.advance_to(2)
-        copy_name = run.start_copy(SILO, replica=1, **{"state-dir": directory / SILO})
-        assert "a run with another setup record" in run.wait_for_failure(copy_name)
+        spare_name = run.start_copy(SILO, replica=1, **{"state-dir": directory})
+        for node in run.nodes.values():
+            node.is_supervised = False
+        message = run.wait_for_failure("orchestrator")
+        assert "continue from step 2 and accept any loss after step 0" in message
+        run.stop_nodes(*run.nodes)
+
+        arguments = re.search(r"`duotrain (rewind .*?)`", message)[1].split()
+        for name in party_names:  # Each party has its own consortium file, under another name.
+            assert run_cli(*arguments, run.get_state_directory(name)).returncode == 0
+        run.start_nodes(*run.nodes)
+        run.wait_until(lambda: read_current_slot(directory).head.rewind_count, "the spare's rewind")
         run.finish_and_verify(checks_history=False)
 
 
-def test_spare_replica_alone_keeps_an_unfinished_local_run_from_starting_again(tmp_path):
-    """The job is so long that the replica connects before its end."""
-    workspace = create_workspace(tmp_path, (100, 100), {"training": {"steps": 100_000}})
-    workspace.run_cluster(stop_step=3)
-    directory = workspace.run_directory
+def keep_only_a_spare_replica(directory):
     (directory / SILO).rename(directory / f"{SILO}.1")
     for name in *SERVER_NAMES, "bank-001":
         shutil.rmtree(directory / name)
+
+
+@pytest.mark.parametrize("has_earlier_result", [False, True])
+def test_spare_replica_alone_keeps_an_unfinished_local_run_from_starting_again(
+    tmp_path, has_earlier_result
+):
+    """The job is so long that the replica connects before its end."""
+    workspace = create_workspace(tmp_path, (100, 100), {"training": {"steps": 100_000}})
+    result = workspace.run_cluster(stop_step=3)
+    if has_earlier_result:  # An interrupted run leaves that of the directory's previous run.
+        write_result(workspace.run_directory, result | {"steps": 100_000})
+    keep_only_a_spare_replica(workspace.run_directory)
+    expected_id = read_current_slot(workspace.run_directory / f"{SILO}.1").run_id
+    assert choose_run_table(RunDirectory(workspace.run_directory), [SILO]).id == expected_id
     with pytest.raises(NodeFailedError, match="The servers lack record"):
         workspace.run_cluster(replica_count=2)
+
+
+def test_end_of_a_local_run_does_not_count_for_the_next(workspace):
+    run, run_ids = RunDirectory(workspace.run_directory), []
+    for stop_step in None, 3:
+        workspace.run_cluster(stop_step=stop_step)
+        run_ids.append(load_consortium(run.consortium_path).run.id)
+        keep_only_a_spare_replica(run.path)
+    assert choose_run_table(run, [SILO]).id == run_ids[1] != run_ids[0]
+
+
+def test_backup_of_another_run_moves_no_spare_replica(workspace, tmp_path):
+    directory = workspace.run_directory
+    workspace.run_cluster(stop_step=1)
+    (directory / "orchestrator").rename(tmp_path / "backup")
+    for name in "helper", SILO, "bank-001":
+        shutil.rmtree(directory / name)
+    workspace.run_cluster(stop_step=3)
+    spare_directory = shutil.copytree(directory / SILO, directory / f"{SILO}.1")
+    shutil.rmtree(directory / "orchestrator")
+    (tmp_path / "backup").rename(directory / "orchestrator")
+    with pytest.raises(NodeFailedError, match="belongs to run"):
+        workspace.run_cluster()
+    assert read_current_slot(spare_directory) == read_current_slot(directory / SILO)
 
 
 def test_local_run_recovers_its_table_from_its_state_directories(workspace):

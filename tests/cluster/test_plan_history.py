@@ -5,9 +5,11 @@ import shutil
 import pytest
 
 from cluster_harness import create_workspace
+from duotrain.commit.record import SERVER_NAMES
 from duotrain.training.plan_history import PLAN_REFUSAL, PLANS_FILE_NAME, PlanHistory
 from duotrain.training.run_layout import RunLayout
 from fault_injection.runner import start_run
+from release_harness import back_up_servers, rewind_run
 
 pytestmark = pytest.mark.cluster
 
@@ -47,6 +49,14 @@ def replace_plans(run, party_name, debts, late_silos):
     assert {index for index, count in enumerate(counts) if not count} == late_silos
 
 
+def wait_for_decision_on_step_3(run):
+    def is_decided():
+        reasons = [abort["reason"] for abort in run.read_events("orchestrator", "abort")]
+        return PLAN_REFUSAL in reasons or run.get_reported_step() > 2
+
+    run.wait_until(is_decided, "a refusal or a commit")
+
+
 @pytest.mark.parametrize("disk_state", ["empty", "corrupt", "old"])
 def test_helper_with_a_lost_history_refuses_a_third_plan(tmp_path, disk_state):
     """No bank has both earlier plans, so only the helper can refuse the third."""
@@ -65,14 +75,33 @@ def test_helper_with_a_lost_history_refuses_a_third_plan(tmp_path, disk_state):
                 elif disk_state == "corrupt":
                     (directory / PLANS_FILE_NAME).write_bytes(b"corrupt")
                 run.control.set_step_limit(None)
-
-            def is_decided():
-                reasons = [abort["reason"] for abort in run.read_events("orchestrator", "abort")]
-                return PLAN_REFUSAL in reasons or run.get_reported_step() > 2
-
-            run.wait_until(is_decided, "a refusal or a commit")
+            wait_for_decision_on_step_3(run)
             assert len(run.read_chain().get_steps()) == 2
             run.wait_until_awaited("bank-004")
             run.wait_until_awaited("bank-004", "helper")
         run.finish_and_verify()
         assert run.read_chain().get_steps()[2].record.row_counts[4]
+
+
+def test_helper_refuses_a_third_plan_of_a_later_step_after_a_rewind(tmp_path):
+    """Step 3 was open when both servers were restored to step 0."""
+    with start_run(create_workspace(tmp_path, ROW_COUNTS, JOB)) as run:
+        run.advance_to(0)
+        with run.take_offline(*SERVER_NAMES):
+            back_up_servers(run)
+        run.advance_to(0)
+        run.stop_nodes("bank-004")
+        run.advance_to(2)
+        run.stop_nodes(*run.nodes)
+        debts = run.read_chain().entries[2].record.debts
+        replace_plans(run, "bank-001", debts, {2, 4})
+        replace_plans(run, "bank-002", debts, {1, 4})
+        rewind_run(run)
+        run.control.set_step_limit(0)
+        run.start_nodes(*run.nodes)
+        run.advance_to(0)
+        with run.take_offline("bank-004"):
+            run.control.set_step_limit(None)
+            wait_for_decision_on_step_3(run)
+            assert [entry.record.debts for entry in run.read_chain().get_steps()] == [(), debts]
+        run.finish_and_verify(checks_history=False)

@@ -3,6 +3,7 @@
 import pytest
 
 from duotrain.commit.silo_head import HEAD_FILE_NAME, find_current_slot
+from duotrain.config.run_table import RunTable
 from simulation.disk_image import DiskImage
 from simulation.schedule import run_schedule
 from simulation.scripted import start_run
@@ -55,3 +56,20 @@ def test_late_replica_rewinds_after_a_servers_disk_is_lost(emptied_name):
         run.advance_by(2)
         assert read_late_head().record_hash in world.checker.reported_hashes
         assert world.approved_table.rewind_count == 1
+
+
+def test_rewind_waits_for_a_bank_that_the_surviving_step_deferred():
+    with start_run(straggler_policy="defer", checkpoint_interval=100) as run:
+        world = run.world
+        run.advance_by(2)
+        run.stop_node("bank-002.0")
+        run.wait_until(lambda: world.checker.reported_records[-1].debts)
+        table = RunTable(world.approved_table.id, 1, world.checker.reported_hashes[-1].hex())
+        world.run_tables |= {name: table for name in world.run_tables if name != "bank-002"}
+        for name in run.nodes:
+            run.restart_node(name)
+        run.run_for(3)
+        assert not world.checker.reported_records[-1].rewind_count
+        world.run_tables["bank-002"] = table
+        run.restart_node("bank-002.0")
+        run.advance_by(2)

@@ -151,3 +151,8 @@ def test_plan_of_a_run_with_another_bank_count_is_ignored(tmp_path):
     assert counts[0] == 0
     assert PlanHistory(tmp_path).admit_plan(other_layout, 1, [], counts)
     assert admit_plan(PlanHistory(tmp_path), 5)
+
+
+def test_plan_that_another_run_stored_is_compared_with_the_reported_plans(tmp_path):
+    assert admit_plan(PlanHistory(tmp_path), 5)
+    assert not admit_plan(PlanHistory(tmp_path), 5, reports=create_reports([(0,), (0, 1)]))

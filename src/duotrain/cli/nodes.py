@@ -240,6 +240,7 @@ def _load_options(
         stop_step=stop_step,
         metrics_address=None if metrics is None else _parse_metrics_address(metrics),
         linger_seconds=linger_seconds,
+        consortium_path=consortium_path,
     )
 
 
@@ -274,6 +275,7 @@ def _run_node(options: NodeOptions, role: str, run: Callable[[Monitor], Awaitabl
         stop_step,
         options.metrics_address,
         SERVER_STATUS_INTERVAL_SECONDS if role in SERVER_ROLES else status_interval_seconds,
+        options.consortium_path,
     )
 
     async def run_with_monitor() -> None:

@@ -7,23 +7,25 @@ import msgspec
 from typer import Argument, Option
 
 from duotrain.cli.ownership import preserve_ownership
-from duotrain.cli.parameters import DEFAULT_CONSORTIUM, ConsortiumOption
+from duotrain.cli.parameters import DEFAULT_CONSORTIUM
 from duotrain.cli.records import select_directories
 from duotrain.commit.database import DATABASE_FILE_NAME, read_chain
 from duotrain.commit.errors import IncompleteChainError
 from duotrain.commit.files import LOCK_FILE_NAME
 from duotrain.commit.record import EMPTY_CHAIN_HASH
 from duotrain.config.consortium import load_consortium, write_consortium
-from duotrain.config.run_table import check_record_hash
+from duotrain.config.run_table import RunTable, check_record_hash
 from duotrain.errors import ConfigError
 from duotrain.launcher.run_directory import RunDirectory
+from duotrain.monitoring.status_files import read_node_status
 
 
 def approve_rewind(
     state_directories: Annotated[
         list[Path] | None,
         Argument(
-            metavar="[STATE_DIR]...", help="Refuse a hash that a server's chain in these lacks."
+            metavar="[STATE_DIR]...",
+            help="The party's nodes. A server's chain must have the record.",
         ),
     ] = None,
     *,
@@ -34,7 +36,10 @@ def approve_rewind(
         int | None,
         Option("--count", min=1, help="The number that the halt message names. Default: the next."),
     ] = None,
-    consortium_path: ConsortiumOption = DEFAULT_CONSORTIUM,
+    consortium_path: Annotated[
+        Path | None,
+        Option("--consortium", help="Default: that of each STATE_DIR's node, or consortium.toml."),
+    ] = None,
     run_directory: Annotated[
         Path | None, Option("--run-dir", help="Approve for every party of this local run.")
     ] = None,
@@ -48,35 +53,52 @@ def approve_rewind(
         for directory in select_directories(state_directories, run_directory, is_for_audit=False):
             _check_chain(directory, bytes.fromhex(record_hash), rewind_count is not None)
     if run_directory is not None:
-        consortium_path = RunDirectory(run_directory).consortium_path
-    elif not consortium_path.exists():
-        raise ConfigError(
-            f"{consortium_path} does not exist, and a rewind is approved in the consortium file; "
-            "pass the --consortium of this party's nodes"
-        )
-    consortium = load_consortium(consortium_path)
-    table = consortium.run
-    if rewind_count is None:
-        # A party may repeat the command for each of its nodes, and must get the others' table.
-        is_repeated = run_directory is None and table.rewind_hash == record_hash
-        rewind_count = table.rewind_count + (not is_repeated)
-    elif rewind_count < table.rewind_count:
-        raise ConfigError(
-            f"--count is {rewind_count}, but {consortium_path} already approves rewind "
-            f"{table.rewind_count}; copy the command from the newest halt message"
-        )
-    table = msgspec.structs.replace(table, rewind_count=rewind_count, rewind_hash=record_hash)
-    if table == consortium.run:
+        paths = [RunDirectory(run_directory).consortium_path]
+    else:
+        paths = [consortium_path] if consortium_path else _find_consortium_paths(state_directories)
+    changes = []
+    for path in paths:
+        if not path.exists():
+            remedy = "pass the --consortium of this party's nodes"
+            raise ConfigError(
+                f"{path} does not exist, and a rewind is approved in the consortium file; "
+                + ("run `duotrain local` again to write it" if run_directory else remedy)
+            )
+        consortium = load_consortium(path)
+        table, count = consortium.run, rewind_count
+        if count is None:
+            # A party may repeat the command for each of its nodes, and must get the others' table.
+            is_repeated = run_directory is None and table.rewind_hash == record_hash
+            count = table.rewind_count + (not is_repeated)
+        elif count < table.rewind_count:
+            raise ConfigError(
+                f"--count is {count}, but {path} already approves rewind {table.rewind_count}; "
+                "copy the command from the newest halt message, or another party's [run] table"
+            )
+        table = RunTable(table.id, count, record_hash, table.release_step)
+        changes.append((path, consortium, table))
+    for path, consortium, table in changes:
+        if table == consortium.run:
+            print(
+                f"{path} already approves rewind {table.rewind_count} to this record. "
+                "After a further loss, pass the --count of its halt message."
+            )
+            continue
+        write_consortium(path, msgspec.structs.replace(consortium, run=table))
         print(
-            f"{consortium_path} already approves rewind {rewind_count} to this record. "
-            "After a further loss, pass the --count of its halt message."
+            f"Approved rewind {table.rewind_count} to record {record_hash[:16]} in {path}. "
+            "Restart every node that reads this file."
         )
-        return
-    write_consortium(consortium_path, msgspec.structs.replace(consortium, run=table))
-    print(
-        f"Approved rewind {rewind_count} to record {record_hash[:16]} in {consortium_path}. "
-        "Restart every node that reads this file."
-    )
+
+
+def _find_consortium_paths(state_directories: list[Path] | None) -> list[Path]:
+    """Return the files that these nodes read at their last start, or else the default file."""
+    paths = {
+        (directory / status.consortium_path).resolve()
+        for directory in state_directories or ()
+        if (status := read_node_status(directory)) and status.consortium_path
+    }
+    return sorted(paths) or [DEFAULT_CONSORTIUM]
 
 
 def _check_chain(state_directory: Path, record_hash: bytes, has_count: bool) -> None:
@@ -95,5 +117,5 @@ def _check_chain(state_directory: Path, record_hash: bytes, has_count: bool) -> 
     if record_hash not in known_hashes:
         raise ConfigError(
             f"The chain in {state_directory} has no record {record_hash.hex()}; "
-            "copy the hash from the halt message."
+            "copy --to and --count from the halt message."
         )

@@ -342,10 +342,14 @@ class Ledger:
 
     def _create_loss_error(self, record_description: str) -> HaltError:
         """During a commit the servers' heads differ, so both name the session's initial head."""
-        survivor = self._get_session().machine.initial_head
+        survivor, head = self._get_session().machine.initial_head, self.head
+        step = survivor.header.step if survivor else 0
+        position = f"step {step}"
+        if head is not None and head.step > step:
+            position = f"step {head.step} and accept any loss after {position}"
         return HaltError(
             f"The servers lack record {record_description}; restore a newer backup on either "
-            f"server or, to continue from step {survivor.header.step if survivor else 0}, run "
+            f"server or, to continue from {position}, run "
             f"`duotrain rewind --to {get_head_hash(survivor).hex()} --count "
             f"{self.run.rewind_count + 1}` on every copy of the consortium file, or once with "
             "the --run-dir of a local run."

@@ -261,7 +261,7 @@ class Helper:
         await context.changes.wait_until(lambda: self._is_ready(attempt, proposal.parent))
         await self._check_kind(attempt, proposal.parent)
         silos.rules.check_plan(attempt, silos.validation_counts)
-        reports = self._list_plan_reports() if attempt.step == self._resumed_step else None
+        reports = self._list_plan_reports() if self._may_lack_plans(attempt.step) else None
         if not admit_attempt(self._plans, silos.layout, attempt, context.ledger.head, reports):
             context.peer.send(messages.Failure(attempt.id, PLAN_REFUSAL))
             return
@@ -290,6 +290,12 @@ class Helper:
         self._request_weights()
         if attempt.kind == "export":
             context.changes.notify()
+
+    def _may_lack_plans(self, step: int) -> bool:
+        """After a rewind, the silos also have plans of a later step than the session's first."""
+        reports = self._list_plan_reports() if self._context.ledger.run.rewind_count else []
+        reported_steps = {entry.step for _, report in reports for entry in report or ()}
+        return step == self._resumed_step or step in reported_steps
 
     def _list_plan_reports(self) -> list[tuple[int, PlanReport]]:
         """Only a session's first step can have an earlier sum: rows follow the parent's commit."""

@@ -82,6 +82,8 @@ class SiloRegistry:
             record = self._ledger.get_latest("step", "validation")
         if record is None or record.kind != "step":
             return set()
+        if record.rewind_count < self._ledger.run.rewind_count:
+            return set()  # A silo approves the rewind by connecting with its table.
         parent = self._ledger.get_record(record.index - 1)
         while parent.kind not in ("setup", "step"):
             parent = self._ledger.get_record(parent.index - 1)
@@ -168,13 +170,6 @@ class SiloRegistry:
             reason = (
                 f"the data of {link.name} differs from the data that this run began with; "
                 "restore its data files, warm-start file and identity, or start a new run"
-            )
-            _stop_replica(link, reason)
-            return
-        if self._ledger.is_other_run(link.hello.setup_hash):
-            reason = (
-                f"the state directory of replica {link.hello.replica_index} of {link.name} belongs "
-                "to a run with another setup record; give that replica an empty one"
             )
             _stop_replica(link, reason)
             return

@@ -41,7 +41,7 @@ from duotrain.launcher.run_directory import (
     RunDirectory,
     get_replica_name,
 )
-from duotrain.launcher.run_table import choose_run_table, move_earlier_replicas
+from duotrain.launcher.run_table import choose_run_table, move_earlier_replicas, store_run_end
 from duotrain.launcher.status import get_run_status
 from duotrain.launcher.supervisor import Node, Supervisor
 from duotrain.model_file import resolve_run_rules
@@ -158,6 +158,9 @@ class Launcher:
             write_consortium(self._run.consortium_path, consortium)
             with self._supervisor.manage_processes(lock_descriptor):
                 if result := self._supervise_nodes(committed_step + 1, on_status):
+                    step = result["steps"]  # Only early stopping ends before the stop step.
+                    if step == self.job.training.steps or step < self.stop_step:
+                        store_run_end(self._run, consortium.run, step)
                     return result
             # The status file lags behind the log, and steps commit until the nodes have stopped.
             names = [*self.silo_files, *absent_names]
@@ -255,7 +258,7 @@ class Launcher:
         names = [*SERVER_NAMES, *silo_names]
         with ThreadPoolExecutor() as executor:
             certificates = dict(zip(names, executor.map(get_certificates, names), strict=True))
-        table = choose_run_table(self._run, self.job, silo_names)
+        table = choose_run_table(self._run, silo_names)
         release_step = None if self.options.stop_step is None else self.stop_step
         return Consortium(
             Server(ORCHESTRATOR, addresses[0], tuple(addresses[2::2]), certificates[ORCHESTRATOR]),

@@ -16,6 +16,7 @@ from duotrain.errors import ConfigError, StorageError
 from duotrain.file_locks import check_lock_support
 from duotrain.launcher.fork_safety import close_after_fork
 from duotrain.model_file import MODEL_FILE_NAME, RESULT_FILE_NAME
+from duotrain.runtime.run_end import RUN_END_FILE_NAME
 
 ORCHESTRATOR, HELPER = SERVER_NAMES
 WORKER_PREFIX = "worker-"
@@ -45,7 +46,7 @@ class RunDirectory:
         """Refuse a silo whose state directory would have the path of one of the run's files."""
         own_paths = self.consortium_path, self.processes_path, self.lock_path
         reserved_names = {path.name for path in own_paths} | {f"{self.processes_path.name}.tmp"}
-        if name in reserved_names | {MODEL_FILE_NAME, RESULT_FILE_NAME}:
+        if name in reserved_names | {MODEL_FILE_NAME, RESULT_FILE_NAME, RUN_END_FILE_NAME}:
             raise ConfigError(
                 f"{data_path} would give a silo the name {name!r}, which is reserved for a file "
                 "of the run directory; rename the data file"

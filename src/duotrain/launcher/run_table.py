@@ -12,32 +12,27 @@ from duotrain.commit.history import read_history_ends
 from duotrain.commit.record import SERVER_NAMES
 from duotrain.commit.silo_head import read_current_slot
 from duotrain.config.consortium import MAX_REPLICA_COUNT, load_consortium
-from duotrain.config.job import Job
 from duotrain.config.run_table import RunTable
 from duotrain.errors import ConfigError, StorageError
 from duotrain.launcher.run_directory import RunDirectory, get_replica_name
-from duotrain.model_file import read_result
+from duotrain.protocol.messages import RunEnded
+from duotrain.runtime.run_end import RunEndFile
 
 
-def choose_run_table(run: RunDirectory, job: Job, silo_names: list[str]) -> RunTable:
+def choose_run_table(run: RunDirectory, silo_names: list[str]) -> RunTable:
     """Continue the run of the state directories, with its rewinds, or else draw a new ID.
 
     A spare replica may be the only evidence of lost steps, so it counts until the run has finished.
     """
-    silo_directories = [run.path / name for name in silo_names]
-    if read_result(run.path).get("steps") != job.training.steps:
-        silo_directories += _list_spare_directories(run, silo_names)
-    server_directories = [run.path / name for name in SERVER_NAMES]
-    candidates = (
-        *map(_read_server_table, server_directories),
-        *map(_read_silo_table, silo_directories),
-    )
-    tables = [table for table in candidates if table is not None]
-    if not tables and not any((path / DATABASE_FILE_NAME).exists() for path in server_directories):
-        return RunTable(secrets.token_hex(8))
     installed = RunTable()
     with contextlib.suppress(ConfigError):
         installed = load_consortium(run.consortium_path).run
+    tables = _list_primary_tables(run, silo_names)
+    if _open_end_file(run, installed).run_end is None:
+        tables += filter(None, map(_read_silo_table, _list_spare_directories(run, silo_names)))
+    database_paths = (run.path / name / DATABASE_FILE_NAME for name in SERVER_NAMES)
+    if not tables and not any(map(Path.exists, database_paths)):
+        return RunTable(secrets.token_hex(8))
     run_id = (tables[0] if tables else installed).id
     own_tables = (table for table in (installed, *tables) if table.id == run_id)
     return max(own_tables, key=lambda table: table.rewind_count)
@@ -45,12 +40,30 @@ def choose_run_table(run: RunDirectory, job: Job, silo_names: list[str]) -> RunT
 
 def move_earlier_replicas(run: RunDirectory, table: RunTable, silo_names: list[str]) -> None:
     """Move each spare replica's directory of another run to RUN/earlier-run-ID/."""
+    if any(stored.id != table.id for stored in _list_primary_tables(run, silo_names)):
+        return  # Either ID may be the current one. A node reports the conflict.
     for directory in _list_spare_directories(run, silo_names):
         if (stored := _read_silo_table(directory)) and stored.id != table.id:
             parent = run.path / f"earlier-run-{stored.id or 'unnamed'}"
             with translate_os_errors(parent):
                 create_directory(parent, PRIVATE_DIRECTORY_MODE)
                 directory.rename(parent / directory.name)
+
+
+def store_run_end(run: RunDirectory, table: RunTable, step: int) -> None:
+    """Call once RUN has the final model. Its spare replicas are then no evidence of a loss."""
+    _open_end_file(run, table).store(RunEnded(b"", step, is_final=True))
+
+
+def _open_end_file(run: RunDirectory, table: RunTable) -> RunEndFile:
+    return RunEndFile(run.path, table.bind_job_hash(b""))  # The next run may have another job.
+
+
+def _list_primary_tables(run: RunDirectory, silo_names: Iterable[str]) -> list[RunTable]:
+    """Return the stored tables of the servers, and then those of each silo's replica 0."""
+    tables = [_read_server_table(run.path / name) for name in SERVER_NAMES]
+    tables += (_read_silo_table(run.path / name) for name in silo_names)
+    return [table for table in tables if table is not None]
 
 
 def _list_spare_directories(run: RunDirectory, silo_names: Iterable[str]) -> list[Path]:

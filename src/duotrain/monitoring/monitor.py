@@ -40,6 +40,7 @@ from duotrain.monitoring.status_files import (
     NodeStatus,
     State,
     append_json_lines,
+    encode_relative_path,
     read_node_status,
     write_atomically,
 )
@@ -108,6 +109,7 @@ class Monitor:
         total_steps: int,
         metrics_address: Address | None = None,
         write_interval_seconds: float = 0.1,
+        consortium_path: Path | None = None,
     ) -> None:
         self.party_name = party_name
         self.role = role
@@ -119,6 +121,7 @@ class Monitor:
         self.round_count = 0
         self.get_uncopied_record_count: Callable[[], int] = lambda: 0
         self._metrics_address = metrics_address
+        self._consortium_path = encode_relative_path(consortium_path, state_directory)
         self._write_interval_seconds = write_interval_seconds
         self._started_at = time.time()
         self._clock_offset = self._started_at - time.monotonic()
@@ -353,6 +356,7 @@ class Monitor:
             updated_at=time.time(),
             dropped_attempt_count=self._dropped_attempt_count,
             uncopied_record_count=self.get_uncopied_record_count(),
+            consortium_path=self._consortium_path,
             stalled_since=None if stall_time is None else stall_time + self._clock_offset,
         )
 

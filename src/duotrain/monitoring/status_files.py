@@ -61,6 +61,16 @@ class NodeStatus(msgspec.Struct, kw_only=True):
     uncopied_record_count: int = 0
     stalled_since: float | None = None
     """The time of the last commit, once the next one is overdue."""
+    consortium_path: str = ""
+    """The node's consortium file, relative to its state directory."""
+
+
+def encode_relative_path(path: Path | None, directory: Path) -> str:
+    """The result stays valid in a copy of a tree that has both. JSON needs valid UTF-8."""
+    if path is None:
+        return ""
+    relative_path = os.path.relpath(path.parent.resolve() / path.name, directory.resolve())
+    return relative_path.encode(errors="replace").decode()
 
 
 def write_atomically(path: Path, content: bytes, mode: int = 0o666) -> None:

@@ -43,6 +43,7 @@ class NodeOptions:
     """How long an orchestrator that starts at its stop_step waits for a further silo."""
     allows_gradient_sharing: bool = False
     """Whether this silo accepts that other banks receive gradients or intermediate models."""
+    consortium_path: Path | None = None
 
     def replace_setup_version(self, setup_version: int) -> "NodeOptions":
         """For a server's nodes, which read neither cells nor the warm-start file."""

@@ -88,9 +88,12 @@ class PlanHistory:
         Pass reports, with their silo indexes, if this history may lack plans of the step.
         """
         counts = list(counts)
-        if counts in self._list_plans(step, debts) or counts == layout.get_base_counts(step, debts):
+        if counts == layout.get_base_counts(step, debts):
             return True
         reported = [] if reports is None else _list_reported_plans(layout, step, debts, reports)
+        if counts in self._list_plans(step, debts):
+            # A restore in place can leave another run's file, which never saw the reported plans.
+            return _can_add_plan(layout, counts, reported or ())
         if reported is None or not self._is_admissible(layout, step, debts, counts, reported):
             return False
         entries = [*self._entries, _Entry(step, list(debts), counts)]
@@ -151,14 +154,19 @@ class PlanHistory:
         reported_plans: Iterable[list[int]] = (),
     ) -> bool:
         plans = [plan for plan in self._list_plans(step, debts) if len(plan) == len(counts)]
-        for plan in reported_plans:  # A silo's claim that counts was admitted does not admit it.
-            if plan != counts and plan not in plans:
-                plans.append(plan)
-        if not plans or counts in plans or counts == layout.get_base_counts(step, debts):
-            return True
-        return len(plans) < MAX_DEFERRED_PLAN_COUNT and all(
-            are_plans_mixed(layout.job.training, np.array(counts), np.array(plan)) for plan in plans
+        return (
+            counts in plans
+            or _can_add_plan(layout, counts, [*plans, *reported_plans])
+            or counts == layout.get_base_counts(step, debts)
         )
+
+
+def _can_add_plan(layout: RunLayout, counts: list[int], plans: Iterable[list[int]]) -> bool:
+    """A silo's claim that counts was admitted does not admit it."""
+    others = {tuple(plan) for plan in plans if plan != counts}
+    return len(others) < MAX_DEFERRED_PLAN_COUNT and all(
+        are_plans_mixed(layout.job.training, np.array(counts), np.array(plan)) for plan in others
+    )
 
 
 def _list_reported_plans(
