@@ -84,7 +84,7 @@ def test_late_spare_replica_that_alone_survived_halts_until_every_party_approves
         run.control.set_step_limit(2)
         run.start_nodes(*node_names)
         run.advance_to(2)
-        spare_name = run.start_copy(SILO, replica=1, **{"state-dir": directory})
+        run.start_copy(SILO, replica=1, **{"state-dir": directory})
         for node in run.nodes.values():
             node.is_supervised = False
         message = run.wait_for_failure("orchestrator")
