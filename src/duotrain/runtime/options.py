@@ -46,6 +46,7 @@ class NodeOptions:
     """Whether this silo accepts that other banks receive gradients or intermediate models."""
     max_upload_mbit: float = math.inf
     """The most Mbit/s of bulk data that all processes of this silo send together."""
+    consortium_path: Path | None = None
 
     def replace_setup_version(self, setup_version: int) -> "NodeOptions":
         """For a server's nodes, which read neither cells nor the warm-start file."""
