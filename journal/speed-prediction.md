@@ -8,7 +8,7 @@ its own machine and its links to the servers.
 ## Cost of a step
 
 Closed formulas for bytes and rounds would be a second description of the protocol, and would go
-stale with each optimization. `preflight/step_cost.py` instead runs the real programs on one chunk of
+stale with each optimization. `training/step_cost.py` instead runs the real programs on one chunk of
 zeros: the dealer, and the secondary server, which needs no material, against a link that echoes its
 messages. That gives bytes per link, rounds and processor time on this machine.
 

@@ -149,3 +149,23 @@ Not built:
 The binding has no call for a TLS key update, so a connection keeps its keys. RFC 8446 advises an update after about
 2^24.5 full records (380 GB) for a margin of 2^-57; one connection can pass that volume in a run of several epochs.
 A connection now ends before that; see [the independent review](independent-review.md).
+
+## Later: native calls for each message
+
+The figures above come from loops in which everything is cached. In a real step, a matrix product evicts the interpreter
+between two messages. A sampling profile of the main job on one machine gave about 2,100 messages per step, and half of the
+workers' time inside `net/`. Even a short Python function took 2 us there, and a call through the binding 3 to 6 us.
+
+`net/_records.c` now makes the OpenSSL calls that every message needs. It gets the functions' addresses from the binding, so it
+uses the same OpenSSL. It fills or drains a list of buffers and parses nothing. This removed the second decoder for 4 KiB blocks,
+the receiver's lock, and the separate TLS record for a long message's header.
+
+Processor time per step in ms at 05ad4cc, with both variants running at once on ten busy Zen 5 cores, three runs:
+
+| | Workers | All processes |
+|---|---|---|
+| Through the binding | 959, 957, 1029 | 1670, 1675, 1789 |
+| Native calls | 915, 896, 968 | 1609, 1594, 1711 |
+
+That is 6% of the workers' time. Wrong guess: 12%, from adding up the profile's entries. A cache miss that one function no
+longer takes often moves to the next.

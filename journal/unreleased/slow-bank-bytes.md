@@ -51,7 +51,7 @@ vary too much. The emulator had 4 banks, one of them slow.
 Over the whole runs, the cluster's rows made 148, 153, 153 and 158 steps per minute. On other machines, 6bd944d made 78 and 65.
 
 **Wrong guess:** that fewer bytes up would shorten the step by as much. The first prototype made 135 with keys and 137 without. The sum returns in full, and
-[the scheduler](link-scheduler.md) already overlaps that download with the upload, so on a symmetric link the downlink sets the time.
+[the scheduler](../link-scheduler.md) already overlaps that download with the upload, so on a symmetric link the downlink sets the time.
 
 **Second wrong guess:** 6fa47b9 sent the keys last, so that their three large sums would not overflow the downlink together. A trace then showed those
 sums taking 65 ms after everything else had arrived. The bank's window already prevents the overflow, so the keys go first again.

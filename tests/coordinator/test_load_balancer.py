@@ -4,7 +4,12 @@ import random
 
 import pytest
 
-from duotrain.coordinator.load_balancer import RATE_REPORT_COUNT, SiloBalancer, WorkerBalancer
+from duotrain.coordinator.load_balancer import (
+    RATE_REPORT_COUNT,
+    UNMEASURED_STEP_COUNT,
+    SiloBalancer,
+    WorkerBalancer,
+)
 from duotrain.training.topology import MAX_WORKER_WEIGHT
 
 HOSTS = ["a", "b", "c", "d"] * 2
@@ -59,7 +64,8 @@ def test_late_small_silo_stops_dealing():
 
 
 def test_silo_deals_only_while_its_link_is_as_fast_as_the_others():
-    balancer, row_counts = SiloBalancer(4096, 10**6), {0: 3000, 1: 1000, 2: 96}
+    balancer, row_counts = SiloBalancer(4096), {0: 3000, 1: 1000, 2: 96}
+    balancer.configure_links(10**6, is_remote=False)
 
     def choose_dealers_after(*reports):
         for silo_index, upload_mbit in reports:
@@ -73,3 +79,12 @@ def test_silo_deals_only_while_its_link_is_as_fast_as_the_others():
     assert [*filter(balancer.is_limited_by_link, row_counts)] == [2]
     assert choose_dealers_after((2, 0)) == [2, 2]
     assert choose_dealers_after((0, 100), (1, 100), (2, 100)) == [2, 2]
+
+
+def test_small_remote_silo_deals_only_once_a_slow_link_would_have_been_reported():
+    balancer, row_counts = SiloBalancer(4096), {0: 3000, 1: 1000, 2: 96}
+    balancer.configure_links(10**6, is_remote=True)
+    for _ in range(UNMEASURED_STEP_COUNT):
+        assert balancer.choose_dealers(row_counts, 1_500_000, [10, 140]) == [1, 1]
+        balancer.record_step(dict.fromkeys(row_counts, 0.0), 0.25)
+    assert balancer.choose_dealers(row_counts, 1_500_000, [10, 140]) == [2, 2]

@@ -42,7 +42,7 @@ def test_backoff_is_long_only_for_many_silos_or_a_refusal(
 ):
     options, times = create_options(tmp_path, name), []
     consortium = mock.Mock(wraps=options.consortium, silos=[None] * silo_count)
-    consortium.helper = options.consortium.helper
+    consortium.helper, consortium.servers = options.consortium.helper, options.consortium.servers
 
     async def open_connection(*arguments, **keywords):
         times.append(asyncio.get_running_loop().time())

@@ -25,7 +25,7 @@ def test_replaced_replica_is_not_reinstated_by_its_open_attempts(monkeypatch):
     policy = StragglerPolicy(context, lambda: False)
 
     def record_step(slowness):
-        done = mock.Mock(messages.Done, attempt_id=b"attempt")
+        done = messages.Done(b"attempt", b"")
         loop.time.return_value += 1
         for link in other_links:
             policy.handle_message(link, done)
@@ -42,3 +42,14 @@ def test_replaced_replica_is_not_reinstated_by_its_open_attempts(monkeypatch):
     assert get_serving_link() is standby_link
     record_step(slowness=1)  # After a delayed commit, all silos report Done at once.
     assert get_serving_link() is standby_link
+
+
+def test_checkpoint_goes_to_the_smallest_silo_without_a_slow_uplink():
+    context = mock.Mock(ledger=mock.Mock(record_count=1))
+    context.silos.links = [[create_link(index)] for index in range(3)]
+    context.silos.layout.table_sizes = [300, 200, 100]
+    policy, silo_indexes = StragglerPolicy(context, lambda: False), []
+    for report in (2, 400), (2, 25), (1, 100), (0, 50):
+        policy.silo_loads.record_rate(*report)
+        silo_indexes += [link.silo_index for link in policy.find_plan("checkpoint", None).links]
+    assert silo_indexes == [2, 1, 0, 1]

@@ -86,6 +86,16 @@ async def test_held_message_waits_for_a_higher_limit_and_delays_no_other(network
 
 
 @run_on_network
+async def test_held_message_takes_no_send_capacity(network):
+    """A silo releases a held sum only after the worker's row tasks have answered."""
+    client, _ = await network.create_pair()
+    client.set_priority_limit(0)
+    client.send_bulk(Tensor(), WORDS, priority=0)
+    await client.wait_for_capacity(WORDS.nbytes // 2)
+    assert client.queued_bytes > WORDS.nbytes
+
+
+@run_on_network
 async def test_partly_sent_message_can_be_discarded(network):
     client, server = await create_paced_pair(network)
     client.send_bulk(Tensor(0), np.tile(WORDS, 40), priority=0)

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import threading
 from unittest import mock
 
@@ -43,11 +44,14 @@ async def test_later_messages_do_not_complete_a_partly_sent_payload(network, mod
     encrypt = TlsSession.encrypt
 
     def encrypt_only_headers(session, parts, offset):
-        encrypt(session, parts[:1], offset)
-        raise MemoryError
+        offset = encrypt(session, parts[:1], offset)
+        if len(parts) > 1:
+            raise MemoryError
+        return offset
 
-    if mode == "paced":  # The scheduler may write for any connection, so it raises nothing.
-        network.endpoints["bank"].link.set_measured_rates(LinkRates(), 1e7)
+    rate = 1e7 if mode == "paced" else math.inf
+    network.endpoints["bank"].link.set_measured_rates(LinkRates(), rate)
+    # The scheduler may write for any connection, so it raises nothing.
     expectation = contextlib.nullcontext() if mode == "paced" else pytest.raises(MemoryError)
     with mock.patch.object(TlsSession, "encrypt", encrypt_only_headers), expectation:
         if mode == "ordinary":

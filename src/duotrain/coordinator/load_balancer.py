@@ -29,6 +29,8 @@ FAST_LINK_MBIT = 1000
 SLOW_LINK_MBIT = 200
 RATE_REPORT_COUNT = 12
 """A silo's rate is the lowest of this many reports, because a task at a slow silo costs a step."""
+UNMEASURED_STEP_COUNT = 3
+"""Until this many steps have committed, a silo without a report may still have a slow link."""
 
 
 class WorkerBalancer:
@@ -75,16 +77,19 @@ class WorkerBalancer:
 
 
 class SiloBalancer:
-    """Knows how late each silo finishes, and the rate of its uplink.
+    """Knows how late each silo finishes, and the rate of its uplink."""
 
-    A silo reports Done when it has queued its last term_bytes.
-    """
-
-    def __init__(self, batch_size: int, term_bytes: int = 0) -> None:
-        self._term_mbit = term_bytes / BYTES_PER_MBIT
+    def __init__(self, batch_size: int) -> None:
+        self._term_mbit = 0.0
+        self._unmeasured_step_count = 0
         self._batch_size = batch_size
         self._lateness: dict[int, float] = {}
         self._rate_reports: dict[int, deque[int]] = {}
+
+    def configure_links(self, term_bytes: int, is_remote: bool) -> None:
+        """A silo reports Done when it has queued its last term_bytes."""
+        self._term_mbit = term_bytes / BYTES_PER_MBIT
+        self._unmeasured_step_count = is_remote * UNMEASURED_STEP_COUNT
 
     def record_rate(self, silo_index: int, upload_mbit: int) -> None:
         """upload_mbit is that of a Done."""
@@ -103,6 +108,7 @@ class SiloBalancer:
 
     def record_step(self, done_times: Mapping[int, float], step_seconds: float) -> None:
         """done_times maps each participant to the time of its Done."""
+        self._unmeasured_step_count = max(0, self._unmeasured_step_count - 1)
         end_times = {i: t + self._term_mbit / self._get_rate(i) for i, t in done_times.items()}
         median_time = statistics.median_low(end_times.values() or [0.0])
         for silo_index, end_time in end_times.items():
@@ -133,7 +139,12 @@ class SiloBalancer:
             + self._batch_size * max(0.0, self._lateness.get(index, 0.0) - MIN_LATENESS)
             for index, count in row_counts.items()
         }
-        return choose_dealers(loads, task_costs, {i: 1 / self._get_rate(i) for i in loads})
+        unit_times = {index: 1 / self._get_rate(index) for index in loads}
+        if self._unmeasured_step_count:  # Small banks tend to have the slow links.
+            mean_count = statistics.fmean(row_counts.values())
+            for index in loads.keys() - self._rate_reports.keys():
+                unit_times[index] *= max(1.0, mean_count / max(1, row_counts[index])) ** 2
+        return choose_dealers(loads, task_costs, unit_times)
 
     def _get_rate(self, silo_index: int) -> int:
         reports = self._rate_reports.get(silo_index)

@@ -29,6 +29,7 @@ from duotrain.monitoring.wait_report import WaitFilter, WaitForwarder
 from duotrain.protocol import messages
 from duotrain.protocol.attempts import may_shorten_chunks
 from duotrain.protocol.failures import ProtocolViolation, RunHalted, quote_failure
+from duotrain.ring.types import WORD_BYTES
 from duotrain.runtime.links import ExclusiveLink, refuse_message
 from duotrain.runtime.options import NodeOptions
 from duotrain.training.plan_history import PLAN_REFUSAL
@@ -96,6 +97,9 @@ class Orchestrator:
         self._skips_to_export = False
         self._waits = PartyWaits(context, peer_link)
         self._stragglers = StragglerPolicy(context, self._waits.is_server_down)
+        self._stragglers.silo_loads.configure_links(
+            WORD_BYTES * self._context.model.silo.layout.size, is_remote(options.consortium)
+        )
         self._undeferrable_names: list[str] = []  # The late silos of a plan that was just refused.
         self._attempts: list[OpenAttempt] = []  # The running attempt, then its successors.
         self._checkpoint_seconds = 0.0  # The next step has run for this long when it begins.

@@ -18,7 +18,6 @@ from duotrain.coordinator.progress_watchdog import MIN_ATTEMPT_TIMEOUT_SECONDS
 from duotrain.coordinator.record_stream import SiloLink
 from duotrain.coordinator.replica_failures import TOLERATED_FAILURE_COUNT, ReplicaFailures
 from duotrain.protocol import messages
-from duotrain.ring.types import WORD_BYTES
 from duotrain.training.plan_history import PlanHistory
 from duotrain.training.schedule import ChainHead, Kind
 
@@ -62,9 +61,7 @@ def _get_replica_key(link: SiloLink) -> tuple[int, int]:
 
 class StragglerPolicy:
     def __init__(self, context: ServerContext, is_server_down: Callable[[], object]) -> None:
-        self.silo_loads = SiloBalancer(
-            context.model.job.training.batch_size, WORD_BYTES * context.model.silo.layout.size
-        )
+        self.silo_loads = SiloBalancer(context.model.job.training.batch_size)
         self._context = context
         self._silos = context.silos
         self._detector = LatenessDetector(context.ledger, is_server_down)
