@@ -27,6 +27,7 @@ from optimizer_harness import (
     create_job,
     create_server_optimizer,
     draw_typical_sums,
+    update_state,
 )
 
 MOMENTUM_SGD = 'type = "sgd", lr = 0.05, momentum = 0.9'
@@ -98,7 +99,7 @@ def print_update_cost(name, job, sums):
     optimizer = create_server_optimizer(job)
 
     def run_update(engine, state, gradient, factor=None):
-        return optimizer.update(engine, state, gradient, 1, factor)
+        return update_state(optimizer, engine, state, gradient, 1, factor)
 
     factors = [np.ones(1, np.int64)] if job.training.max_grad_norm else []
     print_cost(name, run_update, optimizer.create_state(np.zeros(len(sums))), sums, *factors)
@@ -112,7 +113,7 @@ def print_shard_cost(name, options):
 
     async def run_update(engine, state, terms):
         gradient = await model.fused.expand_terms(engine, await engine.mask(state[0]), terms)
-        return await engine.absorb_offset(await optimizer.update(engine, state, gradient, 1))
+        return await engine.absorb_offset(await update_state(optimizer, engine, state, gradient, 1))
 
     print_cost(name, run_update, optimizer.create_state(np.zeros(size)), np.zeros(size, np.int64))
 
@@ -133,7 +134,7 @@ def print_adam_error(step_count):
     state, twin, errors = optimizer.create_state(np.zeros(6)), TorchTwin(job, np.zeros(6)), []
     for step, row in enumerate(sums, 1):
         twin.weights[:] = optimizer.decode_weights(state)
-        state = run_immediately(optimizer.update(PlainEngine(), state, row, step))
+        state = run_immediately(update_state(optimizer, PlainEngine(), state, row, step))
         twin.apply_step(row * GRADIENT_UNIT)
         errors.append(np.abs(optimizer.decode_weights(state) - twin.weights))
     print(f"Adam's error per step / lr, over {step_count} steps, for gradients of 1e-7 to 1e-2:")

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 
+from duotrain.mpc.server import ServerEngine
 from duotrain.net.bulk_queue import BulkQueue
 from duotrain.worker.shard_moves import ShardMoves
 from duotrain.worker.task_engine import TaskLink
@@ -19,11 +20,7 @@ BRANCHES: dict[str, tuple[type, str, Callable[..., object]]] = {
         lambda link, work, task, pair, *_: pair[0] != pair[1],
     ),
     "shard moved": (ShardMoves, "_send_shard", lambda *_: True),
-    "direct reveal": (
-        TaskLink,
-        "__init__",
-        lambda link, work, task, *_: task.silo_index in work.attempt.direct_silos,
-    ),
+    "narrow upload": (ServerEngine, "_receive_narrow", lambda *_: True),
     "chunk of a slow silo": (
         TaskLink,
         "__init__",

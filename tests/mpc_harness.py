@@ -64,6 +64,11 @@ class MemoryLink:
             self.material[phase].put_nowait(part)
 
 
+def yield_inputs(*inputs):
+    """An owner that receives nothing."""
+    yield inputs
+
+
 def run_on_shares(
     program,
     *inputs,
@@ -73,7 +78,7 @@ def run_on_shares(
     stream_type=Stream,
     traffic=None,
     ring=FULL_RING,
-    is_direct=False,
+    narrow_bit_count=0,
 ):
     """Share inputs, run `program(engine, *inputs)` and return the opened result."""
     traffic = traffic or Traffic()
@@ -82,33 +87,46 @@ def run_on_shares(
     sharing = stream_type(root.derive("inputs"))
     pads = [sharing.draw_words(value.shape) for value in inputs]
     shares = [[value - pad for value, pad in zip(inputs, pads, strict=True)], pads]
-    dealer = DealerEngine([stream_type(seed) for seed in seeds], primary_index, ring)
+    dealer = DealerEngine(
+        [stream_type(seed) for seed in seeds], primary_index, ring, narrow_bit_count
+    )
     placeholders = [Shared(LazyArray.from_zeros(value.shape)) for value in inputs]
     dealer_result = run_immediately(program(dealer, *placeholders))
 
-    async def run_owner(link):
+    async def run_owner(links):
+        link = links[primary_index]
         link.put_material(0, dealer.take_independent_material())
         if owner is None:
             return
         with contextlib.suppress(StopIteration):
             values = next(owner)
             for phase in range(1, len(link.material)):
-                link.put_material(phase, dealer.take_input_material(values))
-                shares = [await link.owner_inbox.get() for _ in range(1 + is_direct)]
+                material = dealer.take_input_material(values)
+                link.put_material(phase, material)
+                if count := dealer.broadcast_counts[phase]:
+                    links[1 - primary_index].put_material(phase, material[:count])
+                shares = [await link.owner_inbox.get()]
+                if dealer.count_output_messages() == 2:
+                    shares.append(await links[1 - primary_index].owner_inbox.get())
                 values = owner.send(dealer.take_output_decoder()(*shares))
 
     async def run_parties():
-        queues = [asyncio.Queue() for _ in range(3)]
-        links = [MemoryLink(traffic, queues[1 - j], queues[j], queues[2]) for j in range(2)]
-        pads = [stream_type(root.derive("reveal")) if is_direct else None for _ in range(2)]
+        queues = [asyncio.Queue() for _ in range(4)]
+        links = [MemoryLink(traffic, queues[1 - j], queues[j], queues[2 + j]) for j in range(2)]
         servers = [
-            ServerEngine(j, primary_index, stream_type(seeds[j]), links[j], ring, pads[j])
+            ServerEngine(j, primary_index, stream_type(seeds[j]), links[j], ring, narrow_bit_count)
             for j in (0, 1)
         ]
         runs = [program(servers[j], *map(Shared, shares[j])) for j in range(2)]
-        results = await asyncio.gather(*runs, run_owner(links[primary_index]))
+        owner_task = asyncio.create_task(run_owner(links))
+        results = asyncio.gather(*runs)
+        # An owner that receives nothing outlasts the servers.
+        await asyncio.wait([owner_task, results], return_when=asyncio.FIRST_COMPLETED)
+        if owner_task.done():
+            owner_task.result()
+        await results
         traffic.round_count = servers[0].round_count
-        return results[:2]
+        return results.result()
 
     results = [*asyncio.run(run_parties()), dealer_result]
     if dealer_result is None:

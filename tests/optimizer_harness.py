@@ -104,3 +104,8 @@ def draw_extreme_sums(generator, step_count, sum_bound=SUM_BOUND):
     magnitudes = np.geomspace(1e-11 / GRADIENT_UNIT, sum_bound, 16)
     sums = np.hstack([pattern * magnitudes for pattern in patterns])
     return np.clip(sums, -sum_bound, sum_bound).astype(np.int64)
+
+
+async def update_state(optimizer, engine, *arguments):
+    """Return the server state after a whole step."""
+    return await (await optimizer.start_update(engine, *arguments)).compute_state()

@@ -51,7 +51,7 @@ def test_each_worker_dies_while_it_holds_a_shard(tmp_path, policy):
 
 @each_policy
 def test_workers_on_separate_hosts_die_while_shards_move(tmp_path, policy):
-    """Separate hosts also enable direct reveals."""
+    """Separate hosts also enable the narrow upload."""
     options = {"has_separate_hosts": True, "planted_bug": "rotate_worker_weights"}
     with start_run(create_divided_workspace(tmp_path, policy), worker_count=3, **options) as run:
         for step, name in (4, "orchestrator/worker-0"), (9, "helper/worker-1"):

@@ -53,6 +53,7 @@ def test_lookup_selects_by_exponent_and_mantissa(is_signed, view_count, sharing)
     mantissa_tables = list(map(MantissaTable, bit_indexes, tables[1:]))
 
     async def program(engine, views):
+        views, _ = await engine.decompose(views)
         if not is_signed:
             return engine.concatenate(await engine.look_up(views, tables[0], mantissa_tables))
         factor, flags = await engine.look_up(views, tables[0], mantissa_tables, is_signed=True)
@@ -94,6 +95,7 @@ def test_lookup_is_exact_for_long_borrow_chains(view_count):
     ]
 
     async def program(engine, views):
+        views, _ = await engine.decompose(views)
         return engine.concatenate(await engine.look_up(views, table, mantissa_tables))
 
     check_program(program, [views], {"stream_type": RunStream})
@@ -106,7 +108,7 @@ def test_truncation_with_parities_of_a_decomposed_value(shifts, stream_type):
     constant = 0x0AAA_AAAA_AAAA_AAAB % 2 ** shifts[-1]
 
     async def program(engine, views):
-        parities = await engine.get_parities(await engine.decompose(views), constant, shifts)
+        _, parities = await engine.decompose(views, constant, shifts)
         roundings = [Rounding(shift, constant % 2**shift) for shift in shifts]
         parities = [
             engine.add_constant(parity, constant >> shift)

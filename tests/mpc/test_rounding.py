@@ -97,6 +97,24 @@ def test_second_truncation_sees_the_exact_first_result(shift_sum, data, sharing)
     assert actual.tolist() == firsts + [round_half_up(x, second_shift) for x in operands.tolist()]
 
 
+@given(st.data(), shifts, sharings)
+def test_product_saturates_exactly_beyond_its_limit(data, shift, sharing):
+    values = draw_near_boundaries(data, 2**62 - 2**shift, [(shift, 2 ** (shift - 1))])
+    limits = (np.abs(values) + draw_words(data, COUNT, 2**61)).clip(0, 2**62 - 1)
+    factors, saturated = draw_words(data, COUNT), data.draw(st.integers(0, 2**62))
+
+    async def program(engine, value, factor, limit):
+        factor = await engine.mask(factor)
+        return await engine.multiply_saturated(value, shift, factor, limit, saturated)
+
+    expected = [
+        round_half_up(x, shift) * factor if abs(x) <= limit else saturated * (x // abs(x))
+        for x, factor, limit in np.array([values, factors, limits]).T.tolist()
+    ]
+    actual = check_program(program, [values, factors, limits], sharing)
+    np.testing.assert_array_equal(actual, to_words(expected))
+
+
 @pytest.mark.parametrize("bit_count", [3, 31, 43, 62, 63])
 @given(st.data(), sharings)
 def test_extended_product_ignores_the_high_bits(bit_count, data, sharing):
@@ -120,10 +138,10 @@ def test_extended_product_needs_masked_factors():
 @pytest.mark.parametrize(
     ("operation", "round_count"),
     [
-        (lambda engine, x: engine.truncate_each(x, [Rounding(12, 0), Rounding(32, 2**31)]), 4),
-        (lambda engine, x: engine.square_truncations(x, [17, 33]), 4),
-        (lambda engine, x: engine.truncate_twice(x, 22, x, 3, 38), 4),
-        (lambda engine, x: engine.truncate_twice(x, 22, x, 3, 48), 5),
+        (lambda engine, x: engine.truncate_each(x, [Rounding(12, 0), Rounding(32, 2**31)]), 3),
+        (lambda engine, x: engine.square_truncations(x, [17, 33]), 3),
+        (lambda engine, x: engine.truncate_twice(x, 22, x, 3, 38), 3),
+        (lambda engine, x: engine.truncate_twice(x, 22, x, 3, 48), 4),
     ],
 )
 def test_round_count(operation, round_count):

@@ -15,6 +15,7 @@ from optimizer_harness import (
     create_job,
     create_server_optimizer,
     draw_extreme_sums,
+    update_state,
 )
 
 
@@ -87,7 +88,7 @@ def test_clipped_updates_follow_pytorch(options, max_norm):
     state, twin = optimizer.create_state(weights), TorchTwin(job, weights)
     for step, row in enumerate(sums, 1):
         factor = compute_factor(clipper, sum_squares(clipper, row, GRADIENT_BITS))
-        state = run_immediately(optimizer.update(CheckedEngine(), state, row, step, factor))
+        state = run_immediately(update_state(optimizer, CheckedEngine(), state, row, step, factor))
         gradient = row * GRADIENT_UNIT
         twin.apply_step(gradient * min(1, max_norm / (np.linalg.norm(gradient) + 1e-6)))
     error = np.linalg.norm(optimizer.decode_weights(state) - twin.weights)

@@ -24,6 +24,7 @@ from optimizer_harness import (
     create_server_optimizer,
     draw_extreme_sums,
     draw_typical_sums,
+    update_state,
 )
 
 COSINE = 'schedule = { type = "cosine", warmup_steps = 100 }'
@@ -40,7 +41,7 @@ def iterate_changes(optimizer, twin, gradient_sums):
     for step, sums in enumerate(gradient_sums, 1):
         state[0], twin.weights[:] = rounded, rounded / 2**WEIGHT_BITS
         before = optimizer.decode_weights(state)
-        state = run_immediately(optimizer.update(CheckedEngine(), state, sums, step))
+        state = run_immediately(update_state(optimizer, CheckedEngine(), state, sums, step))
         twin.apply_step(sums * GRADIENT_UNIT)
         after = optimizer.decode_weights(state)
         assert np.abs(after).max() <= optimizer.weight_bound
@@ -81,7 +82,7 @@ def test_sgd_weights_follow_pytorch_for_3000_steps():
     state, twin = optimizer.create_state(weights), TorchTwin(job, weights)
     np.testing.assert_allclose(optimizer.decode_weights(state), weights, rtol=0, atol=2**-50)
     for step, sums in enumerate(draw_typical_sums(generator, 3000, 64) // 10, 1):
-        state = run_immediately(optimizer.update(CheckedEngine(), state, sums, step))
+        state = run_immediately(update_state(optimizer, CheckedEngine(), state, sums, step))
         twin.apply_step(sums * GRADIENT_UNIT)
     error = np.linalg.norm(optimizer.decode_weights(state) - twin.weights)
     assert error <= 1e-5 * np.linalg.norm(twin.weights - weights)
@@ -118,7 +119,9 @@ def test_weights_of_a_dead_unit_stop_changing(options):
     state, sums = optimizer.create_state(np.zeros(2)), np.array([2**45, -(2**45)])
     for step in range(1, 400):
         previous = state
-        state = run_immediately(optimizer.update(CheckedEngine(), state, sums * (step == 1), step))
+        state = run_immediately(
+            update_state(optimizer, CheckedEngine(), state, sums * (step == 1), step)
+        )
     np.testing.assert_array_equal(state[:2], previous[:2])
 
 
@@ -177,7 +180,7 @@ def test_accepted_job_never_overflows(options, lr, decay, batch_size, gradient_b
     state, float_state = optimizer.create_state(weights), silo.create_state(weights)
     for step, row in enumerate(sums, 1):
         state[:2], float_state[0] = optimizer.create_state(weights)[:2], weights
-        state = run_immediately(optimizer.update(CheckedEngine(), state, row, step))
+        state = run_immediately(update_state(optimizer, CheckedEngine(), state, row, step))
         silo.update(float_state, row, step)
         actual = optimizer.decode_weights(state)
         assert np.abs(actual).max() <= optimizer.weight_bound

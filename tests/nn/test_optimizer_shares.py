@@ -9,7 +9,13 @@ from duotrain.mpc.plain import PlainEngine, run_immediately
 from duotrain.nn.optimizers.clipping import GradientClipper
 from duotrain.ring.prg import Seed, Stream
 from mpc_harness import ExtremeStream, MemoryLink, Traffic, run_on_shares
-from optimizer_harness import GRADIENT_BITS, create_job, create_server_optimizer, draw_extreme_sums
+from optimizer_harness import (
+    GRADIENT_BITS,
+    create_job,
+    create_server_optimizer,
+    draw_extreme_sums,
+    update_state,
+)
 
 SGD = 'type = "sgd", lr = 0.05, momentum = 0.9'
 ADAM = 'type = "adam"'
@@ -24,7 +30,7 @@ def create_step_program(job, parameter_count):
         if clipper:
             total = await clipper.sum_squares(engine, sums, GRADIENT_BITS)
             factor = await clipper.compute_factor(engine, total)
-        return await optimizer.update(engine, state, sums, step, factor)
+        return await update_state(optimizer, engine, state, sums, step, factor)
 
     return optimizer, run_step
 
@@ -89,10 +95,10 @@ def test_clip_factor_is_loaded_after_the_rounds_that_do_not_need_it(options, lat
             load_rounds.append(getattr(engine, "round_count", None))
             return factor
 
-        return await optimizer.update(engine, state, gradient, 1, load_factor)
+        return await update_state(optimizer, engine, state, gradient, 1, load_factor)
 
     factor = np.array([12345])
-    expected = run_immediately(optimizer.update(PlainEngine(), *inputs, 1, factor))
+    expected = run_immediately(update_state(optimizer, PlainEngine(), *inputs, 1, factor))
     actual = run_on_shares(run_update, *inputs, factor, traffic=traffic)
     np.testing.assert_array_equal(actual, expected)
     assert load_rounds == [None, 4, 4]

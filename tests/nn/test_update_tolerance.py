@@ -12,7 +12,7 @@ from duotrain.nn.optimizers.server import Precision, ServerOptimizer
 from duotrain.ring.prg import Stream
 from duotrain.training.plain_rows import create_central_model
 from mpc_harness import ExtremeStream, run_on_shares
-from optimizer_harness import CheckedEngine, TorchTwin, draw_extreme_sums
+from optimizer_harness import CheckedEngine, TorchTwin, draw_extreme_sums, update_state
 from scale_harness import SGD, create_job, create_model, list_layers
 from tolerance_harness import (
     assert_gradient_within_tolerance,
@@ -72,7 +72,9 @@ def assert_updates_within_tolerance(model, generator):
     )
     for step, sums in enumerate(gradient_sums, 1):
         state[:2], twin.weights[:] = optimizer.create_state(weights)[:2], weights
-        state = run_immediately(optimizer.update(CheckedEngine(), state, sums, step, clip_factor))
+        state = run_immediately(
+            update_state(optimizer, CheckedEngine(), state, sums, step, clip_factor)
+        )
         twin.apply_step(sums * unit)
         decay = training.optimizer.weight_decay * np.abs(weights)
         largest_gradient = np.maximum(largest_gradient, np.abs(sums * unit) + decay)
@@ -199,7 +201,7 @@ def test_benchmark_layers_keep_the_arithmetic_of_setup_version_2(optimizer, pos_
     rows = draw_batch(torch_model, np.random.default_rng(0))
     for model in map(create_central_model, (job, job.replace_rules(RunRules(2)))):
         state = model.server.optimizer.create_state(np.zeros(len(sums)))
-        state = run_immediately(model.server.optimizer.update(PlainEngine(), state, sums, 1))
+        state = run_immediately(update_state(model.server.optimizer, PlainEngine(), state, sums, 1))
         results.append((state, compute_fixed_gradients(model, torch_model.get_tensors(), rows)))
     np.testing.assert_equal(*results)
 
@@ -220,11 +222,11 @@ def test_wide_update_on_shares_equals_plain(options, stream_type):
     gradient_sums = draw_extreme_sums(np.random.default_rng(0), 50, 2**61)
     state = optimizer.create_state(np.linspace(-1, 1, gradient_sums.shape[1]))
     for step, sums in enumerate(gradient_sums, 1):
-        expected = run_immediately(optimizer.update(CheckedEngine(), state, sums, step))
+        expected = run_immediately(update_state(optimizer, CheckedEngine(), state, sums, step))
         if step in (1, 2, 26, 50):
             sharing = {"seed": step, "primary_index": step % 2, "stream_type": stream_type}
             actual = run_on_shares(
-                lambda *x, t=step: optimizer.update(*x, t), state, sums, **sharing
+                lambda *x, t=step: update_state(optimizer, *x, t), state, sums, **sharing
             )
             np.testing.assert_array_equal(actual, expected)
         state = expected

@@ -101,13 +101,12 @@ def install_hooks(arguments: list[str]) -> None:
 
 
 def _vary_placement(party_name: str) -> None:
-    """Change the worker weights and the direct reveals in each attempt, whatever the timing."""
+    """Change the worker weights in each attempt, whatever the timing."""
     weight_cycle = itertools.cycle([[4, 0], [4, 4], [3, 4]])
     if party_name == "helper":
         # Its weights reach the orchestrator after a variable number of attempts, so every step
         # could get [4, 0]. With this order, step 1 has two owners and thus a ClipFactor message.
         weight_cycle = itertools.cycle([[3, 4], [4, 0], [4, 4]])
-    direct_cycle = itertools.cycle([False, True])
 
     @wrap_function(SiloBalancer, "is_limited_by_link")
     def is_limited_by_link(original, balancer, silo_index):
@@ -117,10 +116,6 @@ def _vary_placement(party_name: str) -> None:
     @wrap_function(WorkerBalancer, "get_weights")
     def get_weights(original, balancer):
         return next(weight_cycle) if len(set(balancer._hosts)) > 1 else original(balancer)
-
-    @wrap_function(SiloBalancer, "list_idle_silos")
-    def list_idle_silos(original, balancer, row_counts):
-        return sorted(row_counts) * next(direct_cycle)
 
 
 def _record_messages(recorder: Recorder) -> None:

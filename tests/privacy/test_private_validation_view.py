@@ -23,9 +23,9 @@ def create_model(directory, loss_type):
     return SplitModel(load_job(workspace.job_path))
 
 
-@pytest.mark.parametrize("is_direct", [False, True])
+@pytest.mark.parametrize("primary_index", [0, 1])
 @pytest.mark.parametrize("loss_type", ["bce", "focal", "mse"])
-def test_bank_receives_one_empty_reply_per_chunk(tmp_path, loss_type, is_direct):
+def test_bank_receives_one_empty_reply_per_chunk(tmp_path, loss_type, primary_index):
     """Without the reply, a bank would send all of its rows at once, and a worker queue them."""
     model, replies = create_model(tmp_path, loss_type), []
     row_pass = get_row_pass(model, "validation")
@@ -41,7 +41,9 @@ def test_bank_receives_one_empty_reply_per_chunk(tmp_path, loss_type, is_direct)
         await row_pass.run_rows(engine, model, RecordingRowPort(await engine.mask(weights)), 5)
 
     weights = np.ones(model.server.layout.size, np.int64)
-    mpc_harness.run_on_shares(run_program, weights, owner=record_replies(), is_direct=is_direct)
+    mpc_harness.run_on_shares(
+        run_program, weights, owner=record_replies(), primary_index=primary_index
+    )
     assert [reply.size for reply in replies] == [0] * row_pass.reveal_count == [0]
 
 

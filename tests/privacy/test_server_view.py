@@ -57,7 +57,7 @@ def test_servers_see_only_uniform_words(tmp_path, job_name):
         assert capture.get_branch_names() >= {
             "second chunk of a route",
             "shard moved",
-            "direct reveal",
+            "narrow upload",
         }
     if job_name == "clipped_sgd":
         for messages in capture.messages.values():

@@ -34,7 +34,9 @@ def test_gates_run_in_order(generator, operand_sizes, row_size):
     gates[:2] = [[len(rows) - 2, 0, 1, 1], [len(rows) - 1, 0, 0, 0]]  # These set the scratch rows.
     for target, addend, left, right in gates:
         rows[target] = rows[addend] ^ (rows[left] & rows[right])
-    np.testing.assert_array_equal(kernels.run_gates(gates, 3, 2, *operands), rows[first_result:-2])
+    np.testing.assert_array_equal(
+        kernels.run_gates(gates, 3, 2, tuple(operands)), rows[first_result:-2]
+    )
 
 
 @given(generators, st.integers(0, 7), st.integers(1, 3), st.integers(1, 11))
@@ -59,11 +61,13 @@ def test_selected_rows_add_up(generator, row_count, column_count, count):
 @pytest.mark.parametrize(
     ("function", "arguments"),
     [
-        (kernels.run_gates, ([[3, 0, 0, 0]], 1, 0, WORDS)),
-        (kernels.run_gates, ([[4, 0, 0, 5]], 1, 0, WORDS)),
-        (kernels.run_gates, ([[4, -1, 0, 0]], 1, 0, WORDS)),
-        (kernels.run_gates, ([[4, 0, 0]], 1, 0, WORDS)),
-        (kernels.run_gates, ([[6, 0, 0, 0]], 1, 0, WORDS, WORDS[:, :1])),
+        (kernels.run_gates, ([[3, 0, 0, 0]], 1, 0, (WORDS,))),
+        (kernels.run_gates, ([[4, 0, 0, 5]], 1, 0, (WORDS,))),
+        (kernels.run_gates, ([[4, -1, 0, 0]], 1, 0, (WORDS,))),
+        (kernels.run_gates, ([[4, 0, 0]], 1, 0, (WORDS,))),
+        (kernels.run_gates, ([[6, 0, 0, 0]], 1, 0, (WORDS, WORDS[:, :1].copy()))),
+        (kernels.run_gates, ([[4, 0, 0, 0]], 1, 0, (WORDS.T,))),
+        (kernels.run_gates, ([[2, 0, 0, 0]], 1, 0, ())),
         (kernels.permute_rows, (WORDS, WORDS)),
         (kernels.permute_rows, (WORDS, WORDS[:1, :1])),
         (kernels.sum_selected_rows, (WORDS, WORDS, 64)),

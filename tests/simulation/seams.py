@@ -14,7 +14,7 @@ from deployment_branches import list_branch_wrappers
 from duotrain import concurrency, internal_errors
 from duotrain.commit.fingerprints import FingerprintLog
 from duotrain.commit.silo_head import SiloHeadStore
-from duotrain.coordinator.load_balancer import SiloBalancer, WorkerBalancer
+from duotrain.coordinator.load_balancer import WorkerBalancer
 from duotrain.coordinator.record_stream import SiloLink
 from duotrain.silo.released_sums import MaskedSum
 from duotrain.training import silo_data
@@ -123,9 +123,6 @@ def install_seams(world):
         weights[process.random.randrange(len(weights))] = 4
         return weights
 
-    def draw_direct_silos(process, balancer, row_counts):
-        return [index for index in sorted(row_counts) if process.random.random() < 0.5]
-
     def record_key_event(kind, *fields):
         if (process := get_current_process()) and process.is_alive:
             world.checker.keys.add_event(process.node.party_name, kind, *fields)
@@ -151,7 +148,6 @@ def install_seams(world):
         ),
         _substitute_in_process(concurrency, "_start_threads", lambda process, *arguments: None),
         _substitute_in_process(WorkerBalancer, "get_weights", draw_weights),
-        _substitute_in_process(SiloBalancer, "list_idle_silos", draw_direct_silos),
         _observe_method(MaskedSum, "add_part", observe_part),
         _share_tables("scan_table"),
         _share_tables("open_table"),

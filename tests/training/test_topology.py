@@ -12,11 +12,11 @@ from duotrain.config.job_file import parse_job
 from duotrain.data.synthetic_profiles import PROFILES, format_job
 from duotrain.training.topology import (
     CHUNK_ROW_COUNT,
+    FUSED_CHUNK_ROW_COUNT,
     LOCAL_CHUNK_ROW_COUNT,
     MAX_ROUTE_COUNT,
     MAX_UNGROUPED_SILO_COUNT,
     Topology,
-    assign_routes,
     choose_chunk_row_count,
     choose_dealers,
     split_chunks,
@@ -26,6 +26,11 @@ from duotrain.training.topology import (
 table_sizes = st.lists(st.integers(1, 10) | st.integers(1, 10**9), min_size=1, max_size=60)
 batch_sizes = st.integers(1, 65536)
 worker_counts = st.integers(1, 32)
+
+
+def assign_routes(sizes, batch_size, worker_count):
+    topology = Topology(sizes, batch_size, worker_count, 1)
+    return [[first for first, _ in pairs] for pairs in topology.routes]
 
 
 def list_indexes(spans):
@@ -123,3 +128,35 @@ def test_only_participants_deal_and_no_dealer_could_pass_a_task_on(row_counts, t
 
 def test_the_costliest_task_goes_to_the_silo_with_the_fewest_rows():
     assert choose_dealers({0: 300, 1: 100, 2: 200}, [10, 500, 150], {0: 1, 1: 1, 2: 1}) == [0, 1, 2]
+
+
+@pytest.mark.parametrize(
+    ("layer_type", "expected_count"),
+    [('"linear"', FUSED_CHUNK_ROW_COUNT), ('"torch", factory = "modules:Block"', CHUNK_ROW_COUNT)],
+)
+def test_fused_chunks_are_smaller_on_several_machines_without_torch(layer_type, expected_count):
+    text = format_job("demo", PROFILES["demo"], 7, 10).replace('"linear"', layer_type, 1)
+    servers = [
+        SimpleNamespace(workers=[Address(name, 2), Address(f"{name}-2", 2)])
+        for name in ("first", "second")
+    ]
+    consortium = SimpleNamespace(servers=servers, helper=servers[1], silos=[])
+    assert choose_chunk_row_count(parse_job(text), consortium, is_fused=True) == expected_count
+
+
+def test_routes_spread_over_the_pairs_of_machines():
+    sizes, machines = [10**6 // rank for rank in range(1, 15)], [[0, 1, 2, 3] * 2] * 2
+    topology = Topology(sizes, 4096, 8, 8, [[4] * 8] * 2, machines)
+    paths = Counter((first % 4, second % 4) for pairs in topology.routes for first, second in pairs)
+    assert len(paths) >= 12
+    assert paths[0, 0] <= 1  # The coordinators use this path.
+    assert len({first % 4 for first, _ in topology.routes[0]}) == 4
+
+
+@given(st.data(), table_sizes, batch_sizes, st.integers(1, 8))
+def test_worker_with_weight_zero_gets_no_work_on_any_machines(data, sizes, batch_size, count):
+    values = st.lists(st.integers(0, 4), min_size=count, max_size=count)
+    weights = [data.draw(values.filter(any)) for _ in range(2)]
+    topology = Topology(sizes, batch_size, count, count, weights, [data.draw(values)] * 2)
+    for pairs in *topology.routes, *topology.groups:
+        assert all(weights[0][first] and weights[1][second] for first, second in pairs)

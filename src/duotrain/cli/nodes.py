@@ -44,6 +44,7 @@ from duotrain.runtime.options import (
     NodeOptions,
 )
 from duotrain.runtime.state_owner import check_state_owner
+from duotrain.runtime.warm_up import compile_circuits
 from duotrain.training.schedule import get_stop_step
 
 SERVER_ROLES: tuple[Role, Role] = ("orchestrator", "helper")
@@ -298,7 +299,10 @@ def _run_node(options: NodeOptions, role: str, run: Callable[[Monitor], Awaitabl
             try:
                 check_steps_option(options.job, options.consortium.run, options.stop_step)
                 get_stop_step(options.job, options.stop_step)  # The status shows a refusal.
-                check_process_memory(options.create_model(), role, len(options.consortium.silos))
+                model = options.create_model()
+                check_process_memory(model, role, len(options.consortium.silos))
+                if role in ("worker", "silo"):
+                    compile_circuits(model)
                 if role != "silo":
                     consortium = options.consortium
                     check_file_limit(len(consortium.silos), len(consortium.helper.workers))

@@ -102,7 +102,7 @@ class CoordinatorAttempt:
         self._task: asyncio.Future[Any]
         self._background_tasks: list[asyncio.Task[None]] = []
 
-    def start(self, reveal_seed: bytes) -> None:
+    def start(self) -> None:
         """Assign the work to the workers, and start to collect its results."""
         context, attempt, model = self._context, self.attempt, self._context.model
         context.fingerprints.append_seed(self._release_seed)
@@ -112,7 +112,7 @@ class CoordinatorAttempt:
         parts: list[Callable[[], Awaitable[None]]] = []
         if self._is_computing:
             weight_seed = derive_weight_seed(context.silos.silo_key, attempt.id)
-            seeds = weight_seed.key, self._release_seed.key, reveal_seed
+            seeds = weight_seed.key, self._release_seed.key
             table_sizes = context.silos.layout.table_sizes
             context.workers.broadcast(
                 data_messages.Assignment(attempt, table_sizes, *seeds, model.job.setup_version)
@@ -180,7 +180,11 @@ class CoordinatorAttempt:
         if record is None:
             raise ValueError("an update needs the setup record")
 
-        topology = model.get_topology(context.silos.layout.table_sizes, self.attempt.worker_weights)
+        topology = model.get_topology(
+            context.silos.layout.table_sizes,
+            self.attempt.worker_weights,
+            self.attempt.worker_machines,
+        )
 
         async def send_share(name: Input, shard_index: int, share: Words) -> None:
             header = data_messages.StoredShare(self.attempt.id, name, shard_index)

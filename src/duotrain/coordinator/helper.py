@@ -25,7 +25,6 @@ from duotrain.protocol.attempts import (
 from duotrain.protocol.failures import ProtocolViolation
 from duotrain.protocol.messages import NONCE_BYTES
 from duotrain.protocol.release_policy import allows_release, list_next_kinds
-from duotrain.ring.prg import Seed
 from duotrain.runtime.links import ExclusiveLink
 from duotrain.runtime.options import NodeOptions
 from duotrain.training.plan_history import PLAN_REFUSAL, PlanHistory, PlanReport
@@ -273,13 +272,10 @@ class Helper:
             self._cache_id = accepted.id
         if attempt.kind == "step":
             self._newest_step_id = accepted.id
-        reveal_seed = Seed(context.storage_key).derive("reveal pads", accepted.id).key
-        execution.start(reveal_seed)
+        execution.start()
         try:
             approval = approve_attempt(silos.silo_key, accepted.id)
-            context.peer.send(
-                messages.Accept(attempt.id, nonce, approval, execution.seed_hash, reveal_seed)
-            )
+            context.peer.send(messages.Accept(attempt.id, nonce, approval, execution.seed_hash))
             begin = await proposal.begin
             if begin.head_hash != context.ledger.head_hash:
                 raise SessionError("The orchestrator began an attempt on another head record.")

@@ -110,19 +110,6 @@ class SiloBalancer:
             previous = self._lateness.get(silo_index, 0.0)
             self._lateness[silo_index] = previous + LATENESS_SMOOTHING * (lateness - previous)
 
-    def list_idle_silos(self, row_counts: Mapping[int, int]) -> list[int]:
-        """Return the participants whose links can take a second copy of their download.
-
-        One with over half as many rows as the largest would then delay the step by itself, unless
-        it finishes as early as the others, as it does when the servers' links are the scarce ones.
-        """
-        largest_count = max(row_counts.values())
-        return [
-            index
-            for index, count in row_counts.items()
-            if self._lateness.get(index, float(2 * count > largest_count)) < MAX_IDLE_LATENESS
-        ]
-
     def choose_dealers(
         self, row_counts: Mapping[int, int], term_bytes: float, task_costs: Sequence[float]
     ) -> list[int]:

@@ -39,6 +39,7 @@ from duotrain.training.topology import (
     MAX_WORKER_WEIGHT,
     choose_chunk_row_count,
     is_remote,
+    list_worker_machines,
 )
 
 PIPELINE_DEPTH = 3
@@ -100,11 +101,14 @@ class Orchestrator:
         self._attempts: list[OpenAttempt] = []  # The running attempt, then its successors.
         self._checkpoint_seconds = 0.0  # The next step has run for this long when it begins.
         self._failures = failures or AttemptFailures()
-        self._may_reveal_directly = options.job.mode == "secure" and is_remote(options.consortium)
+        self._is_remote = is_remote(options.consortium)
+        self._worker_machines = list_worker_machines(options.consortium)
         self._helper_weights = [MAX_WORKER_WEIGHT] * context.model.worker_count
         self._cache_id = b""
         self._newest_step_id: bytes | None = None
-        self._chunk_row_count = choose_chunk_row_count(options.job, options.consortium)
+        self._chunk_row_count = choose_chunk_row_count(
+            options.job, options.consortium, context.model.fused is not None
+        )
         self._timing = StepTimingLog(context.monitor, context.model.worker_count)
         self._watchdog = ProgressWatchdog(
             self._get_progress,
@@ -285,6 +289,7 @@ class Orchestrator:
         row_counts = {link.silo_index: counts[link.silo_index] for link in plan.links}
         silo_loads = self._stragglers.silo_loads
         slow_candidates = row_counts if may_shorten_chunks(context.model, kind) else {}
+        can_use_weights = context.workers.can_use_weights()
         proposal = messages.Attempt(
             attempt.proposal_id,
             kind,
@@ -298,21 +303,19 @@ class Orchestrator:
                 row_counts, count_term_bytes(context.model, kind), task_costs
             ),
             self._cache_id if kind in UPDATE_KINDS else b"",
-            [context.workers.balancer.get_weights(), self._helper_weights]
-            * context.workers.can_use_weights(),
-            self._stragglers.silo_loads.list_idle_silos(row_counts)
-            if self._may_reveal_directly
-            else [],
+            [context.workers.balancer.get_weights(), self._helper_weights] * can_use_weights,
+            self._worker_machines * can_use_weights,
             kind in UPDATE_KINDS and self._cache_id == self._newest_step_id,
             chunk_row_count=self._chunk_row_count,
             slow_silos=[*filter(silo_loads.is_limited_by_link, slow_candidates)],
+            has_narrow_upload=self._is_remote and context.model.may_narrow_upload(kind),
         )
         context.peer.send(messages.Propose(proposal))
         acceptance = await attempt.acceptance
         accepted = context.silos.rules.bind_proposal(proposal, acceptance.nonce)
         announcement = messages.Announce(accepted, acceptance.nonce, acceptance.approval)
         attempt.execution = CoordinatorAttempt(context, accepted)
-        attempt.execution.start(acceptance.reveal_seed)
+        attempt.execution.start()
         if kind in UPDATE_KINDS:
             self._cache_id = accepted.id
         if kind == "step":

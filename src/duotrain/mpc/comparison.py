@@ -37,12 +37,12 @@ class BitServer(Protocol):
 
 
 async def deal_bit(
-    dealer: BitDealer, mask: Words, bit_index: int, public_count: int = 1, has_slack: bool = False
+    dealer: BitDealer, mask: Words, bit_index: int, has_slack: bool = False
 ) -> Words:
-    """Return the plane that the shares of `extract_bit` lack, once for each public operand."""
+    """Return the plane that the shares of `extract_bit` lack."""
     tree = plan_tree(bit_index, has_slack=has_slack)
     planes = _deal_leaves(dealer, mask, bit_index, tree)
-    return await _deal_levels(dealer, tree.levels, np.concatenate([planes[-1]] * public_count))
+    return await _deal_levels(dealer, tree.levels, planes[-1])
 
 
 async def extract_bit(
@@ -71,19 +71,6 @@ async def extract_shared_mask_bit(
     tables[product_rows] = await server.take_bits((len(product_rows), planes.shape[1]))
     nodes = kernels.evaluate_leaves(tree.leaf_sizes, planes[:-1], tables, server.server_index)
     return _add_public(server, await _merge_levels(server, tree.levels, nodes), planes[-1])
-
-
-async def extract_bits(server: BitServer, publics: Sequence[Words], bit_index: int) -> Words:
-    """Like `extract_bit` for each of publics, with one mask and its leaves. Join the planes."""
-    tree = plan_tree(bit_index)
-    operands = [kernels.to_bit_planes(public, bit_index + 1) for public in publics]
-    dealt = await server.take_bits((tree.leaf_dealt_count, operands[0].shape[1]))
-    nodes = [
-        kernels.evaluate_leaves(tree.leaf_sizes, planes[:-1], dealt, server.server_index)
-        for planes in operands
-    ]
-    shares = await _merge_levels(server, tree.levels, np.hstack(nodes))
-    return _add_public(server, shares, np.concatenate([planes[-1] for planes in operands]))
 
 
 async def deal_two_bits(

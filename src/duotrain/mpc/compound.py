@@ -7,8 +7,8 @@ class CompoundOperations:
     """The base of an engine that is a `Party`. Each function takes that party first."""
 
     decompose = decomposition.decompose
-    get_parities = decomposition.get_parities
     look_up = lookup.look_up
+    multiply_saturated = rounding.multiply_saturated
     multiply_signed = lookup.multiply_signed
     multiply_extended = extension.multiply_extended
     estimate_shift = rounding.estimate_shift

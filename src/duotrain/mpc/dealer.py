@@ -2,7 +2,8 @@
 
 Each server expands its masks from its own seed. To share a value, the dealer subtracts words of
 the secondary server's stream and sends the difference to the primary server, so the secondary
-receives nothing but its seed. Each method draws in the order of its counterpart in server.py.
+receives nothing but its seed and any masked inputs. Each method draws in the order of its
+counterpart in server.py.
 
 Material goes out in phases. Phase 0 depends on the seeds alone. Phase i > 0 holds the owner's
 i-th inputs and the offsets that the program needs before the inputs after those.
@@ -10,23 +11,25 @@ i-th inputs and the offsets that the program needs before the inputs after those
 
 import math
 import operator
+from collections import Counter
 from collections.abc import Callable, Sequence
 from typing import Any
 
 import numpy as np
 
+from duotrain.mpc.circuit_compiler import CompiledCircuit
 from duotrain.mpc.comparison import (
-    PendingPlane,
     deal_bit,
     deal_gated_bit,
     deal_shared_mask_bit,
     deal_two_bits,
 )
 from duotrain.mpc.compound import CompoundOperations
+from duotrain.mpc.dealt_tables import deal_truncation
 from duotrain.mpc.engine import Branch, Shape
-from duotrain.mpc.gates import DealerGates, Gates
 from duotrain.mpc.lazy_array import LazyArray, Part, broadcast_shapes, evaluate_part, remove_axis
 from duotrain.mpc.lockstep import Lockstep
+from duotrain.mpc.party import count_primary_rows
 from duotrain.mpc.plain import sum_products
 from duotrain.mpc.tensors import (
     Bits,
@@ -47,19 +50,29 @@ class DealerEngine(CompoundOperations):
     """Runs a program without suspending, then hands out its material phase by phase."""
 
     is_dealer = True
-    is_primary = False
+    is_primary = adds_constants = False
+    truncate_by_tables = deal_truncation
 
     def __init__(
-        self, streams: Sequence[Stream], primary_index: int, ring: Ring = FULL_RING
+        self,
+        streams: Sequence[Stream],
+        primary_index: int,
+        ring: Ring = FULL_RING,
+        narrow_bit_count: int = 0,
     ) -> None:
+        """Unless narrow_bit_count is 0, the first input fits that many bits with its sign."""
+        self.broadcast_counts: Counter[int] = Counter()
+        """For each phase, how many of its first arrays go to the secondary too."""
+        self._narrow_bit_count = narrow_bit_count
         self._ring = ring
         self._streams = streams
+        self._primary_stream = streams[primary_index]
         self._pads = streams[1 - primary_index]
         self._lockstep = Lockstep(_skip_exchange)
         self._independent_material: list[Words] = []
         self._inputs: list[Sequence[Words]] = []
         self._pending_phases: list[list[tuple[Part, Words, Ring]]] = []
-        self._pending_outputs: list[tuple[Part, Words, int]] = []
+        self._pending_outputs: list[tuple[Part, list[Words], int]] = []
 
     def take_independent_material(self) -> list[Words]:
         material, self._independent_material = self._independent_material, []
@@ -73,16 +86,23 @@ class DealerEngine(CompoundOperations):
             for value, pad, ring in self._pending_phases.pop(0)
         ]
 
+    def count_output_messages(self) -> int:
+        """Return how many servers send the next output."""
+        return len(self._pending_outputs[0][1])
+
     def take_output_decoder(self) -> Callable[..., Words]:
-        """Compute the next offset now. The function takes the servers' one or two messages."""
-        offset, correction, shift = self._pending_outputs.pop(0)
-        correction += evaluate_part(offset)
+        """Compute the next offset now. The function takes the messages, the primary's first."""
+        offset, corrections, shift = self._pending_outputs.pop(0)
+        rows = evaluate_part(offset)
+        for correction in corrections:
+            correction += rows[: len(correction)]
+            rows = rows[len(correction) :]
 
         def decode_output(*messages: Words) -> Words:
-            total = correction
-            for message in messages:
-                total = self._ring.unpack_sum(message, total)
-            return self._ring.extend_sign(total, shift)
+            totals = list(map(self._ring.unpack_sum, messages, corrections))
+            return self._ring.extend_sign(
+                np.concatenate(totals) if totals[1:] else totals[0], shift
+            )
 
         return decode_output
 
@@ -106,23 +126,34 @@ class DealerEngine(CompoundOperations):
     async def open_low_bits(self, value: Secret, bit_count: int) -> Words:
         return evaluate_part((await self.mask_low_bits(value, bit_count)).part)
 
-    async def extract_bits(self, opened: Words, constants: Sequence[int], bit_index: int) -> Words:
-        return (await deal_bit(self, opened, bit_index, len(constants))).reshape(len(constants), -1)
+    def split_word(self, opened: Words, bit_count: int, constants: Sequence[int]) -> list[Words]:
+        return [kernels.to_bit_planes(opened, bit_count)]
 
-    async def extract_two_bits(
-        self, opened: Words, constant: int, low_index: int, high_index: int
-    ) -> tuple[Words, PendingPlane]:
-        return await deal_two_bits(self, opened, low_index, high_index)
+    async def run_circuit(self, circuit: CompiledCircuit, inputs: Sequence[Words]) -> Words:
+        arrays, plane_size = list(inputs), inputs[0].shape[1]
+        for dealer, server in circuit.rounds:
+            shape = server.result_count, plane_size
+            first, second = (stream.draw_words(shape) for stream in self._streams)
+            arrays.append(np.bitwise_xor(first, second, out=first))
+            self.deal_bits(dealer.run(arrays))
+            await self._lockstep.skip_exchange()
+        self.deal_bits(circuit.outputs.dealer.run(arrays))
+        return circuit.output_masks.run(arrays)
+
+    async def convert_opened(self, plane: Words, shape: Shape) -> Bits:
+        return Bits(LazyArray.from_zeros(shape), self._deal_plane(plane, shape, self._ring))
 
     async def convert_plane(self, plane: Words, shape: Shape) -> Bits:
-        bit_mask = await self.draw_bit_masks(plane.shape) ^ plane
-        return Bits(LazyArray.from_zeros(shape), self._deal_plane(bit_mask, shape, self._ring))
+        return await self.convert_opened(await self.draw_bit_masks(plane.shape) ^ plane, shape)
 
     async def shift_shares(self, value: Secret, shifts: Sequence[int]) -> list[Secret]:
         self._require_full_ring()
         plane = await self.draw_bit_masks((-(-math.prod(value.shape) // 64),))
         self._deal_plane(plane, value.shape, Ring(max(shifts) + 1))
         return [Shared(LazyArray.from_zeros(value.shape)) for _ in shifts]
+
+    async def share_bits(self, planes: Words) -> Words:
+        return self.deal_bits(planes)
 
     async def share_words(self, secret: Words, ring: Ring = FULL_RING) -> Words:
         self._require_full_ring()
@@ -202,10 +233,6 @@ class DealerEngine(CompoundOperations):
         plane = await deal_gated_bit(self, evaluate_part(masked.part), shift)
         return await self._deal_rounding(value.shape, shift, plane)
 
-    def create_gates(self, element_count: int) -> Gates:
-        self._require_full_ring()
-        return DealerGates(self, -(-element_count // 64))
-
     async def gather(self, *branches: Branch) -> list[Any]:
         return await self._lockstep.gather(branches)
 
@@ -214,15 +241,44 @@ class DealerEngine(CompoundOperations):
         return Shared(LazyArray.from_zeros(value.shape))
 
     async def receive_inputs(self, *shapes: Shape) -> list[Secret]:
-        phase_index, inputs = len(self._pending_phases), self._inputs
-        self._pending_phases.append([])
+        values = self._start_phase(shapes)
+        for index, value in enumerate(values):
+            if self._narrow_bit_count and (len(self._pending_phases), index) == (1, 0):
+                self._deal_narrow(value)
+            else:
+                self._deal_later(value, self._ring)
+        return list(map(Owned, values))
 
-        def receive_input(index: int, shape: Shape) -> Owned:
-            value = LazyArray(shape, lambda: inputs[phase_index][index].reshape(shape))
-            self._deal_later(value, self._ring)
-            return Owned(value)
+    def _deal_narrow(self, value: LazyArray) -> None:
+        """Share the input's low bits, and move the other bits' bytes to phase 0.
 
-        return [receive_input(index, shape) for index, shape in enumerate(shapes)]
+        The two short shares add up to the value plus carry * 2**bit_count. Both servers get the
+        carry XOR a mask bit, which has a term from each server's stream and is dealt ahead.
+        """
+        bit_count, plane_shape = self._narrow_bit_count, (-(-math.prod(value.shape) // 64),)
+        first, second = (stream.draw_words(plane_shape) for stream in self._streams)
+        carry_mask = first ^ second
+        self._deal_plane(carry_mask, value.shape, Ring(self._ring.bit_count - bit_count))
+        pad = self._pads.draw_words(value.shape)
+        secondary_share = (pad & 2**bit_count - 1) - 2 ** (bit_count - 1)
+        pad -= 2 ** (bit_count - 1)
+
+        def open_carries() -> Words:
+            difference = np.subtract(value.evaluate(), secondary_share, out=secondary_share)
+            return kernels.get_bit_plane(difference, 63) ^ carry_mask
+
+        opened = LazyArray(plane_shape, open_carries), np.zeros(plane_shape, np.int64), FULL_RING
+        self._pending_phases[0] += opened, (value, pad, Ring(bit_count))
+        self.broadcast_counts[1] = 1
+
+    async def receive_masked_inputs(self, *shapes: Shape) -> list[Secret]:
+        values: list[Secret] = []
+        for value in self._start_phase(shapes):
+            mask = np.add(*(stream.draw_words(value.shape) for stream in self._streams))
+            self._pending_phases[-1].append((value, -mask, self._ring))
+            values.append(DealerMasked(LazyArray.from_words(mask)))
+        self.broadcast_counts[len(self._pending_phases)] = len(values)
+        return values
 
     async def reveal(self, value: Secret) -> None:
         self._add_output(value.to_shared().part, 0)
@@ -237,8 +293,23 @@ class DealerEngine(CompoundOperations):
 
         self._add_output(LazyArray((left.shape[0], right.shape[1]), compute_offset), 1)
 
+    def _start_phase(self, shapes: Sequence[Shape]) -> list[LazyArray]:
+        """Return the owner's inputs of a new phase."""
+        phase_index, inputs = len(self._pending_phases), self._inputs
+        self._pending_phases.append([])
+
+        def create_input(index: int, shape: Shape) -> LazyArray:
+            return LazyArray(shape, lambda: inputs[phase_index][index].reshape(shape))
+
+        return [create_input(*item) for item in enumerate(shapes)]
+
     def _add_output(self, offset: Part, shift: int) -> None:
-        self._pending_outputs.append((offset, self._pads.draw_words(offset.shape), shift))
+        row_count, *row_shape = offset.shape
+        count = count_primary_rows(offset.shape)
+        pads = [self._pads.draw_words((count, *row_shape))]
+        if count < row_count:
+            pads.append(self._primary_stream.draw_words((row_count - count, *row_shape)))
+        self._pending_outputs.append((offset, pads, shift))
 
     async def _mask(self, value: Secret) -> DealerMasked:
         return await self.mask_low_bits(value, self._ring.bit_count)

@@ -113,6 +113,9 @@ class Engine(Protocol[T]):
     async def select(self, bits: T, value: T) -> T:
         """Return bits * value, where bits is a result of `is_positive` with the same shape."""
 
+    async def truncate_by_tables(self, value: T, shift: int) -> T:
+        """Like `truncate` for a vector and shift <= 40, in two rounds and with more material."""
+
     async def truncate_with_sign(self, value: T, shift: int, bit_count: int) -> tuple[T, T]:
         """Return `truncate`'s result, masked, and `is_positive` of it, in the rounds of the second.
 
@@ -125,13 +128,13 @@ class Engine(Protocol[T]):
     async def truncate_each(
         self, value: T, roundings: Sequence[Rounding], parities: Sequence[T] = ()
     ) -> list[T]:
-        """Apply each of roundings in the rounds of one `truncate`, for abs(value) < 2**62.
+        """Apply each of roundings in three rounds, for abs(value) < 2**62.
 
         If parities holds each result modulo 2, this takes one round and no comparison.
         """
 
     async def square_truncations(self, value: T, shifts: Sequence[int]) -> list[T]:
-        """Return the square of `truncate`'s result for each shift, in the rounds of the largest."""
+        """Return the square of `truncate`'s result for each shift, in three rounds."""
 
     async def truncate_twice(
         self, value: T, shift: int, base: T, factor: int, second_shift: int
@@ -142,13 +145,26 @@ class Engine(Protocol[T]):
         2**62.
         """
 
-    async def decompose(self, views: T) -> T:
-        """Run the first round of `look_up` and of `get_parities`, once for both."""
+    async def multiply_saturated(
+        self, value: T, shift: int, factor: T, limit: T, saturated: int
+    ) -> T:
+        """Return truncate(value, shift) times a masked factor, in the rounds of `truncate_each`.
 
-    async def get_parities(self, views: T, constant: int, shifts: Sequence[int]) -> list[T]:
-        """Return (views[0] + constant) >> shift for each shift, valid only modulo 2.
+        Where abs(value) > limit, return saturated with the sign of value. limit is in range(2**62).
+        """
 
-        shifts are ascending multiples of 4. It takes about a round per 8 bits.
+    async def decompose(
+        self, views: T, constant: int = 0, shifts: Sequence[int] = ()
+    ) -> tuple[T, list[T]]:
+        """Find the exponent and the mantissa of positive integers for lookups, in seven rounds.
+
+        views[i] approximates the integer / 2**(VIEW_SHIFT * i) modulo 2**64. The last view of at
+        least 2**VIEW_SHIFT is read, or else view 0, so a view below that must be an upper bound.
+        The exponent is the index of its leading 1 plus VIEW_SHIFT * i, and the mantissa is the
+        MANTISSA_BITS bits below that 1.
+
+        Also return (views[0] + constant) >> shift for each of shifts, which are multiples of 4.
+        Those results are valid only modulo 2.
         """
 
     async def multiply_signed(self, value: T, factor: T) -> T:
@@ -161,18 +177,13 @@ class Engine(Protocol[T]):
         mantissa_tables: Sequence[MantissaTable],
         is_signed: bool = False,
     ) -> tuple[T, T]:
-        """Return a function of each positive integer, and a flag as from `is_positive`.
+        """Return a function of `decompose`'s operand or result, and a flag like `is_positive`'s.
 
         The integer's exponent selects a row of exponent_table, which holds a constant, coefficients
         and the flag. Its mantissa selects a row of each mantissa table. The function is the
         constant plus the dot products of those rows with the leading coefficients.
-        exponent_table has at most four columns. If is_signed, the function takes fewer bytes, but
-        only `multiply_signed` accepts it.
-
-        views[i] approximates the integer / 2**(VIEW_SHIFT * i) modulo 2**64. The last view of at
-        least 2**VIEW_SHIFT is read, or else view 0, so a view below that must be an upper bound.
-        The exponent is the index of its leading 1 plus VIEW_SHIFT * i, and the mantissa is the
-        MANTISSA_BITS bits below that 1. exponent_table has VIEW_SHIFT * (len(views) + 1) rows.
+        exponent_table has VIEW_SHIFT * (len(views) + 1) rows and at most four columns. If
+        is_signed, the function takes fewer bytes, but only `multiply_signed` accepts it.
         """
 
     async def gather(self, *branches: Branch) -> list[Any]:
@@ -186,6 +197,12 @@ class Engine(Protocol[T]):
 
     async def receive_inputs(self, *shapes: Shape) -> list[T]:
         """Return the owner's next inputs as owned tensors."""
+
+    async def receive_masked_inputs(self, *shapes: Shape) -> list[T]:
+        """Return the owner's next inputs as masked tensors, so that no offset depends on them.
+
+        The owner sends this phase to both servers, so the phase must deal nothing else.
+        """
 
     async def reveal(self, value: T) -> None:
         """Send value to the owner. Neither server learns it."""

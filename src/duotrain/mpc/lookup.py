@@ -11,10 +11,9 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from duotrain.mpc.decomposition import decompose
-from duotrain.mpc.engine import MantissaTable
-from duotrain.mpc.lazy_array import LazyArray, evaluate_part
-from duotrain.mpc.leading_bits import find_leading_bits
+from duotrain.mpc.decomposition import Decomposed, add_offset, decompose
+from duotrain.mpc.engine import MANTISSA_BITS, MantissaTable
+from duotrain.mpc.lazy_array import evaluate_part
 from duotrain.mpc.party import Party
 from duotrain.mpc.tensors import Secret, Shared, Signed
 from duotrain.ring import kernels
@@ -28,44 +27,17 @@ async def look_up(
     mantissa_tables: Sequence[MantissaTable],
     is_signed: bool = False,
 ) -> tuple[Secret, Secret]:
-    views, count = await decompose(party, views), views.shape[1]
-    gates = party.create_gates(count)
-    exponent, mantissa = await find_leading_bits(party, gates, views.leaves, views.bits)
-    del views
-    wires = await gates.open_wires(np.concatenate([mantissa, exponent]))
-    one_hots = [await gates.decode_index(wires[len(mantissa) :])]
-    for bit_indexes, _ in mantissa_tables:
-        one_hots.append(await gates.decode_index(wires[list(bit_indexes)]))
-
-    flags = exponent_table[:, -1] != 0
-    tables = [exponent_table[:, :-1], *(table.rows for table in mantissa_tables)]
-    if party.is_dealer:
-        signs = [1 - 2 * kernels.from_bit_plane(rows.is_negative, count) for rows in one_hots]
-        flag_plane = np.zeros_like(one_hots[0].is_negative)
-        signed = [np.broadcast_to(np.int64(0), (table.shape[1], count)) for table in tables]
-    else:
-        flag_plane = np.bitwise_xor.reduce(one_hots[0].rows[: len(flags)][flags])
-        # The signed sum of a column of ones is a share of the sign.
-        tables = [np.column_stack([table, np.ones(len(table), np.int64)]) for table in tables]
-        sums = [
-            kernels.sum_selected_rows(one_hot.rows, -table if party.is_primary else table, count)
-            for one_hot, table in zip(one_hots, tables, strict=True)
-        ]
-        signed, signs = [rows[:-1] for rows in sums], [rows[-1] for rows in sums]
-    del one_hots
+    signed, signs, flag_plane = await _select_rows(party, views, exponent_table, mantissa_tables)
     constant, signed[0] = signed[0][0], signed[0][is_signed:]
-    flag_bits, rows, *factors = await party.gather(
-        party.convert_plane(flag_plane, (count,)),
-        *(party.open_low_bits(Shared(words), 64) for words in signed),
-    )
-    sum_products = _deal_products if party.is_dealer else _sum_products
+    flag_bits, (rows, *factors) = await _open_rows(party, signed, flag_plane)
+    multiply_rows = _deal_products if party.is_dealer else _multiply_rows
     if is_signed:
-        total = constant + await sum_products(party, rows, factors, signs[1:])
+        total = constant + (await multiply_rows(party, rows, factors, signs[1:])).sum(0)
         return Signed(total, signs[0]), flag_bits
     factor_signs = [await party.share_words(signs[0] * sign) for sign in signs[1:]]
-    total = await sum_products(party, rows[1:], factors, factor_signs)
+    total = (await multiply_rows(party, rows[1:], factors, factor_signs)).sum(0)
     total += signs[0] * (-rows[0] if party.is_dealer else rows[0])
-    return _add_offset(party, total), flag_bits
+    return add_offset(party, total), flag_bits
 
 
 async def multiply_signed(party: Party, value: Secret, factor: Secret) -> Secret:
@@ -79,37 +51,87 @@ async def multiply_signed(party: Party, value: Secret, factor: Secret) -> Secret
     if party.is_dealer:
         addend = await party.share_words(sign * (part - opened))
         await party.share_words(sign * opened_value)
-        return _add_offset(party, -opened_value * addend)
+        return add_offset(party, -opened_value * addend)
     share = (sign * opened + await party.share_words(part)) * opened_value
-    return _add_offset(party, share - opened * await party.share_words(part))
+    return add_offset(party, share - opened * await party.share_words(part))
 
 
-def _add_offset(party: Party, part: Words) -> Shared:
-    """part is a server's share, or the offset at the dealer."""
-    return Shared(LazyArray.from_words(part) if party.is_dealer else part, has_offset=True)
+async def _select_rows(
+    party: Party,
+    views: Secret,
+    exponent_table: Words,
+    mantissa_tables: Sequence[MantissaTable],
+) -> tuple[list[Words], list[Words], Words]:
+    """Return shares of each table's signed row and of its sign, and XOR shares of the flag.
+
+    The dealer gets zeros, and the signs themselves.
+    """
+    if not isinstance(views, Decomposed):
+        views, _ = await decompose(party, views)
+    tables = [exponent_table[:, :-1], *(table.rows for table in mantissa_tables)]
+    indexes = [views.planes[MANTISSA_BITS:]]
+    indexes += [views.planes[list(table.bit_indexes)] for table in mantissa_tables]
+    count, signed, signs = views.shape[1], list[Words](), list[Words]()
+    flag_plane = np.zeros_like(views.planes[0])
+    for table, index in zip(tables, indexes, strict=True):
+        # The dealt rows select the index's mask, and the public bits move them to the index.
+        one_hot = np.empty((2 ** len(index), index.shape[1]), np.int64)
+        if party.is_dealer:
+            _decode_planes(index, one_hot)
+            is_negative = np.bitwise_xor.reduce(await party.share_bits(one_hot) & one_hot)
+            signs.append(1 - 2 * kernels.from_bit_plane(is_negative, count))
+            signed.append(np.broadcast_to(np.int64(0), (table.shape[1], count)))
+            continue
+        one_hot = kernels.permute_rows(await party.share_bits(one_hot), index)
+        if not signed:
+            flag_plane = np.bitwise_xor.reduce(one_hot[np.flatnonzero(exponent_table[:, -1])])
+        # The signed sum of a column of ones is a share of the sign.
+        columns = np.column_stack([table, np.ones(len(table), np.int64)])
+        sums = kernels.sum_selected_rows(one_hot, -columns if party.is_primary else columns, count)
+        signed.append(sums[:-1])
+        signs.append(sums[-1])
+    return signed, signs, flag_plane
+
+
+def _decode_planes(planes: Words, rows: Words) -> None:
+    """Fill rows with the one-hot rows of the number whose bits, lowest first, are planes."""
+    rows[0] = -1
+    for index, plane in enumerate(planes):
+        low, high = rows[: 2**index], rows[2**index : 2 ** (index + 1)]
+        low ^= np.bitwise_and(low, plane, out=high)
+
+
+async def _open_rows(
+    party: Party, signed: Sequence[Words], flag_plane: Words
+) -> tuple[Secret, list[Words]]:
+    flag_bits, *opened = await party.gather(
+        party.convert_plane(flag_plane, signed[0].shape[1:]),
+        *(party.open_low_bits(Shared(words), 64) for words in signed),
+    )
+    return flag_bits, opened
 
 
 async def _deal_products(
     party: Party, coefficients: Words, factors: Sequence[Words], signs: Sequence[Words]
 ) -> Words:
-    """Return the offset of the sum of signs * factors * coefficients, from the operands' masks."""
+    """Return the offset of coefficients * sum(signs * factors), from the operands' masks."""
     factor_sums = np.zeros_like(coefficients)
     for factor, sign in zip(factors, signs, strict=True):
         await party.share_words(sign * coefficients[: len(factor)])
         factor_sums[: len(factor)] += sign * factor
-    await party.share_words(factor_sums)
-    offset: Words = (factor_sums * coefficients).sum(0)
-    return offset
+    offsets: Words = await party.share_words(factor_sums) * coefficients
+    return offsets
 
 
-async def _sum_products(
+async def _multiply_rows(
     party: Party, coefficients: Words, factors: Sequence[Words], signs: Sequence[Words]
 ) -> Words:
     """The servers' side of `_deal_products`, on the opened rows and on shares of the signs."""
-    share = np.zeros(coefficients.shape[1], np.int64)
+    shares = np.zeros_like(coefficients)
     for factor, sign in zip(factors, signs, strict=True):
         terms = sign * coefficients[: len(factor)]
         terms -= await party.share_words(terms)
-        share += (terms * factor).sum(0)
-    share -= (await party.share_words(coefficients) * coefficients).sum(0)
-    return share
+        terms *= factor
+        shares[: len(factor)] += terms
+    shares -= await party.share_words(coefficients) * coefficients
+    return shares

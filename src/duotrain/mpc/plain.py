@@ -80,6 +80,9 @@ class PlainEngine:
     async def select(self, bits: Words, value: Words) -> Words:
         return bits * value
 
+    async def truncate_by_tables(self, value: Words, shift: int) -> Words:
+        return await self.truncate(value, shift)
+
     async def truncate_with_sign(
         self, value: Words, shift: int, bit_count: int
     ) -> tuple[Words, Words]:
@@ -103,12 +106,17 @@ class PlainEngine:
         first = await self.truncate(value, shift)
         return first, await self.truncate(base + first * factor, second_shift)
 
-    async def decompose(self, views: Words) -> Words:
-        return views
+    async def multiply_saturated(
+        self, value: Words, shift: int, factor: Words, limit: Words, saturated: int
+    ) -> Words:
+        product = await self.truncate(value, shift) * factor
+        return np.where(np.abs(value) > limit, np.sign(value) * saturated, product)
 
-    async def get_parities(self, views: Words, constant: int, shifts: Sequence[int]) -> list[Words]:
+    async def decompose(
+        self, views: Words, constant: int = 0, shifts: Sequence[int] = ()
+    ) -> tuple[Words, list[Words]]:
         operand = views[0] + constant
-        return [operand >> shift for shift in shifts]
+        return views, [operand >> shift for shift in shifts]
 
     async def multiply_signed(self, value: Words, factor: Words) -> Words:
         return self.multiply(value, factor)
@@ -137,6 +145,9 @@ class PlainEngine:
     async def receive_inputs(self, *shapes: Shape) -> list[Words]:
         return [words.reshape(shape) for words, shape in zip(self._inputs, shapes, strict=True)]
 
+    async def receive_masked_inputs(self, *shapes: Shape) -> list[Words]:
+        return await self.receive_inputs(*shapes)
+
     async def reveal(self, value: Words) -> None:
         if self._owner is None:
             raise RuntimeError("reveal needs an engine with an owner")
@@ -156,7 +167,7 @@ def _list_table_indexes(bit_indexes: tuple[int, ...]) -> Words:
 
 
 def _split_float(views: Words) -> tuple[Words, Words]:
-    """Return the exponent and the mantissa that `Engine.look_up` defines."""
+    """Return the exponent and the mantissa that `Engine.decompose` defines."""
     value, view_index = views[0], np.zeros_like(views[0])
     for index in range(1, len(views)):
         is_read = views[index] >> VIEW_SHIFT != 0

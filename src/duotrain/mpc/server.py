@@ -13,19 +13,19 @@ from typing import Any, Protocol
 
 import numpy as np
 
+from duotrain.mpc.circuit_compiler import CompiledCircuit
 from duotrain.mpc.comparison import (
-    PendingPlane,
     extract_bit,
-    extract_bits,
     extract_gated_bit,
     extract_shared_mask_bit,
     extract_two_bits,
 )
 from duotrain.mpc.compound import CompoundOperations
+from duotrain.mpc.dealt_tables import truncate_by_tables
 from duotrain.mpc.engine import Branch, Shape
-from duotrain.mpc.gates import Gates, ServerGates
 from duotrain.mpc.lazy_array import broadcast_shapes, evaluate_part, remove_axis
 from duotrain.mpc.lockstep import Lockstep
+from duotrain.mpc.party import count_primary_rows
 from duotrain.mpc.plain import sum_products
 from duotrain.mpc.tensors import (
     Bits,
@@ -59,6 +59,7 @@ class ServerEngine(CompoundOperations):
     """See `Engine` for the contracts and dealer.py for the phases of the material."""
 
     is_dealer = False
+    truncate_by_tables = truncate_by_tables
 
     def __init__(
         self,
@@ -67,19 +68,20 @@ class ServerEngine(CompoundOperations):
         stream: Stream,
         link: ServerLink,
         ring: Ring = FULL_RING,
-        reveal_pads: Stream | None = None,
+        narrow_bit_count: int = 0,
     ) -> None:
-        """With reveal_pads, a stream of both servers and of no silo, each reveals directly."""
-        self._reveal_pads = reveal_pads
+        """narrow_bit_count is that of the task's `DealerEngine`."""
+        self._narrow_bit_count = narrow_bit_count
         self._ring = ring
         self.server_index = server_index
         self.is_primary = server_index == primary_index
+        self.adds_constants = server_index == 0
         self._stream = stream
         self._link = link
         # A bound method would form a cycle, which keeps the material until a garbage collection.
         self._lockstep = Lockstep(functools.partial(_exchange_words, link))
-        self._phase = 0
-        self._material: dict[int, Words] = {}
+        self._material = [_NO_WORDS]
+        """The unused words of each phase so far."""
 
     async def take_bits(self, shape: Shape) -> Words:
         return await self._take_dealt(shape, 0)
@@ -101,19 +103,28 @@ class ServerEngine(CompoundOperations):
     async def open_low_bits(self, value: Secret, bit_count: int) -> Words:
         return (await self.mask_low_bits(value, bit_count)).public
 
-    async def extract_bits(self, opened: Words, constants: Sequence[int], bit_index: int) -> Words:
-        planes = await extract_bits(self, [opened + constant for constant in constants], bit_index)
-        return planes.reshape(len(constants), -1)
+    def split_word(self, opened: Words, bit_count: int, constants: Sequence[int]) -> list[Words]:
+        return [kernels.to_bit_planes(~constant - opened, bit_count) for constant in constants]
 
-    async def extract_two_bits(
-        self, opened: Words, constant: int, low_index: int, high_index: int
-    ) -> tuple[Words, PendingPlane]:
-        return await extract_two_bits(self, opened + constant, low_index, high_index)
+    async def run_circuit(self, circuit: CompiledCircuit, inputs: Sequence[Words]) -> Words:
+        plane_size = inputs[0].shape[1]
+        arrays = [*inputs, np.full((1, plane_size), self.server_index - 1)]
+        for dealer, server in circuit.rounds:
+            mask = self._stream.draw_words((server.result_count, plane_size))
+            arrays += mask, await self._take_dealt((dealer.result_count, plane_size), 0)
+            own = server.run(arrays)
+            own ^= mask
+            own ^= await self._lockstep.exchange(own)
+            arrays.append(own)
+        dealer, server = circuit.outputs
+        return server.run([*arrays, await self._take_dealt((dealer.result_count, plane_size), 0)])
+
+    async def convert_opened(self, plane: Words, shape: Shape) -> Bits:
+        share = kernels.convert_bits(plane, await self._take_words(shape, 0), self.server_index)
+        return Bits(share, kernels.from_bit_plane(plane, share.size).reshape(shape))
 
     async def convert_plane(self, plane: Words, shape: Shape) -> Bits:
-        opened, _ = await self.open_bits(plane)
-        share = kernels.convert_bits(opened, await self._take_words(shape, 0), self.server_index)
-        return Bits(share, kernels.from_bit_plane(opened, share.size).reshape(shape))
+        return await self.convert_opened((await self.open_bits(plane))[0], shape)
 
     async def shift_shares(self, value: Secret, shifts: Sequence[int]) -> list[Secret]:
         share = evaluate_part(self.add_constant(value, 2**62).part)
@@ -122,6 +133,9 @@ class ServerEngine(CompoundOperations):
         return [
             Shared(kernels.shift_share(share, n, plane, mask, self.server_index)) for n in shifts
         ]
+
+    async def share_bits(self, planes: Words) -> Words:
+        return await self._take_dealt(planes.shape, 0)
 
     async def share_words(self, secret: Words, ring: Ring = FULL_RING) -> Words:
         return await self._take_words(secret.shape, 0, ring)
@@ -214,9 +228,6 @@ class ServerEngine(CompoundOperations):
         plane = await extract_gated_bit(self, masked.public + 2 ** (shift - 1), shift, gate)
         return await self._round_share(selected, shift, plane)
 
-    def create_gates(self, element_count: int) -> Gates:
-        return ServerGates(self)
-
     async def gather(self, *branches: Branch) -> list[Any]:
         return await self._lockstep.gather(branches)
 
@@ -224,33 +235,53 @@ class ServerEngine(CompoundOperations):
         return await self._absorb_offset(value, Ring(bit_count or self._ring.bit_count))
 
     async def receive_inputs(self, *shapes: Shape) -> list[Secret]:
-        self._phase += 1
-        return [Owned(await self._take_words(shape, self._phase)) for shape in shapes]
+        self._material.append(_NO_WORDS)
+        is_narrow = self._narrow_bit_count and len(self._material) == 2
+        shares = [await self._receive_narrow(shapes[0])] if is_narrow else []
+        shares += [await self._take_with_inputs(shape) for shape in shapes[len(shares) :]]
+        return list(map(Owned, shares))
+
+    async def _receive_narrow(self, shape: Shape) -> Words:
+        """See `DealerEngine._deal_narrow`. The first draw is this server's term of the mask."""
+        bit_count = self._narrow_bit_count
+        plane_shape = self._stream.draw_words(-(-math.prod(shape) // 64)).shape
+        carry_mask = await self._take_words(shape, 0, Ring(self._ring.bit_count - bit_count))
+        opened = await self._take_material(plane_shape, 1)
+        share = await self._take_with_inputs(shape, Ring(bit_count))
+        share &= 2**bit_count - 1
+        if not self.is_primary:
+            share -= 2 ** (bit_count - 1)
+        carries = kernels.convert_bits(opened, carry_mask, self.server_index)
+        carries <<= bit_count
+        share -= carries
+        return share
+
+    async def receive_masked_inputs(self, *shapes: Shape) -> list[Secret]:
+        self._material.append(_NO_WORDS)
+        phase, ring = len(self._material) - 1, self._ring
+        values: list[Secret] = []
+        for shape in shapes:
+            mask = self._stream.draw_words(shape)
+            packed = await self._take_material((ring.count_packed_words(shape),), phase)
+            values.append(Masked(ring.unpack(packed, shape), mask, self.server_index))
+        return values
 
     async def reveal(self, value: Secret) -> None:
-        # The primary combines the shares, so that the owner downloads one tensor. The secondary's
-        # pad, which the owner knows, hides the sum from the primary. The owner knows every mask, so
+        # One server combines each row's shares, so that the owner downloads one tensor. Its peer's
+        # pad, which the owner knows, hides the sum from it. The owner knows every mask, so
         # bits above the ring would give it further functions of the operands.
         share = evaluate_part(value.to_shared().part)
-        if self._reveal_pads is not None:
-            self._reveal_directly(share, self._reveal_pads.draw_words(value.shape))
-            return
         self._lockstep.round_count += 1
-        if self.is_primary:
-            padded = self._ring.unpack_sum(await self._link.receive_from_peer(), share)
+        row_count = count_primary_rows(value.shape)
+        own_rows, peer_rows = share[:row_count], share[row_count:]
+        if not self.is_primary:
+            own_rows, peer_rows = peer_rows, own_rows
+        if len(peer_rows):
+            pad = self._stream.draw_words(peer_rows.shape)
+            self._link.send_to_peer(self._ring.pack_difference(peer_rows, pad))
+        if len(own_rows):
+            padded = self._ring.unpack_sum(await self._link.receive_from_peer(), own_rows)
             self._link.send_to_owner(self._ring.pack_exactly(padded))
-        else:
-            pad = self._stream.draw_words(value.shape)
-            self._link.send_to_peer(self._ring.pack_difference(share, pad))
-
-    def _reveal_directly(self, share: Words, pad: Words) -> None:
-        """The pads cancel, so the owner learns only the sum of the two messages."""
-        if self.is_primary:
-            pad += share
-        else:
-            pad += self._stream.draw_words(share.shape)
-            np.subtract(share, pad, out=pad)
-        self._link.send_to_owner(self._ring.pack_exactly(pad))
 
     async def reveal_product(self, left: Secret, right: Secret, addend: Secret) -> None:
         if not (isinstance(left, Masked) and isinstance(right, Masked)):
@@ -265,7 +296,7 @@ class ServerEngine(CompoundOperations):
         shared = value.to_shared()
         if not shared.has_offset:
             return shared
-        share = await self._take_words(value.shape, self._phase, ring)
+        share = await self._take_with_inputs(value.shape, ring)
         share += evaluate_part(shared.part)
         return Shared(share)
 
@@ -304,10 +335,16 @@ class ServerEngine(CompoundOperations):
     def round_count(self) -> int:
         return self._lockstep.round_count
 
+    async def _take_with_inputs(self, shape: Shape, ring: Ring | None = None) -> Words:
+        return await self._take_words(shape, len(self._material) - 1, ring)
+
     async def _take_dealt(self, shape: Shape, phase: int) -> Words:
         if not self.is_primary:
             return self._stream.draw_words(shape)
-        count, material = math.prod(shape), self._material.get(phase, _NO_WORDS)
+        return await self._take_material(shape, phase)
+
+    async def _take_material(self, shape: Shape, phase: int) -> Words:
+        count, material = math.prod(shape), self._material[phase]
         while len(material) < count:
             words = await self._lockstep.wait_for(lambda: self._link.receive_material(phase))
             material = np.concatenate([material, words]) if len(material) else words

@@ -122,6 +122,8 @@ class ServerModel:
         self.resolution_refusal = arithmetic.refusal
         """Why no run of this job may start. One that has begun still resumes."""
         self.plan, self.layout = plan, plan.layout
+        self.input_bit_count = math.ceil(plan.input_norm).bit_length() + 1
+        """Every element of `encode_activations` fits this many bits with its sign."""
         weight_bits, weight_limit = get_weight_fraction_bits(job), job.get_weight_limit()
         weight_bound = self.optimizer.weight_bound * 2**weight_bits + 1
         self._weight_limit, self._remedy = weight_limit, describe_remedy(job)

@@ -77,9 +77,8 @@ class AttemptRules:
         task_count = len(list_parameter_tasks(self._model, attempt.kind))
         if len(attempt.dealers) != task_count or not {*attempt.dealers} <= {*attempt.participants}:
             refuse_attempt(attempt, "its dealers are not one participant per task")
-        may_be_direct = attempt.participants if self._model.job.mode == "secure" else []
-        if attempt.direct_silos != sorted({*attempt.direct_silos}.intersection(may_be_direct)):
-            refuse_attempt(attempt, "its direct_silos are not participants in secure mode")
+        if attempt.has_narrow_upload and not self._model.may_narrow_upload(attempt.kind):
+            refuse_attempt(attempt, "it sets has_narrow_upload, which its kind or the job excludes")
         if attempt.chunk_row_count not in self._chunk_row_counts:
             refuse_attempt(attempt, f"its chunk_row_count is not one of {self._chunk_row_counts}")
         may_be_slow = attempt.participants if may_shorten_chunks(self._model, attempt.kind) else []
@@ -89,6 +88,8 @@ class AttemptRules:
         has_valid_weights = len(weights) == 2 and all(map(self.are_valid_weights, weights))
         if weights and not (self._allows_weights and has_valid_weights):
             refuse_attempt(attempt, "its worker_weights do not fit the consortium file")
+        if [*map(len, attempt.worker_machines)] not in ([], [*map(len, weights)]):
+            refuse_attempt(attempt, "its worker_machines do not fit its worker_weights")
 
     def are_valid_weights(self, weights: Sequence[int]) -> bool:
         """Return whether these can be the weights of one server's workers."""

@@ -37,13 +37,12 @@ class TaskId(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 class Assignment(BaseMessage, frozen=True):
     """Coordinator to worker, which derives its work. The seeds are those of this server's masks
-    on the row weights and on the payload "released". Both servers have reveal_seed."""
+    on the row weights and on the payload "released"."""
 
     attempt: Attempt
     table_sizes: list[int]
     weight_seed: bytes
     release_seed: bytes
-    reveal_seed: bytes = b""
     setup_version: SetupVersionNumber = SETUP_VERSION
 
 
@@ -108,7 +107,7 @@ class TaskSeed(BaseMessage, frozen=True):
 
 
 class Material(BaseMessage, frozen=True):
-    """Silo to the primary worker. Payload: the next words of a phase's material."""
+    """Silo to the primary worker, or to both for masked inputs. Payload: a phase's next words."""
 
     attempt_id: bytes
     task: TaskId

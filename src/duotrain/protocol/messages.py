@@ -48,10 +48,11 @@ class Attempt(msgspec.Struct, frozen=True):
     order of silo name; debts are those before this attempt, and empty if all are zero. dealers
     holds a silo index for each parameter task. cache_id is the earlier attempt whose results the
     workers start from. If it is empty, they load the newest step from the log. worker_weights is
-    empty, or each server's share of the work for each of its workers. direct_silos get each
-    revealed tensor as two shares, which saves the servers a round and doubles the download.
+    empty, or each server's share of the work for each of its workers. worker_machines is empty, or
+    each worker's machine index, which spreads the pairs over the paths between the machines.
     is_step_cached is whether cache_id names a step, whose intermediate values the update reuses.
-    chunk_row_count is the most rows of one row task. slow_silos get shorter ones.
+    chunk_row_count is the most rows of one row task. slow_silos get shorter ones. With
+    has_narrow_upload, most bytes of the activations travel with the material.
     """
 
     id: bytes
@@ -65,10 +66,11 @@ class Attempt(msgspec.Struct, frozen=True):
     dealers: list[int]
     cache_id: bytes = b""
     worker_weights: list[list[int]] = []
-    direct_silos: list[int] = []
+    worker_machines: list[list[int]] = []
     is_step_cached: bool = False
     chunk_row_count: int = CHUNK_ROW_COUNT
     slow_silos: list[int] = []
+    has_narrow_upload: bool = False
 
 
 class FailedCheck(BaseMessage, frozen=True):
@@ -254,16 +256,12 @@ class Propose(BaseMessage, frozen=True):
 
 
 class Accept(BaseMessage, frozen=True):
-    """Helper to orchestrator: its own nonce for the proposal, and its approval for the silos.
-
-    No silo gets reveal_seed, whose streams hide a server's share of a tensor from its owner.
-    """
+    """Helper to orchestrator: its own nonce for the proposal, and its approval for the silos."""
 
     proposal_id: bytes
     nonce: bytes
     approval: bytes
     seed_hash: bytes
-    reveal_seed: bytes
 
 
 class Begin(BaseMessage, frozen=True):

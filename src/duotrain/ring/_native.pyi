@@ -46,10 +46,12 @@ def shift_share(
     mask_share needs only shift + 1 valid bits.
     """
 
-def run_gates(gates: Words, result_count: int, scratch_count: int, /, *operands: Words) -> Words:
+def run_gates(
+    gates: Words, result_count: int, scratch_count: int, operands: tuple[Words, ...], /
+) -> Words:
     """For each (target, addend, left, right) of gates, set row target to addend ^ (left & right).
 
-    Row 0 is all zeros and row 1 all ones. The rows of the one to three operands follow, and then
+    Row 0 is all zeros and row 1 all ones. The rows of the up to 64 operands follow, and then
     those that gates may set: the result's, which start as 0, and scratch rows, which are undefined.
     """
 

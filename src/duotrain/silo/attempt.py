@@ -117,7 +117,9 @@ class SiloAttempt:
             await context.plan_writer.write_plans()
         if attempt.kind == "export":  # The dealt material alone completes some exports.
             await self._start_rows()
-        topology = context.model.get_topology(context.layout.table_sizes, attempt.worker_weights)
+        topology = context.model.get_topology(
+            context.layout.table_sizes, attempt.worker_weights, attempt.worker_machines
+        )
         self._prepare_executors(indexes, topology)
         root_seed = context.fingerprints.generate_seed().derive(attempt.id)
         collectors = [
@@ -288,7 +290,7 @@ class SiloAttempt:
                 {},
                 topology.routes[context.silo_index],
                 {},
-                context.silo_index in attempt.direct_silos,
+                attempt.has_narrow_upload * context.model.server.input_bit_count,
                 cached_seeds if attempt.is_step_cached else [],
                 attempt.index,
                 chunk_plan,

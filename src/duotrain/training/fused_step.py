@@ -39,6 +39,6 @@ async def train_fused_rows(
     tape = Tape(engine, await port.load_weights(), unit)
     signs = await fused.compute_signs(tape, inputs)
     await fused.reveal_input_gradients(tape, await port.load_weights(1), signs)
-    loss_gradient, gradient_norm = await engine.receive_inputs((row_count, 1), (1,))
+    loss_gradient, gradient_norm = await engine.receive_masked_inputs((row_count, 1), (1,))
     port.add_term(Sum.ROW_CHECKS, [gradient_norm])
     port.add_term(Sum.SERVER, await fused.sum_terms(tape, inputs, signs, loss_gradient))

@@ -129,6 +129,10 @@ class SplitModel:
         is_narrow = kind == "step" and name <= Sum.ROW_CHECKS and self.job.mode == "secure"
         return Ring(self.fused.ring_bits) if is_narrow and self.fused is not None else FULL_RING
 
+    def may_narrow_upload(self, kind: str) -> bool:
+        """Return whether the activations' upload is secret-shared, and later than the material."""
+        return kind == "step" and self.job.mode == "secure" and self.shared_loss is None
+
     def count_weight_rows(self, kind: str) -> int:
         """Row tasks get the server weights and, in a step with fused layers, the folded weights."""
         return 1 + (kind == "step" and self.fused is not None)
@@ -232,10 +236,14 @@ class SplitModel:
         return self.shards[part.part_index].take(rows).reshape(-1)
 
     def get_topology(
-        self, table_sizes: Sequence[int], worker_weights: Sequence[Sequence[int]] = ()
+        self,
+        table_sizes: Sequence[int],
+        worker_weights: Sequence[Sequence[int]] = (),
+        worker_machines: Sequence[Sequence[int]] = (),
     ) -> Topology:
         counts = self.job.training.batch_size, self.worker_count, self.owner_count
-        return self._create_topology(tuple(table_sizes), *counts, tuple(map(tuple, worker_weights)))
+        tables = (tuple(map(tuple, table)) for table in (worker_weights, worker_machines))
+        return self._create_topology(tuple(table_sizes), *counts, *tables)
 
     def get_owner_index(self, part_index: int) -> int:
         return part_index % self.owner_count

@@ -22,12 +22,16 @@ ROW_KINDS = ("step", "validation")
 
 
 class RowPass(NamedTuple):
-    """The owner yields input_count times. The first reveal_count inputs are each answered."""
+    """The owner yields input_count times. The first reveal_count inputs are each answered.
+
+    The dealer's offsets of the terms depend only on the first offset_input_count inputs.
+    """
 
     own_rows: Callable[[SplitModel, Words, Chunk, int, Words], Owner]
     run_rows: Callable[[Engine[Any], SplitModel, RowPort[Any], int], Coroutine[Any, Any, None]]
     input_count: int
     reveal_count: int
+    offset_input_count: int = 1
 
 
 def get_row_pass(model: SplitModel, kind: str, key_arrays: list[Words] | None = None) -> RowPass:
@@ -41,4 +45,4 @@ def get_row_pass(model: SplitModel, kind: str, key_arrays: list[Words] | None = 
         return RowPass(own_rows, functools.partial(train_private_rows, loss), 1, 1)
     if model.fused is not None:
         return RowPass(own_fused_rows, functools.partial(train_fused_rows, model.fused), 2, 1)
-    return RowPass(own_training_rows, train_rows, 2, 1 + model.server.needs_cut_gradient)
+    return RowPass(own_training_rows, train_rows, 2, 1 + model.server.needs_cut_gradient, 2)

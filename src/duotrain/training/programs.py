@@ -15,6 +15,7 @@ from duotrain.errors import RangeError
 from duotrain.mpc.engine import Engine, Shape, T
 from duotrain.nn.metrics import get_limb_layout
 from duotrain.nn.optimizers.clipping import GradientClipper
+from duotrain.nn.optimizers.server import PartialUpdate
 from duotrain.nn.reduced_summary import reduce_histogram
 from duotrain.nn.sub_bins import reduce_sub_bins
 from duotrain.ring.types import Words
@@ -30,9 +31,10 @@ Output = Literal["state", "export", "verdict", "clip_factor", "moments", "numera
 UPDATE_KINDS = ("step", "validation", "export")
 """The attempts that need the server weights, and so apply the newest step's gradient."""
 
-# The upload for one parameter (93 and 473 bytes), in rows of the main job's batch (5,392 bytes).
-SGD_ROW_COST = 0.017
-ADAM_ROW_COST = 0.088
+# The upload for one parameter (113 and 514 bytes), in rows of the main job's batch (5,392 bytes).
+SGD_ROW_COST = 0.021
+ADAM_ROW_COST = 0.095
+NORM_ROW_COST = 0.017  # The same for one word of a silo sum's norm.
 SUB_BIN_ROW_COST = 0.044  # The same for one word of Sum.SUB_BINS.
 
 
@@ -92,20 +94,10 @@ async def run_shard(context: TaskContext, engine: Engine[T], port: ParameterPort
     """
     model, kind = context.model, context.kind
     server, fused, shard = model.server, model.fused, model.shards[context.part_index]
-    state = await update_state(context, engine, port)
     if kind == "export":
-        port.store("export", server.get_exported_rows(state))
+        port.store("export", server.get_exported_rows(await update_state(context, engine, port)))
         return
-    weights = await port.publish_weights(0, state[0])
-    if kind == "step":
-        if fused is not None:
-            folded_weights = await fused.fold_weights(engine, weights)
-            await port.publish_weights(
-                1, await engine.absorb_offset(folded_weights, fused.ring_bits)
-            )
-        if get_cached_name(model) == "masked_weights":
-            port.cache("masked_weights", weights)
-        port.store("state", state)
+    weights = await _publish_update(context, engine, port)
     squares, indexes = await server.weight_checks.sum_squares(engine, shard.blocks, weights)
     port.add_term(Sum.WEIGHT_SQUARES, await engine.absorb_offset(squares), indexes)
     if kind != "step" or (model.clipper is None and not server.sum_guards):
@@ -125,13 +117,36 @@ async def run_shard(context: TaskContext, engine: Engine[T], port: ParameterPort
         port.add_term(Sum.GRADIENT_SQUARES, await engine.absorb_offset(term))
 
 
+async def _publish_update(context: TaskContext, engine: Engine[T], port: ParameterPort[T]) -> T:
+    """Return the masked weights. The update's arrays are freed before the task's next wait."""
+    model, kind, fused = context.model, context.kind, context.model.fused
+    update = await _start_update(context, engine, port)
+    weights = await port.publish_weights(0, update.weights)
+    if kind == "step":
+        if fused is not None:
+            folded_weights = await fused.fold_weights(engine, weights)
+            await port.publish_weights(
+                1, await engine.absorb_offset(folded_weights, fused.ring_bits)
+            )
+        if get_cached_name(model) == "masked_weights":
+            port.cache("masked_weights", weights)
+        port.store("state", await update.compute_state())
+    return weights
+
+
 async def update_state(context: TaskContext, engine: Engine[T], port: ParameterPort[T]) -> T:
     """Return the shard's state after the newest step."""
+    return await (await _start_update(context, engine, port)).compute_state()
+
+
+async def _start_update(
+    context: TaskContext, engine: Engine[T], port: ParameterPort[T]
+) -> PartialUpdate[T]:
     model, step = context.model, context.step - (context.kind == "step")
     optimizer, size = model.server.optimizer, model.shards[context.part_index].size
     state = await port.load("state", (optimizer.slot_count, size))
     if not step:
-        return state
+        return PartialUpdate(state[0], functools.partial(engine.absorb_offset, state))
     cached_name = get_cached_name(model) if context.is_step_cached else None
     if model.fused is None or cached_name == "expanded_gradient":
         gradient = await port.load(cached_name or "gradient", (size,))
@@ -140,7 +155,7 @@ async def update_state(context: TaskContext, engine: Engine[T], port: ParameterP
         terms = await port.load("gradient", (size,))
         gradient = await model.fused.expand_terms(engine, weights, terms)
     factor = None if model.clipper is None else functools.partial(port.load, "clip_factor", (1,))
-    return await engine.absorb_offset(await optimizer.update(engine, state, gradient, step, factor))
+    return await optimizer.start_update(engine, state, gradient, step, factor)
 
 
 async def check_ranges(context: TaskContext, engine: Engine[T], port: ParameterPort[T]) -> None:
@@ -257,7 +272,7 @@ def list_parameter_tasks(model: SplitModel, kind: str) -> list[ParameterTask]:
             tasks.append(ParameterTask(finish_ranking, last_owner, cost=SUB_BIN_ROW_COST * size))
     if kind == "step" and model.clipper is not None:
         tasks += [
-            ParameterTask(square_silo_part, part.owner_index, index, SGD_ROW_COST * part.size)
+            ParameterTask(square_silo_part, part.owner_index, index, NORM_ROW_COST * part.size)
             for index, part in enumerate(model.list_parts(kind, Sum.SILO))
             if not takes_silo_squares(model)
         ]

@@ -10,7 +10,7 @@ from duotrain.data.batches import BatchStream
 from duotrain.data.deferral import check_plan, plan_repayment
 from duotrain.errors import HaltError
 from duotrain.ring.types import Words
-from duotrain.training.topology import assign_routes
+from duotrain.training.topology import Topology
 
 
 class RunLayout:
@@ -29,7 +29,8 @@ class RunLayout:
         self.held_out_counts = list(held_out_counts) or [0] * len(table_sizes)
         """The size of each silo's `Holdout`."""
         self.stream = BatchStream(job, np.subtract(table_sizes, self.held_out_counts), segments)
-        self.routes = assign_routes(table_sizes, job.training.batch_size, worker_count)
+        topology = Topology(table_sizes, job.training.batch_size, worker_count, owner_count=1)
+        self.routes = [[first for first, _ in pairs] for pairs in topology.routes]
 
     def count_validation_rows(self, file_row_counts: Sequence[int]) -> list[int]:
         """Return each silo's count of held-out rows plus that of its validation file."""

@@ -6,7 +6,9 @@ weights. None of it affects the result.
 """
 
 import itertools
+from collections import defaultdict
 from collections.abc import Mapping, Sequence
+from typing import Literal
 
 from duotrain.config.consortium import Consortium
 from duotrain.config.job import Job
@@ -18,14 +20,22 @@ MAX_UNGROUPED_SILO_COUNT = 32
 MAX_WORKER_WEIGHT = 4
 CHUNK_ROW_COUNT = 144
 """Two chunks per route overlap the upload of one with the download of the other."""
+FUSED_CHUNK_ROW_COUNT = 96
+"""For fused layers, whose tasks have few rounds, on servers with several machines."""
 LOCAL_CHUNK_ROW_COUNT = 3 * ROUTE_ROW_COUNT // 2
 """Without a link to keep busy, one chunk per route saves a task's fixed cost."""
 CHUNK_WINDOW = 8
 """The number of a route's chunks that are in progress at a time, which bounds memory."""
+PATH_LOAD_FACTOR = 0.5
+"""The delay from a load on the same two machines, relative to that from one on the same worker."""
+COORDINATOR_LOAD_FRACTION = 0.25
+"""The bytes between the two coordinators, relative to those of all row tasks."""
 
 
 Pair = tuple[int, int]
 """A worker index at the orchestrator, and one at the helper."""
+_Partner = tuple[Literal["silo", "orchestrator"], int]
+"""The other end of a path: a silo by its index, or one of the orchestrator's machines."""
 
 
 def allows_worker_weights(silo_count: int, worker_count: int) -> bool:
@@ -50,43 +60,86 @@ def is_remote(consortium: Consortium) -> bool:
     return first != second
 
 
+def list_worker_machines(consortium: Consortium) -> list[list[int]]:
+    """Return each server's machine index per worker, or nothing. Machine 0 is the coordinator's."""
+    if not is_balanced(consortium):
+        return []
+    machines = []
+    for server in consortium.servers:
+        hosts = list(dict.fromkeys(address.host for address in (server.address, *server.workers)))
+        machines.append([hosts.index(worker.host) for worker in server.workers])
+    return machines
+
+
 def list_chunk_row_counts(job: Job) -> list[int]:
     """A `torch` layer rounds its gradient once per chunk, so its job allows only one size."""
-    return [CHUNK_ROW_COUNT] if list_factories(job) else [CHUNK_ROW_COUNT, LOCAL_CHUNK_ROW_COUNT]
+    other_counts = [] if list_factories(job) else [FUSED_CHUNK_ROW_COUNT, LOCAL_CHUNK_ROW_COUNT]
+    return [CHUNK_ROW_COUNT, *other_counts]
 
 
-def choose_chunk_row_count(job: Job, consortium: Consortium) -> int:
-    return CHUNK_ROW_COUNT if is_remote(consortium) else max(list_chunk_row_counts(job))
+def choose_chunk_row_count(job: Job, consortium: Consortium, is_fused: bool = False) -> int:
+    counts = list_chunk_row_counts(job)
+    if is_remote(consortium):
+        return min(counts) if is_fused and is_balanced(consortium) else CHUNK_ROW_COUNT
+    return max(counts)
 
 
-def assign_routes(
-    table_sizes: Sequence[int], batch_size: int, worker_count: int, weights: Sequence[int] = ()
-) -> list[list[int]]:
-    """Return each silo's routes as one server's worker indexes. Weights change no count."""
-    total_size = sum(table_sizes)
-    loads, silo_indexes = [], []
+def list_routes(table_sizes: Sequence[int], batch_size: int) -> list[tuple[int, float]]:
+    """Return each route's silo index and its load in rows."""
+    total_size, routes = sum(table_sizes), []
     for silo_index, size in enumerate(table_sizes):
         row_count = batch_size * size / total_size
         count = min(MAX_ROUTE_COUNT, max(1, round(row_count / ROUTE_ROW_COUNT)))
         # A task costs as much as some dozens of rows, and a tiny silo is absent from most steps.
-        loads += [row_count / count + 32 * min(1, row_count)] * count
-        silo_indexes += [silo_index] * count
-    routes: list[list[int]] = [[] for _ in table_sizes]
-    workers = assign_loads(loads, weights or [1] * worker_count)
-    for silo_index, worker_index in zip(silo_indexes, workers, strict=True):
-        routes[silo_index].append(worker_index)
+        routes += [(silo_index, row_count / count + 32 * min(1, row_count))] * count
     return routes
 
 
-def assign_loads(loads: Sequence[float], weights: Sequence[int]) -> list[int]:
-    """Return a worker index per load. The largest load goes where it would finish first."""
-    totals = {index: 0.0 for index, weight in enumerate(weights) if weight}
-    workers = [0] * len(loads)
+class _WorkerLoads:
+    """The loads of one server's workers, and of the paths to their machines if those are known."""
+
+    def __init__(self, weights: Sequence[int], machines: Sequence[int]) -> None:
+        self.path_loads: dict[tuple[_Partner, int], float] = defaultdict(float)
+        self._weights = weights
+        self._machines = machines
+        self._totals = {index: 0.0 for index, weight in enumerate(weights) if weight}
+
+    def assign_load(self, load: float, partners: Sequence[_Partner]) -> int:
+        """Add load to the worker that would finish it first, and return that worker's index."""
+        times = {i: (total + load) / self._weights[i] for i, total in self._totals.items()}
+        for partner, index in itertools.product(partners, times):
+            path_load = self.path_loads[partner, self._machines[index]]
+            times[index] += PATH_LOAD_FACTOR * path_load / MAX_WORKER_WEIGHT
+        index = min(times, key=times.__getitem__)
+        self._totals[index] += load
+        for partner in partners:
+            self.path_loads[partner, self._machines[index]] += load
+        return index
+
+
+def assign_pairs(
+    loads: Sequence[float],
+    weights: Sequence[Sequence[int]],
+    machines: Sequence[Sequence[int]] = (),
+    silo_indexes: Sequence[int] = (),
+) -> list[Pair]:
+    """Return a pair per load, and place the largest loads first.
+
+    A path between two machines can be slower than their links, as with one tunnel per peer. So with
+    machines, loads also avoid the paths that carry other loads (journal/fixed-chain.md).
+    """
+    first, second = map(_WorkerLoads, weights, machines or [(), ()])
+    second.path_loads[("orchestrator", 0), 0] = COORDINATOR_LOAD_FRACTION * sum(loads)
+    pairs = [(0, 0)] * len(loads)
     for position in sorted(range(len(loads)), key=loads.__getitem__, reverse=True):
-        load = loads[position]
-        _, workers[position] = min(((total + load) / weights[i], i) for i, total in totals.items())
-        totals[workers[position]] += load
-    return workers
+        partners: list[_Partner] = []
+        if machines and silo_indexes:
+            partners.append(("silo", silo_indexes[position]))
+        index = first.assign_load(loads[position], partners)
+        if machines:
+            partners.append(("orchestrator", machines[0][index]))
+        pairs[position] = index, second.assign_load(loads[position], partners)
+    return pairs
 
 
 class Topology:
@@ -94,8 +147,8 @@ class Topology:
 
     A silo sends each part of its terms to a collector, and gets that part of the sum from it. With
     few silos, the collector is the part's owner. With many, and workers that own nothing, the
-    workers form groups of owner_count, and each group collects for some of the silos. weights is
-    empty, or has a list for each server.
+    workers form groups of owner_count, and each group collects for some of the silos. weights and
+    machines are empty, or have a list for each server.
     """
 
     def __init__(
@@ -105,12 +158,15 @@ class Topology:
         worker_count: int,
         owner_count: int,
         weights: Sequence[Sequence[int]] = (),
+        machines: Sequence[Sequence[int]] = (),
     ) -> None:
         weights = weights or [[1] * worker_count] * 2
-        routes = [assign_routes(table_sizes, batch_size, worker_count, item) for item in weights]
-        self.routes = [list(zip(*item, strict=True)) for item in zip(*routes, strict=True)]
-        first, second = (assign_loads([1.0] * owner_count, item) for item in weights)
-        self.owners: list[Pair] = list(zip(first, second, strict=True))
+        silo_indexes, loads = zip(*list_routes(table_sizes, batch_size), strict=True)
+        self.routes: list[list[Pair]] = [[] for _ in table_sizes]
+        route_pairs = assign_pairs(loads, weights, machines, silo_indexes)
+        for silo_index, pair in zip(silo_indexes, route_pairs, strict=True):
+            self.routes[silo_index].append(pair)
+        self.owners = assign_pairs([1.0] * owner_count, weights, machines)
         self.groups = [self.owners]
         """For each group, the collector of each owner's parts."""
         if len(table_sizes) > MAX_UNGROUPED_SILO_COUNT:

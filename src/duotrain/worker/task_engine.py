@@ -58,8 +58,6 @@ async def create_engine(work: Work, task: TaskId, pair: Pair, ring: Ring) -> tup
     if work.is_plaintext:
         return PlaintextServerEngine(link), link
     stream = Stream(Seed(seed))
-    pads = None
-    if task.route_index is not None and task.silo_index in work.attempt.direct_silos:
-        label = f"{task.silo_index} {task.route_index} {task.index}"
-        pads = Stream(Seed(work.assignment.reveal_seed).derive(label))
-    return ServerEngine(work.server_index, task.primary_index, stream, link, ring, pads), link
+    is_narrow = task.route_index is not None and work.attempt.has_narrow_upload
+    bit_count = is_narrow * work.model.server.input_bit_count
+    return ServerEngine(work.server_index, task.primary_index, stream, link, ring, bit_count), link

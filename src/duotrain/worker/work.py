@@ -35,7 +35,9 @@ class Work:
         self.attempt = attempt = assignment.attempt
         self.mailbox = mailbox
         self.is_plaintext = self.model.job.mode == "plaintext"
-        self.topology = self.model.get_topology(assignment.table_sizes, attempt.worker_weights)
+        self.topology = self.model.get_topology(
+            assignment.table_sizes, attempt.worker_weights, attempt.worker_machines
+        )
         self._chunk_plan = plan_chunks(
             self.model, attempt.kind, attempt.chunk_row_count, self.topology, attempt.row_counts
         )

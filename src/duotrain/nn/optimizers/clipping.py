@@ -12,7 +12,8 @@ import math
 import numpy as np
 
 from duotrain.config.job import Job
-from duotrain.mpc.engine import VIEW_SHIFT, Engine, Rounding, T
+from duotrain.mpc.dealt_tables import MAX_SHIFT
+from duotrain.mpc.engine import VIEW_SHIFT, Engine, Rounding, T, round_to_nearest
 from duotrain.nn.optimizers.gradient import (
     MAX_GRADIENT_SUM,
     get_bit_count,
@@ -90,25 +91,23 @@ class GradientClipper:
 
     async def compute_factor(self, engine: Engine[T], total: T) -> T:
         """Return min(1, max_grad_norm / (norm + NORM_EPSILON)) with `factor_bits` fraction bits."""
-        views = await engine.gather(
-            *(self._compute_view(engine, total, index) for index in range(self._view_count))
+        one, *views = await engine.gather(
+            engine.mask(engine.add_constant(total[:1] * 0, 1)),
+            *(self._compute_view(engine, total, index) for index in range(self._view_count)),
         )
-        ratio, _ = await evaluate_inverse_root(
-            engine, engine.concatenate(views).reshape((-1, 1)), self._table
-        )
-        rounded, is_clipped = await engine.truncate_with_sign(
-            engine.add_constant(-ratio, 2**RATIO_BITS),
-            RATIO_BITS - self.factor_bits,
-            self.factor_bits + 2,
-        )
-        return engine.add_constant(-await engine.select(is_clipped, rounded), 2**self.factor_bits)
+        operand = engine.concatenate(views).reshape((-1, 1))
+        ratio, _ = await evaluate_inverse_root(engine, operand, self._table)
+        shift, limit = RATIO_BITS - self.factor_bits, one * 2**RATIO_BITS
+        # The negation rounds ties down.
+        factor: T = -await engine.multiply_saturated(-ratio, shift, one, limit, 2**self.factor_bits)
+        return factor
 
     async def _compute_view(self, engine: Engine[T], total: T, view_index: int) -> T:
-        """Return a view of the squared norm, as `Engine.look_up` takes it."""
+        """Return a view of the squared norm, as `Engine.decompose` takes it."""
         shifts = [view_index * VIEW_SHIFT - i * self._limb_bits for i in range(self.summary_size)]
         terms = await engine.gather(
             *(
-                shift_right(engine, total[index : index + 1], shift)
+                _shift_sum(engine, total[index : index + 1], shift)
                 for index, shift in enumerate(shifts)
                 if shift < 61 - VIEW_ERROR_BITS
             )
@@ -127,3 +126,12 @@ class GradientClipper:
         table = fit_coefficients(exponents, numerators, epsilon)
         table[~may_clip, 0] = 2**RATIO_BITS
         return table
+
+
+async def _shift_sum(engine: Engine[T], value: T, shift: int) -> T:
+    """Like `shift_right` for a single word, in two rounds or three."""
+    if shift > MAX_SHIFT:
+        return (await engine.truncate_each(value, [round_to_nearest(shift)]))[0]
+    if shift > 0:
+        return await engine.truncate_by_tables(value, shift)
+    return await shift_right(engine, value, shift)

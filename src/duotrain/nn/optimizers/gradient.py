@@ -7,7 +7,7 @@ from typing import Generic
 
 from duotrain.config.job import Job
 from duotrain.errors import ConfigError
-from duotrain.mpc.engine import Engine, T
+from duotrain.mpc.engine import Engine, T, round_to_nearest
 
 MAX_VELOCITY_SHIFT = 40
 GRADIENT_LIMIT = 2**61 - 2 ** (MAX_VELOCITY_SHIFT + 1)
@@ -34,7 +34,17 @@ class Residual(Generic[T]):
     async def subtract(self, engine: Engine[T], change: T) -> tuple[T, T]:
         """Return value - change, and its carry."""
         updated = await engine.absorb_offset(self.value - change)  # Once, for both of its uses.
-        return updated, await engine.truncate(updated, self.carry_shift)
+        (carry,) = await engine.truncate_each(updated, [round_to_nearest(self.carry_shift)])
+        return updated, carry
+
+
+@dataclass(frozen=True)
+class RuleUpdate(Generic[T]):
+    """The residual after a step, its carry, and the new slots or a function that computes them."""
+
+    residual: T
+    carry: T
+    slots: list[T] | Callable[[], Awaitable[list[T]]]
 
 
 def get_bit_count(bound: float) -> int:

@@ -8,6 +8,8 @@ truncation moves its overflow to the rounded copy.
 import enum
 import math
 from collections.abc import Awaitable, Callable
+from dataclasses import dataclass
+from typing import Generic
 
 import numpy as np
 
@@ -41,6 +43,14 @@ class Precision(enum.Enum):
     NARROW = enum.auto()
     LONG_RESIDUAL = enum.auto()  # SGD's residual takes every free bit, which refines the rate.
     WIDE = enum.auto()  # Also, products are computed in several words.
+
+
+@dataclass(frozen=True)
+class PartialUpdate(Generic[T]):
+    """The rounded weights for the next forward pass, and a function that computes the state."""
+
+    weights: T
+    compute_state: Callable[[], Awaitable[T]]
 
 
 class ServerOptimizer:
@@ -124,15 +134,15 @@ class ServerOptimizer:
         residual = decode_fixed(state[1], self._weight_bits + self._residual_bits)
         return decode_fixed(state[0], self._weight_bits) + residual
 
-    async def update(
+    async def start_update(
         self,
         engine: Engine[T],
         state: T,
         gradient_sum: T,
         step: int,
         clip_factor: T | Callable[[], Awaitable[T]] | None = None,
-    ) -> T:
-        """Return the state after a 1-based step. Columns are independent of each other.
+    ) -> PartialUpdate[T]:
+        """Run the rounds of a 1-based step that the weights need. Columns are independent.
 
         A function that loads the clip factor is called after the rounds that do not need it.
         """
@@ -144,9 +154,13 @@ class ServerOptimizer:
                 math.ldexp(rates.weight_rate, self._residual_bits)
             )
         previous = Residual(residual, self._weight_bits + self._residual_bits, self._residual_bits)
-        residual, carry, slots = await self.fixed_rule.update(
-            engine, state[2:], gradient, step, previous
-        )
-        rows = [weights + carry, residual - carry * 2**self._residual_bits, *slots]
-        result: T = engine.concatenate(rows).reshape(state.shape)
-        return result
+        update = await self.fixed_rule.start_update(engine, state[2:], gradient, step, previous)
+        weights = await engine.absorb_offset(weights + update.carry)
+
+        async def compute_state() -> T:
+            slots = await update.slots() if callable(update.slots) else update.slots
+            rows = [weights, update.residual - update.carry * 2**self._residual_bits, *slots]
+            result: T = await engine.absorb_offset(engine.concatenate(rows).reshape(state.shape))
+            return result
+
+        return PartialUpdate(weights, compute_state)

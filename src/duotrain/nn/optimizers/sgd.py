@@ -6,6 +6,7 @@ from duotrain.mpc.engine import Engine, T
 from duotrain.nn.optimizers.gradient import (
     GradientPlan,
     Residual,
+    RuleUpdate,
     create_budget_error,
     get_bit_count,
     multiply_constant,
@@ -47,10 +48,9 @@ class FixedSgd:
             error = abs(round(rate) - rate) if self._rule.has_constant_rate else 0.5
         return error <= MAX_RATE_ERROR * rate
 
-    async def update(
+    async def start_update(
         self, engine: Engine[T], slots: T, gradient: T, step: int, residual: Residual[T]
-    ) -> tuple[T, T, list[T]]:
-        """Return the residual after the step, its carry, and the new slots."""
+    ) -> RuleUpdate[T]:
         rates = self._rule.compute_rates(step)
         scale = math.ldexp(self.resolution, residual.fraction_bits)
         rate = round((rates.velocity_rate + rates.gradient_rate) * scale)
@@ -63,7 +63,9 @@ class FixedSgd:
         increment, carry = await engine.truncate_twice(
             excess, self._shift, base, -rate, residual.carry_shift
         )
-        return base - increment * rate, carry, [slots[0] + increment] if self.slot_count else []
+        return RuleUpdate(
+            base - increment * rate, carry, [slots[0] + increment] if self.slot_count else []
+        )
 
 
 class WideSgd:
@@ -83,10 +85,9 @@ class WideSgd:
         """The rates are not rounded to the residual's scale."""
         return True
 
-    async def update(
+    async def start_update(
         self, engine: Engine[T], slots: T, gradient: T, step: int, residual: Residual[T]
-    ) -> tuple[T, T, list[T]]:
-        """Return the residual after the step, its carry, and the new slots."""
+    ) -> RuleUpdate[T]:
         rates, new_slots = self._rule.compute_rates(step), []
         terms = [(gradient, rates.velocity_rate * self._gradient_unit)]
         if self.slot_count:
@@ -102,4 +103,4 @@ class WideSgd:
             )
         )
         updated, carry = await residual.subtract(engine, sum(others, first))
-        return updated, carry, new_slots
+        return RuleUpdate(updated, carry, new_slots)

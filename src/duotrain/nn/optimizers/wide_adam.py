@@ -12,8 +12,6 @@ import numpy as np
 from duotrain.mpc.engine import VIEW_SHIFT, Engine, T, round_to_nearest
 from duotrain.nn.optimizers.adam import (
     COARSE_BITS,
-    LIMB_BITS,
-    MARGIN,
     FixedAdam,
     bound_bias_gain,
     bound_velocity_ratio,
@@ -24,6 +22,7 @@ from duotrain.nn.optimizers.gradient import (
     MAX_VELOCITY_SHIFT,
     GradientPlan,
     Residual,
+    RuleUpdate,
     get_bit_count,
     get_excess_bits,
 )
@@ -33,6 +32,7 @@ from duotrain.nn.optimizers.inverse_root import (
     list_exponents,
 )
 from duotrain.nn.optimizers.rule import UpdateRule
+from duotrain.nn.optimizers.squares import LIMB_BITS, MARGIN
 from duotrain.nn.optimizers.velocity import WideVelocity
 
 WORD_COUNT = 4
@@ -80,10 +80,9 @@ class WideAdam:
         rate = math.ldexp(self._rule.spec.lr, fraction_bits)
         return is_decay_accurate and rate >= 2**MIN_ACCURATE_RATE_BITS
 
-    async def update(
+    async def start_update(
         self, engine: Engine[T], slots: T, gradient: T, step: int, residual: Residual[T]
-    ) -> tuple[T, T, list[T]]:
-        """Return the residual after the step, its carry, and the new slots."""
+    ) -> RuleUpdate[T]:
         gradient = await engine.absorb_offset(gradient)  # Once, for both branches.
         (
             (velocity, coarse, coarsest),
@@ -98,7 +97,7 @@ class WideAdam:
         )
         operand = await engine.mask(velocity + differences[0] + differences[1])
         updated, carry = await residual.subtract(engine, engine.multiply(operand, factor))
-        return updated, carry, [velocity, *digits]
+        return RuleUpdate(updated, carry, [velocity, *digits])
 
     async def _update_velocity(
         self, engine: Engine[T], velocity: T, gradient: T, step: int

@@ -1,4 +1,5 @@
-/* The gates and table sums of mpc/gates.py and mpc/lookup.py. Included by kernel_table.h. */
+/* The gates and table sums of mpc/circuit_compiler.py and mpc/lookup.py.
+ * Included by kernel_table.h. */
 
 KERNEL void run_gates(const int64_t *gates, ptrdiff_t gate_count, word *const *rows,
                       ptrdiff_t word_count) {

@@ -4,7 +4,7 @@
 #define GATE_BLOCK_WORDS 64
 #define CONSTANT_ROW_COUNT 2
 #define MAX_GATE_ROW_COUNT (1 << 20)
-#define MAX_OPERAND_COUNT 3
+#define MAX_OPERAND_COUNT 64
 
 /* The gates' rows are the constants, the operands' rows, the result's rows and the scratch rows. */
 static bool run_gate_blocks(PyArrayObject *gates, PyArrayObject **arrays, int array_count,
@@ -31,23 +31,28 @@ static bool run_gate_blocks(PyArrayObject *gates, PyArrayObject **arrays, int ar
 }
 
 static PyObject *run_gates(PyObject *Py_UNUSED(module), PyObject *arguments) {
-    SCOPED_ARRAY *gates = NULL, *first = NULL, *second = NULL, *third = NULL;
+    SCOPED_ARRAY *gates = NULL;
+    PyObject *operands;
     Py_ssize_t result_count, scratch_count;
-    if (!PyArg_ParseTuple(arguments, "O&nnO&|O&O&:run_gates", convert_words, &gates, &result_count,
-                          &scratch_count, convert_words, &first, convert_words, &second,
-                          convert_words, &third) ||
+    if (!PyArg_ParseTuple(arguments, "O&nnO!:run_gates", convert_words, &gates, &result_count,
+                          &scratch_count, &PyTuple_Type, &operands) ||
         !check_matrix("gates", gates) ||
         !check_range("the column count of gates", PyArray_DIM(gates, 1), 4, 4) ||
         !check_range("result_count", result_count, 0, MAX_GATE_ROW_COUNT) ||
-        !check_range("scratch_count", scratch_count, 0, MAX_GATE_ROW_COUNT))
+        !check_range("scratch_count", scratch_count, 0, MAX_GATE_ROW_COUNT) ||
+        !check_range("the operand count", PyTuple_GET_SIZE(operands), 1, MAX_OPERAND_COUNT))
         return NULL;
-    PyArrayObject *arrays[MAX_OPERAND_COUNT + 1] = {first, second, third};
+    PyArrayObject *arrays[MAX_OPERAND_COUNT + 1];
     npy_intp input_count = CONSTANT_ROW_COUNT;
-    int operand_count = 0;
-    for (PyArrayObject *operand; (operand = arrays[operand_count]); operand_count++) {
+    int operand_count = PyTuple_GET_SIZE(operands);
+    for (int index = 0; index < operand_count; index++) {
+        PyArrayObject *operand = arrays[index] = (PyArrayObject *)PyTuple_GET_ITEM(operands, index);
+        if (!PyArray_Check(operand) || PyArray_TYPE(operand) != NPY_INT64 ||
+            !PyArray_ISCARRAY_RO(operand))
+            return PyErr_Format(PyExc_ValueError, "each operand must be a contiguous int64 array");
         if (!check_matrix("each operand", operand) ||
-            !check_range("each operand's row size", PyArray_DIM(operand, 1), PyArray_DIM(first, 1),
-                         PyArray_DIM(first, 1)))
+            !check_range("each operand's row size", PyArray_DIM(operand, 1),
+                         PyArray_DIM(arrays[0], 1), PyArray_DIM(arrays[0], 1)))
             return NULL;
         input_count += PyArray_DIM(operand, 0);
     }
@@ -57,7 +62,7 @@ static PyObject *run_gates(PyObject *Py_UNUSED(module), PyObject *arguments) {
         if (!check_range("each row index", indexes[index], index % 4 ? 0 : input_count,
                          row_count - 1))
             return NULL;
-    npy_intp shape[] = {result_count, PyArray_DIM(first, 1)};
+    npy_intp shape[] = {result_count, PyArray_DIM(arrays[0], 1)};
     PyObject *result = PyArray_ZEROS(2, shape, NPY_INT64, 0);
     if (!result) return NULL;
     arrays[operand_count] = (PyArrayObject *)result;

@@ -154,7 +154,7 @@ class ExecutorAttempt:
         primary = connections[task.primary_index]
         async with self._dealing_lock:
             await primary.wait_for_capacity()
-            dealer = _run_dealer(task, seeds, run_program, FULL_RING)
+            dealer = self._run_dealer(task, seeds, run_program, FULL_RING)
             for group in _group_material(dealer.take_independent_material()):
                 self._send_bulk(primary, Material(self.id, task, 0), group)
             await asyncio.sleep(0)  # Rows and Pings are served between two tasks.
@@ -207,10 +207,7 @@ class ExecutorAttempt:
             run_immediately(row_pass.run_rows(dealer, model, port, row_count))
 
         dealer = await self._open_task(task, connections, run_program, model.get_ring(kind))
-        senders = [0 if dealer is None else task.primary_index]
-        primary = connections[senders[0]]
-        if self._command.is_direct:
-            senders = [0, 1]
+        primary = connections[0 if dealer is None else task.primary_index]
         await self._has_started.wait()
         await self._wait_for_own_iteration()
         await primary.wait_for_capacity(TASK_CAPACITY_BYTES)
@@ -218,18 +215,23 @@ class ExecutorAttempt:
         for phase in range(1, row_pass.input_count + 1):
             self._send_inputs(task, connections, dealer, phase, inputs)
             await self._wait_for_own_iteration()  # The other chunks' uploads come first.
-            if phase == row_pass.input_count:
+            if phase == row_pass.offset_input_count:
                 port.add_offsets(self._terms)
                 self._count_chunk(Sum.SERVER)
             revealed: Words = np.empty(0, np.int64)
             if phase <= row_pass.reveal_count:
-                decode_output = np.asarray if dealer is None else dealer.take_output_decoder()
-                shares = [await self.mailbox.get((task, index)) for index in senders]
-                revealed = decode_output(*shares).reshape(row_count, -1)
+                revealed = (await self._receive_output(task, dealer)).reshape(row_count, -1)
                 await self._wait_for_own_iteration()
             await primary.wait_for_capacity(TASK_CAPACITY_BYTES)
             with contextlib.suppress(StopIteration):
                 inputs = owner.send(revealed)
+
+    async def _receive_output(self, task: TaskId, dealer: DealerEngine | None) -> Words:
+        if dealer is None:
+            return np.asarray(await self.mailbox.get((task, 0)))
+        senders = [task.primary_index, 1 - task.primary_index][: dealer.count_output_messages()]
+        decode_output = dealer.take_output_decoder()
+        return decode_output(*[await self.mailbox.get((task, index)) for index in senders])
 
     def _send_inputs(
         self,
@@ -242,6 +244,8 @@ class ExecutorAttempt:
         material = inputs if dealer is None else dealer.take_input_material(inputs)
         primary = connections[0 if dealer is None else task.primary_index]
         message = Material(self.id, task, phase)
+        if dealer is not None and (count := dealer.broadcast_counts[phase]):
+            connections[1 - task.primary_index].send(message, *material[:count])
         if task.route_index is not None and phase == 1:
             self._send_bulk(primary, message, material, Stage.ROWS)
         else:  # These few words end a task, so they overtake everything.
@@ -272,7 +276,7 @@ class ExecutorAttempt:
         primary = connections[task.primary_index]
         await primary.wait_for_capacity()
         seeds = self._derive_seeds(task)
-        dealer = _run_dealer(task, seeds, run_program, ring)
+        dealer = self._run_dealer(task, seeds, run_program, ring)
         groups = _group_material(dealer.take_independent_material())
         if self._command.kind == "validation" and task.route_index is None:
             groups = [part for group in groups for part in _slice_group(group)]
@@ -282,6 +286,19 @@ class ExecutorAttempt:
         self._send_bulk(primary, messages[task.primary_index], first_group)
         for group in groups:
             self._send_bulk(primary, Material(self.id, task, 0), group)
+        return dealer
+
+    def _run_dealer(
+        self,
+        task: TaskId,
+        seeds: list[Seed],
+        run_program: Callable[[DealerEngine], None],
+        ring: Ring,
+    ) -> DealerEngine:
+        streams = [Stream(seed) for seed in seeds]
+        bit_count = 0 if task.route_index is None else self._command.narrow_bit_count
+        dealer = DealerEngine(streams, task.primary_index, ring, bit_count)
+        run_program(dealer)
         return dealer
 
     def _derive_seeds(self, task: TaskId) -> list[Seed]:
@@ -295,14 +312,6 @@ class ExecutorAttempt:
             if name is Sum.SILO:
                 keys, self._key_arrays = b"".join(array.data for array in self._key_arrays), []
             self._context.send_event(SumReady(self.id, name, keys))
-
-
-def _run_dealer(
-    task: TaskId, seeds: list[Seed], run_program: Callable[[DealerEngine], None], ring: Ring
-) -> DealerEngine:
-    dealer = DealerEngine([Stream(seed) for seed in seeds], task.primary_index, ring)
-    run_program(dealer)
-    return dealer
 
 
 def _group_material(arrays: list[Words]) -> list[list[Words]]:

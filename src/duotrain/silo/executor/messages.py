@@ -57,7 +57,7 @@ class Prepare(msgspec.Struct, frozen=True, tag=True):
     row_indexes: dict[int, bytes]
     route_pairs: list[Pair]
     task_pairs: dict[int, Pair]
-    is_direct: bool
+    narrow_bit_count: int
     cached_weight_seeds: list[bytes]
     """The weight_seeds of the step that the workers have cached, or empty."""
     record_index: int

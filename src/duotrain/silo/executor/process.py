@@ -23,6 +23,7 @@ from duotrain.queued_streams import install_queued_streams
 from duotrain.ring.allocator import tune_allocator
 from duotrain.runtime.links import open_endpoint
 from duotrain.runtime.options import NodeOptions
+from duotrain.runtime.warm_up import compile_circuits
 from duotrain.silo.executor.executor import Executor
 from duotrain.silo.executor.messages import (
     ChildCommand,
@@ -163,6 +164,7 @@ async def _run_executor(
     )
     load_cache(settings.module_cache)
     model = options.create_model()
+    compile_circuits(model)
     async with open_endpoint(options, None) as endpoint:
         executor = Executor(
             settings,
