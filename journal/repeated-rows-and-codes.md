@@ -30,6 +30,10 @@ distinct values, and the same 150 scans give no warning of any kind.
 
 Those columns are dominated too, and the warning's `log1p` is their remedy.
 
+An independent test missed the warning for 5 of 11 columns with codes. Three were skewed, so 9998 or -998 was within 3 ranges, although it raised the
+standard deviation 17 to 23 times. In two, like counts with 96 and 98, the ratio was 6. A value with 5 copies now needs only a gap of one standard deviation,
+and with both gaps a ratio of 4 suffices. The 150 scans still give no warning.
+
 ## Cost
 
 In a profiled scan of 8 million rows and 16 columns that took 6.3 s, the row sample took 0.82 s and the tails 0.54 s.

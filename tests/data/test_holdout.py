@@ -1,5 +1,8 @@
 """A row's own cells decide whether it is held out."""
 
+import datetime as dt
+import re
+import textwrap
 from decimal import Decimal
 from pathlib import Path
 
@@ -32,11 +35,13 @@ CARDS = COLUMNS["card"].tolist()
 
 @pytest.fixture
 def scan_holdout(tmp_path_factory):
-    def scan_columns(changes=None, name="bank.parquet", seed=0, **data):
+    def scan_columns(changes=None, name="bank.parquet", seed=0, date_format=None, **data):
         """Return whether each row is held out, and the DataSummary."""
         path = tmp_path_factory.mktemp("bank") / name
         write_table = pyarrow.csv.write_csv if path.suffix == ".csv" else pq.write_table
         write_table(pa.table(COLUMNS | (changes or {})), path)
+        if date_format:
+            Path(f"{path}.toml").write_text(f'date_formats.card = "{date_format}"')
         job = create_job(seed=seed, data={"numeric": ["x", "z"], "validation_fraction": 0.2} | data)
         silo = SiloData(job, path, None, path.parent / "cache", isolate=False)
         summary = silo.scan_files()
@@ -46,7 +51,8 @@ def scan_holdout(tmp_path_factory):
 
 
 def compute_key_hash(text):
-    content, state = text.replace("-", "").encode(), 0x9E3779B97F4A7C15
+    text = text and (re.sub("[- .,'/]", "", text).lstrip("0x\\*") or "0")
+    content, state = text.encode(), 0x9E3779B97F4A7C15
     for start in range(0, len(content), 8):
         state ^= int.from_bytes(content[start : start + 8], "little")
         state = (state ^ state >> 30) * 0xBF58476D1CE4E5B9 % 2**64
@@ -68,7 +74,9 @@ KEY_TEXTS = st.one_of(
 @given(
     st.lists(KEY_TEXTS, min_size=1).map(lambda cells: pa.array(cells, pa.string()))
     | st.lists(st.none() | st.integers(-(2**63), 2**63 - 1), min_size=1).map(pa.array)
-    | st.lists(st.floats() | st.integers(-9, 10**17).map(float), min_size=1).map(pa.array)
+    | st.lists(
+        st.floats(-(2**53), 2**53) | st.just(np.nan) | st.integers(-9, 2**53).map(float), min_size=1
+    ).map(pa.array)
 )
 def test_key_hash_is_that_of_the_canonical_text(column):
     location = ColumnLocation(Path("bank"), "card", np.arange(len(column)))
@@ -135,6 +143,55 @@ def test_key_keeps_a_card_on_one_side_in_any_notation(scan_holdout, name, option
     assert set(COLUMNS["card"][expected]).isdisjoint(COLUMNS["card"][~expected])
     assert expected.mean() == pytest.approx(0.2, abs=0.07)
     np.testing.assert_array_equal(scan_holdout(name=name, split_key="card", **options)[0], expected)
+
+
+CARD_NUMBERS = [f"{card * 7919**4 % 10**16:016}" for card in CARDS]
+DIGESTS = [f"{card * 7919**20 % 2**256:064x}" for card in CARDS]
+
+
+@pytest.mark.parametrize("name", ["bank.parquet", "bank.csv"])
+@pytest.mark.parametrize(
+    ("keys", "format_key"),
+    [
+        (CARD_NUMBERS, lambda key: " ".join(textwrap.wrap(key, 4))),
+        (CARD_NUMBERS, lambda key: "-".join(textwrap.wrap(key, 4))),
+        (CARD_NUMBERS, lambda key: f"{key[:4]}.{key[4:7]}.{key[7:10]}/{key[10:14]}-{key[14:]}"),
+        ([card * 1010 for card in CARDS], "{:,}".format),
+        (DIGESTS, lambda key: "0x" + key.upper()),
+        (DIGESTS, lambda key: "\\x" + key),
+    ],
+)
+def test_separators_and_prefixes_do_not_change_a_key(scan_holdout, name, keys, format_key):
+    expected, _ = scan_holdout({"card": keys}, split_key="card")
+    actual, _ = scan_holdout({"card": list(map(format_key, keys))}, name, split_key="card")
+    assert expected.mean() == pytest.approx(0.2, abs=0.07)
+    np.testing.assert_array_equal(actual, expected)
+
+
+@pytest.mark.parametrize("name", ["bank.parquet", "bank.csv"])
+@pytest.mark.parametrize("round_key", [float, np.float32, "{:.5E}".format])
+def test_rounded_key_is_refused(scan_holdout, name, round_key):
+    keys = [round_key(int(f"123{number}")) for number in CARD_NUMBERS]
+    with pytest.raises(DataError, match=r"column 'card'.* is a rounded number; export"):
+        scan_holdout({"card": keys}, name, split_key="card")
+
+
+def test_regional_date_key_needs_a_date_format(scan_holdout):
+    dates = [dt.date(2024, 1, 1) + dt.timedelta(card) for card in CARDS]
+    texts = {"card": [f"{date:%d.%m.%Y}" for date in dates]}
+    with pytest.raises(DataError, match=r"regional notation.*date_formats"):
+        scan_holdout(texts, split_key="card")
+    actual, _ = scan_holdout(texts, date_format="%d.%m.%Y", split_key="card")
+    np.testing.assert_array_equal(actual, scan_holdout({"card": dates}, split_key="card")[0])
+    codes = ["-".join(textwrap.wrap(number[:6], 2)) for number in CARD_NUMBERS]
+    assert scan_holdout({"card": codes}, split_key="card")[1].profile.warnings == []
+
+
+@pytest.mark.parametrize("placeholder", ["unknown", "0"])
+def test_placeholder_key_is_named(scan_holdout, placeholder):
+    keys = [placeholder] * 1000 + list(map(str, range(1, 1001)))
+    (warning,) = scan_holdout({"card": keys}, split_key="card")[1].profile.warnings
+    assert "if that value is a placeholder" in warning
 
 
 def test_inputs_decide_for_a_null_key(scan_holdout):

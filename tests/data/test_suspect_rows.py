@@ -87,3 +87,19 @@ def test_several_codes_are_named(tmp_path, monkeypatch, codes, copy_count):
 def test_ordinary_values_are_not_taken_for_codes(tmp_path, values):
     table = create_table(values)
     assert list_warnings(write_parts(tmp_path / "bank", [table])) == []
+
+
+@pytest.mark.parametrize(
+    ("values", "codes", "copy_count"),
+    [
+        (np.r_[np.geomspace(1, 200, 3000).round(), 900, 4000], [9998, 9999], 75),
+        (np.r_[np.geomspace(1, 30, 3000).round(), 200, 500], [-998, -999], 150),
+        (np.repeat([0, 1, 2, 3, 13], [8400, 1100, 300, 199, 1]), [96, 98], 9),
+        (np.repeat(range(18, 90), 40), [998, 999], 30),
+    ],
+    ids=["days", "negative codes", "delinquency counts", "ages"],
+)
+def test_repeated_codes_near_the_other_values_are_named(tmp_path, values, codes, copy_count):
+    table = create_table(np.random.default_rng(0).permutation(np.r_[values, codes * copy_count]))
+    (warning,) = list_warnings(write_parts(tmp_path / "bank", [table]))
+    assert f"2 extreme values in {2 * copy_count} rows dominate" in warning

@@ -103,14 +103,14 @@ CANONICAL_TEXT_BY_TYPE = {
 }
 
 TEXT_REMEDY = 'set type = "text" for this column in the job'
-_DATE_REMEDY = (
+DATE_REMEDY = (
     'write dates like 2024-03-31, or put a line like date_formats.COLUMN = "%d.%m.%Y" in a file '
     "with the table's name plus .toml"
 )
 _REMEDY_BY_TYPE = {
     "integer": "write a whole number like -1234, or leave the cell empty",
     "boolean": "write true/false, t/f, yes/no, Y/N or 1/0, or leave the cell empty",
-    "date": _DATE_REMEDY,
+    "date": DATE_REMEDY,
 }
 
 
@@ -265,7 +265,7 @@ def _refuse_timestamp(match: re.Match[str]) -> NoReturn:
 
 def _refuse_regional_date(match: re.Match[str]) -> NoReturn:
     raise CategoryError(
-        f"looks like a date in a regional notation; {_DATE_REMEDY}. If it is a code, {TEXT_REMEDY}"
+        f"looks like a date in a regional notation; {DATE_REMEDY}. If it is a code, {TEXT_REMEDY}"
     )
 
 

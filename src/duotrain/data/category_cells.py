@@ -21,6 +21,7 @@ from duotrain.errors import DataError
 from duotrain.ring.types import Words
 
 _EXPONENT_BY_TIME_UNIT = {"s": 0, "ms": -3, "us": -6, "ns": -9}
+_ROUNDED_PROBLEM = "is a rounded number; export the column from its source as text or integers"
 _KEY_ENCODER = CategoryEncoder(CategoricalSpec(buckets=2))
 
 
@@ -74,6 +75,8 @@ def decode_key_texts(
     A cell that a categorical column would refuse as ambiguous is its folded text.
     """
     distinct = find_distinct_cells(column, location)
+    if rounded_positions := find_rounded_cells(distinct.cells, distinct.stored_type):
+        raise _create_cell_error(distinct, rounded_positions[0], location, _ROUNDED_PROBLEM)
 
     def normalize_key(text: str) -> str:
         try:
@@ -141,8 +144,7 @@ class CategoryDecoder:
     ) -> None:
         stored_type = distinct.stored_type
         if self._spec.type == "integer" and rounded_positions:
-            message = "is a rounded number; export the column from its source as text or integers"
-            raise _create_cell_error(distinct, rounded_positions[0], location, message)
+            raise _create_cell_error(distinct, rounded_positions[0], location, _ROUNDED_PROBLEM)
         has_one_text = pa.types.is_integer(stored_type) or (
             pa.types.is_string(distinct.cells.type) and not getattr(stored_type, "scale", 0)
         )

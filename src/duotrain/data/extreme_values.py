@@ -8,8 +8,9 @@ from duotrain.data.statistics import ColumnMoments
 from duotrain.ring.types import Floats, Words
 
 _MAX_CODE_COUNT = 16
-# Several values of one tail count as codes only beyond a gap of this many ranges of the others.
 _MIN_GAP_RATIO = 3
+_MIN_COPY_COUNT = 5
+_CERTAIN_CODE_STD_RATIO_LIMIT = 4
 
 
 class _TailCounter:
@@ -30,6 +31,18 @@ class _TailCounter:
             totals = np.bincount(groups, np.append(self.counts, counts[kept]))
             self.values, self.counts = values[kept], totals[kept].astype(np.int64)
 
+    def count_code_indications(self, rest_ranges: Floats, std: float) -> Words:
+        """Return 0 to 2 for the first i values, where row i of `rest_ranges` is without them.
+
+        One indication is a gap of _MIN_GAP_RATIO ranges to the other values. The other is a gap of
+        `std` after a value with _MIN_COPY_COUNT copies, which a skewed column allows too.
+        """
+        gaps = np.diff(self.values)[:, None]
+        is_repeated = (self.counts[:-1, None] >= _MIN_COPY_COUNT) & (gaps >= std)
+        counts = np.full(rest_ranges.shape, 2)
+        counts[1:] = is_repeated.astype(int) + (gaps >= _MIN_GAP_RATIO * rest_ranges[1:])
+        return counts
+
     def list_extremes(self, value_count: int) -> list[tuple[float, int]]:
         values, counts = self._sign * self.values[:value_count], self.counts[:value_count]
         return list(zip(values.tolist(), counts.tolist(), strict=True))
@@ -44,26 +57,31 @@ class ExtremeValueFinder:
         self._high.add_values(values)
 
     def find_extremes(self, moments: ColumnMoments) -> ExtremeValues | None:
-        """Return the fewest values that raise the standard deviation by STD_RATIO_LIMIT."""
+        """Return the fewest values that raise the standard deviation beyond their limit."""
+        if moments.count < MIN_COMPARED_COUNT:
+            return None
         distinct_count = len(np.union1d(self._low.values, -self._high.values))  # A lower bound.
-        for low_count, high_count in sorted(self._list_candidates(), key=sum):
+        limits = self._find_ratio_limits(moments.compute_mean_and_std()[1])
+        for low_count, high_count in sorted(limits, key=sum):
             extremes = self._low.list_extremes(low_count) + self._high.list_extremes(high_count)
             row_count = sum(count for _, count in extremes)
             is_majority = 2 * len(extremes) >= distinct_count and 2 * row_count > moments.count
             if is_majority and max(low_count, high_count) > 1:
                 continue
-            if (ratio := _compute_std_ratio(moments, extremes)) >= STD_RATIO_LIMIT:
+            if (ratio := _compute_std_ratio(moments, extremes)) >= limits[low_count, high_count]:
                 return ExtremeValues(len(extremes), row_count, ratio)
         return None
 
-    def _list_candidates(self) -> list[list[int]]:
-        """Return pairs of how many of the smallest and of the largest values may be codes."""
-        lows, negated_highs = self._low.values[:, None], self._high.values[None, :]
-        rest_ranges = -negated_highs - lows
+    def _find_ratio_limits(self, std: float) -> dict[tuple[int, int], int]:
+        """The keys are how many of the smallest and of the largest values may be codes."""
+        rest_ranges = -self._high.values - self._low.values[:, None]
+        lows = self._low.count_code_indications(rest_ranges, std)
+        highs = self._high.count_code_indications(rest_ranges.T, std).T
         is_candidate = rest_ranges > 0
-        is_candidate[2:] &= np.diff(lows[1:], axis=0) >= _MIN_GAP_RATIO * rest_ranges[2:]
-        is_candidate[:, 2:] &= np.diff(negated_highs[:, 1:]) >= _MIN_GAP_RATIO * rest_ranges[:, 2:]
-        return list(np.argwhere(is_candidate).tolist())
+        is_candidate[2:] &= lows[2:] > 0
+        is_candidate[:, 2:] &= highs[:, 2:] > 0
+        limits = np.where(lows + highs == 4, _CERTAIN_CODE_STD_RATIO_LIMIT, STD_RATIO_LIMIT)
+        return {(low, high): limits[low, high] for low, high in np.argwhere(is_candidate).tolist()}
 
 
 def _compute_std_ratio(moments: ColumnMoments, extremes: list[tuple[float, int]]) -> float:

@@ -5,10 +5,9 @@ from numpy.typing import NDArray
 
 from duotrain.config.job import DataSpec
 from duotrain.data.profile import HoldoutProfile
+from duotrain.data.profile_warnings import MAX_COUNTED_KEY_COUNT
 from duotrain.data.split_hashes import NULL_KEY_HASH, Hashes, encode_input, hash_inputs
 from duotrain.ring.types import Floats
-
-_MAX_COUNTED_KEY_COUNT = 1000
 
 
 class HoldoutSelector:
@@ -30,7 +29,7 @@ class HoldoutSelector:
             is_null = key_hashes == NULL_KEY_HASH
             self._null_key_count += int(np.count_nonzero(is_null))
             hashes = np.where(is_null, hashes, key_hashes)
-        if len(self._distinct_hashes) <= _MAX_COUNTED_KEY_COUNT:
+        if len(self._distinct_hashes) <= MAX_COUNTED_KEY_COUNT:
             self._distinct_hashes = np.union1d(self._distinct_hashes, hashes)
         flags = np.concatenate([self._unpacked_flags, hashes < self._threshold])
         flags, self._unpacked_flags = np.split(flags, [len(flags) // 8 * 8])
@@ -42,7 +41,7 @@ class HoldoutSelector:
 
     def create_profile(self) -> HoldoutProfile:
         key_count = len(self._distinct_hashes)
-        is_counted = key_count <= _MAX_COUNTED_KEY_COUNT
+        is_counted = key_count <= MAX_COUNTED_KEY_COUNT
         return HoldoutProfile(self._null_key_count, key_count if is_counted else None)
 
 

@@ -31,6 +31,9 @@ _FLAG_STEPS = (1, math.log(2))
 _FORM_SHARE_LIMIT = 0.01
 _NULL_KEY_SHARE_LIMIT = 0.01
 _ROWS_PER_INPUT_LIMIT = 4
+MAX_COUNTED_KEY_COUNT = 1000
+# With fewer held-out keys, the held-out share exceeds the ratio by chance.
+_MIN_HELD_OUT_KEY_COUNT, _SHARE_RATIO_LIMIT = 100, 1.5
 _FORM_TEXTS = {
     "rounded": (
         "rounded identifiers",
@@ -140,6 +143,16 @@ def find_holdout_anomalies(
             yield (
                 f"{subject} of the rows, because data.split_key {spec.split_key!r} has few "
                 "distinct values; choose a column with more"
+            )
+        elif (
+            is_uneven
+            and spec.validation_fraction * (holdout.distinct_key_count or MAX_COUNTED_KEY_COUNT)
+            >= _MIN_HELD_OUT_KEY_COUNT
+            and not 1 / _SHARE_RATIO_LIMIT < held_out_count / expected_count < _SHARE_RATIO_LIMIT
+        ):
+            yield (
+                f"{subject} of the rows, because many rows have one value of data.split_key "
+                f"{spec.split_key!r}; leave the cell empty if that value is a placeholder"
             )
     elif is_uneven or (
         row_count >= MIN_COMPARED_COUNT

@@ -30,7 +30,7 @@ from duotrain.data.files import (
 from duotrain.data.holdout_selector import HoldoutSelector
 from duotrain.data.parquet_reader import read_parquet_cells
 from duotrain.data.profiler import TableProfiler
-from duotrain.data.split_hashes import Hashes, hash_keys
+from duotrain.data.split_hashes import Hashes, check_key_dates, hash_keys
 from duotrain.errors import DataError
 from duotrain.ring.types import Floats
 
@@ -62,6 +62,8 @@ def read_values(
     def hash_key_column(cells: CellBatch, name: str) -> Hashes:
         column = cells.columns[read_names.index(name)]
         location = ColumnLocation(path, name, cells.row_numbers)
+        if not row_count and not key_date_format:
+            check_key_dates(column, location)
         return hash_keys(column, location, cells.decimal_mark, key_date_format)
 
     def decode_column(cells: CellBatch, batch: ValueBatch, index: int) -> None:

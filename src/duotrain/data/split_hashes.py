@@ -3,6 +3,7 @@
 A warm start relies on getting the hashes of the earlier run, so a change needs a new setup version.
 """
 
+import re
 from collections.abc import Sequence
 
 import numpy as np
@@ -10,7 +11,13 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from numpy.typing import NDArray
 
-from duotrain.config.category_values import DIGIT_BY_BOOLEAN_WORD, NULL_TEXT, VALUE_TEXT
+from duotrain.config.category_values import (
+    DATE_REMEDY,
+    DIGIT_BY_BOOLEAN_WORD,
+    NULL_TEXT,
+    REGIONAL_DATE_PATTERN,
+    VALUE_TEXT,
+)
 from duotrain.data.category_cells import decode_key_texts
 from duotrain.data.cells import simplify_type
 from duotrain.data.features import ColumnLocation
@@ -21,6 +28,9 @@ Hashes = NDArray[np.uint64]
 _SEED = np.uint64(0x9E3779B97F4A7C15)
 NULL_KEY_HASH = _SEED
 _BYTE_MASKS = np.array([256**count - 1 for count in range(9)], np.uint64)
+_SEPARATORS = "- .,'/"
+_PREFIX_CHARACTERS = "0x\\*"  # Of padding, hexadecimal literals and masked card numbers.
+_DATE_SAMPLE_SIZE = 1000
 _INTEGER_OR_UUID = "^(?:[1-9][0-9]*|[0-9a-f]{8}(?:-[0-9a-f]{4}){3}-[0-9a-f]{12})$"
 _PADDED_INTEGER = r"^0*[1-9][0-9]*(?:\.0)?$"
 _HEXADECIMAL = "^0*[1-9a-f][0-9a-f]{15,}$"
@@ -56,7 +66,7 @@ def hash_keys(
     decimal_mark: str | None,
     date_format: str | None,
 ) -> Hashes:
-    """Hash each cell's canonical text without its hyphens. Null gets NULL_KEY_HASH.
+    """Hash each cell's canonical text without its formatting. Null gets NULL_KEY_HASH.
 
     Arrow normalizes the usual identifiers, because a key can differ in every row.
     """
@@ -74,7 +84,26 @@ def hash_keys(
             date_format,
         )
         texts = pc.replace_with_mask(texts, is_other, pa.array(other_texts).take(positions))
-    return _hash_texts(pc.replace_substring(texts, "-", ""))
+    return _hash_texts(_remove_formatting(texts))
+
+
+def check_key_dates(column: pa.ChunkedArray, location: ColumnLocation) -> None:
+    """Refuse keys that are dates in an unknown order. Only a few identifiers resemble a date."""
+    texts = set(decode_key_texts(column[:_DATE_SAMPLE_SIZE], location, None)[0]) - {""}
+    if texts and all(re.fullmatch(REGIONAL_DATE_PATTERN, text) for text in texts):
+        raise location.create_error(
+            0, f"data.split_key has dates in a regional notation; {DATE_REMEDY}"
+        )
+
+
+def _remove_formatting(texts: pa.Array) -> pa.Array:
+    """Remove separators and prefixes. Two keys that become equal only share a side of the split."""
+    is_null, content = pc.equal(texts, ""), texts.buffers()[2].to_pybytes()
+    for separator in _SEPARATORS:
+        if separator.encode() in content:
+            texts = pc.replace_substring(texts, separator, "")
+    texts = pc.ascii_ltrim(texts, _PREFIX_CHARACTERS)
+    return pc.if_else(pc.and_not(pc.equal(texts, ""), is_null), "0", texts)
 
 
 def _normalize_identifiers(column: pa.ChunkedArray, location: ColumnLocation) -> pa.Array:
