@@ -5,7 +5,8 @@
 **Found by.** The independent test of captured modules.
 
 **Symptom.** Stored models with TorchScript, float32 casts, `assert` or `if x.isnan().any()` did not export to ONNX. No model
-with `nn.EmbeddingBag`, `.item()` or `rrelu` did. New runs refused `torch.distributions` and `cat([x, y]).chunk(2)`.
+with `nn.EmbeddingBag`, `.item()` or `rrelu` did. New runs refused `torch.distributions`, `cat([x, y]).chunk(2)`, and a
+`no_grad` block beside a second use of the output, which the export omits from that node's users.
 
 **Cause.** `torch.export` cannot follow a branch on values, or prove every assumption about the row count. The exporter
 computes some operators in float32.

@@ -166,7 +166,9 @@ RARE_TERMS = {
     "row_count": lambda x: (x - 1e6).relu() / len(x),
     "large_row_count": lambda x: x * (len(x) // 128),
     "row_index": lambda x: x * (torch.arange(len(x)) > 100)[:, None],
-    "merged_axes": lambda x: (x.flatten() - 5).relu().cumsum(0).view_as(x),
+    "merged_axes": lambda x: (x.flatten() - 1e6).relu().cumsum(0).view_as(x),
+    "merged_shift": lambda x: nn.functional.pad((x.flatten() - 5).relu(), (4, -4)).view_as(x),
+    "masked_rows": lambda x: x.index_put((mask := x[:, 0] > 1e6,), x[mask].cumsum(0)),
 }
 PER_ROW_TERMS = {
     "row_index": lambda x: x[torch.arange(len(x)), x.argmax(1)][:, None],
@@ -217,3 +219,20 @@ class BranchInTryBlock(nn.Linear):
 class SingleRowClamp(nn.Linear):
     def forward(self, inputs):
         return super().forward(inputs.clamp(-5, 5) if len(inputs) == 1 else inputs)
+
+
+class LoggedOutput(nn.Linear):
+    def forward(self, inputs):
+        with torch.no_grad():
+            scale = self.weight.norm()
+        outputs = super().forward(inputs) / scale
+        self.last_outputs = outputs.detach()
+        return outputs
+
+
+class ClampedView(nn.Linear):
+    def forward(self, inputs):
+        outputs = super().forward(inputs)
+        with torch.no_grad():
+            outputs[:, :1].clamp_(max=1e6)
+        return outputs

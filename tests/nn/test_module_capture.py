@@ -23,6 +23,7 @@ from module_examples.constructs import (
     BatchCondition,
     BranchInTryBlock,
     CenterDistances,
+    ClampedView,
     ClassCounter,
     CustomBackward,
     CustomBackwardInInactiveBranch,
@@ -31,6 +32,7 @@ from module_examples.constructs import (
     GlobalCounter,
     GradientModes,
     LargeBatchBranch,
+    LoggedOutput,
     NodeHook,
     NumpyFunction,
     PerRowTerms,
@@ -102,7 +104,15 @@ def test_row_coupling_that_only_rare_inputs_activate_is_refused(term_name, monke
 
 
 @pytest.mark.parametrize(
-    "factory", [RowTransformer, Recurrent, PerRowTerms, GradientModes, create_parametrized_layer]
+    "factory",
+    [
+        RowTransformer,
+        Recurrent,
+        PerRowTerms,
+        LoggedOutput,
+        GradientModes,
+        create_parametrized_layer,
+    ],
 )
 def test_graph_equals_the_module_bit_for_bit(factory):
     modules = create_module(factory), create_module(factory, setup_version=5)
@@ -120,6 +130,13 @@ def test_distances_are_captured_for_any_row_count(row_count):
     inputs = np.random.default_rng(0).normal(size=(row_count, 4))
     outputs, _ = create_module(CenterDistances, 4, 1).forward(np.ones(5), inputs, True)
     np.testing.assert_allclose(outputs[:, 0], np.linalg.norm(inputs - 1, axis=1) + 1, rtol=1e-14)
+
+
+def test_in_place_change_of_a_view_without_gradient_is_captured():
+    module = create_module(ClampedView, 1, 2)
+    outputs, backward = module.forward(np.full(4, 1e6), np.ones((1, 1)), True)
+    assert outputs.tolist() == [[1e6, 2e6]]
+    assert backward(np.ones((1, 2)))[1].tolist() == [1, 1, 1, 1]
 
 
 def test_graph_computes_in_float64_only():

@@ -20,6 +20,7 @@ from duotrain.nn.pytorch.graph import run_both_branches
 
 # These read only the dtype of the operand that has rows, or hide its row axis for `torch.vmap`.
 _METADATA_OPERATOR = re.compile(r"aten\.(new_|type_as|to\.)|_add_batch_dim")
+_AXIS_OPERATOR = re.compile(r"aten\.((log)?cum|(log_)?softmax|(arg)?sort|roll|flip\.|diff\.)")
 _ROW_COUNT = 300
 _COMPARED_ROWS = [299, 5, 0, 140, 37, 2, 260]
 _CHECKED_ROW_COUNTS = *range(2, 2**16 + 1), 2**30
@@ -41,7 +42,7 @@ def has_row_count_branch(program: ExportedProgram) -> bool:
 def has_row_coupling(program: ExportedProgram, in_features: int) -> bool:
     """Compare each operator's results in a large batch with those in a reordered subset of it."""
     used_nodes = _find_used_nodes(program)
-    if any(map(_removes_row_axis, used_nodes)):
+    if any(_removes_row_axis(node) or _runs_along_rows(node) for node in used_nodes):
         return True
     batch = _RandomizedRun(list(range(_ROW_COUNT)), _COMPARED_ROWS)
     subset = _RandomizedRun(_COMPARED_ROWS, range(len(_COMPARED_ROWS)))
@@ -139,6 +140,17 @@ def _removes_row_axis(node: Node) -> bool:
         and not _list_row_tensors(node)
         and not _METADATA_OPERATOR.search(str(node.target))
     )
+
+
+def _runs_along_rows(node: Any) -> bool:
+    """This covers rows that are merged with another axis, whose results cannot be compared."""
+    if not _AXIS_OPERATOR.match(str(node.target)):
+        return False
+    arguments = {each.name: each.default_value for each in node.target._schema.arguments}
+    arguments |= dict(zip(arguments, node.args, strict=False)) | node.kwargs
+    axes, shape = arguments.get("dims") or [arguments.get("dim")], node.args[0].meta["val"].shape
+    sizes = [shape[axis] for axis in axes if axis is not None and shape]
+    return any(isinstance(size, torch.SymInt) and size.node.has_hint() for size in sizes)
 
 
 def _list_row_tensors(node: Node) -> list[torch.Tensor]:

@@ -20,6 +20,8 @@ def convert_to_float64(program: ExportedProgram) -> None:
     for module in program.graph_module.modules():
         if isinstance(module, torch.fx.GraphModule):
             for node in list(module.graph.nodes):
+                for operand in node.all_input_nodes:  # Exporting `no_grad` drops a result's users.
+                    operand.users.setdefault(node)
                 if node.target == _aten._assert_tensor_metadata.default:
                     module.graph.erase_node(node)
                 elif node.op == "get_attr":
