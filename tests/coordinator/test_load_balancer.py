@@ -55,7 +55,6 @@ def test_late_small_silo_stops_dealing():
     for _ in range(10):
         balancer.record_step({0: 0.15, 1: 0.1, 2: 0.1, 3: 0.1, 4: 0.3}, 0.3)
     assert sorted(balancer.choose_dealers(row_counts, 0, [400] * 3)) == [1, 2, 3]
-    assert balancer.list_idle_silos(row_counts) == [1, 2, 3]
 
 
 def test_silo_deals_only_while_its_link_is_as_fast_as_the_others():

@@ -180,8 +180,6 @@ def _zero_masks(recorder: Recorder, server_index: int) -> None:
         seed = original(parent, *labels)
         if labels and isinstance(labels[-1], int):
             is_known = labels[-1] == server_index
-        elif "reveal pads" in labels:  # Both servers know it.
-            is_known = True
         else:
             is_known = is_zeroed(parent.key) or recorder.party == SERVER_NAMES[server_index]
         return Seed(seed.key[: -len(_ZERO_SUFFIX)] + _ZERO_SUFFIX) if is_known else seed
@@ -209,14 +207,6 @@ def _ignore_start_indexes(recorder: Recorder) -> None:
         if start_index and get_caller_name() == "ParameterTaskRunner.publish_weights":
             original(seeds, size)  # The run still needs the right mask to finish.
         return original(seeds, size, start_index)
-
-
-def _share_mask_seed(recorder: Recorder) -> None:
-    """A planted bug: the reveal_seed that the orchestrator gets is the helper's mask seed."""
-
-    @wrap_function(Seed, "derive")
-    def derive_seed(original, parent, *labels):
-        return original(parent, *("mask" if label == "reveal pads" else label for label in labels))
 
 
 def _repeat_root_seed(recorder: Recorder) -> None:
@@ -268,7 +258,6 @@ MODIFICATIONS = {
     "zero_helper_masks": lambda recorder: _zero_masks(recorder, 1),
     "omit_attempt_ids": _omit_attempt_ids,
     "ignore_start_indexes": _ignore_start_indexes,
-    "share_mask_seed": _share_mask_seed,
     "repeat_root_seed": _repeat_root_seed,
     "raise_exceptions": _raise_exceptions,
     "record_silo_messages": _record_silo_messages,

@@ -12,6 +12,7 @@ import pytest
 from cluster_harness import Cluster, Workspace, run_cli, wait_until
 from deployment_branches import BRANCHES
 from duotrain.commit.record import SERVER_NAMES
+from key_use import KeyLog
 from privacy import checks
 from privacy.capture import Capture, create_cluster_options, get_capture_directory
 from privacy.hooks import PROGRESS_FILE_NAME
@@ -141,18 +142,21 @@ def test_checks_detect_a_reused_seed(tmp_path, modifications, expected_finding, 
     assert "fingerprint" in audit.stdout + audit.stderr
 
 
-@pytest.mark.parametrize(
-    ("modification", "expected_finding"),
-    [
-        ("ignore_start_indexes", "a storage mask is reused in ParameterTaskRunner.publish_weights"),
-        ("share_mask_seed", "a reveal_seed masks a value outside a direct reveal"),
-    ],
-)
-def test_checks_detect_a_misused_mask(tmp_path, modification, expected_finding):
+def test_checks_detect_a_misused_mask(tmp_path):
     workspace = create_job_workspace(tmp_path, "one_hidden_layer")
-    workspace.run_cluster(**create_cluster_options(workspace, modification))
-    findings = set(checks.find_key_reuse(Capture(workspace)))
-    assert findings - {"a reveal_seed has another stream"} == {expected_finding}
+    workspace.run_cluster(**create_cluster_options(workspace, "ignore_start_indexes"))
+    expected_finding = "a storage mask is reused in ParameterTaskRunner.publish_weights"
+    assert checks.find_key_reuse(Capture(workspace)) == [expected_finding]
+
+
+def test_checks_detect_a_mask_seed_at_the_other_server():
+    log, storage_key, mask_key = KeyLog(), b"s" * 32, b"m" * 32
+    log.storage_key_owners[storage_key] = "helper"
+    log.add_event("helper", "derive", mask_key, storage_key)
+    log.add_received_values("helper", [mask_key])
+    assert log.find_misuse() == []
+    log.add_received_values("orchestrator", [mask_key])
+    assert log.find_misuse() == ["a server has a key of the other server"]
 
 
 @pytest.mark.parametrize("name", SEED_MUTANTS)

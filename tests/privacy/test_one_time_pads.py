@@ -5,8 +5,11 @@ with its own share. So these tests fix the receiver's stream and the inputs, and
 the other stream at a time. A draw pads some words if flipping bit b of one of its words changes one
 of them from bit b upward, as addition, subtraction and XOR do. If it affects no other word, those
 words are uniform whatever the others are, and can be removed. No word may remain.
+A circuit draws a round's masks, or its pads, as one matrix, and a row may also enter the words of
+other rows. So when no draw can be removed, the rows of the last such matrix are varied one by one.
 """
 
+import functools
 import itertools
 import math
 from collections import Counter
@@ -34,7 +37,7 @@ from duotrain.training.passes import get_row_pass
 from duotrain.training.programs import TaskContext, list_parameter_tasks, takes_dealer_input
 from duotrain.training.silo_data import Chunk
 from privacy.jobs import create_job_workspace
-from scale_harness import RecordingRowPort
+from scale_harness import RecordingRowPort, create_job, list_layers
 
 ROW_COUNT = 6
 RECEIVER_AND_PRIMARY_INDEXES = [(0, 0), (1, 0)]
@@ -60,7 +63,7 @@ class Experiment:
     """Repeats `run(**harness_options)` with changes to the stream that the receiver lacks."""
 
     def __init__(self, run: Callable[..., object], receiver_index: int, primary_index: int) -> None:
-        self.draw_sizes: dict[int, int] = {}
+        self.draw_shapes: dict[int, tuple[int, ...]] = {}
         self.missing_draw_index: int | None = None
         self._run = run
         self._receiver_index = receiver_index
@@ -69,19 +72,37 @@ class Experiment:
 
     def count_unpadded_words(self) -> int:
         self.receive_words()  # Finds the unknown seed.
-        baseline, generator, effects = self.receive_words(), np.random.default_rng(0), []
-        for index, size in reversed(self.draw_sizes.items()):
-            flips = 1 << generator.integers(0, 64, size)
-            noise = generator.integers(-(2**63), 2**63, size)
+        baseline, generator = self.receive_words(), np.random.default_rng(0)
+        assert len(baseline)
+
+        def vary_draw(index: int) -> tuple[Counter, Words, Words]:
+            flips = 1 << generator.integers(0, 64, self.draw_shapes[index])
+            noise = generator.integers(-(2**63), 2**63, flips.shape)
             changes = self.receive_words(index, flips) ^ baseline
             is_affected = (self.receive_words(index, noise) != baseline) | (changes != 0)
-            effects.append((Counter(flips.tolist()), changes & -changes, is_affected))
-        is_unpadded, previous_count = np.ones(len(baseline), bool), None
-        while previous_count != (previous_count := int(is_unpadded.sum())):
-            for flip_counts, lowest_changes, is_affected in effects:
-                if Counter(lowest_changes[is_affected & is_unpadded].tolist()) <= flip_counts:
+            return Counter(flips.ravel().tolist()), changes & -changes, is_affected
+
+        def vary_row(index: int, row_index: int) -> tuple[Counter, Words, Words]:
+            """A row must pad by XOR."""
+            noise = np.zeros(self.draw_shapes[index], np.int64)
+            noise[row_index] = generator.integers(-(2**63), 2**63, noise.shape[1])
+            changes = self.receive_words(index, noise) ^ baseline
+            return Counter(noise[row_index].tolist()), changes, changes != 0
+
+        effects = {index: [vary_draw(index)] for index in reversed(self.draw_shapes)}
+        matrix_indexes = [index for index in effects if len(self.draw_shapes[index]) == 2]
+        is_unpadded = np.ones(len(baseline), bool)
+        while previous_count := int(is_unpadded.sum()):
+            for draw_changes, word_changes, is_affected in itertools.chain(*effects.values()):
+                if Counter(word_changes[is_affected & is_unpadded].tolist()) <= draw_changes:
                     is_unpadded &= ~is_affected
-        assert len(baseline)
+            if is_unpadded.sum() == previous_count:
+                matrix_indexes = [i for i in matrix_indexes if is_unpadded[effects[i][0][2]].any()]
+                if not matrix_indexes:
+                    break
+                index = matrix_indexes.pop(0)
+                row_indexes = reversed(range(self.draw_shapes[index][0]))
+                effects[index] = [vary_row(index, row_index) for row_index in row_indexes]
         return previous_count
 
     def receive_words(self, varied_index: int | None = None, xor_words: Words | None = None):
@@ -95,7 +116,7 @@ class Experiment:
             def draw_words(self, shape):
                 words, index = super().draw_words(shape), next(self._indexes)
                 if self.seed == experiment._unknown_seed:
-                    experiment.draw_sizes[index] = words.size
+                    experiment.draw_shapes[index] = words.shape
                     if index == varied_index:
                         words ^= xor_words.reshape(words.shape)
                     words *= index != experiment.missing_draw_index
@@ -174,6 +195,16 @@ def create_row_run(model: SplitModel, kind: str) -> Callable[..., object]:
     return run
 
 
+@pytest.mark.parametrize("indexes", RECEIVER_AND_PRIMARY_INDEXES, ids=str)
+def test_narrow_upload_and_split_reveal_have_their_own_pads(tmp_path, monkeypatch, indexes):
+    monkeypatch.setattr("duotrain.mpc.party.MIN_SPLIT_REVEAL_SIZE", 1)
+    model = create_model(tmp_path, "one_hidden_layer")
+    run = functools.partial(
+        create_row_run(model, "step"), narrow_bit_count=model.server.input_bit_count
+    )
+    assert Experiment(run, *indexes).count_unpadded_words() == 0
+
+
 @pytest.mark.parametrize("indexes", [*RECEIVER_AND_PRIMARY_INDEXES, (0, 1), (1, 1)], ids=str)
 @pytest.mark.parametrize("kind", ["step", "validation"])
 @pytest.mark.parametrize(
@@ -192,6 +223,23 @@ def test_step_with_the_loss_on_shares_pads_every_word(tmp_path, indexes):
     model = SplitModel(msgspec.structs.replace(job, validation=validation))
     assert model.shared_loss is not None
     assert Experiment(create_row_run(model, "step"), *indexes).count_unpadded_words() == 0
+
+
+@pytest.mark.parametrize("indexes", RECEIVER_AND_PRIMARY_INDEXES, ids=str)
+@pytest.mark.parametrize(
+    ("loss_type", "widths", "kind"),
+    [
+        ("bce", (3, 1), "step"),
+        ("bce", (3, 2, 1), "step"),
+        ("mse", (3, 1), "step"),
+        ("bce", (1,), "validation"),
+        ("mse", (1,), "validation"),
+    ],
+)
+def test_loss_on_shares_pads_every_word(loss_type, widths, kind, indexes):
+    options = {"has_silo_layers": False, "loss": {"type": loss_type}, "batch_size": 64}
+    run = create_row_run(SplitModel(create_job(4, list_layers(*widths), **options)), kind)
+    assert Experiment(run, *indexes).count_unpadded_words() == 0
 
 
 @pytest.mark.parametrize("indexes", RECEIVER_AND_PRIMARY_INDEXES, ids=str)
@@ -236,16 +284,20 @@ async def multiply_by_extension(engine, value):
 async def look_up_inverse_root(engine, value):
     exponents = list_exponents(2)
     table = fit_coefficients(exponents, 2.0**50, 1.0)
-    return await evaluate_inverse_root(engine, value, table, exponents > 40)
+    views, _ = await engine.decompose(value)
+    return await evaluate_inverse_root(engine, views, table, exponents > 40)
 
 
 async def multiply_by_inverse_root(engine, value):
-    exponents, views = list_exponents(2), await engine.decompose(value)
+    exponents, (views, parities) = list_exponents(2), await engine.decompose(value, 0, [32])
     table = fit_coefficients(exponents, 2.0**50, 1.0)
     factor, _ = await evaluate_inverse_root(engine, views, table, is_signed=True)
-    parities = await engine.get_parities(views, 0, [32])
     operands = await engine.truncate_each(value[0], [Rounding(32, 0)], parities)
     return [await engine.multiply_signed(*operands, factor)]
+
+
+async def multiply_saturated(engine, value):
+    return [await engine.multiply_saturated(value, 22, await engine.mask(value), value * 3, 7)]
 
 
 async def truncate_selection(engine, value):
@@ -273,6 +325,7 @@ OPERATIONS = {
     "twice, opened in turn": lambda engine, x: engine.truncate_twice(x, 22, x * 3, -1001, 48),
     "estimate": estimate_shift,
     "extension": multiply_by_extension,
+    "saturated product": multiply_saturated,
     "lookup": look_up_inverse_root,
     "signed lookup and parities": multiply_by_inverse_root,
 }
@@ -295,6 +348,6 @@ def test_check_detects_each_single_missing_mask(tmp_path, indexes):
     run = create_row_run(create_model(tmp_path, "linear_server"), "step")
     experiment = Experiment(run, *indexes)
     assert experiment.count_unpadded_words() == 0
-    for index in [index for index, size in experiment.draw_sizes.items() if size]:
+    for index in [index for index, shape in experiment.draw_shapes.items() if all(shape)]:
         experiment.missing_draw_index = index
         assert experiment.count_unpadded_words() > 0, f"draw {index}"
