@@ -102,7 +102,7 @@ class KeyLog:
         uses = Counter(
             (name if name in SERVER_NAMES else "silo", key) for name, key in self._events["stream"]
         )
-        for (name, key), count in uses.items():
+        for (_, key), count in uses.items():
             root = self._list_ancestors(key)[-1]
             if root in silo_roots:
                 if count > 1:

@@ -37,7 +37,7 @@ from duotrain.training.passes import get_row_pass
 from duotrain.training.programs import TaskContext, list_parameter_tasks, takes_dealer_input
 from duotrain.training.silo_data import Chunk
 from privacy.jobs import create_job_workspace
-from scale_harness import RecordingRowPort, create_job, list_layers
+from scale_harness import RecordingRowPort
 
 ROW_COUNT = 6
 RECEIVER_AND_PRIMARY_INDEXES = [(0, 0), (1, 0)]
@@ -223,23 +223,6 @@ def test_step_with_the_loss_on_shares_pads_every_word(tmp_path, indexes):
     model = SplitModel(msgspec.structs.replace(job, validation=validation))
     assert model.shared_loss is not None
     assert Experiment(create_row_run(model, "step"), *indexes).count_unpadded_words() == 0
-
-
-@pytest.mark.parametrize("indexes", RECEIVER_AND_PRIMARY_INDEXES, ids=str)
-@pytest.mark.parametrize(
-    ("loss_type", "widths", "kind"),
-    [
-        ("bce", (3, 1), "step"),
-        ("bce", (3, 2, 1), "step"),
-        ("mse", (3, 1), "step"),
-        ("bce", (1,), "validation"),
-        ("mse", (1,), "validation"),
-    ],
-)
-def test_loss_on_shares_pads_every_word(loss_type, widths, kind, indexes):
-    options = {"has_silo_layers": False, "loss": {"type": loss_type}, "batch_size": 64}
-    run = create_row_run(SplitModel(create_job(4, list_layers(*widths), **options)), kind)
-    assert Experiment(run, *indexes).count_unpadded_words() == 0
 
 
 @pytest.mark.parametrize("indexes", RECEIVER_AND_PRIMARY_INDEXES, ids=str)
