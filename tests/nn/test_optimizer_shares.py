@@ -73,7 +73,7 @@ def test_update_of_a_slice_equals_the_slice_of_the_update(options):
 
 
 @pytest.mark.parametrize(
-    ("options", "round_count", "dealt_words", "peer_words"), [(SGD, 4, 10, 5), (ADAM, 17, 57, 47)]
+    ("options", "round_count", "dealt_words", "peer_words"), [(SGD, 3, 12, 5), (ADAM, 17, 63, 43)]
 )
 def test_cost_per_parameter(options, round_count, dealt_words, peer_words):
     optimizer, run_step = create_step_program(create_job(options), 0)
@@ -84,7 +84,7 @@ def test_cost_per_parameter(options, round_count, dealt_words, peer_words):
     assert traffic.peer_words <= peer_words * 640
 
 
-@pytest.mark.parametrize(("options", "later_round_count"), [(SGD, 6), (ADAM, 18)])
+@pytest.mark.parametrize(("options", "later_round_count"), [(SGD, 5), (ADAM, 18)])
 def test_clip_factor_is_loaded_after_the_rounds_that_do_not_need_it(options, later_round_count):
     optimizer = create_server_optimizer(create_job(options, "max_grad_norm = 1"))
     sums = draw_extreme_sums(np.random.default_rng(0), 1)[0] >> 20
@@ -103,6 +103,22 @@ def test_clip_factor_is_loaded_after_the_rounds_that_do_not_need_it(options, lat
     np.testing.assert_array_equal(actual, expected)
     assert load_rounds == [None, 4, 4]
     assert traffic.round_count == 4 + later_round_count
+
+
+@pytest.mark.parametrize(("options", "expected_counts"), [(SGD, [3, 3]), (ADAM, [15, 17])])
+def test_rounds_until_the_weights_and_until_the_state(options, expected_counts):
+    optimizer, round_counts = create_server_optimizer(create_job(options)), []
+
+    async def run_update(engine, state, gradient):
+        update = await optimizer.start_update(engine, state, gradient, 2)
+        if engine.is_primary:
+            round_counts.append(engine.round_count)
+        await update.compute_state()
+        if engine.is_primary:
+            round_counts.append(engine.round_count)
+
+    run_on_shares(run_update, optimizer.create_state(np.zeros(3)), np.zeros(3, np.int64))
+    assert round_counts == expected_counts
 
 
 class ZeroStream:

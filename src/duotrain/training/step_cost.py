@@ -53,7 +53,7 @@ class _CountingEngine(ServerEngine):
         return self._last_words.flatten()
 
     def send_to_owner(self, words: Words) -> None:
-        raise RuntimeError("only the primary server sends to the owner")
+        self.cost.download_bytes += 2 * self._bytes_per_word * words.size  # One of two halves.
 
     async def receive_material(self, phase: int) -> Words:
         raise RuntimeError("the secondary server expands all its material from its seed")
@@ -62,6 +62,12 @@ class _CountingEngine(ServerEngine):
         word_count = (ring or self._ring).count_packed_words(shape)
         self.cost.upload_bytes += self._bytes_per_word * word_count
         return await super()._take_words(shape, phase, ring)
+
+    async def _take_material(self, shape: Shape, phase: int) -> Words:
+        """Only masked inputs reach the secondary, and the primary gets them too."""
+        words = np.zeros(shape, np.int64)
+        self.cost.upload_bytes += 2 * self._bytes_per_word * words.size
+        return words
 
     async def _take_dealt(self, shape: Shape, phase: int) -> Words:
         words = await super()._take_dealt(shape, phase)
@@ -105,7 +111,8 @@ class _ZeroPort:
 def measure_row_cost(model: SplitModel) -> Cost:
     if not model.has_server_layers:
         return Cost()
-    row_count = min(CHUNK_ROW_COUNT, model.job.training.batch_size)
+    # An even row_count gives a split reveal equal halves, so the peer can return the message.
+    row_count = min(CHUNK_ROW_COUNT, max(1, model.job.training.batch_size // 2 * 2))
     engine = _CountingEngine(model.get_ring("step"), row_count)
     zeros = np.zeros(model.server.layout.size, np.int64)
     port = DealerRowPort([Masked(zeros, zeros, 1)] * model.count_weight_rows("step"))
