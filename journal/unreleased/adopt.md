@@ -98,9 +98,9 @@ in all of their runs but the first, so their ratios are uncertain.
 
 ## Measured and rejected: pacing the state
 
-At 61ad8cf, the coordinators' opening of the state took 85 ms, and [leaving the state out](adam-chain.md#what-each-resource-costs) shortened
+At 61ad8cf, the coordinators' opening of the state took 85 ms, and [leaving the state out](../adam-chain.md#what-each-resource-costs) shortened
 a step by 22 ms. So a prototype sent it in fragments of 56 KB over 80% of a step (`experiments/update-variants.patch`).
-By then the workers' pairs [avoided the coordinators' path](fixed-chain.md), and the bound was gone too. These are least-squares effects
+By then the workers' pairs [avoided the coordinators' path](../fixed-chain.md), and the bound was gone too. These are least-squares effects
 of variants drawn every 5 steps:
 
 | Variant | Change of a step, ms |
