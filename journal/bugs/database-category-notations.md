@@ -1,6 +1,6 @@
 # More notations split one value into two categories
 
-**Status.** Fixed, except for escape sequences.
+**Status.** Fixed.
 
 **Found by.** An independent test with 227 files of 19 kinds of column from PostgreSQL 15, SQLite, DuckDB, pandas and
 Polars. The spreadsheet, mainframe and SQL Server notations, and `b'007'`, were typed by hand.
@@ -15,10 +15,6 @@ Polars. The spreadsheet, mainframe and SQL Server notations, and `b'007'`, were 
 **Fix.** Each has a canonical text. PostgreSQL's verbose intervals and `PT-1M-30S` are refused. A trailing plus needs
 zero padding, because `65+` is a range and not 65.
 
-**What remains.** PostgreSQL's text format writes a line break as `\n`, and each writer escapes binary values in its own
-way. A cell does not show whether its backslash is an escape. SQLite's shell prints floats with 15 digits, which is
-another value, and pandas stores durations there as bare counts. PostgreSQL's `sql_standard` style writes 18 months as
-`1-6`, which stays text because it is also a range. pandas writes DuckDB's `infinity` to CSV as a year 294247.
+[Escape sequences and the other notations](remaining-category-notations.md) that this test found have their own entry.
 
-**Test.** `tests/category_spellings.py`, `test_infinite_date_of_duckdb_equals_its_text`, and the strict xfail
-`test_escape_sequence_is_the_category_of_its_value_or_refused`.
+**Test.** `tests/category_spellings.py` and `test_infinite_date_of_duckdb_equals_its_text`.

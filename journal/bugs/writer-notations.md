@@ -15,4 +15,4 @@ takes the interval type from Spark's metadata.
 **Cost.** Texts that differ only in the number of backslashes share a category.
 
 **Test.** `tests/data/test_equal_categories.py::test_notation_of_another_writer_is_the_same_category_or_refused`.
-`test_bare_count_is_the_category_of_its_value_or_refused` is expected to fail.
+A bare count is a [documented limit](remaining-category-notations.md).

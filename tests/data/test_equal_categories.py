@@ -21,6 +21,7 @@ from duotrain.config.run_rules import RunRules
 from duotrain.data.extension_types import decode_intervals
 from duotrain.data.features import ColumnLocation
 from duotrain.data.reader import read_values
+from duotrain.data.split_hashes import hash_keys
 from duotrain.errors import ConfigError, DataError
 
 HASHED = {"buckets": 2**20, "embedding_dim": 1}
@@ -412,7 +413,7 @@ def test_earlier_model_keeps_its_categories_and_warns_of_a_trailing_point(
 
 
 def test_stored_integers_equal_their_texts(read_csv, read_parquet):
-    integers = [20240301, 20241301, -7, 0, 2**63 - 1]
+    integers = [20240301, 20241301, 20240301103000, -7, 0, 2**63 - 1]
     assert read_parquet([*integers, None]) == read_csv([*integers, ""])
 
 
@@ -445,21 +446,59 @@ def test_infinite_date_of_duckdb_equals_its_text(read_csv, read_parquet, stored_
     assert read_parquet(cells) == read_csv(["infinity", "-infinity", "1970-01-01", ""])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a backslash may be part of the text")
-@pytest.mark.parametrize(("text", "value"), [(r"a\nb", "a\nb"), (r"\x616263", b"abc")])
-def test_escape_sequence_is_the_category_of_its_value_or_refused(
-    read_csv, read_parquet, text, value
-):
-    expected = read_parquet([value])
-    with contextlib.suppress(DataError):
-        assert read_csv([text]) == expected
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an integer does not show its unit")
+@pytest.mark.parametrize("column", [HASHED, {"values": ["a\nb", "abc"]}], ids=["hashed", "listed"])
 @pytest.mark.parametrize(
-    ("text", "value"), [("45352", date(2024, 3, 1)), ("90000000", timedelta(seconds=90))]
+    ("text", "value"), [(r"a\nb", "a\nb"), (r"\x616263", b"abc"), ("bytearray(b'abc')", b"abc")]
 )
-def test_bare_count_is_the_category_of_its_value_or_refused(read_csv, read_parquet, text, value):
-    expected = read_parquet([value])
+def test_escape_sequence_is_the_category_of_its_value_or_refused(
+    read_csv, read_parquet, column, text, value
+):
+    expected = read_parquet([value], column=column)
     with contextlib.suppress(DataError):
-        assert read_csv([text]) == expected
+        assert read_csv([text], column) == expected
+
+
+def test_literal_backslash_merges_two_texts_unless_they_are_listed_or_of_type_text(read_csv):
+    texts = [r"CORP\nick", r"corp\\Nick", r"CORP\rick"]
+    assert read_csv(texts) == compute_buckets(["corp ick"] * 3)
+    expected = compute_buckets([r"corp\nick", r"corp\nick", r"corp\rick"])
+    assert read_csv(texts, HASHED | {"type": "text"}) == expected
+    assert read_csv(texts, {"values": texts[:1]}) == [0, 0, 1]
+
+
+def test_codes_that_resemble_a_notation_are_accepted_and_distinct(read_csv):
+    texts = [f"{low}-{high}" for low in range(14) for high in range(14)]
+    texts += ["01-06", "1-06", "1234567-8", "$10", "\u20ac10", "\xa310", "$", "$$", "$10-$20"]
+    texts += ["20240301-0001", "20240301-000100", "20240301-000100-01", "20240301-010100"]
+    texts += ["20240301103000", "20240301103060", "20240231103000", "P1M2", "$1.25 store"]
+    texts += [r"CORP\x12345", r"CORP\x27001", r"BAR\XABIA\ES", r"C:\temp", "0x41", "0x4142"]
+    assert len(set(read_csv(texts))) == len(texts)
+
+
+@pytest.mark.parametrize("text", ["45352", "19783", "1709251200", "1709251200000", "202403010000"])
+def test_date_as_a_bare_count_is_an_integer_that_type_date_refuses(read_csv, read_parquet, text):
+    assert read_csv([text]) == read_parquet([int(text)]) == compute_buckets([text])
+    for read_cells, cell in (read_csv, text), (read_parquet, int(text)):
+        with pytest.raises(DataError, match=f"column 'c': '{text}' .* write dates like 2024-03-31"):
+            read_cells([cell], column=HASHED | {"type": "date"})
+
+
+def test_duration_equals_only_its_count_of_seconds(read_csv, read_parquet):
+    seconds, microseconds = read_csv(["90", "90000000"])
+    assert [seconds] == read_parquet([timedelta(seconds=90)]) != [microseconds]
+
+
+def test_float_with_15_digits_is_the_number_that_it_shows(read_csv, read_parquet):
+    texts = ["0.1", "0.333333333333333", "123456789012345.0", "4.11111111111111e+15"]
+    assert read_csv(texts) == read_parquet(list(map(float, texts)))
+    with pytest.raises(DataError, match=r"row 3, column 'c': .* is a rounded number"):
+        read_csv(texts[2:], HASHED | {"type": "integer"})
+
+
+@pytest.mark.parametrize("digits", [20240301103000, 20240301000000])
+def test_compact_timestamp_has_one_split_key_hash(tmp_path, digits):
+    location = ColumnLocation(tmp_path / "bank.parquet", "c", np.array([1]))
+    text = f"{digits // 10**6}T{digits % 10**6:06}"
+    cells = digits, str(digits), f"{digits}.", text, datetime.fromisoformat(text)
+    hashes = {hash_keys(pa.chunked_array([[cell]]), location, ".", None)[0] for cell in cells}
+    assert len(hashes) == 1

@@ -16,6 +16,9 @@ _REDUNDANT_CHARACTER = re.compile(r"""([ '\\])(?=\1)|\\(?=['"])|(?<=i)\u0307""")
 # Text for a spreadsheet is marked like '007 or ="007", and pandas writes bytes like b'007'.
 # The two apostrophes of an empty text are one by now.
 QUOTED_TEXT = re.compile("[=bB]?\".*\"|[bB]?'(?:.*')?|'[-+=@0-9].*")
+# PostgreSQL's text format writes control characters like this. A cell does not show whether its
+# backslash is literal, so both readings get the folded text of the control character.
+REPLACEMENT_BY_ESCAPE_PATTERN = {r"\\+[fnrtvFNRTV]": " ", r"\\+[bB]": ""}
 _ASCII_REPLACEMENTS = {
     **dict.fromkeys("`\xb4\u02b9\u02bc\u2018\u2019\u201a\u201b\u2032", "'"),
     **dict.fromkeys("\u201c\u201d\u201e\u201f", '"'),
@@ -25,7 +28,7 @@ _ASCII_REPLACEMENTS = {
 _NEWER_CAPITAL = re.compile("[\u1e9e\u1c90-\u1cbf]")
 
 
-def fold_text(text: str, case_sensitive: bool = False) -> str:
+def fold_text(text: str, case_sensitive: bool = False, decodes_escapes: bool = False) -> str:
     """Remove padding, escapes, typographic variants and, by default, letter case."""
     if text.isascii() and text.isprintable():
         text = text if case_sensitive else text.lower()
@@ -35,6 +38,10 @@ def fold_text(text: str, case_sensitive: bool = False) -> str:
     else:
         text = "".join(map(fold_character, text, itertools.repeat(case_sensitive)))
         text = normalize_unicode(text, "NFD")
+    if decodes_escapes and "\\" in text:
+        text = re.sub(r"\\+", r"\\", text)  # A search in a long run would take quadratic time.
+        for pattern, replacement in REPLACEMENT_BY_ESCAPE_PATTERN.items():
+            text = re.sub(pattern, replacement, text)
     text = _REDUNDANT_CHARACTER.sub("", text).strip(" ")
     return text.lstrip("=bB").strip(" '\"") if QUOTED_TEXT.fullmatch(text) else text
 

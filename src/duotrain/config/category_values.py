@@ -47,7 +47,21 @@ DECIMAL_PATTERN = (
 GROUPED_INTEGER_PATTERN = (
     _FIRST_GROUP + r"(?:(?:,[0-9]{3}){2,}|(?:\.[0-9]{3}){2,}|(?:[ '][0-9]{3})+)"
 )
-INFINITY_PATTERN = "[+-]?inf(?:inity)?"
+# pandas writes DuckDB's infinite timestamps as the limits of int64 in ns, us, ms or s.
+INFINITY_PATTERN = (
+    r"[+-]?inf(?:inity)?|(?:2262-04-11 23:47:16\.854775807|1677-09-21 00:12:43\.145224193"
+    r"|294247-01-10 04:00:54\.775807|-290308-12-21 19:59:05\.224193"
+    r"|292278994-08-17 07:12:55\.807|-292275055-05-16 16:47:04\.193"
+    r"|292277026596-12-04 15:30:07|-292277022657-01-27 08:29:53)(?:\+00:00)?"
+)
+NEGATIVE_INFINITY_PATTERN = "(?:-|1677).*"
+_AMOUNT = r"(?:[0-9]+|[1-9][0-9]{0,2}(?:,[0-9]{3})+)(?:\.[0-9]{1,2}|\.[0-9]{4})?"
+# Only one currency symbol is removed, so that amounts in two currencies never merge.
+DOLLAR_PATTERN = rf"(?:-?\$ ?|\$-){_AMOUNT}|(?:\(\$|\$ ?\(){_AMOUNT}\)"
+_CURRENCY, _FORMATTED_AMOUNT = "[$\xa3\xa5\u20a0-\u20bf]", "[0-9]+(?:[,. '][0-9]{2,4})+"
+_OTHER_CURRENCY_PATTERN = (
+    rf"[-(]?(?:{_CURRENCY} ?-?{_FORMATTED_AMOUNT}|{_FORMATTED_AMOUNT} ?{_CURRENCY})\)?"
+)
 GROUPED_FRACTION_PATTERN = (
     _FIRST_GROUP + r"(?:(?:[, '][0-9]{3})+\.[0-9]*|(?:[. '][0-9]{3})+,[0-9]+)"
 )
@@ -57,6 +71,13 @@ _COMMA_PATTERN = "[+-]?[0-9]*,[0-9]+(?:e[+-]?[0-9]{1,3})?"
 _TRAILING_MINUS_TEXT = re.compile("[0-9]+(?:[,. '][0-9]{3})*(?:[.,][0-9]+)?-")
 # Binary values as PostgreSQL and SQL Server write them. Oracle writes only the digits.
 PREFIXED_HEX_PATTERN = r"[\\0]x[0-9a-f]{16,}"
+_ESCAPED_BYTE, _IDENTIFIER_BYTE = r"\\x[0-9a-f]{2}", "2[0d-f]|3[0-9]|[46][1-9a-f]|[57][0-9a]|5f"
+# Bytes that another writer exports as text. 8 bytes of a hash are too often an identifier's.
+BINARY_PATTERN = (
+    rf"\\x(?:[0-9a-f]{{2}}){{0,7}}|[\\0]x(?:{_IDENTIFIER_BYTE}){{9,}}"
+    rf"|.*(?:{_ESCAPED_BYTE}[^\\]*{_ESCAPED_BYTE}.*|\\x(?:0[09ad]|2[27]|5c)(?:[^0-9].*)?)"
+    r"""|bytearray\(b['"].*\)|<memory at 0x[0-9a-f]+>"""
+)
 SINGLE_GROUP_TEXT = re.compile(_FIRST_GROUP + "[.,][0-9]{3}")
 
 _MONTH, _DAY = "(?:0?[1-9]|1[0-2])", "(?:0?[1-9]|[12][0-9]|3[01])"
@@ -78,11 +99,20 @@ _FOREIGN_MONTH_NAME = (
     "|temmuz|ag\u0306ustos|eylu\u0308l|ekim|kasim|aralik|[^ -~]{3,12})"
 )
 DATE_PATTERN = f"([0-9]{{4}})[-/.]({_MONTH})[-/.]({_DAY})"
-COMPACT_DATE_TEXT = re.compile(f"((?:19|20)[0-9]{{2}}|9999)({_PADDED_MONTH})({_PADDED_DAY})")
+_COMPACT_DATE = f"(?:(?:19|20)[0-9]{{2}}|9999){_PADDED_MONTH}{_PADDED_DAY}"
+_PADDED_HOUR = "(?:[01][0-9]|2[0-3])"
+DATE_DIGITS_TEXT = re.compile(f"{_COMPACT_DATE}(?:{_PADDED_HOUR}(?:[0-5][0-9]){{2}})?")
+# `{zone}` is a placeholder. After "-" or "_", fewer or more fields are a serial number.
+COMPACT_TIMESTAMP_TEMPLATE = (
+    f"{_COMPACT_DATE}(?:[t ]{_PADDED_HOUR}:?[0-5][0-9](?::?[0-5][0-9](?:[.,][0-9]+)?)?{{zone}}"
+    rf"|[_-]{_PADDED_HOUR}(?::?[0-5][0-9]){{2}}(?:\.[0-9]+)?)"
+)
+_COMPACT_FIELDS = re.compile("(....)(..)(..)(?:[t _-]?(..):?(..)(?::?([0-9]{2}))?)?(.*)")
+_ZONE = "(?: ?(?:z|utc|gmt))?(?: ?([+-])([01][0-9]|2[0-3])(?::?([0-5][0-9]))?(?: [a-z]+)?)?"
+_COMPACT_TIMESTAMP_PATTERN = COMPACT_TIMESTAMP_TEMPLATE.replace("{zone}", _ZONE)
 _TIMESTAMP_PATTERN = (
     f"{DATE_PATTERN}(?:[t -]([01]?[0-9]|2[0-4])[:.]([0-5][0-9])"
-    "(?:[:.]([0-5][0-9]|60)(?:[.,]([0-9]+))?)?(?: ?([ap])m)?"
-    "(?: ?(?:z|utc|gmt))?(?: ?([+-])([01][0-9]|2[0-3])(?::?([0-5][0-9]))?(?: [a-z]+)?)?)?"
+    f"(?:[:.]([0-5][0-9]|60)(?:[.,]([0-9]+))?)?(?: ?([ap])m)?{_ZONE})?"
 )
 _OTHER_TIMESTAMP_PATTERN = f"{DATE_PATTERN}[t ][0-9]{{1,2}}:[0-9]{{2}}.*"
 REGIONAL_DATE_PATTERN = (
@@ -109,9 +139,18 @@ MONTHS_PATTERN = (
     f"(?:{_COUNT} years?|(?:{_COUNT} years? )?{_COUNT} mon(?:th)?s?)"
     f"(?:{INTERVAL_REMAINDER_PATTERN})?|p{_COUNT}y|p(?:{_COUNT}y)?{_COUNT}m"
 )
-# PostgreSQL's verbose style, and ISO 8601 with signed fields and no days.
+# The SQL standard's notation, as PostgreSQL, Oracle and Spark write it. It is also that of a range
+# like "1-6", but no two ranges have the same month count.
+_SQL_MONTHS = "-?[1-9]?[0-9]-(?:[0-9]|1[01])"
+SQL_MONTHS_PATTERN = (
+    f"{_SQL_MONTHS}|[+-][0-9]{{2}}-(?:0[0-9]|1[01])|interval '{_SQL_MONTHS}' year to month"
+)
+# PostgreSQL's verbose style, ISO 8601 with signed fields and no days, and months beside days or a
+# time in ISO 8601 or the SQL standard.
 _OTHER_INTERVAL_PATTERN = (
     "@(?: -?[0-9.]+ (?:year|mon|day|hour|min|sec)s?)+(?: ago)?|pt(?:-[0-9.]+[hms])+"
+    "|p(?:-?[0-9]+[ym]){1,2}(?:-?[0-9]+d|(?:-?[0-9]+d)?t(?:-?[0-9.]+[hms])+)"
+    f"|[+-][0-9]+-[0-9]+ [+-][0-9]+ [+-]{_CLOCK}"
 )
 UUID_PATTERN = r"\{?[0-9a-f]{8}(?:-[0-9a-f]{4}){3}-[0-9a-f]{12}\}?|[0-9a-f]{32}"
 
@@ -127,7 +166,7 @@ NOTATION_BY_TYPE = {
         f"|{GROUPED_FRACTION_PATTERN}"
     ),
     "boolean": re.compile("|".join([DECIMAL_PATTERN, _COMMA_PATTERN, *DIGIT_BY_DECLARED_BOOLEAN])),
-    "date": re.compile(f"{DECIMAL_PATTERN}|{_TIMESTAMP_PATTERN}"),
+    "date": re.compile(f"{DECIMAL_PATTERN}|{_TIMESTAMP_PATTERN}|{_COMPACT_TIMESTAMP_PATTERN}"),
 }
 CANONICAL_TEXT_BY_TYPE = {
     "integer": re.compile("-?[0-9]+"),
@@ -197,8 +236,14 @@ def _parse_value(text: str, has_decimal_commas: bool) -> str | None:
 
 
 def _expand_compact_date(value: str) -> str:
-    match = COMPACT_DATE_TEXT.fullmatch(value)
-    return "-".join(match.groups()) if match else value
+    match = DATE_DIGITS_TEXT.fullmatch(value)
+    return _parse_compact_timestamp(match) if match else value
+
+
+def _parse_compact_timestamp(match: re.Match[str]) -> str:
+    fields = next(_COMPACT_FIELDS.finditer(match[0])).groups("00")
+    text = "{}-{}-{} {}:{}:{}{}".format(*fields)
+    return _parse_value(text, has_decimal_commas=False) or text
 
 
 def _format_number(text: str) -> str:
@@ -213,7 +258,7 @@ def _format_fraction(digits: str) -> str:
 
 def _parse_decimal(match: re.Match[str]) -> str:
     sign = "-" if "-" in match[0] or "(" in match[0] else ""
-    return _format_number(sign + match[0].strip("+- (),"))
+    return _format_number(sign + match[0].strip("+- ()$").replace(",", ""))
 
 
 def _parse_exponent(match: re.Match[str]) -> str:
@@ -230,7 +275,7 @@ def _parse_grouped_fraction(match: re.Match[str]) -> str:
 
 
 def _parse_infinity(match: re.Match[str]) -> str:
-    return "-inf" if "-" in match[0] else "inf"
+    return "-inf" if re.fullmatch(NEGATIVE_INFINITY_PATTERN, match[0]) else "inf"
 
 
 def _parse_uuid(match: re.Match[str]) -> str:
@@ -247,6 +292,11 @@ def _parse_months(match: re.Match[str]) -> str:
     fields = re.findall(f"({_COUNT}) ?([ym])", re.sub(INTERVAL_REMAINDER_PATTERN, "", match[0]))
     month_count = sum(int(count) * (12 if unit == "y" else 1) for count, unit in fields)
     return f"{month_count} months" + "".join(re.findall(INTERVAL_REMAINDER_PATTERN, match[0]))
+
+
+def _parse_sql_months(match: re.Match[str]) -> str:
+    ((sign, years, months),) = re.findall("(-?)([0-9]+)-([0-9]+)", match[0])
+    return f"{int(sign + years) * 12 + int(sign + months)} months"
 
 
 def _parse_timestamp(match: re.Match[str]) -> str:
@@ -303,6 +353,20 @@ def _refuse_comma(match: re.Match[str]) -> NoReturn:
     )
 
 
+def _refuse_currency(match: re.Match[str]) -> NoReturn:
+    raise CategoryError(
+        "may be text or a number in a currency format; export it without the currency symbol and "
+        f"thousands separators, or {TEXT_REMEDY}"
+    )
+
+
+def _refuse_binary(match: re.Match[str]) -> NoReturn:
+    raise CategoryError(
+        "looks like an escaped binary value; export it as UTF-8 text or as hexadecimal digits "
+        f"without a prefix, or {TEXT_REMEDY}"
+    )
+
+
 def _refuse_timestamp(match: re.Match[str]) -> NoReturn:
     raise CategoryError(
         "has an invalid date or time, or a named time zone; write it like "
@@ -326,11 +390,13 @@ def _refuse_regional_date(match: re.Match[str]) -> NoReturn:
 _PARSER_BY_PATTERN: dict[str, Callable[[re.Match[str]], str]] = {
     DECIMAL_PATTERN: _parse_decimal,
     UUID_PATTERN: _parse_uuid,
+    INFINITY_PATTERN: _parse_infinity,
     _TIMESTAMP_PATTERN: _parse_timestamp,
+    _COMPACT_TIMESTAMP_PATTERN: _parse_compact_timestamp,
     _EXPONENT_PATTERN: _parse_exponent,
     GROUPED_INTEGER_PATTERN: _parse_grouped_integer,
     GROUPED_FRACTION_PATTERN: _parse_grouped_fraction,
-    INFINITY_PATTERN: _parse_infinity,
+    DOLLAR_PATTERN: _parse_decimal,
     # A time of day is the duration since midnight, because writers store each as the other.
     f"([01]?[0-9]|2[0-4]):([0-5][0-9])(?::([0-5][0-9]){_FRACTION})?(?: ?([ap])m)?": _parse_time,
     # pandas, Python, PostgreSQL and DuckDB
@@ -347,7 +413,10 @@ _PARSER_BY_PATTERN: dict[str, Callable[[re.Match[str]], str]] = {
     # PostgreSQL and Java repeat the sign in each field.
     f"p(-){_DAYS}(?:t(?:-{_HOURS})?(?:-{_MINUTES})?(?:-{_SECONDS})?)?": _parse_interval,
     MONTHS_PATTERN: _parse_months,
+    SQL_MONTHS_PATTERN: _parse_sql_months,
+    BINARY_PATTERN: _refuse_binary,
     PREFIXED_HEX_PATTERN: _parse_prefixed_hex,
+    _OTHER_CURRENCY_PATTERN: _refuse_currency,
     _COMMA_PATTERN: _refuse_comma,
     _OTHER_INTERVAL_PATTERN: _refuse_interval,
     _OTHER_TIMESTAMP_PATTERN: _refuse_timestamp,

@@ -7,7 +7,7 @@ import mmh3
 
 from duotrain.config.category_folding import fold_text
 from duotrain.config.category_values import (
-    COMPACT_DATE_TEXT,
+    DATE_DIGITS_TEXT,
     DIGIT_BY_BOOLEAN_CATEGORY,
     NULL_TEXT,
     VALUE_TEXT,
@@ -33,6 +33,10 @@ class CategoryEncoder:
         self._values = [str(value).strip() for value in spec.values or ()]
         folded_values = {fold_text(value) for value in self._values}
         self.merges_booleans = not spec.type and (not spec.values or is_boolean_list(folded_values))
+        # A listed value like "CORP\\nick" shows that the column's backslashes are literal.
+        self.decodes_escapes = not spec.type and folded_values == {
+            fold_text(value, decodes_escapes=True) for value in self._values
+        }
         self._hashes_integers = bool(spec.buckets) and spec.type not in ("boolean", "date")
         self.exact_indexes = {value: index for index, value in enumerate(self._values)}
         self.folded_indexes: dict[str, int] = {}
@@ -55,7 +59,7 @@ class CategoryEncoder:
 
     def encode_integer(self, digits: str) -> tuple[int, str]:
         """Apply `encode_text` to `str` of an integer, which is canonical unless it is a date."""
-        if self._hashes_integers and not COMPACT_DATE_TEXT.fullmatch(digits):
+        if self._hashes_integers and not DATE_DIGITS_TEXT.fullmatch(digits):
             return hash_text(digits) % self.spec.category_count, digits
         return self.encode_text(digits)
 
@@ -81,7 +85,7 @@ class CategoryEncoder:
         """Return the canonical text, which is "" for null, or raise CategoryError."""
         if text == BIT_TEXT:
             raise CategoryError("is a raw bit, whose 0 would be null; export the column as 1 and 0")
-        folded = fold_text(text)
+        folded = fold_text(text, decodes_escapes=self.decodes_escapes)
         if self.merges_booleans and folded in DIGIT_BY_BOOLEAN_CATEGORY:
             return DIGIT_BY_BOOLEAN_CATEGORY[folded]
         value = normalize_value(folded, self.spec.type or None, has_decimal_commas)
@@ -90,7 +94,7 @@ class CategoryEncoder:
         return self._fold_text(text) if self.spec.case_sensitive else folded
 
     def _fold_text(self, text: str) -> str:
-        return fold_text(text, bool(self.spec.case_sensitive))
+        return fold_text(text, bool(self.spec.case_sensitive), self.decodes_escapes)
 
     def _add_listed_value(self, index: int, value: str) -> None:
         keys = [(self.folded_indexes, self._fold_text(value))]
@@ -106,7 +110,7 @@ class CategoryEncoder:
     def _list_resembling_texts(self, value: str, folded_values: set[str]) -> list[str]:
         """Return the canonical texts that may or may not denote the listed `value`."""
         stem = self._fold_text(value).rstrip(".")
-        texts = [stem, f"{stem}."]
+        texts = [stem, f"{stem}.", rf"\x{value.encode().hex()}", f"bytearray(b'{stem}')"]
         digit = DIGIT_BY_BOOLEAN_CATEGORY.get(stem, stem)
         if digit in ("0", "1") and any(pair <= folded_values for pair in _WORD_PAIRS):
             texts += [

@@ -10,7 +10,12 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from numpy.typing import NDArray
 
-from duotrain.config.category_values import DIGIT_BY_BOOLEAN_WORD, NULL_TEXT, VALUE_TEXT
+from duotrain.config.category_values import (
+    DATE_DIGITS_TEXT,
+    DIGIT_BY_BOOLEAN_WORD,
+    NULL_TEXT,
+    VALUE_TEXT,
+)
 from duotrain.data.category_cells import decode_key_texts
 from duotrain.data.cells import simplify_type
 from duotrain.data.features import ColumnLocation
@@ -62,7 +67,7 @@ def hash_keys(
     """
     texts = pa.nulls(len(column), pa.string())
     if not date_format:
-        texts = _normalize_identifiers(column, location)
+        texts = _exclude_timestamps(_normalize_identifiers(column, location))
     if texts.null_count:
         is_other = texts.is_null()
         other_texts, positions = decode_key_texts(
@@ -101,6 +106,13 @@ def _normalize_identifiers(column: pa.ChunkedArray, location: ColumnLocation) ->
     return pc.coalesce(
         pc.replace_substring(integers, ".0", ""), pc.if_else(is_canonical, texts, None)
     )
+
+
+def _exclude_timestamps(texts: pa.Array) -> pa.Array:
+    """Replace integers like 20240301103000 by null, because their canonical text is a timestamp."""
+    candidates = pc.if_else(pc.equal(pc.binary_length(texts), 14), texts, "")
+    is_timestamp = pc.match_substring_regex(candidates, f"^{DATE_DIGITS_TEXT.pattern}$")
+    return pc.if_else(is_timestamp, None, texts)
 
 
 def _hash_texts(texts: pa.Array) -> Hashes:

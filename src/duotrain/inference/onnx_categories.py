@@ -36,7 +36,9 @@ def _add_encoding(
     builder: GraphBuilder, encoder: CategoryEncoder, raw_texts: str
 ) -> tuple[str, str]:
     add_node, spec = builder.add_node, encoder.spec
-    folded_texts, is_unreadable = add_folding(builder, raw_texts, bool(spec.case_sensitive))
+    folded_texts, is_unreadable = add_folding(
+        builder, raw_texts, bool(spec.case_sensitive), encoder.decodes_escapes
+    )
     is_bit = add_node("Equal", raw_texts, builder.add_constant(BIT_TEXT))
     texts, is_invalid = folded_texts, add_node("Or", is_unreadable, is_bit)
     if encoder.parses_values:
@@ -64,7 +66,9 @@ def _add_normalization(
     """Repeat `normalize_text`. `folded_texts` keep their case if the column is case-sensitive."""
     add_node, spec = builder.add_node, encoder.spec
     if spec.case_sensitive:
-        lower_texts, is_unreadable = add_folding(builder, raw_texts, case_sensitive=False)
+        lower_texts, is_unreadable = add_folding(
+            builder, raw_texts, case_sensitive=False, decodes_escapes=encoder.decodes_escapes
+        )
     else:
         lower_texts, is_unreadable = folded_texts, builder.add_constant(False)
     texts, is_invalid = add_value_normalization(builder, lower_texts, spec.type or None)

@@ -4,14 +4,20 @@ import functools
 import sys
 import unicodedata
 
-from duotrain.config.category_folding import QUOTED_TEXT, fold_character
+from duotrain.config.category_folding import (
+    QUOTED_TEXT,
+    REPLACEMENT_BY_ESCAPE_PATTERN,
+    fold_character,
+)
 from duotrain.config.category_text import NEWER_NFC_CHARACTER
 from duotrain.inference.onnx_builder import GraphBuilder
 from duotrain.inference.onnx_text import (
+    TOKEN_MARK_PATTERN,
     add_concatenation,
     add_conditional_rewrite,
     add_join,
     add_match,
+    add_replacement,
     add_search,
     add_selection,
     add_tokens,
@@ -25,10 +31,13 @@ from duotrain.inference.onnx_text import (
 # RE2 accepts no higher repetition count.
 MAX_TEXT_LENGTH = 1000
 _REDUNDANT_PAIR = r"""  |''|\\[\\'"]"""
+_ESCAPE_PATTERN = "|".join(REPLACEMENT_BY_ESCAPE_PATTERN)
 _DOTTED_I = r"i\x{307}"
 
 
-def add_folding(builder: GraphBuilder, raw_texts: str, case_sensitive: bool) -> tuple[str, str]:
+def add_folding(
+    builder: GraphBuilder, raw_texts: str, case_sensitive: bool, decodes_escapes: bool
+) -> tuple[str, str]:
     """Return the folded texts, and which ones are invalid UTF-8, too long or not NFD."""
     add_node = builder.add_node
     # Unlike ".", this class matches no surrogate or overlong sequence, which `Tokenizer` refuses.
@@ -41,12 +50,22 @@ def add_folding(builder: GraphBuilder, raw_texts: str, case_sensitive: bool) -> 
     texts = add_join(builder, characters)
     candidates = add_selection(builder, add_match(builder, texts, ".*[^ -~].*"), texts)
     is_unordered = add_match(builder, candidates, *_create_non_nfd_patterns())
+    if decodes_escapes:
+        has_escape = add_match(builder, texts, f".*(?:{_ESCAPE_PATTERN}).*")
+        texts = add_conditional_rewrite(builder, has_escape, texts, "-", _add_escape_decoding)
     is_redundant = add_match(builder, texts, f".*(?:{_REDUNDANT_PAIR}|{_DOTTED_I}).*")
     texts = add_conditional_rewrite(builder, is_redundant, texts, "-", _add_deduplication)
     texts = add_search(builder, texts, "[^ ](?:.*[^ ])?")
     is_quoted = add_match(builder, texts, QUOTED_TEXT.pattern)
     texts = add_conditional_rewrite(builder, is_quoted, texts, "", _add_unquoting)
     return texts, add_node("Or", add_node("Not", is_readable), is_unordered)
+
+
+def _add_escape_decoding(builder: GraphBuilder, texts: str) -> str:
+    tokens = add_tokens(builder, texts, rf"{_ESCAPE_PATTERN}|\\+|[^\\]+")
+    for pattern, replacement in (REPLACEMENT_BY_ESCAPE_PATTERN | {TOKEN_MARK_PATTERN: ""}).items():
+        tokens = add_replacement(builder, tokens, pattern, replacement)
+    return add_join(builder, tokens)
 
 
 def _add_unquoting(builder: GraphBuilder, texts: str) -> str:

@@ -26,10 +26,11 @@ from duotrain.inference.onnx_text import (
 )
 
 _HOUR_AND_MINUTE = "(?:[01]?[0-9]|2[0-3]):[0-5][0-9]"
+_UTC_ZONE = "(?: ?(?:z|utc|gmt|[+-]00(?::?00)?))?"
 _UTC_TIMESTAMP_PATTERN = (
-    f"{values.DATE_PATTERN}(?:[t ]{_HOUR_AND_MINUTE}(?::[0-5][0-9](?:[.,][0-9]+)?)?"
-    "(?: ?(?:z|utc|gmt|[+-]00(?::?00)?))?)?"
+    f"{values.DATE_PATTERN}(?:[t ]{_HOUR_AND_MINUTE}(?::[0-5][0-9](?:[.,][0-9]+)?)?{_UTC_ZONE})?"
 )
+_COMPACT_TIMESTAMP_PATTERN = values.COMPACT_TIMESTAMP_TEMPLATE.replace("{zone}", _UTC_ZONE)
 _CLOCK = r"[0-9]{1,9}:[0-5][0-9]:[0-5][0-9](?:\.[0-9]{1,9})?"
 _DURATION_PATTERN = f"{_HOUR_AND_MINUTE}|(?:[0-9]{{1,9}} days?,? )?{_CLOCK}|-?[0-9]{{1,9}} days?"
 _12_HOUR_PATTERN = r"(?:0?[1-9]|1[0-2]):[0-5][0-9](?::[0-5][0-9](?:\.[0-9]{1,9})?)? ?[ap]m"
@@ -45,7 +46,10 @@ def add_value_normalization(
     if category_type == "text":
         return texts, add_node("Not", add_node("Equal", texts, texts))
     if category_type is None:
-        is_hex = add_match(builder, texts, values.PREFIXED_HEX_PATTERN)
+        is_accepted = add_node("Not", add_match(builder, texts, values.BINARY_PATTERN))
+        is_hex = add_node(
+            "And", is_accepted, add_match(builder, texts, values.PREFIXED_HEX_PATTERN)
+        )
         digits = add_search(builder, add_selection(builder, is_hex, texts), "[0-9a-f]{2,}")
         texts = add_node("Where", is_hex, digits, texts)
     is_pending, results = add_match(builder, texts, values.VALUE_TEXT.pattern), texts
@@ -68,9 +72,15 @@ def add_value_normalization(
 
 
 def _add_date_expansion(builder: GraphBuilder, texts: str) -> str:
-    is_date = add_match(builder, texts, values.COMPACT_DATE_TEXT.pattern)
-    pairs = _add_fields(builder, add_selection(builder, is_date, texts, "20240331"), "..", 4)
-    return builder.add_node("Where", is_date, _add_format(builder, "{}{}-{}-{}", pairs), texts)
+    is_date = add_match(builder, texts, values.DATE_DIGITS_TEXT.pattern)
+    return add_conditional_rewrite(builder, is_date, texts, "20240331", _add_compact_timestamp)
+
+
+def _add_compact_timestamp(builder: GraphBuilder, texts: str) -> str:
+    digits = add_search(builder, texts, "[0-9]+[t _-]?[0-9:]*")
+    pairs = _add_fields(builder, _add_format(builder, "{}000000", [digits]), "[0-9]{2}", 7)
+    fields = [add_concatenation(builder, *pairs[:2]), *pairs[2:]]
+    return _add_timestamp_format(builder, fields, _add_fraction(builder, texts))
 
 
 def _add_decimal(builder: GraphBuilder, texts: str) -> str:
@@ -87,8 +97,16 @@ def _add_fraction(builder: GraphBuilder, texts: str) -> str:
 
 
 def _add_grouped_integer(builder: GraphBuilder, texts: str) -> str:
-    groups = add_tokens(builder, texts, "-?[0-9]+")
-    return add_join(builder, add_replacement(builder, groups, TOKEN_MARK_PATTERN, ""))
+    return _add_joined_matches(builder, texts, "-?[0-9]+")
+
+
+def _add_dollar_amount(builder: GraphBuilder, texts: str) -> str:
+    return _add_decimal(builder, _add_joined_matches(builder, texts, "[-(.0-9]+"))
+
+
+def _add_joined_matches(builder: GraphBuilder, texts: str, pattern: str) -> str:
+    tokens = add_tokens(builder, texts, pattern)
+    return add_join(builder, add_replacement(builder, tokens, TOKEN_MARK_PATTERN, ""))
 
 
 def _add_grouped_fraction(builder: GraphBuilder, texts: str) -> str:
@@ -98,7 +116,8 @@ def _add_grouped_fraction(builder: GraphBuilder, texts: str) -> str:
 
 
 def _add_infinity(builder: GraphBuilder, texts: str) -> str:
-    return add_search(builder, texts, "-?inf")
+    is_negative = add_match(builder, texts, values.NEGATIVE_INFINITY_PATTERN)
+    return builder.add_node("Where", is_negative, *map(builder.add_constant, ("-inf", "inf")))
 
 
 def _add_uuid(builder: GraphBuilder, texts: str) -> str:
@@ -111,6 +130,10 @@ def _add_timestamp(builder: GraphBuilder, texts: str) -> str:
     padded_digits = {str(digit): f"0{digit}" for digit in range(10)}
     fields[1:] = [add_translation(builder, field, padded_digits) for field in fields[1:]]
     fraction = _add_fraction(builder, add_search(builder, texts, ":.*"))
+    return _add_timestamp_format(builder, fields, fraction)
+
+
+def _add_timestamp_format(builder: GraphBuilder, fields: Sequence[str], fraction: str) -> str:
     times = _add_format(builder, " {}:{}:{}{}", [*fields[3:], fraction])
     times = add_replacement(builder, times, " 00:00:00", "")
     return _add_format(builder, "{}-{}-{}{}", [*fields[:3], times])
@@ -137,6 +160,13 @@ def _add_months(builder: GraphBuilder, texts: str) -> str:
     fields = [_add_count(builder, prefixes, unit) for unit in (" ?y", " ?m")]
     remainders = add_search(builder, texts, values.INTERVAL_REMAINDER_PATTERN)
     return _add_format(builder, "{} months{}", [_add_total(builder, fields, (12, 1)), remainders])
+
+
+def _add_sql_months(builder: GraphBuilder, texts: str) -> str:
+    signs = add_search(builder, add_search(builder, texts, "-?[0-9]+"), "-")
+    counts = _add_fields(builder, texts, "[0-9]+", 2)
+    fields = [add_concatenation(builder, signs, each) for each in counts]
+    return _add_format(builder, "{} months", [_add_total(builder, fields, (12, 1))])
 
 
 def _add_iso_duration(builder: GraphBuilder, texts: str) -> str:
@@ -178,12 +208,15 @@ def _add_format(builder: GraphBuilder, template: str, fields: Sequence[str]) -> 
 _REWRITES = [
     (f"{values.DECIMAL_PATTERN}|{SHORTEST_COMMA_NUMBER_TEXT.pattern}", "0", _add_decimal),
     (values.UUID_PATTERN, "a" * 32, _add_uuid),
+    (values.INFINITY_PATTERN, "inf", _add_infinity),
     (_UTC_TIMESTAMP_PATTERN, "2024-03-31", _add_timestamp),
+    (_COMPACT_TIMESTAMP_PATTERN, "20240331", _add_compact_timestamp),
     (values.GROUPED_INTEGER_PATTERN, "1 000", _add_grouped_integer),
     (values.GROUPED_FRACTION_PATTERN, "1 000.5", _add_grouped_fraction),
-    (values.INFINITY_PATTERN, "inf", _add_infinity),
+    (values.DOLLAR_PATTERN, "$1", _add_dollar_amount),
     (_DURATION_PATTERN, "0:00", _add_duration),
     (_ISO_DURATION_PATTERN, "p0d", _add_iso_duration),
     (_12_HOUR_PATTERN, "1:00 am", _add_12_hour_time),
     (values.MONTHS_PATTERN, "p1m", _add_months),
+    (values.SQL_MONTHS_PATTERN, "1-6", _add_sql_months),
 ]
