@@ -157,16 +157,25 @@ class Hooks:
             self._record_event("load", hashes=hashes, is_synced=self._get_sync_count() > sync_count)
             return chain
 
-        @wrap_function(ChainDatabase, "write_records")
-        def write_records(original, database, start_index, entries, *arguments):
-            entries = list(entries)
+        @contextlib.contextmanager
+        def observe_write(entries: list[Any]) -> Iterator[None]:
             self._record_kind = entries[-1].header.kind if entries else "none"
             with self._surround_with_points(f"store record {self._record_kind}"):
                 sync_count = self._get_sync_count()
-                original(database, start_index, entries, *arguments)
+                yield
                 is_synced = self._get_sync_count() > sync_count
                 records = list(map(describe_entry, entries))
                 self._record_event("store", records=records, is_synced=is_synced)
+
+        @wrap_function(ChainDatabase, "write_records")
+        def write_records(original, database, start_index, entries, *arguments):
+            with observe_write(entries := list(entries)):
+                original(database, start_index, entries, *arguments)
+
+        @wrap_function(ChainDatabase, "write_partial_chain")
+        def write_partial_chain(original, database, entries, *arguments):
+            with observe_write(entries := list(entries)):
+                original(database, entries, *arguments)
 
         def store_payload(original, files, digest, *arguments):
             with self._surround_with_points(f"store payload following {self._record_kind}"):
@@ -179,6 +188,7 @@ class Hooks:
         wrap_function(PayloadFiles, "sync_payload")(store_payload)
         self._add_points(ChainDatabase, "mark_confirmed", lambda: f"store mark {self._record_kind}")
         self._add_points(ChainDatabase, "write_prune_index", lambda: "store prune_index")
+        self._add_points(ChainDatabase, "write_backfill", lambda: "store backfill")
         self._add_points(PayloadFiles, "remove_payload", lambda: "store removal")
         self._add_points(os, "fsync", lambda: "store fsync")
 
