@@ -118,6 +118,12 @@ def test_holdout_depends_only_on_the_input_values(scan_holdout, options):
     np.testing.assert_array_equal(scan_holdout(**options)[0], scan_holdout()[0])
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="other inputs are another key")
+def test_export_with_fewer_digits_holds_out_no_trained_row(scan_holdout):
+    is_held_out, _ = scan_holdout({"z": COLUMNS["z"].round(4)})
+    assert not (is_held_out & ~scan_holdout()[0]).any()
+
+
 def test_holdout_does_not_depend_on_the_row_order_or_the_batches(scan_holdout, monkeypatch):
     expected = scan_holdout()[0][::-1]
     monkeypatch.setattr("duotrain.data.reader._MAX_BATCH_ROW_COUNT", 101)
