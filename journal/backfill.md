@@ -44,3 +44,10 @@ Only the chosen options were built.
   which gives 0.2 s and 31 fsyncs (one run each).
 - This does not fix the recovery on loaded machines, where the simulation takes 2.31 s. Its chain has 15 steps. The records
   take 0.25 s, the payloads since the checkpoint 0.38 s, and the first step 1.06 s.
+
+## On real processes
+
+`tests/cluster/test_backfill_kills.py` empties either server after 450 steps, and kills it or its peer before and after the
+backfill's messages and its transaction: 20 kills in four cases. It then empties the other server, so that only the copy
+remains. Every case ends with the reference's result, equal chains and a clean audit. The first run reported votes before an
+fsync. That was a gap in the test's hooks, which did not observe the transaction that stores the excerpt.

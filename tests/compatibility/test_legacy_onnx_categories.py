@@ -234,3 +234,10 @@ def test_odd_text_marks_only_its_row(version):
     texts = ["5411.", "5411", "+005411."]  # The model may have trained on each of these.
     expected = LegacyEncoder(spec, rules).encode_cells(texts)
     assert compute_indexes([*texts, "\tpos"]) == [*expected, None]
+
+
+@pytest.mark.parametrize(("values", "text"), [([5411, 5812], "5999."), (["Grosshandel"], "Groß")])
+def test_unlisted_text_that_may_resemble_a_listed_value_marks_only_its_row(values, text):
+    column = f"values = {values}, embedding_dim = 1"
+    compute_indexes, _ = create_category_graph(column, RunRules(5, 3))
+    assert compute_indexes([text, str(values[0]), "other"]) == [None, 0, len(values)]

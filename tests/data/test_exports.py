@@ -106,10 +106,19 @@ def test_decimal_comma_applies_to_categories(tmp_path):
     assert read_categories(tmp_path, text, create_listed_job(1, "2.5", "3,5")) == [0, 1, 2]
 
 
-@pytest.mark.parametrize("cell", ["1,00", "true"])
-def test_cell_that_may_be_a_listed_number_is_refused(tmp_path, cell):
-    with pytest.raises(DataError, match=f"row 2, column 'c': '{cell}'"):
-        read_categories(tmp_path, f"x;c;y\n2;{cell};0\n", create_listed_job(0, 1, 2))
+@pytest.mark.parametrize(
+    ("rules", "values", "cell", "cause"),
+    [
+        (RunRules(5, 3), (0, 1), "1,0", "resembles '1'"),
+        (RunRules(5, 3), (0, 1), "true", "resembles '1'"),
+        (RunRules(), (0, 1, 2), "1,00", "decimal comma"),
+        (RunRules(), (0, 1, 2), "true", "resembles '1'"),
+    ],
+)
+def test_cell_that_may_be_a_listed_number_is_refused(tmp_path, rules, values, cell, cause):
+    job = create_listed_job(*values).replace_rules(rules)
+    with pytest.raises(DataError, match=f"row 2, column 'c': '{cell}'.*{cause}"):
+        read_categories(tmp_path, f"x;c;y\n2;{cell};0\n", job)
 
 
 @pytest.mark.parametrize(
