@@ -130,6 +130,26 @@ def test_event_file_is_bounded_skips_torn_lines_and_omits_arrays(tmp_path, monke
     assert read_json_lines(path)[-1] == {"index": 499, "value": "<ndarray>"}
 
 
+@pytest.mark.parametrize(
+    ("label", "table_header"), [("phase", "| Phase | Ends"), ("link", "| Link | Traffic")]
+)
+def test_each_timing_counter_is_zero_before_the_first_step(tmp_path, label, table_header):
+    page = (Path(__file__).parents[2] / "docs" / "monitoring.md").read_text(encoding="utf-8")
+    table = page.partition(table_header)[2].partition("\n\n")[0]
+    names = re.findall(r"\w+", " ".join(re.findall(r"^\| ([^|]+)", table, re.MULTILINE)))
+    assert names
+
+    def check_counters(monitor):
+        families = text_string_to_metric_families(send_request(address, "/metrics")[1])
+        samples = {
+            s.labels[label]: s.value for f in families for s in f.samples if label in s.labels
+        }
+        assert samples == dict.fromkeys(names, 0)
+
+    with reserve_addresses(1) as (address,):
+        run_with_monitor(tmp_path, check_counters, address)
+
+
 def test_endpoint_serves_metrics_and_health(tmp_path, monkeypatch):
     def send_requests(monitor):
         monitor.record_commit(3)

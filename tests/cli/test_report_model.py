@@ -4,7 +4,12 @@ import shutil
 
 import pytest
 
+from cluster_harness import create_table, create_workspace, write_silos
 from compatibility.archives import RUNS, extract_archive
+from duotrain.errors import DuotrainError
+from duotrain.inspection.status import get_party_status
+from duotrain.launcher.status import get_run_status
+from duotrain.model_file import read_result
 from duotrain.report.page import write_report_page
 
 RUN_NAME, OTHER_RUN_NAME = "d26514a/sgd", "d26514a/rewound"
@@ -68,3 +73,53 @@ def test_evidence_of_another_run_does_not_confirm_its_files(tmp_path):
     assert RUNS[RUN_NAME]["stop_digest"] not in page
     assert "metrics are unconfirmed" in page
     assert "The audit failed" in page
+
+
+@pytest.mark.parametrize("names", [("result.json",), OUTPUT_NAMES[:2], OUTPUT_NAMES])
+def test_status_omits_the_metrics_of_another_run(names, tmp_path):
+    directory = extract_silo(OTHER_RUN_NAME, tmp_path)
+    other_directory = extract_silo(RUN_NAME, tmp_path / "other")
+    expected = read_result(directory).get("validation", {})
+    other_metrics = read_result(other_directory)["validation"]
+    assert get_party_status(other_directory).validation == other_metrics != expected
+    assert get_run_status(other_directory.parent).validation == other_metrics
+    for name in names:
+        shutil.copy(other_directory / name, directory)
+        shutil.copy(other_directory / name, directory.parent)
+    assert get_party_status(directory).validation == {}
+    assert get_run_status(directory.parent).validation == expected
+
+
+def test_profile_of_an_earlier_release_is_shown_with_a_note(tmp_path):
+    page = create_report(extract_silo(RUN_NAME, tmp_path))
+    assert "Training file" in page
+    assert "No stored digest ties" in page
+
+
+@pytest.mark.cluster
+def test_profile_of_another_run_or_of_refused_files_is_omitted_until_a_restart(tmp_path):
+    workspace, other = (create_workspace(tmp_path / name, (300, 100)) for name in ("own", "other"))
+    directory = workspace.run_directory / "bank-000"
+
+    def check_own_profile():
+        workspace.run_cluster()
+        page = create_report(directory)
+        assert "Training file, 300 rows" in page
+        assert "No stored digest ties" not in page
+
+    def check_omitted_profile():
+        page = create_report(directory)
+        assert "describes other data files or another run" in page
+        assert "Training file" not in page
+
+    check_own_profile()
+    other.run_cluster()
+    shutil.copy(other.run_directory / "bank-000" / "profile.json", directory)
+    check_omitted_profile()
+    check_own_profile()
+    write_silos(workspace.data_directory, create_table(300, seed=1), (300,))
+    with pytest.raises(DuotrainError, match="data differs"):
+        workspace.run_cluster()
+    check_omitted_profile()
+    shutil.copy(other.data_directory / "bank-000.parquet", workspace.data_directory)
+    check_own_profile()

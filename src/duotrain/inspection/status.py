@@ -3,15 +3,17 @@
 import contextlib
 import time
 from pathlib import Path
+from typing import Any
 
 import msgspec
 import psutil
 
 from duotrain.commit.files import DirectoryLock
-from duotrain.errors import ConfigError
-from duotrain.model_file import read_result
+from duotrain.commit.silo_head import read_current_slot
+from duotrain.errors import ConfigError, StorageError
 from duotrain.monitoring.monitor import HEARTBEAT_INTERVAL_SECONDS
 from duotrain.monitoring.status_files import NodeStatus, read_node_status
+from duotrain.silo.release_store import read_verified_result
 
 UNRESPONSIVE_AFTER_SECONDS = 4 * HEARTBEAT_INTERVAL_SECONDS
 
@@ -30,7 +32,7 @@ class RunStatus(msgspec.Struct, kw_only=True):
     detail: str = ""
     dropped_attempt_count: int = 0
     validation: dict[str, float] = {}
-    """The metrics of result.json with their bounds, once finished. A server has none."""
+    """The released model's metrics with their bounds, once finished. A server has none."""
     uncopied_record_count: int = 0
 
 
@@ -43,7 +45,16 @@ def get_party_status(state_directory: Path) -> RunStatus:
             "started, which in a local run is RUN/<party>"
         )
     state = get_effective_state(status, state_directory)
-    return interpret_status(status, state, state_directory)
+    result = _read_own_result(state_directory) if state == "finished" else {}
+    return interpret_status(status, state, result)
+
+
+def _read_own_result(state_directory: Path) -> dict[str, Any]:
+    """Return result.json, or {} unless it is the output of the silo's head record."""
+    with contextlib.suppress(StorageError):
+        if slot := read_current_slot(state_directory):
+            return read_verified_result(state_directory, slot.head.record_hash)
+    return {}
 
 
 def get_effective_state(status: NodeStatus, state_directory: Path) -> str:
@@ -59,7 +70,7 @@ def get_effective_state(status: NodeStatus, state_directory: Path) -> str:
     return "unresponsive" if is_silent or process_state == psutil.STATUS_STOPPED else status.state
 
 
-def interpret_status(status: NodeStatus, state: str, result_directory: Path) -> RunStatus:
+def interpret_status(status: NodeStatus, state: str, result: dict[str, Any]) -> RunStatus:
     """Return `status` with the rate and the awaited parties that still apply in `state`."""
     now = time.time()
     waiting_since = {} if state in ("stopped", "unresponsive") else status.waiting_since
@@ -67,7 +78,6 @@ def interpret_status(status: NodeStatus, state: str, result_directory: Path) -> 
     rate = status.steps_per_minute if has_rate else 0.0
     remaining_steps = max(0, status.total_steps - status.committed_step)
     is_advancing = rate > 0 and state in ("training", "waiting")
-    result = read_result(result_directory) if state == "finished" else {}
     return RunStatus(
         party=status.party,
         state=state,

@@ -1,11 +1,16 @@
 """The status of a local run, from its servers' status files and its launcher's lock."""
 
+import contextlib
 from pathlib import Path
+from typing import Any
 
-from duotrain.errors import ConfigError
+from duotrain.commit.history import read_history_ends
+from duotrain.errors import ConfigError, StorageError
 from duotrain.inspection.status import RunStatus, get_effective_state, interpret_status
 from duotrain.launcher.run_directory import HELPER, ORCHESTRATOR, RunDirectory
+from duotrain.model_file import RESULT_FILE_NAME
 from duotrain.monitoring.status_files import read_node_status
+from duotrain.silo.release_store import read_verified_result
 
 
 def get_run_status(run_directory: Path) -> RunStatus:
@@ -35,4 +40,15 @@ def get_run_status(run_directory: Path) -> RunStatus:
             status.waiting_since = {ORCHESTRATOR: status.updated_at}
     if helper is not None:
         status.uncopied_record_count = status.uncopied_record_count or helper.uncopied_record_count
-    return interpret_status(status, state, run.path)
+    return interpret_status(status, state, _find_own_result(run) if state == "finished" else {})
+
+
+def _find_own_result(run: RunDirectory) -> dict[str, Any]:
+    """Return a silo's result.json that is the output of a server's last record, or {}."""
+    for server_name in ORCHESTRATOR, HELPER:
+        with contextlib.suppress(StorageError):
+            for entry in read_history_ends(run.path / server_name).entries[-1:]:
+                for path in sorted(run.path.glob(f"*/{RESULT_FILE_NAME}")):
+                    if result := read_verified_result(path.parent, entry.record_hash):
+                        return result
+    return {}

@@ -28,6 +28,12 @@ if TYPE_CHECKING:
 
 MAX_HEALTHY_WAIT_SECONDS = 60.0
 REQUEST_TIMEOUT_SECONDS = 10
+# Prometheus misses the first increase of a counter that has no earlier sample.
+_PHASES = (
+    *("update", "server_sum", "silo_sum", "compute_clip_factor", "compare_guards"),
+    *("store_state", "store_gradient", "store_released", "commit"),
+)
+_LINKS = "silos_to_orchestrator", "orchestrator_to_silos", "between_servers", "inside_orchestrator"
 
 
 class _MonitorCollector(Collector):
@@ -47,13 +53,16 @@ class _MonitorCollector(Collector):
         yield CounterMetricFamily("duotrain_rounds", "Protocol rounds", value=monitor.round_count)
         states = {state: state == status.state for state in get_args(State)}
         waits = {name: status.updated_at - since for name, since in status.waiting_since.items()}
+        is_timed = status.role == "orchestrator"
+        seconds_by_phase = dict.fromkeys(_PHASES if is_timed else (), 0) | monitor.seconds_by_phase
+        bytes_by_link = dict.fromkeys(_LINKS if is_timed else (), 0) | monitor.bytes_by_link
         gauge, counter = GaugeMetricFamily, CounterMetricFamily
         for family_type, name, description, label, values in (
             (gauge, "state", "1 for the current state", "state", states),
             (gauge, "waiting_seconds", "Current wait for a party", "party", waits),
             (counter, "events", "Logged events", "event", monitor.event_counts),
-            (counter, "phase_seconds", "Time by step phase", "phase", monitor.seconds_by_phase),
-            (counter, "link_bytes", "Traffic by link", "link", monitor.bytes_by_link),
+            (counter, "phase_seconds", "Time by step phase", "phase", seconds_by_phase),
+            (counter, "link_bytes", "Traffic by link", "link", bytes_by_link),
         ):
             family = family_type(f"duotrain_{name}", description, labels=[label])
             for label_value, sample in dict(values).items():

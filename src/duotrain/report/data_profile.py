@@ -9,16 +9,29 @@ from duotrain.data.profile import (
     iterate_column_descriptions,
 )
 from duotrain.report.markup import create_element, create_note, create_table
-from duotrain.training.silo_profile import read_silo_profile
+from duotrain.silo.table_digest import TableDigestFile
+from duotrain.training.silo_profile import PROFILE_FILE_NAME, read_silo_profile
 
 
-def create_profile_section(state_directory: Path) -> list[Element]:
+def create_profile_section(state_directory: Path, setup_hash: bytes) -> list[Element]:
+    """`setup_hash` is that of the silo's own chain, or empty if it is unknown."""
     profile = read_silo_profile(state_directory)
     if profile is None:
         return [create_note("No data file has been read. Only silos hold data.")]
+    digest_file = TableDigestFile(state_directory, profile.table_digest)
+    has_other_files = profile.table_digest and digest_file.has_other_digest()
+    if has_other_files or profile.is_of_other_run(setup_hash):
+        message = (
+            f"{PROFILE_FILE_NAME} describes other data files or another run, and is omitted. "
+            "Start this silo with the run's data files, and it writes the profile again."
+        )
+        return [create_element("p", message, class_="failed")]
     elements = [
         create_element("p", f"Warning: {text}", class_="failed") for text in profile.warnings
     ]
+    has_own_baseline = not profile.baseline or (setup_hash and profile.setup_hash)
+    if not (profile.table_digest and digest_file.has_digest() and has_own_baseline):
+        elements.append(create_note("No stored digest ties this profile to the run."))
     baselines = {name: format_number_profile(column) for name, column in profile.baseline.items()}
     for file_kind, table in profile.get_tables().items():
         rows = [

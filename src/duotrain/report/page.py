@@ -70,10 +70,11 @@ def write_report_page(
     model_rows, model_findings = describe_released_model(state_directory, nodes)
     confirmed, validation_findings = confirm_validations(state_directory, nodes, validations)
     audit.findings += model_findings + validation_findings
+    setup_hashes = (node.setup_hash for node in nodes if node.directory == directories[0])
     title = f"Training report for {status.party}"
     sections = {
         "Run": _create_summary(status, model_rows),
-        "Data": create_profile_section(state_directory),
+        "Data": create_profile_section(state_directory, next(setup_hashes, b"")),
         "Validation": _create_validation(validations, confirmed, status.party),
         "Throughput": _create_throughput(state_directory),
         "Stalls by party": _create_stalls(events),

@@ -166,11 +166,12 @@ class Silo:
         self._follower.state.model_refusal = setup_refusal or self._follower.state.model_refusal
         summary = await run_in_daemon_thread(self._scan_files)
         self._summary = summary
-        self._profile_log = ProfileLog(self._options.job, self._options.state_directory, summary)
-        await run_in_daemon_thread(self._profile_log.publish_profile)
         digests = summary.content_digest, self._follower.state.warm_start_digest
         table_digest = compute_table_digest(self._options.identity.storage_key, *digests)
-        self._digest_file = TableDigestFile(self._options.state_directory, table_digest)
+        state_directory = self._options.state_directory
+        self._profile_log = ProfileLog(self._options.job, state_directory, summary, table_digest)
+        await run_in_daemon_thread(self._profile_log.publish_profile)
+        self._digest_file = TableDigestFile(state_directory, table_digest)
         is_finished = bool(self._follower.export_hash) and self._compare_stored_digest()
 
         async def run_sessions() -> None:
@@ -272,7 +273,9 @@ class Silo:
                 self._follower.state.split, self._options.identity.name
             )
             await run_in_daemon_thread(
-                lambda: self._profile_log.publish_comparison(statistics, setup_sum, warnings)
+                lambda: self._profile_log.publish_comparison(
+                    statistics, setup_sum, self._follower.heads.setup_hash, warnings
+                )
             )
             await run_in_daemon_thread(lambda: self._data.open_tables(statistics))
             mean, std = statistics.mean.tolist(), statistics.std.tolist()

@@ -23,25 +23,32 @@ from duotrain.training.silo_profile import (
 class ProfileLog:
     """Each line is logged once. The methods block, and a full disk does not make them fail."""
 
-    def __init__(self, job: Job, state_directory: Path, summary: DataSummary) -> None:
+    def __init__(
+        self, job: Job, state_directory: Path, summary: DataSummary, table_digest: bytes
+    ) -> None:
         self._job, self._state_directory, self._summary = job, state_directory, summary
+        self._table_digest = table_digest
         self._published: SiloProfile | None = None
 
     def publish_profile(self) -> None:
         self._publish(restore_baseline(self._summary.profile, self._state_directory))
 
     def publish_comparison(
-        self, statistics: Statistics, setup_sum: bytes, holdout_warnings: list[str]
+        self,
+        statistics: Statistics,
+        setup_sum: bytes,
+        setup_hash: bytes,
+        holdout_warnings: list[str],
     ) -> None:
         summary, summed_moments = self._summary, np.frombuffer(setup_sum, np.int64)
         profile = add_baseline(
             summary.profile, self._job, statistics, summary.moments, summed_moments
         )
-        self._publish(
-            msgspec.structs.replace(profile, warnings=profile.warnings + holdout_warnings)
-        )
+        warnings = profile.warnings + holdout_warnings
+        self._publish(msgspec.structs.replace(profile, warnings=warnings, setup_hash=setup_hash))
 
     def _publish(self, profile: SiloProfile) -> None:
+        profile = msgspec.structs.replace(profile, table_digest=self._table_digest)
         previous, self._published = self._published, profile
         with contextlib.suppress(OSError):
             path = self._state_directory / PROFILE_FILE_NAME

@@ -10,6 +10,7 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
+from duotrain.commit.silo_head import read_current_slot
 from duotrain.config.job import Job
 from duotrain.data.profile import (
     NumberProfile,
@@ -23,6 +24,7 @@ from duotrain.data.profile_warnings import find_anomalies, find_differences, fin
 from duotrain.data.row_samples import estimate_repeated_share
 from duotrain.data.statistics import ALL_NULL_STD, Statistics, decode_moments
 from duotrain.data.table import TableSummary
+from duotrain.errors import StorageError
 from duotrain.ring.types import Words
 
 PROFILE_FILE_NAME = "profile.json"
@@ -30,7 +32,11 @@ FORMAT_VERSION = 1
 
 
 class SiloProfile(msgspec.Struct, frozen=True):
-    """`baseline` holds the statistics that standardize the features, once they are known."""
+    """`baseline` holds the statistics that standardize the features, once they are known.
+
+    `table_digest` identifies the files, and `setup_hash` the run that gave `baseline`. Each is
+    empty if it is unknown.
+    """
 
     format_version: int
     training: TableProfile
@@ -38,10 +44,15 @@ class SiloProfile(msgspec.Struct, frozen=True):
     warnings: list[str]
     baseline_name: str = "consortium"
     baseline: dict[str, NumberProfile] = {}
+    table_digest: bytes = b""
+    setup_hash: bytes = b""
 
     def get_tables(self) -> dict[str, TableProfile]:
         validation = {} if self.validation is None else {"validation": self.validation}
         return {"training": self.training, **validation}
+
+    def is_of_other_run(self, setup_hash: bytes) -> bool:
+        return bool(setup_hash) and self.setup_hash not in (b"", setup_hash)
 
 
 def create_silo_profile(
@@ -123,10 +134,13 @@ def iterate_profile_lines(profile: SiloProfile, *, has_cell_values: bool) -> Ite
 
 
 def restore_baseline(profile: SiloProfile, state_directory: Path) -> SiloProfile:
-    """Return the stored profile, which may have a baseline, if it describes the same files."""
+    """Return the stored profile, which may have a baseline, if it is of the same files and run."""
     stored = read_silo_profile(state_directory)
     if stored is None or stored.get_tables() != profile.get_tables():
         return profile
+    with contextlib.suppress(StorageError):
+        if (slot := read_current_slot(state_directory)) and stored.is_of_other_run(slot.setup_hash):
+            return profile
     return replace(stored, warnings=list(dict.fromkeys(profile.warnings + stored.warnings)))
 
 
