@@ -27,6 +27,8 @@ DATABASE_COLUMNS = {
 METADATA_TYPES = {
     "retained_indexes": tuple[int, list[int], list[int]],
     "parity_N": tuple[int, list[bytes]],
+    "uncopied_indexes": tuple[int, int],
+    "durable_files": tuple[int, int],
 }
 
 

@@ -23,6 +23,7 @@ from duotrain.errors import ConfigError, DataError, StorageError
 from duotrain.inference.export import export_model
 from duotrain.inference.predict import predict_file
 from duotrain.model_file import (
+    FORMAT_VERSION,
     compute_model_digest,
     read_model,
     write_model,
@@ -208,14 +209,23 @@ def test_digest_covers_names_shapes_and_values_but_not_order_or_strides():
     assert compute_model_digest({"a": matrix, "b": np.nextafter(vector, 2)}) != expected
 
 
+def replace_format_version(content, version):
+    template = b'format_version\\":%d'
+    assert content.count(template % FORMAT_VERSION) == 1
+    return content.replace(template % FORMAT_VERSION, template % version)
+
+
 @pytest.mark.parametrize(
     ("damage", "message"),
     [
         (lambda content: content[:-9], "cannot read the model"),
         (lambda content: b"", "cannot read the model"),
         (lambda content: content[:-9] + bytes(9), "do not match its digest"),
-        (lambda content: content.replace(b'version\\":3', b'version\\":4'), "model format 4"),
-        (lambda content: content.replace(b'version\\":3', b'version\\":1'), "its checksum"),
+        (
+            lambda content: replace_format_version(content, FORMAT_VERSION + 1),
+            f"model format {FORMAT_VERSION + 1}",
+        ),
+        (lambda content: replace_format_version(content, 1), "its checksum"),
         (lambda content: safetensors.numpy.save({"a": np.ones(1)}), "no duotrain metadata"),
     ],
 )

@@ -10,6 +10,7 @@ from cli.test_stored_state import get_check_failures
 def test_refusal_of_a_new_run_says_how_to_rejoin_an_existing_one(invoke, tmp_path):
     def get_failures():
         options = "--consortium=run/consortium.toml", "--identity=run/identities/alpha"
+        options += ("--allow-gradient-sharing",)  # The job is below a private model's minimums.
         return get_check_failures(invoke, *options, "--state-dir=empty", "--data=data/alpha.csv")
 
     write_data(tmp_path, 1000, 100)

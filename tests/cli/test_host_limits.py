@@ -55,8 +55,9 @@ def test_output_needs_no_utf_8_locale(workspace, monkeypatch, tmp_path):
     arguments = "check", *SILO_ARGUMENTS, "--data", "bank.csv", "--offline"
     plain, as_json = run_cli(*arguments), run_cli(*arguments, "--json")
     assert (plain.returncode, as_json.returncode) == (0, 0)
-    assert r"\u0141" in plain.stdout
-    assert any("Łódź 🏦" in json.loads(line)["message"] for line in as_json.stdout.splitlines())
+    category = "\u0142o\u0301dz\u0301 🏦"  # The profile shows the case-folded, decomposed text.
+    assert ascii(category) in plain.stdout
+    assert any(category in json.loads(line)["message"] for line in as_json.stdout.splitlines())
 
 
 def test_silo_logs_an_unresolved_host_and_an_expiring_certificate(invoke, tmp_path):

@@ -161,7 +161,7 @@ def test_emptied_silo_rejoins_a_run_that_began_without_a_trial(invoke, tmp_path)
     write_job(tmp_path, "linear")
     shutil.rmtree(tmp_path / "run/alpha")
     options = ("--consortium=run/consortium.toml", "--identity=run/identities/alpha")
-    options += ("--state-dir=run/alpha", "--data=data/alpha.csv")
+    options += ("--state-dir=run/alpha", "--data=data/alpha.csv", "--allow-gradient-sharing")
     process = run_cli("silo", *options, cwd=tmp_path)  # No server is reachable.
     assert process.returncode == 2
     assert "too large for this job" in process.stderr

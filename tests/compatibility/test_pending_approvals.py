@@ -1,13 +1,9 @@
 """A rewind that d26514a approved in the state directories, before any node used it."""
 
-import re
-
 import pytest
 
-from cluster_harness import run_cli
 from compatibility.archives import RUNS, extract_run
-from compatibility.test_released_formats import check_run
-from duotrain.launcher.supervisor import NodeFailedError
+from compatibility.test_released_formats import approve_requested_rewind, check_run
 
 pytestmark = pytest.mark.cluster
 
@@ -16,9 +12,6 @@ pytestmark = pytest.mark.cluster
 def test_pending_approval_needs_one_new_rewind(name, tmp_path):
     workspace, expected = extract_run(f"{name}_pending_approval", tmp_path), RUNS[name]
     cause = "rewind of this private run" if "server_only" in name else "The servers lack record"
-    with pytest.raises(NodeFailedError, match=cause) as halt:
-        workspace.run_cluster()
-    arguments = re.search(r"`duotrain (rewind .*?)`", str(halt.value))[1].split()
-    assert run_cli(*arguments, "--run-dir", workspace.run_directory).returncode == 0
+    approve_requested_rewind(workspace, cause)
     workspace.run_cluster(stop_step=expected["stop_step"])
     check_run(workspace, expected["stop_digest"])

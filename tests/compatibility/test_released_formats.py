@@ -2,6 +2,7 @@
 
 import csv
 import json
+import re
 
 import numpy as np
 import pytest
@@ -15,6 +16,7 @@ from duotrain.commit.audit import audit_directories
 from duotrain.config.job_file import get_job_hash, load_job
 from duotrain.config.run_rules import RunRules
 from duotrain.data.cache import get_cache_path
+from duotrain.launcher.supervisor import NodeFailedError
 from duotrain.nn.module_fingerprint import list_factories
 from duotrain.reference import run_reference
 from duotrain.report.page import write_report_page
@@ -49,6 +51,14 @@ def check_run(workspace, expected_digest):
     assert (report["chain_count"], report["committed_step"]) == (2, verification.step)
     assert report["silo_head_count"] == len(list(workspace.data_directory.iterdir()))
     assert report["fingerprint_count"] > verification.step
+
+
+def approve_requested_rewind(workspace, expected_cause):
+    """Run until the halt with `expected_cause`, and execute the command that it prints."""
+    with pytest.raises(NodeFailedError, match=expected_cause) as halt:
+        workspace.run_cluster()
+    arguments = re.search(r"`duotrain (rewind .*?)`", str(halt.value))[1].split()
+    assert run_cli(*arguments, "--run-dir", workspace.run_directory).returncode == 0
 
 
 @pytest.mark.parametrize("name", JOBS)
@@ -119,6 +129,8 @@ def test_stored_model_predicts_and_exports(name, tmp_path):
 def test_stored_run_resumes(name, tmp_path, monkeypatch):
     monkeypatch.setenv("PYTHONPATH", str(FIXTURE_DIRECTORY.parent))  # For stored_modules.py.
     workspace, expected = extract_run(name, tmp_path), RUNS[name]
+    if name == "d26514a/server_only_rewound":
+        approve_requested_rewind(workspace, "rewind of this private run")
     result = workspace.run_cluster()
     log = workspace.read_log()
     assert result["steps"] == len(log) == load_job(workspace.job_path).training.steps

@@ -48,7 +48,10 @@ JOBS: dict[str, dict[str, Any]] = {
         "training": {"max_grad_norm": 0.1},
     },
     # Without a bias, the zero features give zero activations.
-    "zero_input": {"model": {"silo": [{"type": "linear", "out_features": 8, "bias": False}]}},
+    "zero_input": {
+        "data": {"split_key": "row_id"},  # Without it, equal rows are on one side of the split.
+        "model": {"silo": [{"type": "linear", "out_features": 8, "bias": False}]},
+    },
 }
 _DEFAULTS = {
     "data": {"validation_fraction": 0.1},
@@ -66,4 +69,5 @@ def create_job_workspace(directory: Path, job_name: str, **overrides: Any) -> Wo
     table = create_table(sum(ROW_COUNTS))
     if job_name == "zero_input":
         table = pa.table({name: np.zeros(len(table), np.int64) for name in table.column_names})
+        table = table.append_column("row_id", pa.array(range(len(table))))
     return create_workspace(directory, ROW_COUNTS, job, table)
