@@ -54,11 +54,10 @@ def test_servers_see_only_uniform_words(tmp_path, job_name):
     assert checks.find_key_reuse(capture) == []
     assert checks.find_misrouted_messages(capture) == []
     if job_name != "no_server_layers":
-        assert capture.get_branch_names() >= {
-            "second chunk of a route",
-            "shard moved",
-            "narrow upload",
-        }
+        branch_names = capture.get_branch_names()
+        assert branch_names >= {"second chunk of a route", "shard moved"}
+        has_loss_on_shares = job_name == "no_silo_layers_adam"
+        assert ("narrow upload" in branch_names) != has_loss_on_shares
     if job_name == "clipped_sgd":
         for messages in capture.messages.values():
             assert {m.type_name for m in messages} >= {*checks.INTERNAL_TYPES, *MASKED_TYPES}
