@@ -1,6 +1,7 @@
 # The fixed chain of a step
 
-This entry describes commit 05ad4cc, which was never released. Its paths and links refer to that commit.
+This work was done on the unreleased commit 05ad4cc and then [ported](#what-the-port-changed). The figures before that section, and the
+files in `experiments/`, belong to that commit's line.
 
 ## Problem
 
@@ -116,3 +117,25 @@ None was adopted. The whole terms save about 100 messages and 200 keystreams per
 - **Huge pages for Python's objects** (`PYTHONMALLOC=malloc` with `glibc.malloc.hugetlb=1`) were meant to help 1,000 silos with their
   cold caches. They gave 133, 165 and 163 steps per minute, against 189, 133 and 162. The host withheld over 100 CPU seconds in both runs of
   133. They cost 3 MB per silo, and were not adopted.
+
+## What the port changed
+
+- **Spread pairs need worker weights.** Without them, a worker connects only to the peer with its index. So the orchestrator sends
+  `worker_machines` only beside `worker_weights`, and every party refuses an attempt with the first alone.
+- **96 rows are only the upper limit** of a chunk. Each route's memory budget still applies.
+- **The reveal seed is gone** with the direct reveals. The key checks lost their one exception for a key that both servers know.
+- **A job with its loss on shares has no narrow upload**, as in 05ad4cc.
+
+The changes were not timed one by one again.
+
+**More bytes between the servers.** 05ad4cc sent 42 MB per step on `regional` where d26514a sent 34, and 135 against 93 on `continental`.
+The circuits are not the cause: a parameter's exchanges fell from 44 bytes to 42. Without direct reveals, a row costs 7,528 bytes in both.
+Of those, 2,760 are the padded share of `u`, which a direct reveal sent to the bank and not to the other server.
+
+| | Rows per step | MB of that share | Measured difference, MB |
+|---|---|---|---|
+| `regional` | 4,096 | 11.3, or 7.8 without the largest bank | 8 |
+| `continental` | 16,384 | 45.2 | 42 |
+
+A bank got direct reveals only if it did not finish late, which fits both differences. This is a count and not a trace. The banks'
+downloads fall by the same bytes. If the link between the servers becomes the bottleneck, direct reveals are the first trade to try again.
