@@ -72,3 +72,40 @@ def test_restarted_orchestrator_exits_without_any_other_party(tmp_path):
         release_without_bank(run)
         run.start_nodes("orchestrator")
         assert run.wait_until(lambda: run.nodes["orchestrator"].finished_at, "an exit with 0")
+
+
+def kill_during_added_validation(run, name, kill_point):
+    """The orchestrator has stored the validation's record, and the helper has not."""
+    release_without_bank(run)
+    run.nodes["orchestrator"].flags["absence-timeout"] = "inf"
+    run.control.add_kill(name, kill_point)
+    start_until_step(run, None)
+    run.nodes[name].is_supervised = False
+    run.wait_until(lambda: run.nodes[name].process.poll(), "kill")
+    run.stop_nodes(*run.nodes)
+    run.nodes["orchestrator"].flags["absence-timeout"] = 0
+
+
+def test_run_does_not_end_while_the_added_validation_is_pending(tmp_path):
+    with create_private_run(tmp_path, steps=3) as run:
+        kill_during_added_validation(run, "helper", "before store record validation")
+        event_count = len(run.read_events("orchestrator", "waiting"))
+        run.start_nodes("orchestrator")
+        orchestrator = run.nodes["orchestrator"]
+
+        def has_reported_two_waits():
+            return len(run.read_events("orchestrator", "waiting")) >= event_count + 2
+
+        run.wait_until(lambda: orchestrator.finished_at or has_reported_two_waits(), "exit or wait")
+        assert orchestrator.finished_at is None
+        run.stop_nodes("orchestrator")
+        orchestrator.flags["absence-timeout"] = "inf"
+        assert release_model(run, None) == run.workspace.run_reference()
+
+
+def test_export_after_the_added_validation_does_not_wait_for_a_finished_silo(tmp_path):
+    with create_private_run(tmp_path, steps=3) as run:
+        kill_during_added_validation(run, "orchestrator", "after store record validation")
+        start_until_step(run, None, "bank-000")
+        run.wait_until(lambda: run.nodes[REFUSING_NAME].finished_at, "the exit of the late silo")
+        assert read_result(run.get_state_directory(REFUSING_NAME)) == run.workspace.run_reference()

@@ -179,3 +179,14 @@ def test_failed_check_outlives_a_rewind_to_the_empty_chain(tmp_path, run_id):
         table = load_consortium(run.get_consortium_path(SILO)).run
         current_id = table.get_run_id(get_job_hash(run.job), setup_hash)
         assert read_failed_check(run.get_state_directory(SILO), SILO, current_id)
+
+
+def test_early_stopping_ends_a_local_run_for_its_spare_replicas(tmp_path):
+    validation = {"interval": 2, "early_stopping": {"patience": 1, "min_delta": 0.9}}
+    job = {"data": {"validation_fraction": 0.2}, "validation": validation}
+    workspace = create_workspace(tmp_path, (100, 100), job)
+    assert workspace.run_cluster()["steps"] == 4
+    run = RunDirectory(workspace.run_directory)
+    finished_id = load_consortium(run.consortium_path).run.id
+    keep_only_a_spare_replica(run.path)
+    assert choose_run_table(run, [SILO]).id != finished_id

@@ -1,10 +1,12 @@
 """Rewound releases with absent banks and replicas. A silo whose state directory is replaced
 stands for another replica of its bank."""
 
+import re
 import shutil
 
 import pytest
 
+from cluster_harness import run_cli
 from duotrain.commit.record import SERVER_NAMES
 from duotrain.model_file import RESULT_FILE_NAME, read_result
 from fault_injection import runner
@@ -73,6 +75,49 @@ def test_rollback_that_only_absent_nodes_remember_releases_no_second_model(
         assert TABLE_REFUSAL in expect_halt(run, 2, node_name)
         assert list_steps(run, "validation") == list_steps(run, "export") == []
         assert release_model(run, None) == result
+
+
+def lose_early_release(run):
+    """Release step 6 by --steps, restore step 2, and run the halt message's command."""
+    train_until_step(run, 2)
+    back_up_servers(run)
+    result = release_model(run, 6)
+    delete_state(run, *SERVER_NAMES)
+    backup_directory = run.control.directory / "backup"
+    shutil.copytree(backup_directory, run.workspace.run_directory, dirs_exist_ok=True)
+    command = re.search(r"`duotrain (rewind .*?)`", expect_halt(run, None, "orchestrator"))[1]
+    for name in (*SERVER_NAMES, *run.silo_names):
+        run_cli(*command.split(), "--consortium", run.get_consortium_path(name)).check_returncode()
+    return result
+
+
+def test_rewind_of_an_early_release_gives_spare_replicas_no_second_model(tmp_path):
+    with create_private_run(tmp_path, steps=8) as run:
+        result = lose_early_release(run)
+        restore_servers_and_empty_silos(run)
+        assert release_model(run, None) == result
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the [run] table fixes the step, and not the plans"
+)
+def test_spare_replicas_do_not_retrain_a_lost_release_under_defer(tmp_path):
+    with create_private_run(tmp_path, steps=8, **DEFER_SETTINGS) as run:
+        lose_early_release(run)
+        delete_state(run, *run.silo_names)
+        assert not request_model(run, 6, OTHER_NAME)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only state directories store a release by --steps"
+)
+def test_unnoticed_loss_of_a_release_by_steps_option_gives_no_second_model(tmp_path):
+    with create_private_run(tmp_path, steps=8) as run:
+        train_until_step(run, 2)
+        back_up_servers(run)
+        release_model(run, 6)
+        restore_servers_and_empty_silos(run)
+        assert not request_model(run, 8, OTHER_NAME)
 
 
 def test_release_step_outlives_the_loss_of_every_state_directory(tmp_path):

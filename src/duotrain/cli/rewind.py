@@ -36,6 +36,10 @@ def approve_rewind(
         int | None,
         Option("--count", min=1, help="The number that the halt message names. Default: the next."),
     ] = None,
+    release_step: Annotated[
+        int | None,
+        Option("--release-step", min=0, help="The step of a lost release, from the halt message."),
+    ] = None,
     consortium_path: Annotated[
         Path | None,
         Option("--consortium", help="Default: that of each STATE_DIR's node, or consortium.toml."),
@@ -75,7 +79,8 @@ def approve_rewind(
                 f"--count is {count}, but {path} already approves rewind {table.rewind_count}; "
                 "copy the command from the newest halt message, or another party's [run] table"
             )
-        table = RunTable(table.id, count, record_hash, table.release_step)
+        step = table.release_step if release_step is None else release_step
+        table = RunTable(table.id, count, record_hash, step)
         changes.append((path, consortium, table))
     for path, consortium, table in changes:
         if table == consortium.run:

@@ -251,6 +251,9 @@ class Ledger:
     def get_record_hash(self, index: int) -> bytes:
         return self._get_entry(index).record_hash
 
+    def has_pending_record(self) -> bool:
+        return self._store.get_pending() is not None
+
     def has_record(self, index: int, record_hash: bytes) -> bool:
         return 0 <= index < self.record_count and self.get_record_hash(index) == record_hash
 
@@ -323,11 +326,14 @@ class Ledger:
             error = self._create_loss_error(f"{self.run.rewind_hash:.16}, the run.rewind_hash")
             raise HaltError(f"{error} For a new run, use `duotrain consortium --run-id` instead.")
 
-    async def check_silo_head(self, head: SiloHead | None, silo_name: str = "a silo") -> None:
+    async def check_silo_head(
+        self, head: SiloHead | None, silo_name: str = "a silo", release_step: int | None = None
+    ) -> None:
         """Raise HaltError if the silo has seen a record that is lost, and no rewind covers it.
 
         Call it before serving the silo. It waits only for the session's first synchronization
-        and, on a contradiction, for one round trip to the peer.
+        and, on a contradiction, for one round trip to the peer. The error's `rewind` command sets
+        release_step, if that is given.
         """
         session = self._get_session()
         with _translate_disk_full_error():
@@ -340,7 +346,7 @@ class Ledger:
             await session.probe_peer()
         if not self._is_consistent(head):
             raise self._create_loss_error(
-                f"{head.index} (step {head.step}), which {silo_name} saw committed"
+                f"{head.index} (step {head.step}), which {silo_name} saw committed", release_step
             )
 
     def _is_consistent(self, head: SiloHead) -> bool:
@@ -352,19 +358,22 @@ class Ledger:
             return True
         return self.has_record(head.index, head.record_hash)
 
-    def _create_loss_error(self, record_description: str) -> HaltError:
+    def _create_loss_error(
+        self, record_description: str, release_step: int | None = None
+    ) -> HaltError:
         """During a commit the servers' heads differ, so both name the session's initial head."""
         survivor, head = self._get_session().machine.initial_head, self.head
         step = survivor.header.step if survivor else 0
         position = f"step {step}"
         if head is not None and head.step > step:
             position = f"step {head.step} and accept any loss after {position}"
+        option = "" if release_step is None else f" --release-step {release_step}"
         return HaltError(
             f"The servers lack record {record_description}; restore a newer backup on either "
             f"server or, to continue from {position}, run "
             f"`duotrain rewind --to {get_head_hash(survivor).hex()} --count "
-            f"{self.run.rewind_count + 1}` on every copy of the consortium file, or once with "
-            "the --run-dir of a local run."
+            f"{self.run.rewind_count + 1}{option}` on every copy of the consortium file, or once "
+            "with the --run-dir of a local run."
         )
 
     def _check_stored_run(self) -> None:

@@ -214,10 +214,16 @@ class Orchestrator:
         self._context.monitor.record_event("warning", reason=reason)
 
     async def _omit_absent_silos(self) -> None:
-        """Only the export, and no step, may commit without the absent silos' heads."""
-        options = self._options
+        """Only the export, and no step, may commit without the absent silos' heads.
+
+        A repeated export needs no --steps, because a silo that has the model may have exited.
+        """
+        options, export = self._options, self._context.ledger.get_latest("export")
+        is_exported = export is not None and export.step == self._stop_step
+        is_repeated = is_exported and self._gate.get_head().kind == "validation"
+        stop_step = self._stop_step if is_repeated else options.stop_step
         self._waits.absent_names = names = await self._gate.wait_for_absent_names(
-            options.stop_step, options.absence_timeout_seconds
+            stop_step, options.absence_timeout_seconds
         )
         self._skip_to_export(
             f"without {', '.join(names)}, and without a new validation; only the banks that "

@@ -194,7 +194,10 @@ class Shutdown:
 
     async def _restore_suspended_end(self) -> None:
         """Run until cancelled. The stored end applies again once some silo or worker has been
-        missing for absence_timeout_seconds, and no further replica has connected."""
+        missing for absence_timeout_seconds, and no further replica has connected.
+
+        A pending record commits in the next session, so that end can no longer apply.
+        """
         replica_count = 0
 
         def can_validate() -> bool:
@@ -202,7 +205,8 @@ class Shutdown:
             previous_count, replica_count = replica_count, len(self._seen_replicas)
             has_silos = self.silos is not None and all(self.silos.links)
             has_every_party = has_silos and not self._workers.get_missing_names()
-            return has_every_party or replica_count > previous_count
+            has_arrival = replica_count > previous_count
+            return has_every_party or has_arrival or self._ledger.has_pending_record()
 
         if self._suspended_end is not None:
             await wait_until_idle(can_validate, self._options.absence_timeout_seconds)

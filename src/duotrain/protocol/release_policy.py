@@ -7,7 +7,7 @@ from duotrain.config.job import Job
 from duotrain.config.run_table import RunTable
 from duotrain.errors import ConfigError
 from duotrain.protocol.failures import RunHalted
-from duotrain.protocol.messages import ModelRelease
+from duotrain.protocol.messages import ModelRelease, SiloHello
 from duotrain.training.model import SplitModel
 from duotrain.training.schedule import ChainHead, Kind, get_next_kind
 
@@ -201,6 +201,17 @@ def check_step_after_validation(step: int, refusing_names: Sequence[str]) -> Non
             f"{', '.join(refusing_names[:5])} would be exposed to the other banks; end the run "
             f"with --steps {step}, or have every bank pass {SHARING_OPTION}"
         )
+
+
+def get_early_release_step(job: Job, hello: SiloHello) -> int | None:
+    """Return the step below training.steps at which a release ended the silo's run, or None.
+
+    A rewind of a private job stores it as run.release_step, which outlives that silo's state.
+    """
+    release, head = hello.release, hello.head
+    if release and head and head.step == release.step < job.training.steps:
+        return release.step
+    return None
 
 
 class Ancestors(NamedTuple):
