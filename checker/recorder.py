@@ -25,7 +25,7 @@ FINAL_ERROR_STATUS = 2
 FOLLOWED_FILES = {"events": "events.jsonl", "fingerprints": "fingerprints.v1.log"}
 DOCUMENTED_METRIC = re.compile(
     r"process_\w+|duotrain_(committed_step|stop_step|steps_per_minute|state|waiting_seconds"
-    r"|(events|phase_seconds|link_bytes|rounds)_total)"
+    r"|uncopied_records|(events|phase_seconds|link_bytes|rounds)_total)"
 )
 
 
