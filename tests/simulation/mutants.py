@@ -1,11 +1,12 @@
 """Deliberate bugs, each a replacement of source text in functions of the production code."""
 
 import types
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from typing import NamedTuple
 
 from mutation import Edit, apply_edits
 from seed_mutants import SEED_MUTANTS
+from simulation import mutant_schedules as schedules
 
 
 class Mutant(NamedTuple):
@@ -13,6 +14,8 @@ class Mutant(NamedTuple):
     edits: list[Edit]
     focus: Mapping = types.MappingProxyType({})
     """Arguments of `run_schedule` with which fewer schedules reach the bug."""
+    run_script: Callable[[], None] | None = None
+    """A schedule that always reaches the bug. It replaces the random ones."""
 
 
 _APPEND = "await self._host.call_store(self._store.append_record, proposal.encoded, True)"
@@ -46,21 +49,6 @@ _TRUST_THE_LOG_POSITION = [
     Edit(f"{_FOLLOWER}.can_prepare_step", "self._subscribed_checkpoint_index", "0"),
     Edit("training.silo_state:SiloState.check_step", "self.step != expected_step", "False"),
 ]
-_SKIPPING_REPLAYS = {
-    "fault_names": ["delay_silo_replay"],
-    "is_wide": True,
-    "straggler_policy": "wait",
-    "model": "linear",
-    "table_sizes": (14, 6, 3),
-    "batch_size": 1,
-    "step_count": 4,
-    "validation_interval": 2,
-    "checkpoint_interval": 1,
-    "export_interval": None,
-    "stop_step": None,
-    "has_early_stopping": False,
-    "replica_counts": (1, 1, 1),
-}
 
 MUTANTS = {
     "run_ahead_on_stale_weights": Mutant(
@@ -69,10 +57,12 @@ MUTANTS = {
             *_TRUST_THE_LOG_POSITION,
             Edit("silo.attempt:SiloAttempt._verify_weights", "not self._has_run_ahead", "True"),
         ],
-        _SKIPPING_REPLAYS,
+        run_script=schedules.announce_step_during_a_skipping_replay,
     ),
     "leave_stale_weights_to_the_guard": Mutant(
-        "did not use the weights of its parent", _TRUST_THE_LOG_POSITION, _SKIPPING_REPLAYS
+        "did not use the weights of its parent",
+        _TRUST_THE_LOG_POSITION,
+        run_script=schedules.announce_step_during_a_skipping_replay,
     ),
     "write_each_replayed_export": Mutant(
         "with that of the earlier step",

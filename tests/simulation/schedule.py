@@ -51,15 +51,20 @@ def _run_world(world: World, fault_names) -> Outcome:
         for node in world.random.sample(world.get_nodes(), k=len(world.get_nodes())):
             world.start_node(node)
         _inject_faults(world, FaultInjector(world, fault_names))
-        _wait_for_end(world)
-        world.checker.check_keys()
-        if not world.checker.violations:
-            directories = world.data_directory, world.directory / "reference"
-            world.checker.check_results(world.silos, *directories, world.scenario.last_step)
-            world.outputs.check_validations(world.silos)
-            _check_server_disks(world)
+        check_run_end(world)
         trace = [line.replace(str(world.directory), "") for line in world.trace]
         return Outcome(world.checker.violations.copy(), world.counters.copy(), trace)
+
+
+def check_run_end(world: World):
+    """Wait for the end of the run, and add any violation in its results to `world.checker`."""
+    _wait_for_end(world)
+    world.checker.check_keys()
+    if not world.checker.violations:
+        directories = world.data_directory, world.directory / "reference"
+        world.checker.check_results(world.silos, *directories, world.scenario.last_step)
+        world.outputs.check_validations(world.silos)
+        _check_server_disks(world)
 
 
 def _inject_faults(world: World, injector: FaultInjector):

@@ -10,6 +10,7 @@ from unittest import mock
 from msgspec.structs import replace
 
 from simulation.scenario import Scenario, get_root_directory
+from simulation.schedule import check_run_end
 from simulation.seams import install_seams
 from simulation.world import World
 
@@ -29,6 +30,10 @@ DEFAULT_SCENARIO = {
     "has_small_limits": False,
     "has_several_hosts": False,
 }
+
+
+class ViolationError(AssertionError):
+    """The checker has found a violation. Unlike a timeout, this counts as a mutant's detection."""
 
 
 class ScriptedRun:
@@ -77,8 +82,16 @@ class ScriptedRun:
         """Return whether condition became true, which ends the wait early."""
         violations = self.world.checker.violations
         is_true = self.world.scheduler.run_until(lambda: violations or condition(), seconds)
-        assert not violations, violations[0]
+        self._raise_violations()
         return is_true
+
+    def check_end(self):
+        check_run_end(self.world)
+        self._raise_violations()
+
+    def _raise_violations(self):
+        if violations := self.world.checker.violations:
+            raise ViolationError("\n".join(violations))
 
     def wait_until(self, condition, timeout_seconds=10):
         assert self.run_for(timeout_seconds, condition), "\n".join(self.world.trace[-30:])

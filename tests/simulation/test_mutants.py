@@ -4,12 +4,20 @@ import pytest
 
 from simulation.mutants import MUTANTS, Edit, Mutant, apply_mutant
 from simulation.schedule import run_schedule
-from simulation.scripted import start_run
+from simulation.scripted import ViolationError, start_run
 
 MAX_SCHEDULE_COUNT = 300
 
 
-@pytest.mark.parametrize("name", MUTANTS)
+@pytest.mark.parametrize("name", [name for name in MUTANTS if MUTANTS[name].run_script])
+def test_scripted_schedule_fails_only_with_the_mutant(name):
+    mutant = MUTANTS[name]
+    mutant.run_script()
+    with apply_mutant(mutant), pytest.raises(ViolationError, match=mutant.expected_violation):
+        mutant.run_script()
+
+
+@pytest.mark.parametrize("name", [name for name in MUTANTS if not MUTANTS[name].run_script])
 def test_mutant_is_detected(name):
     mutant = MUTANTS[name]
     with apply_mutant(mutant):
