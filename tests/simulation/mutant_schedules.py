@@ -45,6 +45,7 @@ def announce_step_during_a_skipping_replay():
         run.restart_node("bank-001.0")
         run.wait_until(lambda: records[-1].kind == "checkpoint")
         assert (run.step, standby.monitor.committed_step < 8) == (9, True)
+        run.run_for(DELAY_SECONDS)  # Both servers then name the checkpoint in their SessionConfig.
         run.world.network.blocked_until.clear()
         run.advance_by(1)
         assert records[-1].row_counts == (1, 0, 0)  # No other silo has weights to compare.
