@@ -49,6 +49,9 @@ JOBS = {
     "categorical_only": {"columns": CATEGORICAL, "loss": "mse"},
     "regression": {"loss": "mse", "loss_keys": ", target_mean = 3, target_std = 0.5"},
     "multiclass": {"loss": "cross_entropy", "output_width": 3},
+    "bins": {"columns": f"bins = 7\n{NUMERIC}{CATEGORICAL}"},
+    "bins_without_silo_layers": {"columns": f"bins = 24\n{NUMERIC}", "silo": ""},
+    "module_after_bins": {"columns": f"bins = 3\n{NUMERIC}{CATEGORICAL}", "silo": MODULE},
     "module": {"silo": LAYERS + MODULE},
 }
 

@@ -401,3 +401,17 @@ def check_refusal_after_unconfirmed_cut(tmp_path, bank_rows):
 def test_new_banks_may_have_as_many_rows_together_as_a_departed_bank(tmp_path):
     new_rows = {"d": np.r_[600:640], "e": np.r_[640:700]}
     check_holdout(tmp_path, {"a": BANK_ROWS["a"], "b": BANK_ROWS["b"]} | new_rows)
+
+
+def test_other_bin_count_is_refused(tmp_path):
+    _, second = create_runs(tmp_path, {"data": {"bins": 4}}, {"data": {"bins": 5}})
+    with pytest.raises(ConfigError, match=r"a different data\.bins"):
+        train_centrally(second)
+
+
+def test_bins_change_no_held_out_row_and_allow_a_warm_start(tmp_path):
+    job = HOLDOUT_JOB | {"data": HOLDOUT_JOB["data"] | {"bins": 4}}
+    _, second = create_runs(tmp_path, job, job)
+    train_centrally(second)
+    expected = list_trained_rows(create_run(tmp_path / "without_bins", HOLDOUT_JOB), BANK_ROWS)
+    assert list_trained_rows(second, BANK_ROWS) == expected

@@ -54,6 +54,12 @@ def compute_torch_losses(spec, logits, labels):
     return F.mse_loss(outputs, labels, reduction="none")
 
 
+def append_torch_bins(x, bin_count):
+    """The definition in docs/models.md."""
+    bins = ((x[:, :, None] + 3) * bin_count / 6 - torch.arange(bin_count)).clamp(0, 1) - 0.5
+    return torch.cat([x, bins.flatten(1)], dim=1)
+
+
 class TorchModel(nn.Module):
     """The job's model, whose `state_dict` has the names of model.safetensors."""
 
@@ -78,7 +84,8 @@ class TorchModel(nn.Module):
     def compute_activations(self, numeric, categories, step=None, row_indexes=None):
         """Return the cut activations. `step` is None in evaluation."""
         self.train(step is not None)
-        parts = [torch.as_tensor(numeric, dtype=self.dtype)]
+        numeric = torch.as_tensor(numeric, dtype=self.dtype)
+        parts = [append_torch_bins(numeric, self.job.data.bin_count)]
         columns = sorted(self.job.data.categorical.items())
         for (name, spec), indexes in zip(columns, torch.as_tensor(categories).T, strict=True):
             if spec.embedding_dim:

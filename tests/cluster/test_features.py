@@ -89,6 +89,10 @@ JOBS = {
         "model": {"silo": [], "server": [RELU, create_linear(1)]},
         "training": {"optimizer": {"type": "adam", "lr": 0.01}, "max_grad_norm": 0.1},
     },
+    "bins_without_silo_layers": {
+        "data": {"bins": 5, "categorical": ONE_HOT, "validation_fraction": 0.2},
+        "model": {"silo": []},
+    },
     "no_server_layers_clipping": {
         "data": {"categorical": EMBEDDED, "validation_fraction": 0.2},
         "model": {"silo": [create_linear(6), RELU, create_linear(1)], "server": []},

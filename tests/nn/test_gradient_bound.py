@@ -5,6 +5,7 @@ import contextlib
 import numpy as np
 import pytest
 import torch
+from msgspec.structs import replace
 
 from duotrain.config.job import MseSpec
 from duotrain.data.rows import FEATURE_FRACTION_BITS, Rows
@@ -82,6 +83,17 @@ def test_gradient_of_a_trained_model_is_within_tolerance(widths, options):
     for _ in range(3):
         errors, bounds, _ = measure_random_batch(model, tensors, generator).T
         assert (errors <= bounds).all()
+
+
+@pytest.mark.parametrize("bin_count", [1, 48])
+@pytest.mark.parametrize("has_silo_layers", [False, True])
+def test_gradient_with_bins_is_within_tolerance(bin_count, has_silo_layers):
+    job = create_job(8, list_layers(32, 16, 1), has_silo_layers=has_silo_layers, batch_size=256)
+    job = replace(job, data=replace(job.data, bins=bin_count))
+    generator = np.random.default_rng(0)
+    model, tensors = create_central_model(job), train_weights(job, generator, 100)
+    errors, bounds, _ = measure_random_batch(model, tensors, generator).T
+    assert 0 < (errors / bounds).max() <= 1
 
 
 @pytest.mark.parametrize("seed", range(5))

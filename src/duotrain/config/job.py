@@ -21,6 +21,7 @@ from duotrain.config.run_rules import RunRules
 
 MAX_WIDTH = 4096
 MAX_CATEGORY_COUNT = 2**20
+MAX_BIN_COUNT = 256
 MAX_LAYER_COUNT = 64
 MAX_PARAMETER_COUNT = 2**24
 MAX_BATCH_SIZE = 65536
@@ -100,8 +101,15 @@ class DataSpec(_Spec, frozen=True):
     validation_fraction: Annotated[float, Meta(ge=0, le=0.9)] = 0.0
     categorical: dict[Name, CategoricalSpec] = {}
     split_key: Name | msgspec.UnsetType = msgspec.UNSET
+    bins: Annotated[int, Meta(ge=0, le=MAX_BIN_COUNT)] | msgspec.UnsetType = msgspec.UNSET
 
     def __post_init__(self) -> None:
+        if self.bins == 0:
+            msgspec.structs.force_setattr(self, "bins", msgspec.UNSET)
+        _require_true(
+            bool(self.numeric) or not self.bins,
+            "bins has no effect without a numeric column; set numeric or remove bins",
+        )
         _require_true(
             (self.split_key or "").strip().casefold() != self.label.strip().casefold()
             or not self.split_key,
@@ -120,6 +128,7 @@ class DataSpec(_Spec, frozen=True):
         _require_true(
             self.input_width <= MAX_WIDTH,
             f"the columns make {self.input_width} model inputs and the limit is {MAX_WIDTH}; "
+            f"{'lower bins, ' if self.bins else ''}"
             "set embedding_dim on large categoricals or declare fewer columns",
         )
 
@@ -129,8 +138,18 @@ class DataSpec(_Spec, frozen=True):
         return (*self.numeric, *sorted(self.categorical), self.label)
 
     @property
+    def bin_count(self) -> int:
+        """The number of bins of each numeric column."""
+        return self.bins or 0
+
+    @property
+    def numeric_width(self) -> int:
+        """The number of model inputs that the numeric columns become."""
+        return len(self.numeric) * (1 + self.bin_count)
+
+    @property
     def input_width(self) -> int:
-        return len(self.numeric) + sum(spec.width for spec in self.categorical.values())
+        return self.numeric_width + sum(spec.width for spec in self.categorical.values())
 
 
 class LinearSpec(_Spec, frozen=True, tag="linear"):

@@ -33,6 +33,7 @@ from duotrain.inference.onnx_log import add_signed_log1p
 from duotrain.inference.onnx_module import convert_module
 from duotrain.inference.onnx_tolerance import check_tolerance
 from duotrain.model_file import FORMAT_VERSION, Model, compute_model_digest
+from duotrain.nn.bins import BIN_LIMIT, MAX_BIN_INPUT, get_bin_centers
 from duotrain.nn.float_model import iterate_layers
 from duotrain.nn.inputs import get_embedding_name
 from duotrain.nn.module_fingerprint import list_factories
@@ -140,7 +141,22 @@ def _add_numeric_inputs(builder: GraphBuilder) -> Sequence[_InputPart]:
     scale = add_constant(2.0**FEATURE_FRACTION_BITS)
     words = add_node("Floor", add_node("Add", add_node("Mul", values, scale), add_constant(0.5)))
     is_invalid = add_node("Cast", invalid_counts, to=TensorProto.BOOL)
+    if data.bin_count:
+        words = add_node("Concat", words, _add_bins(builder, words, data.bin_count), axis=1)
     return [_InputPart(add_node("Div", words, scale), is_invalid)]
+
+
+def _add_bins(builder: GraphBuilder, words: str, bin_count: int) -> str:
+    """Return the integers that `append_bins` appends, which float64 holds exactly."""
+    add_node, add_constant = builder.add_node, builder.add_constant
+    # With the 0.5, no quotient is near an integer, so `Floor` tolerates an inexact division.
+    scaled = add_node("Mul", words, add_constant(float(bin_count)))
+    dividends = add_node("Add", scaled, add_constant(BIN_LIMIT + 0.5))
+    positions = add_node("Floor", add_node("Div", dividends, add_constant(2.0 * BIN_LIMIT)))
+    centers = add_constant(get_bin_centers(1, bin_count).astype(np.float64))
+    inputs = add_node("Sub", add_node("Unsqueeze", positions, add_constant([2])), centers)
+    limits = [add_constant(sign * float(MAX_BIN_INPUT)) for sign in (-1, 1)]
+    return add_node("Clip", add_node("Flatten", inputs), *limits)
 
 
 def _add_categorical_inputs(builder: GraphBuilder) -> Sequence[_InputPart]:

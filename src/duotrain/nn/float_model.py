@@ -21,6 +21,7 @@ from duotrain.config.job import (
     get_output_width,
 )
 from duotrain.data.rows import FEATURE_FRACTION_BITS, Rows
+from duotrain.nn.bins import append_bins
 from duotrain.nn.inputs import InputEncoder
 from duotrain.nn.layers import add_linear_parameters
 from duotrain.nn.parameters import ParameterLayout
@@ -59,6 +60,7 @@ class FloatModel:
     def __init__(self, job: Job) -> None:
         self.layout = ParameterLayout()
         self._encoder = InputEncoder(job.data, self.layout)
+        self._bin_count = job.data.bin_count
         self._layers: list[tuple[_Layer, slice]] = []
         for name, spec, width in iterate_layers(job):
             start = self.layout.size
@@ -82,7 +84,7 @@ class FloatModel:
 
     def compute_logits(self, weights: Floats, rows: Rows) -> Floats:
         """Return the [n, k] outputs in evaluation mode."""
-        values = self._encode_rows(weights, rows)
+        values = self.encode_rows(weights, rows)
         for layer, indexes in self._layers:
             values = layer(weights[indexes], values, None)[0]
         return values
@@ -95,7 +97,7 @@ class FloatModel:
         compute_logit_gradient: Callable[[Floats, Floats], Floats],
     ) -> Floats:
         """Return the flat gradient, summed over the rows. The callback takes logits and labels."""
-        values = self._encode_rows(weights, rows)
+        values = self.encode_rows(weights, rows)
         backward_passes = []
         for layer, indexes in self._layers:
             values, backward = layer(weights[indexes], values, batch)
@@ -107,8 +109,9 @@ class FloatModel:
         self._encoder.add_gradient(gradient, rows.categories, row_gradient)
         return gradient
 
-    def _encode_rows(self, weights: Floats, rows: Rows) -> Floats:
-        numeric = decode_fixed(rows.numeric, FEATURE_FRACTION_BITS)
+    def encode_rows(self, weights: Floats, rows: Rows) -> Floats:
+        """Return the inputs of the first layer."""
+        numeric = decode_fixed(append_bins(rows.numeric, self._bin_count), FEATURE_FRACTION_BITS)
         if not self._encoder.columns:
             return numeric
         return np.hstack([numeric, self._encoder.encode_categories(weights, rows.categories, 1)])

@@ -13,6 +13,7 @@ from duotrain.config.job import (
     TorchSpec,
 )
 from duotrain.data.rows import Rows
+from duotrain.nn.bins import append_bins
 from duotrain.nn.inputs import InputEncoder
 from duotrain.nn.layers import add_linear_parameters
 from duotrain.nn.parameters import ParameterLayout
@@ -139,11 +140,12 @@ class SiloModel:
         return tape.gradient
 
     def _encode_rows(self, weights: Words, rows: Rows) -> Words:
+        numeric = append_bins(rows.numeric, self._job.data.bin_count)
         if not self._encoder.columns:
-            return rows.numeric
+            return numeric
         values = self._encoder.encode_categories(weights, rows.categories, 2**WEIGHT_FRACTION_BITS)
         values = round_shift(values, WEIGHT_FRACTION_BITS - ACTIVATION_FRACTION_BITS)
-        return np.concatenate([rows.numeric, values], axis=1)
+        return np.concatenate([numeric, values], axis=1)
 
 
 def create_silo_model(job: Job) -> SiloModel:

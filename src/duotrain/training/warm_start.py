@@ -36,7 +36,7 @@ def read_warm_start(job: Job, shapes: Mapping[str, tuple[int, ...]]) -> dict[str
         return {}
     path = Path(job.model.warm_start)
     model = read_model(path)
-    for key in ("numeric", "log1p", "standardize", "categorical"):
+    for key in ("numeric", "log1p", "standardize", "bins", "categorical"):
         if getattr(model.job.data, key) != getattr(job.data, key):
             raise ConfigError(
                 f"model.warm_start: {path} was trained with a different data.{key}; "
