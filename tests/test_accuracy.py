@@ -15,6 +15,7 @@ from duotrain.reference import CentralRun, run_reference
 from torch_oracle import OracleData, OracleRun, TorchModel, compute_distance
 
 RELU, LAYER_NORM = {"type": "relu"}, {"type": "layer_norm"}
+GELU = {"type": "gelu"}
 MODULE = {"type": "torch", "factory": "torch_modules:ResidualBlock", "out_features": 8}
 CATEGORICAL = {
     "merchant": {"buckets": 32, "embedding_dim": 3},
@@ -46,6 +47,7 @@ CASES = {
     "bins": {"data": {"bins": 6, "categorical": CATEGORICAL}},
     "bins_without_silo_layers": {"data": {"bins": 7}, "model": {"silo": []}},
     "bins_before_module": {"data": {"bins": 3}, "model": {"silo": [MODULE]}},
+    "gelu": {"model": {"silo": create_layers(16, GELU, 8, GELU)}},
     "module": {"model": {"silo": [MODULE]}, "data": {"categorical": CATEGORICAL}},
     "not_standardized": {"data": {"standardize": False}},
     "pos_weight": {"model": {"loss": {"type": "bce", "pos_weight": 5.0}}},

@@ -41,6 +41,7 @@ LAYERS = """
     { type = "linear", out_features = 9 }, { type = "layer_norm" }, { type = "relu" },
     { type = "dropout" }, { type = "linear", out_features = 6, bias = false },
 """
+GELU = '{ type = "gelu" }'
 MODULE = '{ type = "torch", factory = "torch_modules:ResidualBlock", out_features = 5 }'
 FACTORIES = ["torch_modules:ResidualBlock"]
 JOBS = {
@@ -52,6 +53,7 @@ JOBS = {
     "bins": {"columns": f"bins = 7\n{NUMERIC}{CATEGORICAL}"},
     "bins_without_silo_layers": {"columns": f"bins = 24\n{NUMERIC}", "silo": ""},
     "module_after_bins": {"columns": f"bins = 3\n{NUMERIC}{CATEGORICAL}", "silo": MODULE},
+    "gelu": {"silo": f"{GELU}, {LAYERS} {GELU}"},
     "module": {"silo": LAYERS + MODULE},
 }
 

@@ -22,6 +22,7 @@ from duotrain.reference import run_reference
 from duotrain.training.warm_start import read_warm_start
 
 LINEAR, RELU = {"type": "linear", "out_features": 8}, {"type": "relu"}
+GELU = {"type": "gelu"}
 TABLE = create_table(900)
 BANK_ROWS = {"a": np.r_[:300], "b": np.r_[300:500], "c": np.r_[500:600]}
 """Indexes into TABLE."""
@@ -85,6 +86,7 @@ def list_trained_rows(workspace, bank_rows):
     [
         ([LINEAR, RELU], {"silo": [LINEAR, {"type": "dropout"}]}),
         ([LINEAR], {"silo": [LINEAR, RELU]}),
+        ([LINEAR, RELU], {"silo": [LINEAR, GELU]}),
         ([LINEAR, {"type": "layer_norm"}], {"silo": [LINEAR, {"type": "layer_norm", "eps": 0.5}]}),
         ([LINEAR, RELU], {"loss": {"type": "mse"}}),
     ],

@@ -22,6 +22,7 @@ from duotrain.config.job import (
     CrossEntropySpec,
     DropoutSpec,
     FocalSpec,
+    GeluSpec,
     LayerNormSpec,
     LinearSpec,
     ReluSpec,
@@ -117,6 +118,8 @@ def _create_layers(specs, width):
             layers.append(nn.Linear(width, spec.out_features, spec.bias))
         elif isinstance(spec, ReluSpec):
             layers.append(nn.ReLU())
+        elif isinstance(spec, GeluSpec):
+            layers.append(nn.GELU())
         elif isinstance(spec, DropoutSpec):
             layers.append(nn.Dropout(spec.p))
         elif isinstance(spec, LayerNormSpec):

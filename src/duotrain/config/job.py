@@ -161,6 +161,10 @@ class ReluSpec(_Spec, frozen=True, tag="relu"):
     pass
 
 
+class GeluSpec(_Spec, frozen=True, tag="gelu"):
+    pass
+
+
 class DropoutSpec(_Spec, frozen=True, tag="dropout"):
     p: Annotated[float, Meta(ge=0, le=0.95)] = 0.5
 
@@ -180,7 +184,7 @@ class TorchSpec(_Spec, frozen=True, tag="torch"):
         )
 
 
-LayerSpec = LinearSpec | ReluSpec | DropoutSpec | LayerNormSpec | TorchSpec
+LayerSpec = LinearSpec | ReluSpec | GeluSpec | DropoutSpec | LayerNormSpec | TorchSpec
 Layers = Annotated[tuple[LayerSpec, ...], Meta(max_length=MAX_LAYER_COUNT)]
 
 

@@ -17,6 +17,7 @@ from onnx import TensorProto, helper
 from duotrain.compatibility.onnx_categories import add_legacy_indexes
 from duotrain.config.job import (
     CrossEntropySpec,
+    GeluSpec,
     LayerNormSpec,
     LayerSpec,
     LinearSpec,
@@ -27,6 +28,7 @@ from duotrain.config.job import (
 from duotrain.data.input_summary import get_null_values
 from duotrain.data.rows import FEATURE_FRACTION_BITS, FEATURE_LIMIT
 from duotrain.data.statistics import RAW_VALUE_LIMIT
+from duotrain.inference.onnx_activations import add_gelu
 from duotrain.inference.onnx_builder import ML_DOMAIN, RUNTIME_DOMAIN, STANDARD_DOMAIN, GraphBuilder
 from duotrain.inference.onnx_categories import add_category_indexes
 from duotrain.inference.onnx_log import add_signed_log1p
@@ -195,6 +197,8 @@ def _add_layer(builder: GraphBuilder, name: str, spec: LayerSpec, inputs: str) -
             return builder.add_node("Gemm", inputs, *parameters, transB=1)
         case ReluSpec():
             return builder.add_node("Relu", inputs)
+        case GeluSpec():
+            return add_gelu(builder, inputs)
         case LayerNormSpec():
             return _add_layer_norm(builder, name, spec, inputs)
         case _:  # Dropout is the identity in evaluation.

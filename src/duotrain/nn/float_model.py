@@ -12,6 +12,7 @@ import numpy as np
 
 from duotrain.config.job import (
     DropoutSpec,
+    GeluSpec,
     Job,
     LayerNormSpec,
     LayerSpec,
@@ -21,6 +22,7 @@ from duotrain.config.job import (
     get_output_width,
 )
 from duotrain.data.rows import FEATURE_FRACTION_BITS, Rows
+from duotrain.exact_math import compute_normal_distribution
 from duotrain.nn.bins import append_bins
 from duotrain.nn.inputs import InputEncoder
 from duotrain.nn.layers import add_linear_parameters
@@ -74,6 +76,8 @@ class FloatModel:
                 return partial(_apply_linear, spec)
             case ReluSpec():
                 return _apply_relu
+            case GeluSpec():
+                return _apply_gelu
             case DropoutSpec():
                 return partial(_apply_dropout, job.seed, name, spec)
             case LayerNormSpec():
@@ -134,6 +138,11 @@ def _apply_linear(
 
 def _apply_relu(_: Floats, inputs: Floats, __: TrainingBatch | None) -> tuple[Floats, Backward]:
     return np.maximum(inputs, 0.0), lambda gradient: (gradient * (inputs > 0), _NO_PARAMETERS)
+
+
+def _apply_gelu(_: Floats, inputs: Floats, __: TrainingBatch | None) -> tuple[Floats, Backward]:
+    cdf, density = compute_normal_distribution(inputs, np.exp)
+    return inputs * cdf, lambda gradient: (gradient * (cdf + inputs * density), _NO_PARAMETERS)
 
 
 def _apply_dropout(

@@ -6,14 +6,17 @@ import numpy as np
 
 from duotrain.config.job import (
     DropoutSpec,
+    GeluSpec,
     Job,
     LayerNormSpec,
+    LayerSpec,
     LinearSpec,
     ReluSpec,
     TorchSpec,
 )
 from duotrain.data.rows import Rows
 from duotrain.nn.bins import append_bins
+from duotrain.nn.gelu import Gelu
 from duotrain.nn.inputs import InputEncoder
 from duotrain.nn.layers import add_linear_parameters
 from duotrain.nn.parameters import ParameterLayout
@@ -62,9 +65,7 @@ class SiloModel:
                 self._first_backward_index = len(self._layers)
             self._layers.append(self._create_layer(f"silo.{index}", spec))
 
-    def _create_layer(
-        self, name: str, spec: LinearSpec | ReluSpec | DropoutSpec | LayerNormSpec | TorchSpec
-    ) -> SiloLayer:
+    def _create_layer(self, name: str, spec: LayerSpec) -> SiloLayer:
         width = self.output_width
         match spec:
             case LinearSpec(out_features=out_features, bias=has_bias):
@@ -74,6 +75,8 @@ class SiloModel:
                 return SiloLinear(name, indexes, out_features, has_bias, needs_input_gradient)
             case ReluSpec():
                 return SiloRelu()
+            case GeluSpec():
+                return Gelu(name)
             case DropoutSpec():
                 return Dropout(name, spec, self._job.seed)
             case LayerNormSpec(eps=eps):

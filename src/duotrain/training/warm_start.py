@@ -8,7 +8,7 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
-from duotrain.config.job import DropoutSpec, Job, LayerSpec, MseSpec, ReluSpec, TorchSpec
+from duotrain.config.job import DropoutSpec, GeluSpec, Job, LayerSpec, MseSpec, ReluSpec, TorchSpec
 from duotrain.data.statistics import Statistics
 from duotrain.errors import ConfigError
 from duotrain.model_file import MODEL_FILE_NAME, Model, read_model
@@ -141,7 +141,7 @@ def _find_moved_layers(job: Job, model: Model) -> dict[str, str]:
         {
             f"silo.{index}": isinstance(spec, TorchSpec)
             for index, spec in enumerate(specs)
-            if not isinstance(spec, DropoutSpec | ReluSpec)
+            if not isinstance(spec, DropoutSpec | GeluSpec | ReluSpec)
         }
         for specs in (model.job.model.silo, job.model.silo)
     )

@@ -1,6 +1,6 @@
 # Bit-exact GELU, and the range of row weights
 
-This entry describes commit 05ad4cc, which was never released. Its paths and links refer to that commit.
+The sections before "What the port changed" describe commit 05ad4cc, which was never released. Their paths refer to that commit.
 
 ## GELU
 
@@ -56,3 +56,13 @@ cores of a busy machine. `local` took 20 to 48 s for the training jobs and `pred
 | Evaluation of all rows with `steps = 0` | 20 s; 60 s with `local` | |
 
 On 5,000 rows with the demo job, `local` took at most 8.1 s with any feature, and the other commands at most 2.3 s.
+
+## What the port changed
+
+### GELU
+
+- The backward pass rounded to nearest, which erases a gradient of one unit wherever the slope is below 0.5. It now rounds through
+  `SiloTape.encode_gradient`, so it has dither in the jobs in which the other layers do.
+- The two interpolated tables and their C kernel became tables with an entry for each of the 917,504 inputs in [-7, 7). That needs no native
+  code, and lowers the error from 0.53 to 0.5 units. It costs 5.5 MB in each process that runs a GELU. I did not time it against the kernel.
+- ONNX uses the GELU that the export of PyTorch modules already had, so there is one such graph.
