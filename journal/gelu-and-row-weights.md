@@ -66,3 +66,9 @@ On 5,000 rows with the demo job, `local` took at most 8.1 s with any feature, an
 - The two interpolated tables and their C kernel became tables with an entry for each of the 917,504 inputs in [-7, 7). That needs no native
   code, and lowers the error from 0.53 to 0.5 units. It costs 5.5 MB in each process that runs a GELU. I did not time it against the kernel.
 - ONNX uses the GELU that the export of PyTorch modules already had, so there is one such graph.
+
+### Residual blocks
+
+A warm start may add or remove dropout, which moves the indexes in tensor names. Its comparison and its renaming read only the outer layer
+list, and the memory estimate would have missed a block's hidden activations. All three, and the parameter count, now descend into blocks;
+`Job.iterate_silo_layers` yields the nested names. The comparison keeps the nesting, because a ReLU inside a block and one after it have the same tensors.

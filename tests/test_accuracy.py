@@ -38,6 +38,10 @@ DEEP_LAYERS = create_layers(12, RELU, 10, RELU, 8, RELU, 1)
 UNBIASED = {"type": "linear", "out_features": 6, "bias": False}
 THREE_CLASSES = {"server": create_layers(6, RELU, 3)}
 HEAVY_WEIGHT = {"loss": {"type": "bce", "pos_weight": 1000.0}}
+RESIDUAL = {
+    "type": "residual",
+    "layers": create_layers(LAYER_NORM, 24, GELU, {"type": "dropout", "p": 0.2}, 12),
+}
 CASES = {
     **{f"cut_{index}": create_cut(DEEP_LAYERS, index) for index in range(len(DEEP_LAYERS) + 1)},
     "no_bias": create_cut(create_layers(UNBIASED, RELU, UNBIASED, RELU, 1), 2),
@@ -48,6 +52,8 @@ CASES = {
     "bins_without_silo_layers": {"data": {"bins": 7}, "model": {"silo": []}},
     "bins_before_module": {"data": {"bins": 3}, "model": {"silo": [MODULE]}},
     "gelu": {"model": {"silo": create_layers(16, GELU, 8, GELU)}},
+    "residual": {"model": {"silo": create_layers(12, RESIDUAL, RESIDUAL, GELU)}},
+    "residual_before_module": {"model": {"silo": create_layers(12, RESIDUAL, MODULE)}},
     "module": {"model": {"silo": [MODULE]}, "data": {"categorical": CATEGORICAL}},
     "not_standardized": {"data": {"standardize": False}},
     "pos_weight": {"model": {"loss": {"type": "bce", "pos_weight": 5.0}}},

@@ -42,6 +42,7 @@ LAYERS = """
     { type = "dropout" }, { type = "linear", out_features = 6, bias = false },
 """
 GELU = '{ type = "gelu" }'
+RESIDUAL = f'{{ type = "residual", layers = [{GELU}, {LAYERS}] }}'
 MODULE = '{ type = "torch", factory = "torch_modules:ResidualBlock", out_features = 5 }'
 FACTORIES = ["torch_modules:ResidualBlock"]
 JOBS = {
@@ -54,6 +55,8 @@ JOBS = {
     "bins_without_silo_layers": {"columns": f"bins = 24\n{NUMERIC}", "silo": ""},
     "module_after_bins": {"columns": f"bins = 3\n{NUMERIC}{CATEGORICAL}", "silo": MODULE},
     "gelu": {"silo": f"{GELU}, {LAYERS} {GELU}"},
+    "residual": {"silo": LAYERS + RESIDUAL},
+    "module_after_residual": {"silo": f"{LAYERS} {RESIDUAL}, {MODULE}"},
     "module": {"silo": LAYERS + MODULE},
 }
 

@@ -26,6 +26,7 @@ from duotrain.config.job import (
     LayerNormSpec,
     LinearSpec,
     ReluSpec,
+    ResidualSpec,
     SgdSpec,
     get_output_width,
 )
@@ -94,12 +95,18 @@ class TorchModel(nn.Module):
             else:
                 parts.append(F.one_hot(indexes, spec.category_count).to(self.dtype))
         values = torch.cat(parts, dim=1)
-        for index, (spec, layer) in enumerate(zip(self.job.model.silo, self.silo, strict=True)):
+        return self._apply_layers("silo", self.job.model.silo, values, step, row_indexes)
+
+    def _apply_layers(self, prefix, specs, values, step, row_indexes):
+        for index, (spec, layer) in enumerate(zip(specs, self.get_submodule(prefix), strict=True)):
             if isinstance(spec, DropoutSpec) and step is not None:
                 factors = draw_dropout_factors(
-                    self.job.seed, f"silo.{index}", spec, step, row_indexes, values.shape[1]
+                    self.job.seed, f"{prefix}.{index}", spec, step, row_indexes, values.shape[1]
                 )
                 values = values * torch.from_numpy(factors != 0) / (1 - spec.p)
+            elif isinstance(spec, ResidualSpec):
+                name = f"{prefix}.{index}.layers"
+                values = values + self._apply_layers(name, spec.layers, values, step, row_indexes)
             else:
                 values = layer(values)
         return values
@@ -120,6 +127,8 @@ def _create_layers(specs, width):
             layers.append(nn.ReLU())
         elif isinstance(spec, GeluSpec):
             layers.append(nn.GELU())
+        elif isinstance(spec, ResidualSpec):
+            layers.append(nn.ModuleDict({"layers": _create_layers(spec.layers, width)}))
         elif isinstance(spec, DropoutSpec):
             layers.append(nn.Dropout(spec.p))
         elif isinstance(spec, LayerNormSpec):

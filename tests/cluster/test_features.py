@@ -93,7 +93,15 @@ JOBS = {
         "data": {"bins": 5, "categorical": ONE_HOT, "validation_fraction": 0.2},
         "model": {"silo": []},
     },
-    "gelu": {"model": {"silo": [create_linear(8), {"type": "gelu"}]}},
+    "bins_gelu_residual": {
+        "data": {"bins": 5, "validation_fraction": 0.2},
+        "model": {
+            "silo": [
+                create_linear(8),
+                {"type": "residual", "layers": [{"type": "gelu"}, create_linear(8)]},
+            ]
+        },
+    },
     "no_server_layers_clipping": {
         "data": {"categorical": EMBEDDED, "validation_fraction": 0.2},
         "model": {"silo": [create_linear(6), RELU, create_linear(1)], "server": []},

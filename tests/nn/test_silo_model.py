@@ -26,9 +26,24 @@ GELU = '{ type = "gelu" }'
 DROPOUT = '{ type = "dropout", p = 0.3 }'
 ONE_HOT = 'channel = { values = ["pos", "web"] }'
 EMBEDDED = f"{ONE_HOT}\nbank = {{ buckets = 9, embedding_dim = 3 }}"
+
+
+def format_residual(*layers):
+    return f'{{ type = "residual", layers = [{", ".join(layers)}] }}'
+
+
 MODELS = {
     "linear": ([LINEAR, RELU, UNBIASED, LINEAR, RELU], ""),
     "gelu": ([GELU, LINEAR, GELU, UNBIASED, GELU], EMBEDDED),
+    "residual": ([LINEAR, format_residual(LAYER_NORM, UNBIASED, GELU, DROPOUT, LINEAR), RELU], ""),
+    "leading_residual": (
+        [
+            format_residual(RELU),
+            format_residual(DROPOUT, LINEAR, RELU, LINEAR.replace("12", "5")),
+            format_residual(GELU),
+        ],
+        "",
+    ),
     "one_hot": ([LINEAR], ONE_HOT),
     "embeddings": ([RELU, LINEAR, RELU], EMBEDDED),
     "embeddings_only": ([DROPOUT], EMBEDDED),
@@ -146,6 +161,12 @@ def test_gelu_keeps_gradients_below_half_a_unit():
     _, gradient = run_passes(model, weights, rows, np.arange(row_count), cut_gradient)
     gradients = model.layout.to_tensors(decode_fixed(gradient, model.gradient_fraction_bits))
     np.testing.assert_allclose(gradients["silo.0.bias"], 0.1325, rtol=0.04)
+
+
+def test_a_chain_of_residual_sums_is_refused_before_it_wraps():
+    job = create_job([format_residual(RELU)] * 64)
+    with pytest.raises(RangeError, match=r"input to silo\.1\d exceeds"):
+        create_silo_model(job).forward(np.zeros(0, int), draw_rows(job), np.arange(ROW_COUNT), 1)
 
 
 def test_empty_model_returns_the_encoded_features():

@@ -7,7 +7,7 @@ values; msgspec adds the key's path to the ValueError that it raises.
 import math
 import re
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from typing import Annotated, Literal
 
 import msgspec
@@ -184,7 +184,16 @@ class TorchSpec(_Spec, frozen=True, tag="torch"):
         )
 
 
-LayerSpec = LinearSpec | ReluSpec | GeluSpec | DropoutSpec | LayerNormSpec | TorchSpec
+BranchLayerSpec = LinearSpec | ReluSpec | GeluSpec | DropoutSpec | LayerNormSpec
+
+
+class ResidualSpec(_Spec, frozen=True, tag="residual"):
+    """Adds the output of `layers` to their input."""
+
+    layers: Annotated[tuple[BranchLayerSpec, ...], Meta(min_length=1, max_length=MAX_LAYER_COUNT)]
+
+
+LayerSpec = BranchLayerSpec | ResidualSpec | TorchSpec
 Layers = Annotated[tuple[LayerSpec, ...], Meta(max_length=MAX_LAYER_COUNT)]
 
 
@@ -251,6 +260,32 @@ class ModelSpec(_Spec, frozen=True):
 def get_output_width(layers: Iterable[LayerSpec], input_width: int) -> int:
     widths = [layer.out_features for layer in layers if isinstance(layer, LinearSpec | TorchSpec)]
     return widths[-1] if widths else input_width
+
+
+def iterate_layer_list(
+    prefix: str, layers: Iterable[LayerSpec], width: int
+) -> Iterator[tuple[str, LayerSpec, int]]:
+    """Yield each layer's name, specification and input width. The first has `width` inputs."""
+    for index, layer in enumerate(layers):
+        yield f"{prefix}.{index}", layer, width
+        width = get_output_width([layer], width)
+
+
+def iterate_branch(
+    name: str, block: ResidualSpec, width: int
+) -> Iterator[tuple[str, LayerSpec, int]]:
+    """Like `iterate_layer_list`, for the layers of the residual block `name`."""
+    return iterate_layer_list(f"{name}.layers", block.layers, width)
+
+
+def _count_layer_parameters(layers: Iterable[tuple[str, LayerSpec, int]]) -> int:
+    count = 0
+    for _, layer, width in layers:
+        if isinstance(layer, LinearSpec):
+            count += (width + layer.bias) * layer.out_features
+        elif isinstance(layer, LayerNormSpec):
+            count += 2 * width
+    return count
 
 
 class SgdSpec(_Spec, frozen=True, tag="sgd"):
@@ -363,7 +398,15 @@ class Job(_Spec, frozen=True, kw_only=True):
                 "and model.silo = [] keeps every weight on shares; remove embedding_dim "
                 "to make the column one-hot",
             )
-        parameter_count = self._count_parameters(self.model.silo + self.model.server)
+        for name, layer, width in self.iterate_silo_layers():
+            if isinstance(layer, ResidualSpec):
+                _require_true(
+                    get_output_width(layer.layers, width) == width,
+                    f"model.{name} adds the output of its layers to {width} inputs; "
+                    f"set out_features = {width} in its last linear layer",
+                )
+        server_layers = iterate_layer_list("server", self.model.server, self.get_cut_width())
+        parameter_count = self._count_silo_parameters() + _count_layer_parameters(server_layers)
         _require_true(
             parameter_count <= MAX_PARAMETER_COUNT,
             f"the model has {parameter_count} parameters and the limit is {MAX_PARAMETER_COUNT}; "
@@ -394,25 +437,24 @@ class Job(_Spec, frozen=True, kw_only=True):
 
     def get_checkpoint_interval(self) -> int:
         """The default bounds the summed silo gradients that an empty server has to copy."""
-        step_count = CHECKPOINT_RETAINED_WORD_COUNT // max(
-            1, self._count_parameters(self.model.silo)
-        )
+        step_count = CHECKPOINT_RETAINED_WORD_COUNT // max(1, self._count_silo_parameters())
         default = min(
             max(step_count, MIN_DEFAULT_CHECKPOINT_INTERVAL), MAX_DEFAULT_CHECKPOINT_INTERVAL
         )
         return self.training.checkpoint_interval or default
 
-    def _count_parameters(self, layers: Iterable[LayerSpec]) -> int:
+    def iterate_silo_layers(self) -> Iterator[tuple[str, LayerSpec, int]]:
+        """Like `iterate_layer_list`, with the layers of each residual block after that block."""
+        silo_layers = iterate_layer_list("silo", self.model.silo, self.data.input_width)
+        for name, layer, width in silo_layers:
+            yield name, layer, width
+            if isinstance(layer, ResidualSpec):
+                yield from iterate_branch(name, layer, width)
+
+    def _count_silo_parameters(self) -> int:
         categoricals = self.data.categorical.values()
         count = sum(spec.category_count * (spec.embedding_dim or 0) for spec in categoricals)
-        width = self.data.input_width
-        for layer in layers:
-            if isinstance(layer, LinearSpec):
-                count += (width + layer.bias) * layer.out_features
-            elif isinstance(layer, LayerNormSpec):
-                count += 2 * width
-            width = get_output_width([layer], width)
-        return count
+        return count + _count_layer_parameters(self.iterate_silo_layers())
 
     def get_cut_width(self) -> int:
         """Return the width of the activations that a silo shares with the servers."""

@@ -23,7 +23,9 @@ from duotrain.config.job import (
     LinearSpec,
     MseSpec,
     ReluSpec,
+    ResidualSpec,
     TorchSpec,
+    iterate_branch,
 )
 from duotrain.data.input_summary import get_null_values
 from duotrain.data.rows import FEATURE_FRACTION_BITS, FEATURE_LIMIT
@@ -66,7 +68,7 @@ def build_onnx_model(model: Model) -> onnx.ModelProto:
             graph = convert_module(model, name, spec, width, _OPSET_VERSIONS[STANDARD_DOMAIN])
             values = _add_torch_module(builder, name, graph, values)
         else:
-            values = _add_layer(builder, name, spec, values)
+            values = _add_layer(builder, name, spec, width, values)
     logits = builder.add_node("Identity", values, output="logits")
     if isinstance(loss := job.model.loss, MseSpec):
         scaled = builder.add_node("Mul", logits, builder.add_constant(loss.target_std))
@@ -189,7 +191,7 @@ def _add_categorical_inputs(builder: GraphBuilder) -> Sequence[_InputPart]:
     return parts
 
 
-def _add_layer(builder: GraphBuilder, name: str, spec: LayerSpec, inputs: str) -> str:
+def _add_layer(builder: GraphBuilder, name: str, spec: LayerSpec, width: int, inputs: str) -> str:
     match spec:
         case LinearSpec():
             suffixes = ("weight", "bias") if spec.bias else ("weight",)
@@ -199,6 +201,11 @@ def _add_layer(builder: GraphBuilder, name: str, spec: LayerSpec, inputs: str) -
             return builder.add_node("Relu", inputs)
         case GeluSpec():
             return add_gelu(builder, inputs)
+        case ResidualSpec():
+            values = inputs
+            for layer in iterate_branch(name, spec, width):
+                values = _add_layer(builder, *layer, values)
+            return builder.add_node("Add", inputs, values)
         case LayerNormSpec():
             return _add_layer_norm(builder, name, spec, inputs)
         case _:  # Dropout is the identity in evaluation.
