@@ -98,3 +98,4 @@ columns, 1,500 AdamW steps of 512 rows, one seed, and 20,000 new rows, against t
 
 With the old margin, a third of the rows of the deep job with 48 bins were outside. The factor `ceil(sqrt(b) / 4)` covers each measured job
 with bins, at the cost of wider bounds. The deep job without bins also has rows outside, which each bank's warning reports.
+A later run of the deep job with 200 bins per column, and so a factor of 12, reached 0.67 of its new margin.

@@ -56,6 +56,12 @@ def compute_torch_losses(spec, logits, labels):
     return F.mse_loss(outputs, labels, reduction="none")
 
 
+def compute_row_losses(spec, logits, rows):
+    """Return the loss of each row of a `Rows`, times its weight."""
+    losses = compute_torch_losses(spec, logits, torch.tensor(rows.labels))
+    return losses if rows.weights is None else losses * torch.tensor(rows.weights)
+
+
 def append_torch_bins(x, bin_count):
     """The definition in docs/models.md."""
     bins = ((x[:, :, None] + 3) * bin_count / 6 - torch.arange(bin_count)).clamp(0, 1) - 0.5
@@ -153,6 +159,7 @@ class OracleData:
         self.training_rows = np.delete(np.arange(len(table)), self.held_out_rows)
         self.stream = BatchStream(job, [len(self.training_rows)])
         self.labels = table[job.data.label].to_numpy().astype(np.float64)
+        self.weights = table[job.data.weight].to_numpy() if job.data.weight else np.ones(len(table))
         self.numeric = np.empty((len(table), len(job.data.numeric)))
         for index, name in enumerate(job.data.numeric):
             values = table[name].to_numpy().astype(np.float64)
@@ -192,7 +199,8 @@ class OracleRun:
             logits = model(data.numeric[rows], data.categories[rows], self.step, rows)
             labels = torch.as_tensor(data.labels[rows], dtype=model.dtype)
             self._optimizer.zero_grad()
-            compute_torch_losses(job.model.loss, logits, labels).mean().backward()
+            weights = labels.new_tensor(data.weights[rows])
+            (compute_torch_losses(job.model.loss, logits, labels) * weights).mean().backward()
             if job.training.max_grad_norm is not None:
                 nn.utils.clip_grad_norm_(model.parameters(), job.training.max_grad_norm)
             self._optimizer.step()

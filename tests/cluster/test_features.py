@@ -102,6 +102,17 @@ JOBS = {
             ]
         },
     },
+    **{
+        f"row_weights_{name}": {
+            "data": {"label": label, "weight": "segment", "validation_fraction": 0.2},
+            "model": model,
+        }
+        for name, label, model in (
+            ("with_silo_layers", "is_fraud", {}),
+            ("bce_on_shares", "is_fraud", {"silo": [], "loss": {"type": "bce", "pos_weight": 3.3}}),
+            ("mse_on_shares", "target", {"silo": [], "loss": {"type": "mse"}}),
+        )
+    },
     "no_server_layers_clipping": {
         "data": {"categorical": EMBEDDED, "validation_fraction": 0.2},
         "model": {"silo": [create_linear(6), RELU, create_linear(1)], "server": []},

@@ -27,6 +27,7 @@ MAX_PARAMETER_COUNT = 2**24
 MAX_BATCH_SIZE = 65536
 MAX_STEP_COUNT = 10**8
 MAX_CLASS_WEIGHT = 10_000
+DEFAULT_MAX_ROW_WEIGHT, MAX_ROW_WEIGHT = 16.0, 256
 CHECKPOINT_RETAINED_WORD_COUNT = 2**21
 MIN_DEFAULT_CHECKPOINT_INTERVAL, MAX_DEFAULT_CHECKPOINT_INTERVAL = 8, 50
 
@@ -102,8 +103,16 @@ class DataSpec(_Spec, frozen=True):
     categorical: dict[Name, CategoricalSpec] = {}
     split_key: Name | msgspec.UnsetType = msgspec.UNSET
     bins: Annotated[int, Meta(ge=0, le=MAX_BIN_COUNT)] | msgspec.UnsetType = msgspec.UNSET
+    weight: Name | msgspec.UnsetType = msgspec.UNSET
+    max_weight: Annotated[float, Meta(ge=1, le=MAX_ROW_WEIGHT)] | msgspec.UnsetType = msgspec.UNSET
 
     def __post_init__(self) -> None:
+        if self.max_weight == DEFAULT_MAX_ROW_WEIGHT:
+            msgspec.structs.force_setattr(self, "max_weight", msgspec.UNSET)
+        _require_true(
+            bool(self.weight) or not self.max_weight,
+            "max_weight has no effect without a column of row weights; set weight",
+        )
         if self.bins == 0:
             msgspec.structs.force_setattr(self, "bins", msgspec.UNSET)
         _require_true(
@@ -117,7 +126,8 @@ class DataSpec(_Spec, frozen=True):
         )
         # Surrounding spaces do not count when a name is matched to a file's column.
         _require_distinct(
-            map(str.strip, self.column_names), "among label, numeric and categorical, the column"
+            map(str.strip, self.column_names),
+            "among label, weight, numeric and categorical, the column",
         )
         _require_distinct(self.log1p, "in log1p, the column")
         for name in self.log1p:
@@ -134,8 +144,17 @@ class DataSpec(_Spec, frozen=True):
 
     @property
     def column_names(self) -> tuple[str, ...]:
-        """Every declared column: numeric, then categorical in sorted order, then the label."""
-        return (*self.numeric, *sorted(self.categorical), self.label)
+        """Every declared column: the inputs, then any row weight, then the label."""
+        return (*self.input_names, *([self.weight] if self.weight else []), self.label)
+
+    @property
+    def input_names(self) -> tuple[str, ...]:
+        """The columns that the model reads: numeric, then categorical in sorted order."""
+        return (*self.numeric, *sorted(self.categorical))
+
+    @property
+    def max_row_weight(self) -> float:
+        return (self.max_weight or DEFAULT_MAX_ROW_WEIGHT) if self.weight else 1.0
 
     @property
     def bin_count(self) -> int:
@@ -412,6 +431,11 @@ class Job(_Spec, frozen=True, kw_only=True):
             f"the model has {parameter_count} parameters and the limit is {MAX_PARAMETER_COUNT}; "
             "reduce out_features, buckets or embedding_dim",
         )
+        _require_true(
+            self._get_max_class_weight() * self.data.max_row_weight <= MAX_CLASS_WEIGHT,
+            f"data.max_weight ({self.data.max_row_weight:g}) times the largest class weight "
+            f"exceeds {MAX_CLASS_WEIGHT}; lower one of them",
+        )
         if stopping := self.validation.early_stopping:
             metrics = _STOPPING_METRICS.get(type(self.model.loss), _BINARY_METRICS)
             _require_true(
@@ -473,10 +497,16 @@ class Job(_Spec, frozen=True, kw_only=True):
         if self.precision.gradient_scale is not None:
             return self.precision.gradient_scale
         if isinstance(self.model.loss, MseSpec):
-            return 16
-        if isinstance(self.training.optimizer, SgdSpec):
-            return 1 << max(0, self._get_class_weight_bits() - _SGD_RESOLUTION_BITS)
-        return 1 << (self._get_class_weight_bits() - self.get_headroom_bits())
+            bit_count = 4
+        elif isinstance(self.training.optimizer, SgdSpec):
+            bit_count = max(0, self._get_class_weight_bits() - _SGD_RESOLUTION_BITS)
+        else:
+            bit_count = self._get_class_weight_bits() - self.get_headroom_bits()
+        # Unlike a class weight, the largest row weight may apply to most rows of a batch.
+        return 1 << (bit_count + self.get_row_weight_bits())
+
+    def get_row_weight_bits(self) -> int:
+        return _count_weight_bits(self.data.max_row_weight)
 
     def get_headroom_bits(self) -> int:
         """Return the bits by which the limits on one row's gradient exceed `gradient_scale`.
@@ -489,7 +519,9 @@ class Job(_Spec, frozen=True, kw_only=True):
         return min(max(0, self._get_class_weight_bits() - _SCALE_ONLY_BITS), _MAX_HEADROOM_BITS)
 
     def _get_class_weight_bits(self) -> int:
-        """Return the least n >= 0 for which no class weight exceeds 2**n."""
+        return _count_weight_bits(self._get_max_class_weight())
+
+    def _get_max_class_weight(self) -> float:
         match self.model.loss:
             case BceSpec(pos_weight=largest_weight):
                 pass
@@ -497,7 +529,12 @@ class Job(_Spec, frozen=True, kw_only=True):
                 largest_weight = max(weight or (1.0,))
             case _:
                 largest_weight = 1.0
-        return (math.ceil(largest_weight) - 1).bit_length()
+        return largest_weight
+
+
+def _count_weight_bits(weight: float) -> int:
+    """Return the least n >= 0 for which `weight` is at most 2**n."""
+    return (math.ceil(weight) - 1).bit_length()
 
 
 _SGD_RESOLUTION_BITS = 4  # SGD trades this much of the class weight's range for resolution.
