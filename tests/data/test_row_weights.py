@@ -1,5 +1,7 @@
 """`data.weight`: reading, caching, refusals, and the weighted validation loss."""
 
+import contextlib
+
 import numpy as np
 import onnxruntime
 import pyarrow as pa
@@ -10,6 +12,7 @@ from cluster_harness import create_table, create_workspace
 from data_fixtures import create_job, load_rows
 from duotrain import api
 from duotrain.config.job_file import get_job_hash
+from duotrain.data.rows import Rows
 from duotrain.data.table import scan_table
 from duotrain.errors import ConfigError, DataError
 from duotrain.inference.export import export_model
@@ -18,6 +21,9 @@ from duotrain.model_file import MODEL_FILE_NAME, read_model
 from duotrain.nn.metrics import compute_metrics, summarize_scores
 from duotrain.nn.resolution import count_lost_bits
 from duotrain.nn.silo_limits import BackwardPlan
+from duotrain.training.plain_rows import RowInputs, add_chunk_terms, create_central_model
+from duotrain.training.row_pool import RowPool
+from duotrain.training.silo_data import Chunk
 
 JOB = create_job(data={"weight": "w", "categorical": {"c": {"values": [0, 1, 2]}}})
 
@@ -127,3 +133,21 @@ def test_scoring_and_a_warm_start_need_no_weight_column(tmp_path):
     (scores,) = onnxruntime.InferenceSession(onnx_path).run(["scores"], {"numeric": numeric})
     expected = pyarrow.parquet.read_table(scores_path)["score"]
     np.testing.assert_allclose(scores[:, 0], expected, rtol=0, atol=1e-9)
+
+
+def test_row_pool_passes_the_weights_to_its_processes():
+    job = create_job(data={"weight": "w"}, training={"batch_size": 64})
+    model, indexes = create_central_model(job), np.arange(64)
+    rows = Rows(indexes[:, None] << 10, np.empty((64, 0), np.int64), indexes % 2.0, indexes / 4)
+    chunk = Chunk(rows, indexes)
+    silo_weights = model.silo.encode_weights(model.silo.create_initial_weights())
+    server_state = model.server.create_state(model.server.layout.create_initial_weights(job.seed))
+    inputs = RowInputs("step", 1, silo_weights, [server_state[0]])
+    halves = [chunk.select_rows(span) for span in (slice(32), slice(32, 64))]
+    with contextlib.closing(RowPool(model, 2)) as pool:
+        pool.start_rows(inputs, Chunk.concatenate(halves))
+        actual = pool.finish_rows("step")
+        expected = {name: np.zeros_like(words) for name, words in actual.items()}
+        add_chunk_terms(model, inputs, chunk, expected)
+        assert any(words.any() for words in expected.values())
+        np.testing.assert_equal(actual, expected)
