@@ -1,6 +1,7 @@
 # What bounds a step with Adam
 
-This entry describes commit 05ad4cc, which was never released. Its paths and links refer to that commit.
+This work was done on the unreleased commit 05ad4cc and then [ported](#what-the-port-changed). The figures before that section, and the
+files in `experiments/`, belong to that commit's line.
 
 ## Problem
 
@@ -77,3 +78,8 @@ Each ratio rests on one run of 2c5c32f, and 119 is low for it. Against its usual
 | Run the last shard on a second pair too | Up to 35 ms | 4 MB more material for each such shard, and the pairs must agree on the winner's shares |
 | Reveal the logits before `u`, so that the gradient does not wait for the largest bank's download of 3.5 MB | 10 to 20 ms | The private job's 64-bit products in every row task |
 | Multiply the rows by each shard's weights as they arrive | 3 ms | Eight products per chunk in place of one |
+
+## What the port changed
+
+Nothing in this entry was code to port. [The circuits](compiled-circuits.md#what-the-port-changed) and
+[the shorter chain](fixed-chain.md#what-the-port-changed) were ported, and give the same 17 rounds. ADOPT was not.

@@ -1,6 +1,7 @@
 # Compiled circuits, and what a round, a sent word and a dealt word cost
 
-This entry describes commit 05ad4cc, which was never released. Its paths and links refer to that commit.
+This work was done on the unreleased commit 05ad4cc and then [ported](#what-the-port-changed). The figures before that section, and the
+files in `experiments/`, belong to that commit's line.
 
 ## Problem
 
@@ -104,3 +105,25 @@ sum that the workers send to the banks, and one of them then often takes 15 to 3
   three more trades of words for rounds.
 - The pad test failed for the primary server at first. It removes whole draws, and one draw now pads rows that depend on each
   other in triangular order. It now also varies the rows of such a draw one by one.
+
+## What the port changed
+
+The circuits came without ADOPT and the integer loss, so the operations that only those use stayed behind.
+
+- **Equal shifts.** `_get_share_bits` looked each offset up by its shift, so two roundings with one shift
+  [gave a wrong result](bugs/equal-shift-truncations.md). One offset per rounding fixes that but breaks `truncate_twice`, whose two
+  candidates share one estimate. So an operand now names its estimates' roundings separately.
+- **The wide rules** had no counterpart in 05ad4cc. They keep their integers, and share the compiled carry through `Residual.subtract`.
+- **The gradient is an argument** of `start_update`. Only ADOPT had rounds before the gradient, which needed a function that loads it.
+
+Counts from `training/step_cost.py`, and from the test harness for the wide rules. Each cell is d26514a, then the port.
+
+| Program | Rounds | Bytes dealt |
+|---|---|---|
+| The main job's SGD until the weights, per parameter | 6, 5 | 93, 112 |
+| The same with Adam | 19, 17 | 473, 514 |
+| Wide SGD, per parameter | 24, 23 | 141, 149 |
+| Wide Adam, per parameter | 32, 30 | 828, 869 |
+| A private step with `bce` and 128 hidden units, per row | 394, 394 | 32,255, 32,238 |
+
+So the float loss on shares neither gains nor loses. The circuits were not timed by themselves after the port.
