@@ -2,10 +2,12 @@
 
 identity.json    the format version, the name and the storage key (mode 0600)
 key-N.pem        the TLS private key and certificate of rotation N (mode 0600)
-certificate.pem  the newest certificate, the only file that leaves the machine
+certificate.pem  the newest certificate, which the other parties pin
+request.csr      a signing request for the party's CA, after `keygen --csr`
 """
 
 import os
+import re
 import secrets
 from dataclasses import dataclass, field
 from datetime import timedelta
@@ -23,7 +25,7 @@ STORAGE_KEY_BYTES = 32
 DEFAULT_VALIDITY = timedelta(days=730)
 CERTIFICATE_FILE_NAME = "certificate.pem"
 _METADATA_FILE_NAME = "identity.json"
-_CERTIFICATE_HEADER = "-----BEGIN CERTIFICATE-----"
+_CERTIFICATE_PATTERN = re.compile(r"-----BEGIN CERTIFICATE-----[^-]+-----END CERTIFICATE-----")
 
 
 class _Metadata(msgspec.Struct, forbid_unknown_fields=True):
@@ -105,14 +107,49 @@ def rotate_certificate(directory: Path, validity: timedelta = DEFAULT_VALIDITY) 
     return load_identity(directory)
 
 
+def write_signing_request(identity: Identity) -> Path:
+    """Write a request that a CA certify the newest key, and return its path."""
+    from duotrain.net.certificates import create_signing_request, read_private_key
+
+    credential, path = identity.credentials[0], identity.directory / "request.csr"
+    key = read_private_key(credential.key_path)
+    _write_file(path, create_signing_request(identity.name, key), 0o644)
+    return path
+
+
+def install_certificate(
+    identity: Identity, certificate_path: Path, key_path: Path | None = None
+) -> Identity:
+    """Add a CA's certificate for the key in `key_path`, or else for a key of `identity`."""
+    from duotrain.net import certificates
+
+    certificate = certificates.parse_leaf_certificate(
+        certificate_path.read_bytes(), certificate_path
+    )
+    paths = [key_path] if key_path else [item.key_path for item in identity.credentials]
+    for path in paths:
+        key = certificates.read_private_key(path)
+        if certificates.matches_private_key(certificate, key):
+            _write_credential(identity.directory, certificates.encode_private_key(key), certificate)
+            return load_identity(identity.directory)
+    raise ConfigError(
+        f"{certificate_path} matches no private key in {key_path or identity.directory}; "
+        "have the CA sign the request from `keygen --csr`, or pass the certificate's key as --key"
+    )
+
+
 def _add_credential(name: str, directory: Path, validity: timedelta) -> None:
     # Running nodes never create certificates, so they do not load cryptography.x509.
-    from duotrain.net.certificates import create_key_and_certificate
+    from duotrain.net.certificates import create_key_and_certificate, encode_private_key
 
     key, certificate = create_key_and_certificate(name, validity)
+    _write_credential(directory, encode_private_key(key), certificate)
+
+
+def _write_credential(directory: Path, key: bytes, certificate: str) -> None:
     index = max(_find_key_paths(directory), default=0) + 1
-    _write_file(directory / f"key-{index}.pem", key + certificate, 0o600)
-    _write_file(directory / CERTIFICATE_FILE_NAME, certificate, 0o644)
+    _write_file(directory / f"key-{index}.pem", key + certificate.encode(), 0o600)
+    _write_file(directory / CERTIFICATE_FILE_NAME, certificate.encode(), 0o644)
 
 
 def _find_key_paths(directory: Path) -> dict[int, Path]:
@@ -121,10 +158,11 @@ def _find_key_paths(directory: Path) -> dict[int, Path]:
 
 
 def _read_credential(key_path: Path) -> Credential:
-    _, header, body = _read_private_file(key_path).decode("latin-1").partition(_CERTIFICATE_HEADER)
-    if not header:
+    """Any certificates after the first are its issuers', which no peer needs."""
+    match = _CERTIFICATE_PATTERN.search(_read_private_file(key_path).decode("latin-1"))
+    if match is None:
         raise ConfigError(f"{key_path} holds no certificate; restore it from a backup")
-    return Credential(header + body, key_path)
+    return Credential(match[0] + "\n", key_path)
 
 
 def _read_private_file(path: Path) -> bytes:

@@ -25,6 +25,7 @@ from duotrain.net.frames import Part
 # Plaintext bytes per socket call. A chunk stays in the L2 cache between the cipher and the kernel.
 CHUNK_BYTES = 256 * 1024
 _CIPHER_SUITE = b"TLS_AES_256_GCM_SHA384"
+_X509_PURPOSE_ANY = 7
 
 _binding: Any = Binding()
 _ffi, _lib = _binding.ffi, _binding.lib
@@ -57,6 +58,10 @@ class TlsContext:
         # Without resumption, every connection verifies the peer's certificate.
         _lib.SSL_CTX_set_options(self.handle, _lib.SSL_OP_NO_TICKET)
         _lib.SSL_CTX_set_session_cache_mode(self.handle, _lib.SSL_SESS_CACHE_OFF)
+        # The pin authorizes a certificate, whatever its issuer and its extended key usage.
+        store = _lib.SSL_CTX_get_cert_store(self.handle)
+        _lib.X509_STORE_set_flags(store, _lib.X509_V_FLAG_PARTIAL_CHAIN)
+        _lib.X509_STORE_set_purpose(store, _X509_PURPOSE_ANY)
         path = os.fsencode(key_path)
         if not (
             _lib.SSL_CTX_set_min_proto_version(self.handle, _lib.TLS1_3_VERSION)
