@@ -27,6 +27,7 @@ from duotrain.net.certificates import MAX_CHAIN_BYTES, inspect_certificate, pars
 from duotrain.net.identity import (
     CERTIFICATE_FILE_NAME,
     DEFAULT_VALIDITY,
+    encrypt_identity,
     generate_identity,
     has_identity,
     install_certificate,
@@ -34,6 +35,7 @@ from duotrain.net.identity import (
     rotate_certificate,
     write_signing_request,
 )
+from duotrain.net.passphrase import read_passphrase
 from duotrain.training.model import SplitModel
 
 
@@ -57,6 +59,9 @@ def generate_keys(
     key_path: Annotated[
         Path | None, Option("--key", help="The key of --certificate, if keygen did not create it.")
     ] = None,
+    passphrase_path: Annotated[
+        Path | None, Option("--encrypt-with", help="A file with a new passphrase for all keys.")
+    ] = None,
 ) -> None:
     """Create a party's identity. Only its certificate leaves the machine."""
     check_party_name(name)
@@ -65,17 +70,20 @@ def generate_keys(
         raise ConfigError("--key needs its certificate; pass --certificate too")
     if certificate_path and (rotate or writes_request):
         raise ConfigError("--certificate adds an issued certificate; omit --rotate and --csr")
+    passphrase = read_passphrase(passphrase_path) if passphrase_path else None
     needs_identity = rotate or (certificate_path and not key_path)
-    accepts_identity = writes_request or certificate_path
+    accepts_identity = writes_request or certificate_path or passphrase
     if needs_identity or (accepts_identity and has_identity(directory)):
         current = load_identity(directory)
     else:
-        current = generate_identity(name, directory, timedelta(days=days))
+        current = generate_identity(name, directory, timedelta(days=days), passphrase)
     if current.name != name:
         raise ConfigError(f"{directory} is the identity of {current.name!r}; pass that name")
     with preserve_ownership(directory):
         if rotate:
             current = rotate_certificate(directory, timedelta(days=days))
+        if passphrase:
+            current = encrypt_identity(current, passphrase)
         if certificate_path:
             current = install_certificate(current, certificate_path, key_path)
         request_path = write_signing_request(current) if writes_request else None

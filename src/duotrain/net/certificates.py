@@ -62,18 +62,22 @@ def create_key_and_certificate(name: str, validity: timedelta) -> tuple[PrivateK
     return key, _encode_certificate(certificate)
 
 
-def encode_private_key(key: PrivateKey) -> bytes:
+def encode_private_key(key: PrivateKey, password: bytes | None) -> bytes:
     """Return `key` as PKCS #8 in PEM format."""
-    encryption = serialization.NoEncryption()
+    encryption = (
+        serialization.BestAvailableEncryption(password)
+        if password
+        else serialization.NoEncryption()
+    )
     return key.private_bytes(
         serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8, encryption
     )
 
 
-def read_private_key(path: Path) -> PrivateKey:
+def read_private_key(path: Path, password: bytes | None) -> PrivateKey:
     """Read a PEM private key of a type that TLS 1.3 supports."""
     try:
-        key = serialization.load_pem_private_key(path.read_bytes(), None)
+        key = serialization.load_pem_private_key(path.read_bytes(), password)
     except (ValueError, TypeError, UnsupportedAlgorithm):
         raise ConfigError(f"{path} holds no usable private key; pass one in PEM format") from None
     if isinstance(key, rsa.RSAPrivateKey) and key.key_size >= MIN_RSA_BITS:

@@ -334,7 +334,7 @@ class Endpoint:
 
     def _create_context(self, is_server: bool) -> TlsContext:
         """Pin every party for a listener. A client parses only the servers' certificates."""
-        context = TlsContext(self._credential.key_path, is_server)
+        context = TlsContext(self._credential.key_path, self._credential.password, is_server)
         for party, role in self._consortium.iterate_parties():
             if is_server or role != "silo":
                 for der in map(decode_certificate, party.certificates):

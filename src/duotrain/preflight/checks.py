@@ -37,6 +37,7 @@ from duotrain.net.errors import NetworkError, PeerRefused
 from duotrain.net.frames import MAX_PAYLOAD_BYTES
 from duotrain.net.identity import load_identity
 from duotrain.net.probe import LinkMeasurement
+from duotrain.net.tls import TlsContext
 from duotrain.nn.module_fingerprint import compute_module_fingerprint
 from duotrain.preflight.measurements import (
     PartyMeasurement,
@@ -175,6 +176,7 @@ class Preflight:
         self._identity = identity = load_identity(self._options.identity_directory)
         _, self._role = self._consortium.get_party(identity.name)
         self._credential = select_credential(identity, self._consortium)
+        TlsContext(self._credential.key_path, self._credential.password, False)  # Loads the key.
         fingerprint = inspect_certificate(self._credential.certificate).fingerprint
         return f"{identity.name}, role {self._role}, certificate {fingerprint}"
 

@@ -1,0 +1,46 @@
+"""Real nodes with certificates from two CAs and encrypted keys."""
+
+import pytest
+
+from certificate_authority import CertificateAuthority, create_key, run_keygen
+from cluster_harness import create_workspace
+from duotrain.net.identity import load_identity
+from duotrain.net.passphrase import PASSPHRASE_VARIABLE
+from fault_injection import runner
+
+pytestmark = pytest.mark.cluster
+
+
+@pytest.fixture
+def run(tmp_path, monkeypatch):
+    """A run that is held after step 3, in which bank-000 has one child process."""
+    (passphrase_path := tmp_path / "passphrase").touch(0o600)
+    passphrase_path.write_text("secret\n")
+    monkeypatch.setenv(PASSPHRASE_VARIABLE, str(passphrase_path))
+    ec_authority, rsa_authority = CertificateAuthority("a"), CertificateAuthority("b", "rsa")
+
+    def create_identity(name, directory):
+        assert run_keygen(directory, "--encrypt-with", passphrase_path) == 0
+        if name in ("orchestrator", "bank-000"):
+            ec_authority.certify_request(directory)
+        else:
+            rsa_authority.certify_key(directory, create_key("rsa"), b"secret")
+        return load_identity(directory)
+
+    monkeypatch.setattr(runner, "generate_identity", create_identity)
+    workspace = create_workspace(tmp_path, (3000, 100), {"training": {"batch_size": 1024}})
+    with runner.create_run(workspace) as run:
+        run.nodes["bank-000"].flags["processes"] = 2
+        run.start_nodes(*run.nodes)
+        run.advance_to(3)
+        yield run
+
+
+def test_training_with_two_authorities_and_encrypted_keys(run, tmp_path):
+    with run.take_offline("bank-001"):
+        (tmp_path / "passphrase").write_text("other\n")
+        run.start_nodes("bank-001")
+        assert "wrong passphrase" in run.wait_for_failure("bank-001")
+        (tmp_path / "passphrase").write_text("secret\n")
+    assert run.kill_children("bank-000") == 1
+    run.finish_and_verify()
