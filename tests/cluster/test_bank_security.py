@@ -1,5 +1,7 @@
 """Real nodes with certificates from two CAs and encrypted keys."""
 
+import resource
+
 import pytest
 
 from certificate_authority import CertificateAuthority, create_key, run_keygen
@@ -37,6 +39,8 @@ def run(tmp_path, monkeypatch):
 
 
 def test_training_with_two_authorities_and_encrypted_keys(run, tmp_path):
+    for node in run.nodes.values():
+        assert resource.prlimit(node.process.pid, resource.RLIMIT_CORE) == (0, 0)
     with run.take_offline("bank-001"):
         (tmp_path / "passphrase").write_text("other\n")
         run.start_nodes("bank-001")

@@ -61,6 +61,9 @@ MAX_BACKOFF_SECONDS = 0.25
 SHORT_BACKOFF_SECONDS = 0.05
 """The limit otherwise. Each backoff after a server's restart adds to the recovery time."""
 BACKOFF_SECONDS_PER_SILO = 0.001
+OUTAGE_BACKOFF_FRACTION = 0.05
+"""A silo's limit rises to this fraction of the sum of its backoffs in this outage."""
+MAX_OUTAGE_BACKOFF_SECONDS = 0.5
 CLOSE_TIMEOUT_SECONDS = 2.0
 _MAX_REMEMBERED_REFUSALS = 4096
 
@@ -98,6 +101,7 @@ class Endpoint:
         self._max_backoff_seconds = min(
             max(SHORT_BACKOFF_SECONDS, scaled_seconds), MAX_BACKOFF_SECONDS
         )
+        self._max_outage_backoff_seconds = is_silo * MAX_OUTAGE_BACKOFF_SECONDS
         self._job_hash = job_hash
         self._module_fingerprint = module_fingerprint
         self._consortium_summary = summarize_consortium(consortium)
@@ -137,7 +141,7 @@ class Endpoint:
         if previous is not None and isinstance(previous.close_error, PeerRefused):
             # A caller that reconnects after each refusal of its hello must not spin.
             await _sleep_with_jitter(MAX_BACKOFF_SECONDS)
-        backoff_seconds = MIN_BACKOFF_SECONDS
+        backoff_seconds, outage_seconds = MIN_BACKOFF_SECONDS, 0.0
         while True:
             try:
                 connection = await self._open_connection(address, expected_name, is_probe=False)
@@ -145,9 +149,13 @@ class Endpoint:
                 if isinstance(error, UnresolvedHost):
                     self._report_refusal(str(error))
                 await _sleep_with_jitter(backoff_seconds)
+                outage_seconds += backoff_seconds
+                outage_limit_seconds = min(
+                    OUTAGE_BACKOFF_FRACTION * outage_seconds, self._max_outage_backoff_seconds
+                )
                 is_refusal = isinstance(error, PeerRefused)
                 limit_seconds = MAX_BACKOFF_SECONDS if is_refusal else self._max_backoff_seconds
-                backoff_seconds = min(2 * backoff_seconds, limit_seconds)
+                backoff_seconds = min(2 * backoff_seconds, max(limit_seconds, outage_limit_seconds))
             else:
                 self._finish_handshake(connection)
                 connection.send(hello)
