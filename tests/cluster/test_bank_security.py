@@ -2,10 +2,12 @@
 
 import resource
 
+import msgspec
 import pytest
 
 from certificate_authority import CertificateAuthority, create_key, run_keygen
 from cluster_harness import create_workspace
+from duotrain.config.consortium import Silo, write_consortium
 from duotrain.net.identity import load_identity
 from duotrain.net.passphrase import PASSPHRASE_VARIABLE
 from fault_injection import runner
@@ -47,4 +49,41 @@ def test_training_with_two_authorities_and_encrypted_keys(run, tmp_path):
         assert "wrong passphrase" in run.wait_for_failure("bank-001")
         (tmp_path / "passphrase").write_text("secret\n")
     assert run.kill_children("bank-000") == 1
+    run.finish_and_verify()
+
+
+def install_certificates(run, *certificates):
+    """Give bank-000 these certificates in every file, and wait for each node's reload."""
+    counts = {name: len(run.read_events(name, "certificate_reload")) for name in run.nodes}
+    silos = Silo("bank-000", certificates), run.consortium.silos[1]
+    for path in {node.flags["consortium"] for node in run.nodes.values()}:
+        write_consortium(path, msgspec.structs.replace(run.consortium, silos=silos))
+    run.wait_until(
+        lambda: all(
+            len(run.read_events(name, "certificate_reload")) > counts[name] for name in counts
+        ),
+        "reload",
+    )
+
+
+def test_bank_rotates_its_certificate_without_any_restart(run):
+    processes = [node.process for node in run.nodes.values()]
+    path = run.get_consortium_path("helper")
+    path.write_bytes(path.read_bytes()[:-200])
+    run.wait_for_output("helper", "keeps its certificates")
+    run.advance_to(5)
+    directory = run.get_identity_directory("bank-000")
+    old = load_identity(directory)
+    CertificateAuthority("c").certify_request(directory, "--rotate")
+    new = load_identity(directory)
+    install_certificates(run, old.certificate, new.certificate)
+    run.advance_to(7)
+    install_certificates(run, new.certificate)
+    run.wait_for_refusal("helper", "the certificate was removed")
+    run.advance_to(9)
+    for credential in old.credentials:
+        credential.key_path.unlink()
+    assert run.kill_children("bank-000") == 1
+    run.advance_to(12)
+    assert all(process.poll() is None for process in processes)
     run.finish_and_verify()

@@ -32,10 +32,11 @@ from duotrain.file_locks import check_lock_support
 from duotrain.inspection.formatting import format_duration
 from duotrain.model_file import resolve_run_rules
 from duotrain.net.certificates import inspect_certificate
-from duotrain.net.endpoint import Endpoint, select_credential
+from duotrain.net.endpoint import Endpoint
 from duotrain.net.errors import NetworkError, PeerRefused
 from duotrain.net.frames import MAX_PAYLOAD_BYTES
 from duotrain.net.identity import load_identity
+from duotrain.net.pinned_certificates import select_credential
 from duotrain.net.probe import LinkMeasurement
 from duotrain.net.tls import TlsContext
 from duotrain.nn.module_fingerprint import compute_module_fingerprint

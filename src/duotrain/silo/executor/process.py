@@ -21,6 +21,7 @@ from duotrain.protocol.failures import describe_failure
 from duotrain.protocol.messages import Failure, Ping, Pong
 from duotrain.queued_streams import install_queued_streams
 from duotrain.ring.allocator import tune_allocator
+from duotrain.runtime.certificate_reload import refresh_certificates
 from duotrain.runtime.links import open_endpoint
 from duotrain.runtime.options import NodeOptions
 from duotrain.silo.executor.executor import Executor
@@ -159,8 +160,15 @@ async def _run_executor(
     settings: ExecutorSettings = await _read_message(reader, ExecutorSettings)
     identity = load_identity(Path(settings.identity_directory))
     options = NodeOptions(
-        settings.job, settings.consortium, identity, Path(settings.state_directory)
+        settings.job,
+        settings.consortium,
+        identity,
+        Path(settings.state_directory),
+        consortium_path=None
+        if settings.consortium_path is None
+        else Path(settings.consortium_path),
     )
+    options = refresh_certificates(options)  # `settings` has those of the silo's start.
     load_cache(settings.module_cache)
     model = options.create_model()
     async with open_endpoint(options, None) as endpoint:
