@@ -17,7 +17,9 @@ A file that is cut between two `[[silos]]` tables is valid TOML, and is refused 
 
 Connections with a removed certificate end at once. Otherwise a stolen key would stay usable, and a wrong file would show only at a later restart.
 
+At first, a silo's restarted child process read the file itself. While the file was half-written, it would have fallen back to the
+certificates of the silo's start. The silo now passes its current ones.
+
 ## Limits
 
 Addresses are not reloaded: they also determine the listening socket, the placement and the data path.
-A silo's child process that restarts while the file is invalid has the certificates of the silo's start, until the file is valid again.

@@ -7,4 +7,7 @@
 | `CPUQuota=` was ignored | `get_core_count` read only the root cgroup | It walks the enclosing cgroups, as the memory limit does |
 | At HZ=100, `TCP_RTO_MIN_US` was not set | It shared one `suppress` block with the refused `TCP_DELACK_MAX_US` | One block for each option |
 
+With three silos on one shared machine, the next step committed 0.58, 0.68 and 0.82 s after the last server process logged `start`
+following a 12 s outage, and 0.36, 0.42 and 0.65 s following an immediate restart.
+
 Tests: tests/runtime/test_process_limits.py and tests/cluster/test_bank_security.py.

@@ -1,6 +1,7 @@
 """Real nodes with certificates from two CAs and encrypted keys."""
 
 import resource
+import shutil
 
 import msgspec
 import pytest
@@ -83,7 +84,9 @@ def test_bank_rotates_its_certificate_without_any_restart(run):
     run.advance_to(9)
     for credential in old.credentials:
         credential.key_path.unlink()
+    run.get_consortium_path("bank-000").write_text("version = 1\n")
     assert run.kill_children("bank-000") == 1
     run.advance_to(12)
+    shutil.copy(path, run.get_consortium_path("bank-000"))
     assert all(process.poll() is None for process in processes)
     run.finish_and_verify()

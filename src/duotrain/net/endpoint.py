@@ -90,7 +90,7 @@ class Endpoint:
         self.other_table_names: set[str] = set()
         """The clients whose newest connection had another `[run]` table."""
         self._consortium = consortium
-        self._certificates = PinnedCertificates(identity, consortium)
+        self.certificates = PinnedCertificates(identity, consortium)
         is_silo = consortium.get_party(identity.name)[1] == "silo"
         self.link = AccessLink()
         self._scheduler = LinkScheduler(self.link)
@@ -116,7 +116,7 @@ class Endpoint:
 
     def replace_certificates(self, certificates: PinnedCertificates) -> None:
         """Use `certificates` from now on, and end the connections of peers that it does not pin."""
-        self._certificates = certificates
+        self.certificates = certificates
         for connection, der in list(self._peer_certificates.items()):
             party = connection.peer_name, connection.peer_role
             if not connection.is_closed and certificates.parties_by_certificate.get(der) != party:
@@ -223,7 +223,7 @@ class Endpoint:
     ) -> Connection:
         sock = await connect_socket(address)
         label = f"{expected_name!r} at {address}"
-        connection = self._create_connection(sock, self._certificates.client_context, label)
+        connection = self._create_connection(sock, self.certificates.client_context, label)
         async with _guard_exchange(connection, "handshake", HANDSHAKE_TIMEOUT_SECONDS):
             await self._identify_peer(connection)
             if connection.peer_name != expected_name:
@@ -247,7 +247,7 @@ class Endpoint:
         peer_host: str,
     ) -> None:
         configure_socket(sock, peer_host)
-        context = self._certificates.get_server_context()
+        context = self.certificates.get_server_context()
         # The label has no port, so that the retries of one peer give one distinct refusal.
         connection = self._create_connection(sock, context, f"a client at {peer_host}")
         with contextlib.suppress(ConnectionClosed):
@@ -296,7 +296,7 @@ class Endpoint:
     async def _identify_peer(self, connection: Connection) -> None:
         await connection.stream.wait_established()
         der = connection.stream.session.get_peer_certificate()
-        party = self._certificates.parties_by_certificate.get(der)
+        party = self.certificates.parties_by_certificate.get(der)
         if party is None:
             # OpenSSL also accepts a certificate that a pinned CA certificate has signed.
             raise ProtocolError("the certificate is unknown; the consortium file must list it")

@@ -13,7 +13,7 @@ class PinnedCertificates:
 
     def __init__(self, identity: Identity, consortium: Consortium) -> None:
         self.parties_by_certificate: dict[bytes, tuple[str, Role]] = {}
-        self._consortium = consortium
+        self.consortium = consortium
         self._credential = select_credential(identity, consortium)
         self.client_context = self._create_context(is_server=False)
         is_silo = consortium.get_party(identity.name)[1] == "silo"
@@ -27,7 +27,7 @@ class PinnedCertificates:
     def _create_context(self, is_server: bool) -> TlsContext:
         """Pin every party for a listener. A client parses only the servers' certificates."""
         context = TlsContext(self._credential.key_path, self._credential.password, is_server)
-        for party, role in self._consortium.iterate_parties():
+        for party, role in self.consortium.iterate_parties():
             if is_server or role != "silo":
                 for der in map(decode_certificate, party.certificates):
                     context.trust_certificate(der, party.name)

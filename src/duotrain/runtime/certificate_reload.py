@@ -85,6 +85,8 @@ def watch_certificates(
 
 
 def _load_certificates(options: NodeOptions, path: Path) -> tuple[NodeOptions, PinnedCertificates]:
+    if not path.is_file():  # A second read of a pipe would block.
+        raise ConfigError(f"{path} is not a regular file; store the consortium file in one")
     consortium = merge_certificates(options.consortium, load_consortium(path))
     if consortium == options.consortium:
         consortium = options.consortium  # Keeps one copy of 1,000 certificates in memory.
