@@ -80,7 +80,9 @@ def test_bank_rotates_its_certificate_without_any_restart(run):
     install_certificates(run, old.certificate, new.certificate)
     run.advance_to(7)
     install_certificates(run, new.certificate)
-    run.wait_for_refusal("helper", "the certificate was removed")
+    # After the first coordinator's refusal, the bank itself closes its connection to the other.
+    events = run.read_events("orchestrator", "refusal") + run.read_events("helper", "refusal")
+    assert any("the certificate was removed" in event["reason"] for event in events)
     run.advance_to(9)
     for credential in old.credentials:
         credential.key_path.unlink()
