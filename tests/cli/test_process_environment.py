@@ -95,7 +95,7 @@ def test_a_clock_step_changes_neither_the_state_nor_a_wait(tmp_path):
         monitor.set_state("waiting", ["alpha"])
     status, lock = monitor.get_status(), DirectoryLock(tmp_path)
     assert get_effective_state(status, tmp_path) == "waiting"
-    assert interpret_status(status, "waiting", tmp_path).waiting_seconds["alpha"] < TIMEOUT_SECONDS
+    assert interpret_status(status, "waiting", {}).waiting_seconds["alpha"] < TIMEOUT_SECONDS
     lock.release()
     assert get_effective_state(status, tmp_path) == "stopped"
 
