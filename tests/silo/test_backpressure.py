@@ -84,6 +84,7 @@ async def measure_material(kind, route_count, route_row_count):
         route_pairs=[(0, 0)] * route_count,
         task_pairs={},
         record_index=1,
+        narrow_bit_count=0,
         chunk_plan=plan_chunks(model, kind, CHUNK_ROW_COUNT, topology, row_counts),
     )
     task, byte_counts = asyncio.create_task(ExecutorAttempt(context, command).run()), []
