@@ -1,10 +1,10 @@
 # One send scheduler per link
 
-This entry describes commit 05ad4cc, which was never released. Its paths and links refer to that commit.
+Up to [the port](#the-port-onto-d26514a), this entry describes commit 05ad4cc, which was never released.
 
 Rates are steps per minute from the first commit to the last, and every run had the reference's digest. Runs have 14 to 60 steps, so
 the slow first steps count. "Cluster" means separate virtual machines with 60 KB packets and BBR, whose speeds differ by up to a factor
-of two; compare only figures of one column. "Emulator" means [`benchmarks/emulated_job.py`](link-emulator.md) on 10 cores of a busy machine.
+of two; compare only figures of one column. "Emulator" means [`benchmarks/emulated_job.py`](unreleased/link-emulator.md) on 10 cores of a busy machine.
 Identical runs differed by up to 8% in both, so a smaller difference between single runs shows little.
 
 ## The problem
@@ -16,12 +16,12 @@ sent in order at a given rate made 172 and 182.
 
 ## The design
 
-[Architecture](../../docs/architecture.md#links) lists the parts. The main choice was the source of the rate:
+[Architecture](../docs/architecture.md#links) lists the parts. The main choice was the source of the rate:
 
 | Option | Result |
 |---|---|
 | The operator gives it | Only as a cap. A link's free capacity changes |
-| TCP's estimate per connection | [Used before](../send-priorities.md). It cannot see the queue that the connections share |
+| TCP's estimate per connection | [Used before](send-priorities.md). It cannot see the queue that the connections share |
 | The delay to one peer | Not built. One slow worker would look like a slow link |
 | The smaller one-way delay to two parties, with the kernel's arrival times | Chosen. On the cluster, it found 96 to 99 Mbit/s up and 89 to 99 down for a link of 100, and no limit at the workers |
 
@@ -148,3 +148,36 @@ its sums. That would also end the banks' mistaking the servers' links for their 
 
 A slow bank still deals parameter tasks until its first rate report arrives. With Adam and an uplink of 50 Mbit/s, runs had a longest gap of 1.4 to 4.1 s.
 The link of 15 Mbit/s had one of 3.1 to 6.2 s, against 3.1 to 3.3 with 6bd944d. We suspect those first steps and the initial rate of 100 Mbit/s, but did not trace them.
+
+## The port onto d26514a
+
+| Subject | Change | Reason |
+|---|---|---|
+| Backpressure | The [16 MB and 128 MB limits](bugs/send-queue-retry-loop.md) cover the scheduler's queue, but not its held sums | A bank releases a held sum only after its rows' results. Counting it would deadlock a sum above 128 MB. Found by reading |
+| `MemoryError` | The scheduler fails only the connection whose fragment was lost | Its thread would have ended, or raised the error in the sender of another connection |
+| Short chunks | `ChunkPlan.shorten_chunks` derives them from the plan of the [row budget](row-budget.md) | A fixed 48 rows could exceed that budget |
+| Parts of the sum | Embeddings are split like layers | Larger parts serve only sparse terms, which are not ported |
+| Congestion | The detector feeds `Pong.is_stalled`, with d26514a's timeouts | There are no link reports. [Its measurements](unreleased/streaming.md) are from 05ad4cc |
+| First dealers | For 3 steps, a bank without a report and below the mean row count counts as slower, by the square of that ratio | It dealt until its first report. The rule is that of 05ad4cc's streamed jobs. Not timed by itself, and it does not help a large bank on a slow link |
+| Checkpoints | They go to the smallest bank with 200 Mbit/s, or else to the fastest | 05ad4cc chose the smallest if all were slow. Not timed |
+| `worker/sum_pacer.py` | Not ported | It gained 2% to 3% |
+
+Emulator, on a host with a load of 25 to 50 on 32 cores: 6 banks, batch 1,400, 40 steps, and every digest correct. "Full server links" has
+400 Mbit/s and 20 ms for every party, with one machine per server. It stands in for `constrained`. The trees of a row alternated.
+
+| Links | Tree | Steps per minute | Compared with | Steps per minute |
+|---|---|---|---|---|
+| `mixed` | The scheduler, without compiled circuits | 234 | d26514a | 138 |
+| Full server links | The same | 111, 113, 109 | d26514a | 114, 113, 110 |
+| Full server links | That, with d26514a's spread sums | 112, 109, 110 | Without them | 107, 109, 109 |
+| Full server links | The scheduler and compiled circuits | 114, 111, 112 | d26514a | 111, 111, 112 |
+
+On full server links, the scheduler alone had 1,100 to 1,400 drops per run, against 260 to 370. **Wrong guess:** that the spread sums had prevented them.
+With those restored, 1,200 to 1,400 remained, and the median gain was 1%, so they stay deleted.
+
+The largest of 4 banks fell from 1 Gbit/s to 10 Mbit/s with 60 KB packets, for 18 steps of the main job. That one run had no abort, and a longest gap of 7.3 s.
+05ad4cc's heartbeat aborts were seen with a streamed job, which has more uploads in flight. d26514a also limits TCP's retransmission timeout to 1 s on Linux 6.15
+and later. We did not separate the two causes.
+
+The strict xfail test of a silent link's failover began to pass, although that limit is unchanged. The abort follows the cut after about 1.5 s or 2.5 s,
+depending on the cut's time within a step. The test now tries several times.
