@@ -297,8 +297,10 @@ def test_bank_is_late_after_the_default_minimum_timeout(remedy, pause_seconds, i
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a stall takes 2.5 s to detect")
 def test_failover_from_a_silent_link_takes_under_2_seconds():
-    with start_run(**REMEDIES["replica"]) as run:
-        run.advance_by(5)
-        run.run_for(SERVER_RETURN_GRACE_SECONDS)
-        run.cut_link(REPLICA, WORKER)
-        run.advance_by(4, 2)
+    """The detection time depends on the time of the cut within a step, which takes 50 ms."""
+    for offset_milliseconds in range(0, 120, 10):
+        with start_run(**REMEDIES["replica"]) as run:
+            run.advance_by(5)
+            run.run_for(SERVER_RETURN_GRACE_SECONDS + offset_milliseconds / 1000)
+            run.cut_link(REPLICA, WORKER)
+            run.advance_by(4, 2)
