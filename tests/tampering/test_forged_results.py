@@ -18,7 +18,7 @@ from duotrain.training.model import Sum
 from tampering.cases import HELPER, ORCHESTRATOR, PEER_NAMES, POLICIES, SILO
 from tampering.deployments import DIVIDED, SMALL, SPARSE
 from tampering.interceptors import RecordInput, create_model, get_stored_step
-from tampering.node import Interceptor
+from tampering.node import NO_LATE_ABORTS_FILE_NAME, Interceptor
 from tampering.runner import RESUMED_STEP
 
 pytestmark = pytest.mark.cluster
@@ -128,6 +128,8 @@ def test_false_early_summary_halts_the_bank_at_the_record(get_runner, tmp_path, 
     part = create_model(runner).list_parts("validation", Sum.SILO)[0]
     sender_name = (ORCHESTRATOR, HELPER)[part.primary_index]
     with runner.open_cluster(tmp_path) as cluster:
+        # A bank also answers an abort with Failure, and load can make the other bank late.
+        (cluster.control.directory / NO_LATE_ABORTS_FILE_NAME).touch()
         cluster.start_nodes(interceptors={sender_name: FalsifyEarlySummary(mutation)})
         assert cluster.wait_for_exits([SILO]) == [EXIT_FINAL_FAILURE]
     assert f"the workers' sum does not match record {index}" in cluster.read_output(SILO)
