@@ -231,7 +231,7 @@ def draw_model(shape, generator):
             max_grad_norm=choose_option(None, None, 1.0),
         )
         try:
-            return SplitModel(job, worker_count=0, is_central=True)
+            return SplitModel(job, worker_count=0)
         except ConfigError:
             continue
     pytest.fail(f"every job with the shape {shape} is refused")

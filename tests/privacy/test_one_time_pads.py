@@ -292,11 +292,6 @@ async def compare_product(engine, value):
     return [await engine.is_positive(engine.multiply(masked, masked), 36)]
 
 
-async def estimate_shift(engine, value):
-    masked = await engine.mask(value)
-    return [await engine.estimate_shift(engine.multiply(masked, masked), 29)]
-
-
 OPERATIONS = {
     "sign of a product": compare_product,
     "with sign": lambda engine, x: engine.truncate_with_sign(x, 16, 19),
@@ -306,7 +301,6 @@ OPERATIONS = {
     "squares": lambda engine, x: engine.square_truncations(x, [18, 34]),
     "twice, opened at once": lambda engine, x: engine.truncate_twice(x, 22, x * 3, -1001, 38),
     "twice, opened in turn": lambda engine, x: engine.truncate_twice(x, 22, x * 3, -1001, 48),
-    "estimate": estimate_shift,
     "extension": multiply_by_extension,
     "saturated product": multiply_saturated,
     "lookup": look_up_inverse_root,

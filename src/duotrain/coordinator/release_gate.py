@@ -21,6 +21,7 @@ from duotrain.protocol.release_policy import (
     check_release_step,
     check_rows_after_release,
     check_step_after_validation,
+    check_step_logits,
     describe_shortfall,
     is_release_step,
     refuse_second_release,
@@ -75,6 +76,8 @@ class ReleaseGate:
         if (kind, parent.kind) == ("step", "validation"):
             check_step_after_validation(parent.step, self._list_refusing_names())
         self._check_rewound_releases(kind, step, parent.record_index)
+        if kind == "step":
+            check_step_logits(self._context.model, self._list_refusing_names())
         if kind in RELEASE_KINDS:
             self._check_new_model(step)
         elif kind == "setup":

@@ -10,8 +10,8 @@ class CompoundOperations:
     look_up = lookup.look_up
     multiply_saturated = rounding.multiply_saturated
     multiply_signed = lookup.multiply_signed
+    mask_high_bits = extension.mask_high_bits
     multiply_extended = extension.multiply_extended
-    estimate_shift = rounding.estimate_shift
     truncate_each = rounding.truncate_each
     square_truncations = rounding.square_truncations
     truncate_twice = rounding.truncate_twice

@@ -9,11 +9,12 @@ Material goes out in phases. Phase 0 depends on the seeds alone. Phase i > 0 hol
 i-th inputs and the offsets that the program needs before the inputs after those.
 """
 
+import copy
 import math
 import operator
 from collections import Counter
 from collections.abc import Callable, Sequence
-from typing import Any
+from typing import Any, Self
 
 import numpy as np
 
@@ -27,6 +28,7 @@ from duotrain.mpc.comparison import (
 from duotrain.mpc.compound import CompoundOperations
 from duotrain.mpc.dealt_tables import deal_truncation
 from duotrain.mpc.engine import Branch, Shape
+from duotrain.mpc.interpolation import deal_interpolation
 from duotrain.mpc.lazy_array import LazyArray, Part, broadcast_shapes, evaluate_part, remove_axis
 from duotrain.mpc.lockstep import Lockstep
 from duotrain.mpc.party import count_primary_rows
@@ -51,6 +53,7 @@ class DealerEngine(CompoundOperations):
 
     is_dealer = True
     is_primary = adds_constants = False
+    interpolate = deal_interpolation
     truncate_by_tables = deal_truncation
 
     def __init__(
@@ -105,6 +108,14 @@ class DealerEngine(CompoundOperations):
             )
 
         return decode_output
+
+    def widen(self) -> Self:
+        engine = copy.copy(self)
+        engine._ring = FULL_RING
+        return engine
+
+    def deal_with_inputs(self, value: LazyArray) -> None:
+        self._deal_later(value, self._ring)
 
     def deal_bits(self, planes: Words) -> Words:
         pad = self._pads.draw_words(planes.shape)
@@ -210,6 +221,14 @@ class DealerEngine(CompoundOperations):
         self._deal_words(bit_mask * evaluate_part((await self._mask(value)).part))
         return Shared(LazyArray.from_zeros(value.shape))
 
+    async def sum_selected(self, bits: Secret, value: Secret) -> Secret:
+        bit_mask, mask = require_bits(bits).xor_term, value.part
+        self.deal_with_inputs(
+            LazyArray(mask.shape, lambda: (1 - 2 * bit_mask) * evaluate_part(mask))
+        )
+        offset = LazyArray(mask.shape[:1], lambda: -sum_products(bit_mask, evaluate_part(mask), 1))
+        return Shared(offset, has_offset=True)
+
     async def truncate_with_sign(
         self, value: Secret, shift: int, bit_count: int
     ) -> tuple[Secret, Secret]:
@@ -240,13 +259,15 @@ class DealerEngine(CompoundOperations):
         self._deal_offset(value, Ring(bit_count or self._ring.bit_count))
         return Shared(LazyArray.from_zeros(value.shape))
 
-    async def receive_inputs(self, *shapes: Shape) -> list[Secret]:
-        values = self._start_phase(shapes)
+    async def receive_inputs(
+        self, *shapes: Shape, wide_shapes: Sequence[Shape] = ()
+    ) -> list[Secret]:
+        values = self._start_phase([*shapes, *wide_shapes])
         for index, value in enumerate(values):
             if self._narrow_bit_count and (len(self._pending_phases), index) == (1, 0):
                 self._deal_narrow(value)
             else:
-                self._deal_later(value, self._ring)
+                self._deal_later(value, self._ring if index < len(shapes) else FULL_RING)
         return list(map(Owned, values))
 
     def _deal_narrow(self, value: LazyArray) -> None:

@@ -3,7 +3,7 @@
 Once the servers have opened a few masked bits, any function of them is a table that the dealer can
 share, and each server reads its share at the opened index. A comparison has one such table per
 byte, and one round that merges all bytes. Each dealer function precedes the servers' counterpart.
-Clipping uses them on single words; see journal/compiled-circuits.md.
+Clipping and the loss use them; see journal/compiled-circuits.md and journal/loss-on-shares.md.
 """
 
 from itertools import pairwise
@@ -12,6 +12,7 @@ from typing import Protocol
 import numpy as np
 
 from duotrain.mpc.comparison import BitDealer, BitServer
+from duotrain.mpc.engine import Shape
 from duotrain.mpc.lazy_array import LazyArray
 from duotrain.mpc.party import Party
 from duotrain.mpc.tensors import Secret, Shared
@@ -25,11 +26,12 @@ _LEAF_TABLES = np.packbits(np.tri(2**DIGIT_BITS, k=-1, dtype=bool), 1, "little")
 
 
 class TableDealer(Party, BitDealer, Protocol):
-    """The dealer's operations on words and on bits."""
+    def deal_with_inputs(self, value: LazyArray) -> None:
+        """Share a value that depends on the owner's inputs."""
 
 
 class TableServer(Party, BitServer, Protocol):
-    """A server's operations on words and on bits."""
+    async def take_with_inputs(self, shape: Shape) -> Words: ...
 
 
 def split_digits(words: Words, edges: tuple[int, ...]) -> Words:

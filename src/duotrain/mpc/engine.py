@@ -6,11 +6,12 @@ depend on public values only. All arithmetic is modulo 2**64, and tensors carry 
 caller plans fraction bits and bounds statically.
 
 An engine on shares may be created with a narrower `Ring`. It then sends only that many bits of each
-word, its results are valid modulo that ring, and it cannot truncate, extend or look up.
+word, its results are valid modulo that ring, and it cannot truncate, extend or look up. `widen`
+gives the same task an engine that can.
 """
 
 from collections.abc import Coroutine, Generator, Sequence
-from typing import Any, NamedTuple, Protocol, Self, TypeVar
+from typing import Any, Generic, NamedTuple, Protocol, Self, TypeVar
 
 from duotrain.ring.types import Words
 
@@ -22,6 +23,11 @@ Owner = Generator[Sequence[Words], Words, None]
 
 VIEW_SHIFT = 32
 MANTISSA_BITS = 11
+
+POSITION_SHIFT = 45
+KNOT_SHIFT = 53
+KNOT_COUNT = 2 ** (64 - KNOT_SHIFT)
+MAX_POSITION = 2**63 - 2**KNOT_SHIFT - 1
 
 
 class MantissaTable(NamedTuple):
@@ -65,8 +71,26 @@ class Tensor(Protocol):
 T = TypeVar("T", bound=Tensor)
 
 
+class Interpolation(NamedTuple, Generic[T]):
+    """A piecewise-linear function with KNOT_COUNT public knots, and owned vectors for its rows.
+
+    A value's position is value * scale + 2**63, without its lowest POSITION_SHIFT bits. Knot i is
+    at i << KNOT_SHIFT. The result is factor times the function, with KNOT_SHIFT - POSITION_SHIFT
+    fraction bits. bound must be MAX_POSITION // abs(scale). A value beyond it gets the first knot
+    if value * scale is negative, and otherwise the last.
+    """
+
+    knots: Words
+    scales: T
+    bounds: T
+    factors: T
+
+
 class Engine(Protocol[T]):
     """Every result equals the plain engine's, whatever the masks are."""
+
+    def widen(self) -> Self:
+        """Return an engine for the same task whose ring has 64 bits. Both remain usable."""
 
     def add_constant(self, value: T, constant: int | Words) -> T:
         """Add a public constant that broadcasts to the shape of value."""
@@ -76,6 +100,12 @@ class Engine(Protocol[T]):
 
     async def mask(self, value: T) -> T:
         """Make value an operand for products, in one round. Masked and owned values pass as is."""
+
+    async def mask_low_bits(self, value: T, bit_count: int) -> T:
+        """Like `mask`, but the result is valid only modulo 2**bit_count."""
+
+    async def mask_high_bits(self, value: T, low: T, bit_count: int) -> T:
+        """Like `mask` in 64 bits, but send only those that low, from `mask_low_bits`, lacks."""
 
     async def mask_for_owner(self, value: T) -> T:
         """Like `mask` without dealing, but the result only multiplies owned tensors."""
@@ -101,20 +131,20 @@ class Engine(Protocol[T]):
         With has_slack it takes up to five rounds and fewer bytes, for use beside a longer branch.
         """
 
-    async def estimate_shift(self, value: T, shift: int) -> T:
-        """Return value >> shift or one less, in one round, for abs(value) < 2**62.
-
-        This result alone depends on the masks, so the caller must cancel its error.
-        """
-
     async def is_positive(self, value: T, bit_count: int) -> T:
         """Return 1 where value > 0 and 0 elsewhere, for abs(value) < 2**bit_count <= 2**63."""
 
     async def select(self, bits: T, value: T) -> T:
         """Return bits * value, where bits is a result of `is_positive` with the same shape."""
 
+    async def sum_selected(self, bits: T, value: T) -> T:
+        """Return the row sums of `select`, for a matrix value from `mask_for_owner`."""
+
     async def truncate_by_tables(self, value: T, shift: int) -> T:
         """Like `truncate` for a vector and shift <= 40, in two rounds and with more material."""
+
+    async def interpolate(self, value: T, function: Interpolation[T]) -> T:
+        """Apply function to a vector with abs(value) < 2**62, in four rounds."""
 
     async def truncate_with_sign(self, value: T, shift: int, bit_count: int) -> tuple[T, T]:
         """Return `truncate`'s result, masked, and `is_positive` of it, in the rounds of the second.
@@ -195,8 +225,8 @@ class Engine(Protocol[T]):
         With bit_count, the result is valid only modulo 2**bit_count.
         """
 
-    async def receive_inputs(self, *shapes: Shape) -> list[T]:
-        """Return the owner's next inputs as owned tensors."""
+    async def receive_inputs(self, *shapes: Shape, wide_shapes: Sequence[Shape] = ()) -> list[T]:
+        """Return the owner's next inputs as owned tensors. Those of wide_shapes have 64 bits."""
 
     async def receive_masked_inputs(self, *shapes: Shape) -> list[T]:
         """Return the owner's next inputs as masked tensors, so that no offset depends on them.

@@ -1,9 +1,23 @@
-"""Products of a value from a narrow ring, in one round. See `Engine.multiply_extended`."""
+"""Operations that take a value from a narrow ring to 64 bits, in one round. See `Engine`."""
 
 from duotrain.mpc.lazy_array import LazyArray, evaluate_part
 from duotrain.mpc.party import Party
 from duotrain.mpc.tensors import DealerMasked, Masked, Secret, Shared
 from duotrain.ring.wire import Ring
+
+
+async def mask_high_bits(party: Party, value: Secret, low: Secret, bit_count: int) -> Secret:
+    if isinstance(low, Masked):  # The servers' higher bits differ.
+        low = Masked(low.public & 2**bit_count - 1, low.part, low.server_index)
+    # The difference is a multiple of 2**bit_count, so one share rounds up and the other down.
+    difference = party.add_constant(await party.absorb_offset(value) - low, 2**bit_count - 1)
+    if not party.is_dealer:
+        difference = Shared(evaluate_part(difference.part) >> bit_count)
+    high = await party.mask_low_bits(difference, 64 - bit_count)
+    mask = evaluate_part(low.part) + (evaluate_part(high.part) << bit_count)
+    if isinstance(low, Masked) and isinstance(high, Masked):
+        return Masked(low.public + (high.public << bit_count), mask, low.server_index)
+    return DealerMasked(LazyArray.from_words(mask))
 
 
 async def multiply_extended(party: Party, value: Secret, bit_count: int, factors: Secret) -> Secret:

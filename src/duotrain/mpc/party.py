@@ -35,8 +35,7 @@ class Party(Engine[Secret], Protocol):
     def adds_constants(self) -> bool:
         """Whether this party's share contains the public terms of a value."""
 
-    async def mask_low_bits(self, value: Secret, bit_count: int) -> Masked | DealerMasked:
-        """Like `mask`, but the public part is valid only modulo 2**bit_count."""
+    async def mask_low_bits(self, value: Secret, bit_count: int) -> Masked | DealerMasked: ...
 
     async def open_low_bits(self, value: Secret, bit_count: int) -> Words:
         """Return the public part of `mask_low_bits`, or its mask at the dealer."""

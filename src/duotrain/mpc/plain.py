@@ -3,14 +3,18 @@
 import contextlib
 import functools
 from collections.abc import Coroutine, Sequence
-from typing import Any, TypeVar
+from typing import Any, Self, TypeVar
 
 import numpy as np
 
 from duotrain.mpc.engine import (
+    KNOT_COUNT,
+    KNOT_SHIFT,
     MANTISSA_BITS,
+    POSITION_SHIFT,
     VIEW_SHIFT,
     Branch,
+    Interpolation,
     MantissaTable,
     Owner,
     Rounding,
@@ -41,6 +45,9 @@ class PlainEngine:
         self._owner = owner
         self._inputs = () if owner is None else next(owner)
 
+    def widen(self) -> Self:
+        return self
+
     def add_constant(self, value: Words, constant: int | Words) -> Words:
         return value + constant
 
@@ -48,6 +55,12 @@ class PlainEngine:
         return np.concatenate(values, axis)
 
     async def mask(self, value: Words) -> Words:
+        return value
+
+    async def mask_low_bits(self, value: Words, bit_count: int) -> Words:
+        return value
+
+    async def mask_high_bits(self, value: Words, low: Words, bit_count: int) -> Words:
         return value
 
     async def mask_for_owner(self, value: Words) -> Words:
@@ -71,17 +84,27 @@ class PlainEngine:
     async def truncate(self, value: Words, shift: int, has_slack: bool = False) -> Words:
         return kernels.round_shift(value, shift)
 
-    async def estimate_shift(self, value: Words, shift: int) -> Words:
-        return value >> shift
-
     async def is_positive(self, value: Words, bit_count: int) -> Words:
         return (value > 0).astype(np.int64)
 
     async def select(self, bits: Words, value: Words) -> Words:
         return bits * value
 
+    async def sum_selected(self, bits: Words, value: Words) -> Words:
+        return sum_products(bits, value, 1)
+
     async def truncate_by_tables(self, value: Words, shift: int) -> Words:
         return await self.truncate(value, shift)
+
+    async def interpolate(self, value: Words, function: Interpolation[Words]) -> Words:
+        knots, scales, bounds, factors = function
+        fraction_bits = KNOT_SHIFT - POSITION_SHIFT
+        positions = np.minimum(np.maximum(value, -bounds), bounds) * scales >> POSITION_SHIFT
+        indexes, distances = np.divmod(positions, 2**fraction_bits)
+        left, right = knots[indexes + KNOT_COUNT // 2], knots[indexes + (KNOT_COUNT // 2 + 1)]
+        inside = (left << fraction_bits) + (right - left) * distances
+        ends = np.where(positions < 0, knots[0], knots[-1]) << fraction_bits
+        return self.multiply(factors, np.where(np.abs(value) > bounds, ends, inside))
 
     async def truncate_with_sign(
         self, value: Words, shift: int, bit_count: int
@@ -142,7 +165,10 @@ class PlainEngine:
     async def absorb_offset(self, value: Words, bit_count: int | None = None) -> Words:
         return value
 
-    async def receive_inputs(self, *shapes: Shape) -> list[Words]:
+    async def receive_inputs(
+        self, *shapes: Shape, wide_shapes: Sequence[Shape] = ()
+    ) -> list[Words]:
+        shapes += tuple(wide_shapes)
         return [words.reshape(shape) for words, shape in zip(self._inputs, shapes, strict=True)]
 
     async def receive_masked_inputs(self, *shapes: Shape) -> list[Words]:

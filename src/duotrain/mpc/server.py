@@ -5,11 +5,12 @@ Each word from the dealer includes a fresh draw from the other server's stream. 
 in the same order as its counterpart in dealer.py.
 """
 
+import copy
 import functools
 import math
 import operator
 from collections.abc import Callable, Sequence
-from typing import Any, Protocol
+from typing import Any, Protocol, Self
 
 import numpy as np
 
@@ -23,6 +24,7 @@ from duotrain.mpc.comparison import (
 from duotrain.mpc.compound import CompoundOperations
 from duotrain.mpc.dealt_tables import truncate_by_tables
 from duotrain.mpc.engine import Branch, Shape
+from duotrain.mpc.interpolation import interpolate
 from duotrain.mpc.lazy_array import broadcast_shapes, evaluate_part, remove_axis
 from duotrain.mpc.lockstep import Lockstep
 from duotrain.mpc.party import count_primary_rows
@@ -59,6 +61,7 @@ class ServerEngine(CompoundOperations):
     """See `Engine` for the contracts and dealer.py for the phases of the material."""
 
     is_dealer = False
+    interpolate = interpolate
     truncate_by_tables = truncate_by_tables
 
     def __init__(
@@ -82,6 +85,14 @@ class ServerEngine(CompoundOperations):
         self._lockstep = Lockstep(functools.partial(_exchange_words, link))
         self._material = [_NO_WORDS]
         """The unused words of each phase so far."""
+
+    def widen(self) -> Self:
+        engine = copy.copy(self)
+        engine._ring = FULL_RING
+        return engine
+
+    async def take_with_inputs(self, shape: Shape, ring: Ring | None = None) -> Words:
+        return await self._take_words(shape, len(self._material) - 1, ring)
 
     async def take_bits(self, shape: Shape) -> Words:
         return await self._take_dealt(shape, 0)
@@ -201,6 +212,14 @@ class ServerEngine(CompoundOperations):
         bit_share = evaluate_part(bits.part)
         return Shared(kernels.select_share(opened, bit_share, masked.public, masked.part, product))
 
+    async def sum_selected(self, bits: Secret, value: Secret) -> Secret:
+        # A bit is its mask plus opened * (1 - 2 * mask), and the dealer sums the first term.
+        if not isinstance(value, OwnerMasked):
+            raise TypeError(f"sum_selected needs a result of mask_for_owner, not {value!r}")
+        opened, products = require_bits(bits).xor_term, await self.take_with_inputs(value.shape)
+        share = sum_products(evaluate_part(bits.part), value.public, 1)
+        return Shared(share - sum_products(opened, products, 1), has_offset=True)
+
     async def truncate_with_sign(
         self, value: Secret, shift: int, bit_count: int
     ) -> tuple[Secret, Secret]:
@@ -234,11 +253,14 @@ class ServerEngine(CompoundOperations):
     async def absorb_offset(self, value: Secret, bit_count: int | None = None) -> Secret:
         return await self._absorb_offset(value, Ring(bit_count or self._ring.bit_count))
 
-    async def receive_inputs(self, *shapes: Shape) -> list[Secret]:
+    async def receive_inputs(
+        self, *shapes: Shape, wide_shapes: Sequence[Shape] = ()
+    ) -> list[Secret]:
         self._material.append(_NO_WORDS)
         is_narrow = self._narrow_bit_count and len(self._material) == 2
         shares = [await self._receive_narrow(shapes[0])] if is_narrow else []
-        shares += [await self._take_with_inputs(shape) for shape in shapes[len(shares) :]]
+        shares += [await self.take_with_inputs(shape) for shape in shapes[len(shares) :]]
+        shares += [await self.take_with_inputs(shape, FULL_RING) for shape in wide_shapes]
         return list(map(Owned, shares))
 
     async def _receive_narrow(self, shape: Shape) -> Words:
@@ -247,7 +269,7 @@ class ServerEngine(CompoundOperations):
         plane_shape = self._stream.draw_words(-(-math.prod(shape) // 64)).shape
         carry_mask = await self._take_words(shape, 0, Ring(self._ring.bit_count - bit_count))
         opened = await self._take_material(plane_shape, 1)
-        share = await self._take_with_inputs(shape, Ring(bit_count))
+        share = await self.take_with_inputs(shape, Ring(bit_count))
         share &= 2**bit_count - 1
         if not self.is_primary:
             share -= 2 ** (bit_count - 1)
@@ -296,7 +318,7 @@ class ServerEngine(CompoundOperations):
         shared = value.to_shared()
         if not shared.has_offset:
             return shared
-        share = await self._take_with_inputs(value.shape, ring)
+        share = await self.take_with_inputs(value.shape, ring)
         share += evaluate_part(shared.part)
         return Shared(share)
 
@@ -334,9 +356,6 @@ class ServerEngine(CompoundOperations):
     @property
     def round_count(self) -> int:
         return self._lockstep.round_count
-
-    async def _take_with_inputs(self, shape: Shape, ring: Ring | None = None) -> Words:
-        return await self._take_words(shape, len(self._material) - 1, ring)
 
     async def _take_dealt(self, shape: Shape, phase: int) -> Words:
         if not self.is_primary:

@@ -12,6 +12,9 @@ trip and lets the cut gradient exceed a word. Neither u nor t has more than two 
 scale, so the rows need only `ring_bits` bits. Unless d is 0, the owner could compute u from the
 layer-by-layer pass too: it is the cut gradient divided by d, and the logit determines its bias
 element.
+
+If the loss runs on shares, nobody gets u. The servers extend the ReLU's inputs and v to 64 bits,
+and multiply them during the rounds of the comparison that gives s.
 """
 
 import math
@@ -37,6 +40,30 @@ class FusedLayers:
         preactivations = await self.hidden.forward(tape, inputs)
         return await engine.mask(await engine.is_positive(preactivations, self.relu.bit_count))
 
+    async def compute_outputs(self, tape: Tape[T], inputs: T, wide_unit: T) -> tuple[T, T]:
+        """Return the vector of outputs and s, in 64 bits like wide_unit, in the rounds of s."""
+        engine, wide = tape.engine, tape.engine.widen()
+        preactivations = await engine.absorb_offset(await self.hidden.forward(tape, inputs))
+        bit_count = self.relu.bit_count + 1
+        low, extended, column = await engine.gather(
+            engine.mask_low_bits(preactivations, bit_count),
+            wide.extend(preactivations, self.ring_bits),
+            wide.extend(tape.weights[self.output.indexes], self.ring_bits),
+        )
+
+        async def multiply_weights() -> tuple[T, T]:
+            values, weights = await wide.gather(
+                wide.mask_high_bits(extended, low, bit_count), wide.mask(column)
+            )
+            products = await wide.mask_for_owner(wide.multiply(weights[:-1], values))
+            return products, wide.multiply(wide_unit, weights[-1:])
+
+        signs, (products, bias_terms) = await engine.gather(
+            wide.is_positive(low, self.relu.bit_count), multiply_weights()
+        )
+        outputs = await wide.sum_selected(signs, products)
+        return outputs + bias_terms * 2**self.output.unit_shift, signs
+
     async def reveal_input_gradients(self, tape: Tape[T], folded_weights: T, signs: T) -> None:
         """Send u to the owner."""
         bias_factors = np.zeros(self.hidden.in_features + 1, np.int64)
@@ -50,10 +77,13 @@ class FusedLayers:
         else:
             await tape.engine.reveal(tape.engine.matmul(signs, matrix.T) + bias_terms)
 
-    async def sum_terms(self, tape: Tape[T], inputs: T, signs: T, loss_gradient: T) -> list[T]:
-        """Return t at the indexes of W, zeros at those of v, and the output bias's gradient."""
+    async def sum_terms(self, tape: Tape[T], inputs: T, selected: T, loss_gradient: T) -> list[T]:
+        """Return t at the indexes of W, zeros at those of v, and the output bias's gradient.
+
+        selected is d * s.
+        """
         engine = tape.engine
-        gated = await engine.mask_for_owner(engine.multiply(loss_gradient, signs))
+        gated = await engine.mask_for_owner(selected)
         weight_terms, bias_terms = self.hidden.compute_gradients(tape, inputs, gated)
         output_bias_term = engine.matmul(tape.unit.T, loss_gradient).reshape((1,))
         return [weight_terms, bias_terms, bias_terms * 0, output_bias_term]

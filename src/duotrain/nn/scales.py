@@ -103,10 +103,10 @@ class ServerPlan:
     requires_fusing: bool = False
 
     def find_fusable_layers(self) -> tuple[Linear, Relu, Linear] | None:
-        """Return None unless the layers have this shape and the owner gets a cut gradient."""
+        """Return None unless the layers have this shape."""
         match self.layers:
             case [
-                Linear(has_bias=True, needs_input_gradient=True) as hidden,
+                Linear(has_bias=True) as hidden,
                 Relu() as relu,
                 Linear(has_bias=True, out_features=1) as output,
             ]:
@@ -239,7 +239,8 @@ def _plan_lazy_backward(
             element_gain = norm_gain * get_outgoing_limit(layer)
             norm_gain *= _get_matrix_norm(layer)
             row_limit = min(row_limit, PRODUCT_BOUND / element_gain)
-    if job.get_headroom_bits() and plan.find_fusable_layers():
+    has_cut_gradient = any(layer.needs_input_gradient for layer in plan.linears[:1])
+    if job.get_headroom_bits() and has_cut_gradient and plan.find_fusable_layers():
         # Fused layers multiply the loss gradient with a weight only after the sum over the batch.
         plan.requires_fusing, row_limit = True, sum_limit
     _set_loss_gradient_scale(job, plan, row_limit, sum_limit, input_width)

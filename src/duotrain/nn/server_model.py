@@ -148,10 +148,11 @@ class ServerModel:
             )
             for layer in plan.activation_checks
         ]
+        self.row_gradient_message = f"{_ROW_GRADIENT_EXCESS}; {self._remedy}"
         self.row_gradient_guard = RangeCheck(
             0, f"{_ROW_GRADIENT_EXCESS}, in any bank's part of the batch; {self._remedy}"
         )
-        """The owner checks this itself, unless the loss runs on shares."""
+        """The owner checks this itself, except for `mse` on shares."""
         self.backward_guards = [
             RangeCheck(
                 math.floor(plan.gradient_sum_limit),
@@ -235,14 +236,13 @@ class ServerModel:
 
     async def measure_activations(self, tape: Tape[T]) -> list[T]:
         """Return these rows' terms of the forward range checks."""
-        checks = self.plan.activation_checks
+        if not (checks := self.plan.activation_checks):
+            return []
         excesses = [
             await _compute_excess(tape.engine, inputs, checks[layer])
             for layer, inputs in zip(self.plan.linears, tape.linear_inputs, strict=True)
             if layer in checks
         ]
-        if not excesses:
-            return []
         sizes = [excess.shape[0] for excess in excesses]
         return [await count_positive(tape.engine, tape.engine.concatenate(excesses), sizes)]
 
@@ -287,7 +287,7 @@ class ServerModel:
         return decode_fixed(outputs, self.plan.output_bits) / unit
 
     def round_loss_gradient(self, gradient: Floats, unit: Words, dither: Floats) -> Floats:
-        """Round without bias, by dither in [0, 1). shared_loss.py repeats these operations."""
+        """Round without bias, by dither in [0, 1)."""
         scaled: Floats = np.floor(np.ldexp(gradient, self.plan.loss_gradient_bits) / unit + dither)
         return scaled
 
@@ -300,7 +300,7 @@ class ServerModel:
         words = np.clip(scaled, -2 * limit, 2 * limit).astype(np.int64)
         norms = get_row_norms(words)
         if norms.max() > limit:
-            raise RangeError(f"{_ROW_GRADIENT_EXCESS}; {self._remedy}")
+            raise RangeError(self.row_gradient_message)
         return words, norms.sum(keepdims=True)
 
     def decode_cut_gradient(

@@ -1,194 +1,194 @@
-"""The loss gradient on shares, for a row owner that must not see its logits.
+"""The loss gradient as an integer function of the server layers' outputs, for any engine.
 
-It repeats each float64 operation of `step.encode_loss_gradient`, so its integers are the same. The
-gradient of bce and focal is a sign times a function of the margin, the logit times that sign. A
-margin beyond MAX_MAGNITUDE gives the integer of that bound: what the bound omits is less than
-2**-55 after scaling, and the dither is a multiple of 2**-53. Only a dither of 0 shows where float64
-underflows, and the owner finds that bound.
+The owner folds a row's label, weights, `unit` and dither into a few constants, none of which
+depends on the model. So it needs no logit. docs/numerics.md gives the distance from the gradient
+of losses.py, and journal/loss-on-shares.md the alternatives.
 """
 
 import math
+from abc import ABC, abstractmethod
 
 import numpy as np
+from msgspec.structs import replace
 
 from duotrain.config.job import BceSpec, FocalSpec, LossSpec, MseSpec
-from duotrain.mpc.engine import Engine, Shape, T
-from duotrain.mpc.float_functions import (
-    MAX_MAGNITUDE,
-    compute_log1p,
-    compute_negative_exp,
-    limit_magnitude,
+from duotrain.data.rows import Rows
+from duotrain.errors import RangeError
+from duotrain.mpc.engine import (
+    KNOT_COUNT,
+    KNOT_SHIFT,
+    MAX_POSITION,
+    POSITION_SHIFT,
+    Engine,
+    Interpolation,
+    T,
 )
-from duotrain.mpc.float_series import add_one
-from duotrain.mpc.floats import (
-    SharedFloat,
-    add_floats,
-    convert_integer,
-    create_constant,
-    divide_by_integer,
-    encode_divisors,
-    encode_floats,
-    floor_float,
-    invert_float,
-    multiply_floats,
-    scale_float,
-    select_float,
-    split_float_sign,
-    split_sign,
-)
-from duotrain.mpc.wide_products import MANTISSA_BITS, compare_thresholds, multiply_shared
 from duotrain.nn.losses import compute_loss_gradient, standardize_targets
-from duotrain.nn.server_model import ServerModel
+from duotrain.nn.server_model import RangeCheck, ServerModel
+from duotrain.ring.fixed import encode_fixed
 from duotrain.ring.types import Floats, Words
 
 SharedLossSpec = BceSpec | FocalSpec | MseSpec
+"""The softmax of `cross_entropy` is no function of one word."""
 
-_MAX_OUTPUT = 2**62 - 1
-_MATERIAL_BYTES = {BceSpec: 24_000, FocalSpec: 77_000, MseSpec: 8_000}
+MATERIAL_BYTES_PER_ROW = 1_500
+"""About what the owner deals for one row's loss."""
+MAX_MARGIN = 16.0
+"""A margin is the logit, negated for label 1. Beyond this one, the sigmoid is 0 or 1."""
+COARSE_OUTPUT_BITS = 6
+"""The fraction bits of a coarse output. A row's inputs have none, so this loses no precision."""
+_MAX_OUTPUT_BITS = 32  # With more, the scale of an interpolation would have under 12 bits.
+_KNOT_BITS = 24
+_DITHER_BITS = _KNOT_BITS + KNOT_SHIFT - POSITION_SHIFT
+_GRADIENT_BITS = 62 - _DITHER_BITS
 
 
-class SharedLoss:
-    """The owner's inputs hold the label, the dither and `unit`, and depend on no weight."""
+class SharedLoss(ABC):
+    """unit and outputs are vectors, and constants has a row for each of constant_count."""
 
-    def __init__(self, spec: LossSpec, server: ServerModel) -> None:
-        if not isinstance(spec, SharedLossSpec):
-            raise TypeError(f"{type(spec).__name__} cannot run on shares")
-        self._spec = spec
+    constant_count: int
+
+    def __init__(self, server: ServerModel) -> None:
+        self.range_checks: list[RangeCheck] = []
+        """These precede the check on the sum of the loss gradients."""
         self._server = server
+        self._output_bits = server.plan.output_bits
+        limit = server.plan.row_gradient_limit
+        self._gradient_step: int = 2 ** max(0, math.ceil(math.log2(limit)) - _GRADIENT_BITS)
+        self._step_limit = limit / self._gradient_step - 2
 
-    def get_material_bytes(self) -> int:
-        """Return about how much the owner deals for one row."""
-        return _MATERIAL_BYTES[type(self._spec)]
+    @abstractmethod
+    def encode_rows(self, rows: Rows, unit: Words, dither: Floats) -> list[Words]:
+        """Return the owner's constants. dither has two columns of values in [0, 1)."""
 
-    def list_input_shapes(self, row_count: int) -> list[Shape]:
-        sizes = (4, 2, 2) if isinstance(self._spec, MseSpec) else (4, 2, 2, 3)
-        return [(size, row_count) for size in sizes]
+    @abstractmethod
+    async def compute_gradient(self, engine: Engine[T], outputs: T, constants: T) -> tuple[T, T]:
+        """Return the masked gradient at the plan's scale, and an operand for `measure_gradient`."""
 
-    def encode_inputs(self, labels: Floats, unit: Words, dither: Floats) -> list[Words]:
-        """Return the owner's inputs. Each argument has one element per row."""
-        spec, inputs = self._spec, [encode_divisors(unit), encode_floats(dither)]
-        if isinstance(spec, MseSpec):
-            return [*inputs, encode_floats(-standardize_targets(spec, labels))]
-        is_positive = labels > 0
-        output_bits = self._server.plan.output_bits
-        bounds = np.minimum(unit * MAX_MAGNITUDE, (_MAX_OUTPUT >> output_bits) + 1) << output_bits
-        underflow_bounds = np.full(len(unit), _MAX_OUTPUT)
-        for index in np.flatnonzero(is_positive & (dither == 0)):
-            underflow_bounds[index] = self._find_underflow_bound(unit[index : index + 1])
-        pair = (spec.pos_weight, 1.0) if isinstance(spec, BceSpec) else (spec.alpha, 1 - spec.alpha)
-        weights = encode_floats(np.where(is_positive, *pair))
-        return [*inputs, weights, np.array([1 - 2 * is_positive, bounds, underflow_bounds])]
+    @abstractmethod
+    async def measure_gradient(self, engine: Engine[T], gradient: T, operand: T) -> T:
+        """Return these rows' terms of `range_checks`, and the sum of the gradient's magnitudes."""
 
-    async def compute_gradient(self, engine: Engine[T], outputs: T, inputs: list[T]) -> T:
-        """Return each row's integer, or if that is 2**52 or more in magnitude, another such one."""
-        divisor, dither, *inputs = inputs
-        compute = self._compute_mse if isinstance(self._spec, MseSpec) else self._compute_binary
-        magnitude, signs = await compute(
-            engine, await engine.absorb_offset(outputs), divisor, inputs
+    def _count_steps(self, gradient: Floats, unit: Words) -> Floats:
+        scale = 2.0**self._server.plan.loss_gradient_bits / self._gradient_step
+        steps: Floats = gradient * scale / unit
+        return steps
+
+    async def _round_gradient(self, engine: Engine[T], dithered: T) -> T:
+        steps = await engine.truncate_by_tables(dithered, _DITHER_BITS)
+        return await engine.mask(steps * self._gradient_step)
+
+
+class MarginLoss(SharedLoss):
+    """`bce` and `focal`: one function of the margin, times a weight."""
+
+    constant_count = 5
+
+    def __init__(self, server: ServerModel, spec: BceSpec | FocalSpec) -> None:
+        super().__init__(server)
+        self._spec = spec
+        values = _fit_knots(spec)
+        values[0] = 0
+        self._knots = encode_fixed(values, _KNOT_BITS)
+        self._factor_limit = self._step_limit * 2**_KNOT_BITS / self._knots.max()
+        self._is_coarse = self._output_bits > _MAX_OUTPUT_BITS
+
+    def encode_rows(self, rows: Rows, unit: Words, dither: Floats) -> list[Words]:
+        factors = np.floor(
+            self._count_steps(_get_row_weights(self._spec, rows), unit) + dither[:, 1]
         )
-        scaled = scale_float(engine, magnitude, self._server.plan.loss_gradient_bits)
-        mantissa, exponent = await divide_by_integer(engine, scaled, divisor)
-        signed = SharedFloat(await multiply_shared(engine, mantissa, signs), exponent)
-        total = await add_floats(engine, signed, SharedFloat(dither[0], dither[1]))
-        return await floor_float(engine, total)
+        if factors.max() > self._factor_limit:
+            raise RangeError(self._server.row_gradient_message)
+        signs = np.where(rows.labels > 0, -1, 1)
+        bit_count = COARSE_OUTPUT_BITS if self._is_coarse else self._output_bits
+        scales = _encode_margin_scales(signs, unit, bit_count)
+        return [*scales, signs * factors.astype(np.int64), _encode_dither(dither), signs]
 
-    async def measure_gradient(self, engine: Engine[T], gradient: T) -> list[T]:
-        """Return the number of rows above the row limit, and the sum of the magnitudes."""
-        magnitudes, _ = await split_sign(engine, gradient, MANTISSA_BITS + 1)
-        threshold = math.floor(self._server.plan.row_gradient_limit) + 1
-        is_excessive = await compare_thresholds(engine, magnitudes, threshold, MANTISSA_BITS + 1)
-        return [is_excessive.sum(1), magnitudes.reshape((1, -1)).sum(1)]
+    async def compute_gradient(self, engine: Engine[T], outputs: T, constants: T) -> tuple[T, T]:
+        if self._is_coarse:
+            outputs = await _coarsen_outputs(engine, outputs, self._output_bits)
+        function = Interpolation(self._knots, constants[0], constants[1], constants[2])
+        dithered = await engine.interpolate(outputs, function) + constants[3]
+        return await self._round_gradient(engine, dithered), constants[4]
 
-    async def _compute_binary(
-        self, engine: Engine[T], outputs: T, divisor: T, inputs: list[T]
-    ) -> tuple[SharedFloat[T], T]:
-        """Return the gradient's magnitude, and its sign or 0 where float64 underflows."""
-        (weight_rows, constants), spec = inputs, self._spec
-        signs, bounds, underflow_bounds = constants[0], constants[1], constants[2]
-        margins = await multiply_shared(engine, outputs, signs)
-        (magnitudes, is_negative), has_underflow = await engine.gather(
-            split_sign(engine, margins, 63), engine.is_positive(outputs - underflow_bounds, 63)
-        )
-        excesses = await engine.mask(magnitudes - bounds)
-        magnitudes = magnitudes - await engine.select(
-            await engine.is_positive(excesses, 63), excesses
-        )
-        magnitude = await self._decode_logits(engine, magnitudes, divisor)
-        weights = SharedFloat(weight_rows[0], weight_rows[1])
-        odds = await compute_negative_exp(engine, magnitude)
-        total = await add_one(engine, odds)
-        if isinstance(spec, FocalSpec):
-            factor, slope = await _compute_focal_terms(
-                engine, spec.gamma, magnitude, is_negative, odds, total
-            )
-            weights = await multiply_floats(engine, weights, factor)
-        else:
-            slope, _ = await _compute_sigmoid_pair(engine, is_negative, odds, total)
-        return await multiply_floats(engine, weights, slope), signs + has_underflow
-
-    async def _compute_mse(
-        self, engine: Engine[T], outputs: T, divisor: T, inputs: list[T]
-    ) -> tuple[SharedFloat[T], T]:
-        """Return the gradient's magnitude and sign."""
-        negated_targets = SharedFloat(inputs[0][0], inputs[0][1])
-        magnitudes, is_negative = await split_sign(engine, outputs, 63)
-        mantissa, exponent = await self._decode_logits(engine, magnitudes, divisor)
-        logits = SharedFloat(mantissa - await engine.select(is_negative, mantissa) * 2, exponent)
-        errors = await add_floats(engine, logits, negated_targets)
-        return await split_float_sign(engine, scale_float(engine, errors, 1))
-
-    async def _decode_logits(self, engine: Engine[T], magnitudes: T, divisor: T) -> SharedFloat[T]:
-        value = await convert_integer(engine, magnitudes)
-        value = scale_float(engine, value, -self._server.plan.output_bits)
-        return await divide_by_integer(engine, value, divisor)
-
-    def _find_underflow_bound(self, unit: Words) -> int:
-        """Return the largest output for which a positive row without dither rounds below 0."""
-        server, low, high = self._server, -_MAX_OUTPUT, _MAX_OUTPUT
-        while low < high:
-            middle = (low + high + 1) // 2
-            logits = server.decode_logits(np.array([[middle]]), unit)
-            gradient = compute_loss_gradient(self._spec, logits, np.ones(1))
-            is_negative = server.round_loss_gradient(gradient, unit, np.zeros(1)).item() < 0
-            low, high = (middle, high) if is_negative else (low, middle - 1)
-        return low
+    async def measure_gradient(self, engine: Engine[T], gradient: T, operand: T) -> T:
+        total: T = engine.multiply(operand, gradient).reshape((1, -1)).sum(1)
+        return total
 
 
-async def _compute_sigmoid_pair(
-    engine: Engine[T], is_negative: T, odds: SharedFloat[T], total: SharedFloat[T]
-) -> list[SharedFloat[T]]:
-    """Return sigmoid(margin) and sigmoid(-margin). odds is exp(-abs(margin)), total 1 + odds."""
-    larger = await invert_float(engine, total)
-    smaller = await multiply_floats(engine, odds, larger)
-    return await engine.gather(
-        select_float(engine, is_negative, smaller, larger),
-        select_float(engine, is_negative, larger, smaller),
-    )
+class SquaredErrorLoss(SharedLoss):
+    constant_count = 4
+
+    def __init__(self, server: ServerModel, spec: MseSpec) -> None:
+        super().__init__(server)
+        self.range_checks = [server.row_gradient_guard]
+        self._spec = spec
+
+    def encode_rows(self, rows: Rows, unit: Words, dither: Floats) -> list[Words]:
+        steps = self._count_steps(2 * _get_row_weights(self._spec, rows), unit) / unit
+        slopes = encode_fixed(steps, _DITHER_BITS - COARSE_OUTPUT_BITS)
+        bounds = (int(self._step_limit) << _DITHER_BITS) // np.maximum(slopes, 1)
+        return [_encode_targets(self._spec, rows, unit), slopes, _encode_dither(dither), bounds]
+
+    async def compute_gradient(self, engine: Engine[T], outputs: T, constants: T) -> tuple[T, T]:
+        coarse = await _coarsen_outputs(engine, outputs, self._output_bits)
+        errors, bounds = await engine.mask(coarse - constants[0]), constants[3]
+        dithered = engine.multiply(constants[1], errors) + constants[2]
+        operand = engine.concatenate([errors, errors - bounds, -(errors + bounds)])
+        return await self._round_gradient(engine, dithered), operand
+
+    async def measure_gradient(self, engine: Engine[T], gradient: T, operand: T) -> T:
+        row_count, bits = gradient.shape[0], await engine.is_positive(operand, 63)
+        magnitudes = await engine.select(bits[:row_count], gradient) * 2 - gradient
+        terms = bits[row_count:], magnitudes
+        return engine.concatenate([term.reshape((1, -1)).sum(1) for term in terms])
 
 
-async def _compute_focal_terms(
-    engine: Engine[T],
-    gamma: float,
-    magnitude: SharedFloat[T],
-    is_negative: T,
-    odds: SharedFloat[T],
-    total: SharedFloat[T],
-) -> list[SharedFloat[T]]:
-    """Return sigmoid(margin)**gamma, and the slope by which losses.py multiplies it."""
-    (sigmoid, complement), smaller = await engine.gather(
-        _compute_sigmoid_pair(engine, is_negative, odds, total), compute_log1p(engine, odds, total)
-    )
-    larger = await add_floats(engine, magnitude, smaller)
-    gammas = create_constant(engine, is_negative, gamma)
+def create_shared_loss(server: ServerModel, spec: SharedLossSpec) -> SharedLoss:
+    return SquaredErrorLoss(server, spec) if isinstance(spec, MseSpec) else MarginLoss(server, spec)
 
-    async def compute_factor() -> SharedFloat[T]:
-        entropy = await select_float(engine, is_negative, larger, smaller)
-        exponent = await limit_magnitude(engine, await multiply_floats(engine, gammas, entropy))
-        return await compute_negative_exp(engine, exponent)
 
-    async def compute_slope() -> SharedFloat[T]:
-        entropy = await select_float(engine, is_negative, smaller, larger)
-        scaled = await multiply_floats(engine, gammas, complement)
-        return await add_floats(engine, sigmoid, await multiply_floats(engine, scaled, entropy))
+def _get_row_weights(spec: LossSpec, rows: Rows) -> Floats:
+    """Return each row's class weight."""
+    class_weights = 1.0, 1.0
+    if isinstance(spec, BceSpec):
+        class_weights = spec.pos_weight, 1.0
+    elif isinstance(spec, FocalSpec):
+        class_weights = spec.alpha, 1.0 - spec.alpha
+    return np.where(rows.labels > 0, *class_weights)
 
-    return await engine.gather(compute_factor(), compute_slope())
+
+def _fit_knots(spec: BceSpec | FocalSpec) -> Floats:
+    """Return the knots for the loss gradient of label 0, without a class weight.
+
+    A position is rounded down, so a knot stands for the middle of its lowest position. A chord's
+    mean exceeds the function's by a twelfth of the second difference, which the knots omit.
+    """
+    unweighted = BceSpec() if isinstance(spec, BceSpec) else replace(spec, alpha=0.0)
+    indexes = np.arange(-1, KNOT_COUNT + 1) + 2.0 ** (POSITION_SHIFT - KNOT_SHIFT - 1)
+    margins = (indexes * (2 / KNOT_COUNT) - 1) * MAX_MARGIN
+    values = compute_loss_gradient(unweighted, margins[:, None], np.zeros_like(margins))[:, 0]
+    return values[1:-1] - np.diff(values, 2) / 12
+
+
+def _encode_margin_scales(signs: Words, unit: Words, output_bits: int) -> tuple[Words, Words]:
+    """Return the scales and the bounds of an `Interpolation` by the margin."""
+    scales = encode_fixed(1 / (MAX_MARGIN * unit), 63 - output_bits)
+    return signs * scales, MAX_POSITION // scales
+
+
+def _encode_targets(spec: MseSpec, rows: Rows, unit: Words) -> Words:
+    return encode_fixed(standardize_targets(spec, rows.labels) * unit, COARSE_OUTPUT_BITS)
+
+
+async def _coarsen_outputs(engine: Engine[T], outputs: T, output_bits: int) -> T:
+    """Return the logits times unit, with COARSE_OUTPUT_BITS."""
+    if output_bits > COARSE_OUTPUT_BITS:
+        return await engine.truncate_by_tables(outputs, output_bits - COARSE_OUTPUT_BITS)
+    coarse: T = outputs * 2 ** (COARSE_OUTPUT_BITS - output_bits)
+    return coarse
+
+
+def _encode_dither(dither: Floats) -> Words:
+    """`truncate_by_tables` adds a half."""
+    return np.ldexp(dither[:, 0], _DITHER_BITS).astype(np.int64) - (1 << _DITHER_BITS - 1)

@@ -23,14 +23,9 @@ RELEASE_KINDS = ("validation", "export")
 """A bank that chooses its validation rows can compute the weights from the metrics."""
 
 
-def trains_silo_weights(model: SplitModel) -> bool:
-    """Return whether every bank receives the summed silo gradient of each step."""
-    return model.silo.layout.size > 0
-
-
 def sends_logits(model: SplitModel) -> bool:
     """Return whether a bank gets its rows' logits, from which it can compute the updates."""
-    return model.has_server_layers and not model.hides_logits
+    return model.has_server_layers and model.shared_loss is None
 
 
 def check_plaintext(job: Job, is_allowed: bool) -> None:
@@ -50,12 +45,14 @@ def requires_consent(model: SplitModel) -> bool:
 
 def _list_disclosures(model: SplitModel) -> list[str]:
     disclosures = []
-    if trains_silo_weights(model):
+    if model.trains_silo_weights:
         disclosures.append("the summed gradient of the silo layers in every step")
-    elif sends_logits(model):
+    elif sends_logits(model) and not model.hides_logits:  # See check_step_logits.
         disclosures.append("their rows' logits in every step")
     if (interval := model.job.training.export_interval) is not None:
         disclosures.append(f"the model every {interval} step(s)")
+    elif model.shared_loss is not None and not model.hides_logits:
+        disclosures.append("their rows' logits in every validation")
     return disclosures
 
 
@@ -155,7 +152,7 @@ def allows_release(model: SplitModel, step: int, approved_step: int | None) -> b
         return True
     if training.export_interval is not None:
         return step % training.export_interval == 0
-    return trains_silo_weights(model)
+    return model.trains_silo_weights
 
 
 def list_next_kinds(
@@ -186,6 +183,19 @@ def check_rows_after_release(
             f"the model of step {released_step} has been released, so further rows of "
             f"{', '.join(refusing_names[:5])} would be exposed to the other banks; end the run "
             f"with --steps {committed_step}, or have every bank pass {SHARING_OPTION}"
+        )
+
+
+def check_step_logits(model: SplitModel, refusing_names: Sequence[str]) -> None:
+    """Raise RunHalted if a step sends logits to the banks, and some do not allow gradient sharing.
+
+    A stored private run does so. Its validation and its release need no consent.
+    """
+    if sends_logits(model) and refusing_names:
+        raise RunHalted(
+            "this run began before release 0.3.0, so its further steps give each bank its rows' "
+            f"logits, which would expose rows of {', '.join(refusing_names[:5])} to the other "
+            f"banks; start a new run, or have every bank pass {SHARING_OPTION}"
         )
 
 

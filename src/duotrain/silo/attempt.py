@@ -29,6 +29,7 @@ from duotrain.protocol.release_policy import (
     check_minimums,
     check_release_step,
     check_rows_after_release,
+    check_step_logits,
     refuse_second_release,
     repeats_release,
 )
@@ -335,6 +336,8 @@ class SiloAttempt:
         if options.allows_gradient_sharing:
             return
         job, release, names = options.job, follower.releases.release, [options.identity.name]
+        if attempt.kind == "step" and self._row_executors:
+            check_step_logits(self._context.model, names)
         if release and release.record_hash == follower.logged_export_hash:
             # Any later step of this chain had every bank's consent.
             if self._row_executors and attempt.step > release.step:

@@ -41,4 +41,5 @@ async def train_fused_rows(
     await fused.reveal_input_gradients(tape, await port.load_weights(1), signs)
     loss_gradient, gradient_norm = await engine.receive_masked_inputs((row_count, 1), (1,))
     port.add_term(Sum.ROW_CHECKS, [gradient_norm])
-    port.add_term(Sum.SERVER, await fused.sum_terms(tape, inputs, signs, loss_gradient))
+    selected = engine.multiply(loss_gradient, signs)
+    port.add_term(Sum.SERVER, await fused.sum_terms(tape, inputs, selected, loss_gradient))

@@ -17,7 +17,7 @@ from duotrain.nn.metrics import (
 from duotrain.nn.optimizers.clipping import GradientClipper
 from duotrain.nn.optimizers.silo import SiloOptimizer
 from duotrain.nn.server_model import RangeCheck, ServerModel
-from duotrain.nn.shared_loss import SharedLoss, SharedLossSpec
+from duotrain.nn.shared_loss import MATERIAL_BYTES_PER_ROW, SharedLossSpec, create_shared_loss
 from duotrain.nn.silo_model import create_silo_model
 from duotrain.nn.sub_bins import get_sub_bin_sum_size
 from duotrain.ring.types import Words
@@ -76,39 +76,40 @@ class SplitModel:
 
     worker_count sets the division into shards and parts; 0 means no division. Without
     prefers_fusing, the server layers run one by one if their plan allows it, as in the reference.
-    With is_central, the loss gradient is computed in float64 even if the job hides its logits.
     """
 
-    def __init__(
-        self, job: Job, worker_count: int = 1, prefers_fusing: bool = True, is_central: bool = False
-    ) -> None:
+    def __init__(self, job: Job, worker_count: int = 1, prefers_fusing: bool = True) -> None:
         self.worker_count = worker_count
         self.job = job
         self.silo = create_silo_model(job)
         self.silo_optimizer = SiloOptimizer(job, self.silo.gradient_fraction_bits)
-        self.server = ServerModel(job, self.silo.output_width, self.silo.layout.size > 0)
+        self.trained_silo_size = self.silo.layout.size
+        """The number of silo weights that a step updates, which is the size of its silo sum."""
+        self.trains_silo_weights = self.trained_silo_size > 0
+        """If false, no silo gets a cut gradient, a summed gradient or a clip factor."""
+        self.server = ServerModel(job, self.silo.output_width, self.trains_silo_weights)
         self.has_server_layers = bool(job.model.server)
-        self.hides_logits = (
-            self.has_server_layers
-            and not self.silo.layout.size
-            and isinstance(job.model.loss, SharedLossSpec)
-            and job.training.export_interval is None
-            and job.validation.interval is None
-        )
-        """Whether the loss runs on shares, so that no silo receives a logit. It is slower, so a job
-        that needs every bank's consent for another reason does without it. An
-        intermediate validation is one: a bank that chooses its rows gets the weights from it."""
-        self.refined_class_count = 0 if self.hides_logits else count_refined_classes(job)
         self.shared_loss = None
-        if self.hides_logits and not is_central:
-            self.shared_loss = SharedLoss(job.model.loss, self.server)
+        """If set, the loss of a step runs on shares, so that no silo receives a logit."""
+        self.hides_logits = False
+        """Whether a validation runs on shares. Exported models would give the silos its logits."""
+        loss = job.model.loss
+        can_hide = self.has_server_layers and not self.trains_silo_weights
+        if can_hide and isinstance(loss, SharedLossSpec):
+            if job.get_rules().has_integer_loss:
+                self.shared_loss = create_shared_loss(self.server, loss)
+            self.hides_logits = (
+                job.training.export_interval is None and job.validation.interval is None
+            )
+        self.refined_class_count = 0 if self.hides_logits else count_refined_classes(job)
         self.server_state_shape = (self.server.optimizer.slot_count, self.server.layout.size)
-        uses_fusing = self.server.plan.requires_fusing or (prefers_fusing and job.mode == "secure")
+        can_fuse = job.mode == "secure" and (self.trains_silo_weights or self.shared_loss)
+        uses_fusing = self.server.plan.requires_fusing or (prefers_fusing and can_fuse)
         self.fused = fuse_layers(self.server.plan) if uses_fusing else None
         self.clipper = None
         if job.training.max_grad_norm is not None:
-            self.clipper = GradientClipper(job, self.silo.layout.size + self.server.layout.size)
-        self.releases_clip_factor = self.clipper is not None and self.silo.layout.size > 0
+            self.clipper = GradientClipper(job, self.trained_silo_size + self.server.layout.size)
+        self.releases_clip_factor = self.clipper is not None and self.trains_silo_weights
         """The factor reveals the gradient's norm, so only silos with weights to update get it."""
         self.has_final_plans = job.training.straggler_policy == "wait"
         """Whether every attempt at a step has the same rows, and therefore the same sums."""
@@ -116,7 +117,7 @@ class SplitModel:
         min_size = MIN_SHARD_SIZE if is_sgd else MIN_ADAM_SHARD_SIZE
         shard_count = self._count_parts(self.server.layout.size, min_size, MAX_SHARD_SIZE)
         self.shards = create_shards(self.server.plan.linears, self.fused, shard_count)
-        part_count = max(1, len(self.shards), self._count_silo_parts(self.silo.layout.size))
+        part_count = max(1, len(self.shards), self._count_silo_parts(self.trained_silo_size))
         self.owner_count = min(part_count, max(1, worker_count))
         """The number of owners of shards or parts, at most one per worker. The last runs checks."""
         self.has_shard_window = len(self.shards) > self.owner_count
@@ -134,14 +135,14 @@ class SplitModel:
         return kind == "step" and self.job.mode == "secure" and self.shared_loss is None
 
     def count_weight_rows(self, kind: str) -> int:
-        """Row tasks get the server weights and, in a step with fused layers, the folded weights."""
-        return 1 + (kind == "step" and self.fused is not None)
+        """Row tasks get the server weights and, for a fused cut gradient, the folded weights."""
+        return 1 + (kind == "step" and self.fused is not None and self.trains_silo_weights)
 
     def get_loss_material_bytes(self) -> int:
         """Return about how much a silo deals for one row's loss."""
         if self.shared_loss is None or self.job.mode != "secure":
             return 0
-        return self.shared_loss.get_material_bytes()
+        return MATERIAL_BYTES_PER_ROW
 
     def count_loss_products(self) -> int:
         """Return the multiplications that take about as long as one row's loss on shares."""
@@ -154,7 +155,7 @@ class SplitModel:
             return []
         if kind != "step":
             return server.forward_guards
-        loss_guards = [] if self.shared_loss is None else [server.row_gradient_guard]
+        loss_guards = [] if self.shared_loss is None else self.shared_loss.range_checks
         return server.forward_guards + loss_guards + server.backward_guards
 
     def get_sum_guards(self, kind: str) -> list[RangeCheck]:
@@ -174,7 +175,7 @@ class SplitModel:
             sizes[Sum.GRADIENT_SQUARES] = len(self.get_sum_guards(kind))
         match kind:
             case "step":
-                sizes[Sum.SERVER], sizes[Sum.SILO] = parameter_count, self.silo.layout.size
+                sizes[Sum.SERVER], sizes[Sum.SILO] = parameter_count, self.trained_silo_size
                 if self.clipper is not None and (self.shards or not self.has_final_plans):
                     sizes[Sum.CLIP_SQUARES] = self.clipper.summary_size
             case "validation":
@@ -185,7 +186,7 @@ class SplitModel:
                 sizes[Sum.SERVER] = slot_count * parameter_count
                 sizes[Sum.SILO] = count_setup_words(self.job)
             case "checkpoint":
-                sizes[Sum.SILO] = self.silo_optimizer.slot_count * self.silo.layout.size
+                sizes[Sum.SILO] = self.silo_optimizer.slot_count * self.trained_silo_size
                 sizes[Sum.SILO] += STOPPING_WORDS
             case "export":  # A silo that skips this step can still build the model.
                 sizes[Sum.SILO] = self.silo.layout.size

@@ -41,7 +41,7 @@ class PlainRowPort(NamedTuple):
 
 
 def create_central_model(job: Job) -> SplitModel:
-    return SplitModel(job, worker_count=0, prefers_fusing=False, is_central=True)
+    return SplitModel(job, worker_count=0, prefers_fusing=False)
 
 
 def add_chunk_terms(

@@ -1,15 +1,17 @@
 """The two sides of a chunk of rows if the loss runs on shares. See step.py.
 
-The owner sends all its inputs at once and receives no word.
+The owner yields once and receives no word. Nothing that it yields depends on a trained weight.
 """
 
+import numpy as np
+
 from duotrain.mpc.engine import Engine, Owner, T
-from duotrain.nn.layers import Tape, forward_layers
+from duotrain.nn.layers import Tape, backward_layers, forward_layers
 from duotrain.nn.shared_loss import SharedLoss
 from duotrain.ring.types import Words
-from duotrain.training.model import SplitModel
+from duotrain.training.model import SplitModel, Sum
 from duotrain.training.silo_data import Chunk
-from duotrain.training.step import RowPort, backward_rows, draw_dither
+from duotrain.training.step import RowPort, compute_weight_gradients, draw_dither
 
 
 def own_private_rows(
@@ -17,20 +19,37 @@ def own_private_rows(
 ) -> Owner:
     activations, _ = model.silo.forward(weights, chunk.rows, chunk.indexes, step)
     inputs, unit = model.server.encode_activations(activations)
-    dither = draw_dither(model, chunk, step)
-    yield inputs, unit, *loss.encode_inputs(chunk.rows.labels, unit[:, 0], dither[:, 0])
+    constants = loss.encode_rows(chunk.rows, unit[:, 0], draw_dither(model, chunk, step, 2))
+    yield inputs, unit, np.array([unit[:, 0], *constants])
 
 
 async def train_private_rows(
     loss: SharedLoss, engine: Engine[T], model: SplitModel, port: RowPort[T], row_count: int
 ) -> None:
-    inputs, unit, *loss_inputs = await engine.receive_inputs(
-        (row_count, model.server.input_width), (row_count, 1), *loss.list_input_shapes(row_count)
+    """The range checks follow the gradient, because only the commit waits for them."""
+    server, fused, wide = model.server, model.fused, engine.widen()
+    shapes = (row_count, server.input_width), (row_count, 1)
+    inputs, unit, constants = await engine.receive_inputs(
+        *shapes, wide_shapes=[(1 + loss.constant_count, row_count)]
     )
     tape = Tape(engine, await port.load_weights(), unit)
-    outputs = await forward_layers(model.server.plan.layers, tape, inputs)
-    gradient = await loss.compute_gradient(engine, outputs[:, 0], loss_inputs)
+    if fused is None:
+        outputs = (await forward_layers(server.plan.layers, tape, inputs)).reshape((-1,))
+        gradient, operand = await loss.compute_gradient(wide, outputs, constants[1:])
+        await backward_layers(server.plan.layers, tape, gradient.reshape((-1, 1)))
+        port.add_term(Sum.SERVER, compute_weight_gradients(tape))
+    else:
+        outputs, signs = await fused.compute_outputs(tape, inputs, constants[0])
+        gradient, operand = await loss.compute_gradient(wide, outputs, constants[1:])
+        row_indexes = np.broadcast_to(np.arange(row_count)[:, None], signs.shape)
+        selected = await engine.select(signs, gradient[row_indexes])
+        terms = await fused.sum_terms(tape, inputs, selected, gradient.reshape((-1, 1)))
+        port.add_term(Sum.SERVER, terms)
+    forward_terms, loss_terms, backward_terms = await engine.gather(
+        server.measure_activations(tape),
+        loss.measure_gradient(wide, gradient, operand),
+        server.measure_gradients(tape),
+    )
+    port.add_term(Sum.ROW_CHECKS, [*forward_terms, loss_terms, *backward_terms])
     # This message has no words. It advances the owner's chunk window, which bounds worker memory.
-    await engine.reveal(outputs[:, :0])
-    check_terms = await loss.measure_gradient(engine, gradient)
-    await backward_rows(model, port, tape, gradient.reshape((-1, 1)), check_terms)
+    await engine.reveal(unit[:, :0])

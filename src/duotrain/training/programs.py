@@ -123,7 +123,7 @@ async def _publish_update(context: TaskContext, engine: Engine[T], port: Paramet
     update = await _start_update(context, engine, port)
     weights = await port.publish_weights(0, update.weights)
     if kind == "step":
-        if fused is not None:
+        if fused is not None and model.trains_silo_weights:
             folded_weights = await fused.fold_weights(engine, weights)
             await port.publish_weights(
                 1, await engine.absorb_offset(folded_weights, fused.ring_bits)
@@ -211,7 +211,7 @@ async def compute_clip_factor(
 
 
 def takes_silo_squares(model: SplitModel) -> bool:
-    return model.has_final_plans and model.silo.layout.size > 0
+    return model.has_final_plans and model.trains_silo_weights
 
 
 def takes_dealer_input(model: SplitModel, task: ParameterTask) -> bool:

@@ -10,7 +10,7 @@
 4. Every silo applies the silo sum: `SiloState.apply_step`.
 
 fused_step.py replaces item 2 with a cheaper equivalent for one shape of server layers, and
-private_step.py with one that reveals nothing, for jobs without silo weights.
+private_step.py with one that reveals nothing, for jobs without trained silo weights.
 """
 
 from collections.abc import Sequence
@@ -62,12 +62,13 @@ def encode_loss_gradient(
     """Return the owner's second inputs. The labels go no further than this."""
     logits = model.server.decode_logits(outputs, unit)
     gradient = compute_loss_gradient(model.job.model.loss, logits, chunk.rows.labels)
-    return model.server.encode_loss_gradient(gradient, unit, draw_dither(model, chunk, step))
+    dither = draw_dither(model, chunk, step, logits.shape[1])
+    return model.server.encode_loss_gradient(gradient, unit, dither)
 
 
-def draw_dither(model: SplitModel, chunk: Chunk, step: int) -> Floats:
+def draw_dither(model: SplitModel, chunk: Chunk, step: int, column_count: int) -> Floats:
     key = derive_key(model.job.seed, "dither", step)
-    return draw_row_uniforms(key, chunk.indexes, model.server.plan.output_width)
+    return draw_row_uniforms(key, chunk.indexes, column_count)
 
 
 async def forward_rows(
@@ -88,22 +89,20 @@ async def train_rows(
     tape = await forward_rows(engine, model, port, row_count)
     shapes = (row_count, model.server.plan.output_width), (1,)
     loss_gradient, gradient_norm = await engine.receive_inputs(*shapes)
-    await backward_rows(model, port, tape, loss_gradient, [gradient_norm])
-
-
-async def backward_rows(
-    model: SplitModel, port: RowPort[T], tape: Tape[T], loss_gradient: T, check_terms: Sequence[T]
-) -> None:
-    """Add the rows' terms to the sums. check_terms are those of the checks on loss_gradient."""
-    server, engine = model.server, tape.engine
+    server = model.server
     cut_gradient = await backward_layers(server.plan.layers, tape, loss_gradient)
     if server.needs_cut_gradient:
         await engine.reveal(cut_gradient)
     if not server.layout.size:
         return
+    port.add_term(Sum.SERVER, compute_weight_gradients(tape))
+    guards = await engine.gather(server.measure_activations(tape), server.measure_gradients(tape))
+    port.add_term(Sum.ROW_CHECKS, [*guards[0], gradient_norm, *guards[1]])
+
+
+def compute_weight_gradients(tape: Tape[T]) -> list[T]:
+    """Return the rows' term of Sum.SERVER in parts, after the backward pass."""
     parts = []
     for layer, inputs, output_gradient in tape.linear_operands:
         parts += layer.compute_gradients(tape, inputs, output_gradient)
-    port.add_term(Sum.SERVER, parts)
-    guards = await engine.gather(server.measure_activations(tape), server.measure_gradients(tape))
-    port.add_term(Sum.ROW_CHECKS, [*guards[0], *check_terms, *guards[1]])
+    return parts

@@ -5,6 +5,7 @@ file says `mode = "plaintext"`.
 """
 
 import math
+from collections.abc import Sequence
 
 from duotrain.mpc.engine import Shape
 from duotrain.mpc.plain import PlainEngine
@@ -19,11 +20,13 @@ class PlaintextServerEngine(PlainEngine):
         self._link = link
         self._phase = 0
 
-    async def receive_inputs(self, *shapes: Shape) -> list[Words]:
+    async def receive_inputs(
+        self, *shapes: Shape, wide_shapes: Sequence[Shape] = ()
+    ) -> list[Words]:
         self._phase += 1
         words = await self._link.receive_material(self._phase)
         inputs = []
-        for shape in shapes:
+        for shape in *shapes, *wide_shapes:
             inputs.append(words[: math.prod(shape)].reshape(shape))
             words = words[math.prod(shape) :]
         return inputs
