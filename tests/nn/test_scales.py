@@ -14,6 +14,7 @@ from typing import NamedTuple
 import numpy as np
 import pytest
 
+from duotrain.config.run_rules import RunRules
 from duotrain.errors import ConfigError, RangeError
 from duotrain.mpc.plain import PlainEngine, run_immediately
 from duotrain.nn import fused_layers, scales, weight_checks
@@ -231,7 +232,8 @@ def draw_model(shape, generator):
             max_grad_norm=choose_option(None, None, 1.0),
         )
         try:
-            return SplitModel(job, worker_count=0)
+            # With the loss at the silo, the test can choose any gradient. The plan is the same.
+            return SplitModel(job.replace_rules(RunRules(5)), worker_count=0)
         except ConfigError:
             continue
     pytest.fail(f"every job with the shape {shape} is refused")
