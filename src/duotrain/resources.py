@@ -1,13 +1,12 @@
-"""The processor time and the memory that the operating system allows this process."""
+"""The processor time, memory and core dumps that the operating system allows this process."""
 
 import contextlib
 import math
 import os
+import resource
 from collections.abc import Iterator
 from pathlib import Path
 from typing import NamedTuple
-
-_CGROUP_CPU_LIMIT = Path("/sys/fs/cgroup/cpu.max")
 
 
 class MemoryLimits(NamedTuple):
@@ -17,14 +16,23 @@ class MemoryLimits(NamedTuple):
     available_bytes: int
 
 
-def get_core_count() -> int:
+def get_core_count(root: Path = Path("/")) -> int:
     """Return the cores that this process may use, under its affinity mask and cgroup quota."""
     has_affinity = hasattr(os, "sched_getaffinity")
     core_count = len(os.sched_getaffinity(0)) if has_affinity else os.cpu_count() or 1
-    with contextlib.suppress(OSError, ValueError):
-        quota, period = _CGROUP_CPU_LIMIT.read_text().split()
-        core_count = min(core_count, math.ceil(int(quota) / int(period)))
+    for directory, is_version_2 in _iterate_cgroups(root, "cpu"):
+        file_names = ["cpu.max"] if is_version_2 else ["cpu.cfs_quota_us", "cpu.cfs_period_us"]
+        with contextlib.suppress(OSError, ValueError):  # No quota reads as "max" or -1.
+            text = " ".join((directory / name).read_text() for name in file_names)
+            quota, period = map(int, text.split())
+            if quota > 0:
+                core_count = min(core_count, math.ceil(quota / period))
     return core_count
+
+
+def disable_core_dumps() -> None:
+    """Keep keys, shares and rows off the disk after a crash. Child processes inherit the limit."""
+    resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
 
 
 def read_memory_limits(root: Path = Path("/")) -> MemoryLimits | None:
@@ -33,7 +41,9 @@ def read_memory_limits(root: Path = Path("/")) -> MemoryLimits | None:
     with contextlib.suppress(OSError, ValueError, KeyError):
         kibibytes = _read_counters(root / "proc/meminfo")
         limits.append((1024 * kibibytes["MemTotal:"], 1024 * kibibytes["MemAvailable:"]))
-    for limit_path, usage_key in _iterate_memory_cgroups(root):
+    for directory, is_version_2 in _iterate_cgroups(root, "memory"):
+        limit_path = directory / ("memory.max" if is_version_2 else "memory.limit_in_bytes")
+        usage_key = "anon" if is_version_2 else "total_rss"
         with contextlib.suppress(OSError, ValueError, KeyError):  # No limit reads as "max".
             limit = int(limit_path.read_text())
             used_bytes = _read_counters(limit_path.with_name("memory.stat"))[usage_key]
@@ -41,8 +51,8 @@ def read_memory_limits(root: Path = Path("/")) -> MemoryLimits | None:
     return MemoryLimits(*map(min, zip(*limits, strict=True))) if limits else None
 
 
-def _iterate_memory_cgroups(root: Path) -> Iterator[tuple[Path, str]]:
-    """Yield the limit file and the counter of anonymous memory, for each enclosing cgroup."""
+def _iterate_cgroups(root: Path, controller: str) -> Iterator[tuple[Path, bool]]:
+    """Yield the directory of each enclosing cgroup, and whether it is of cgroup version 2."""
     lines = []
     with contextlib.suppress(OSError):
         lines = (root / "proc/self/cgroup").read_text().splitlines()
@@ -51,10 +61,9 @@ def _iterate_memory_cgroups(root: Path) -> Iterator[tuple[Path, str]]:
         group = Path(name.lstrip("/"))
         for directory in group, *group.parents:
             if not controllers:
-                yield root / "sys/fs/cgroup" / directory / "memory.max", "anon"
-            elif "memory" in controllers.split(","):
-                mount = root / "sys/fs/cgroup/memory"
-                yield mount / directory / "memory.limit_in_bytes", "total_rss"
+                yield root / "sys/fs/cgroup" / directory, True
+            elif controller in controllers.split(","):
+                yield root / "sys/fs/cgroup" / controller / directory, False
 
 
 def _read_counters(path: Path) -> dict[str, int]:

@@ -33,6 +33,7 @@ from duotrain.internal_errors import get_first_error, install_error_handlers
 from duotrain.monitoring.monitor import Monitor
 from duotrain.net.identity import load_identity
 from duotrain.protocol.release_policy import check_plaintext, check_steps_option
+from duotrain.resources import disable_core_dumps
 from duotrain.ring.allocator import tune_allocator
 from duotrain.runtime.certificate_expiry import schedule_expiry_warnings
 from duotrain.runtime.memory import check_process_memory
@@ -246,6 +247,7 @@ def _load_options(
     stop_step: int | None = None,
     linger_seconds: float = DEFAULT_LINGER_SECONDS,
 ) -> NodeOptions:
+    disable_core_dumps()
     job, consortium = load_job(job_path), load_consortium(consortium_path)
     return NodeOptions(
         job=job,

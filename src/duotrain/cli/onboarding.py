@@ -23,17 +23,20 @@ from duotrain.config.consortium import (
 from duotrain.config.job_file import get_job_hash, load_job
 from duotrain.config.run_table import RunTable
 from duotrain.errors import ConfigError
-from duotrain.net.certificates import inspect_certificate
+from duotrain.net.certificates import MAX_CHAIN_BYTES, inspect_certificate, parse_leaf_certificate
 from duotrain.net.identity import (
     CERTIFICATE_FILE_NAME,
     DEFAULT_VALIDITY,
+    encrypt_identity,
     generate_identity,
+    has_identity,
+    install_certificate,
     load_identity,
     rotate_certificate,
+    write_signing_request,
 )
+from duotrain.net.passphrase import read_passphrase
 from duotrain.training.model import SplitModel
-
-MAX_CERTIFICATE_BYTES = 16384
 
 
 def generate_keys(
@@ -47,20 +50,51 @@ def generate_keys(
     days: Annotated[
         int, Option("--days", min=1, max=36500, help="The certificate's validity period.")
     ] = DEFAULT_VALIDITY.days,
+    writes_request: Annotated[
+        bool, Option("--csr", help="Write a signing request for the party's own CA.")
+    ] = False,
+    certificate_path: Annotated[
+        Path | None, Option("--certificate", help="Install the certificate that a CA has issued.")
+    ] = None,
+    key_path: Annotated[
+        Path | None, Option("--key", help="The key of --certificate, if keygen did not create it.")
+    ] = None,
+    passphrase_path: Annotated[
+        Path | None, Option("--encrypt-with", help="A file with a new passphrase for all keys.")
+    ] = None,
 ) -> None:
     """Create a party's identity. Only its certificate leaves the machine."""
     check_party_name(name)
     directory = identity or Path(name)
-    if not rotate:
-        new_identity = generate_identity(name, directory, timedelta(days=days))
-    elif (existing_name := load_identity(directory).name) == name:
-        with preserve_ownership(directory):
-            new_identity = rotate_certificate(directory, timedelta(days=days))
+    if key_path and not certificate_path:
+        raise ConfigError("--key needs its certificate; pass --certificate too")
+    if certificate_path and (rotate or writes_request):
+        raise ConfigError("--certificate adds an issued certificate; omit --rotate and --csr")
+    passphrase = read_passphrase(passphrase_path) if passphrase_path else None
+    needs_identity = rotate or (certificate_path and not key_path)
+    accepts_identity = writes_request or certificate_path or passphrase
+    if needs_identity or (accepts_identity and has_identity(directory)):
+        current = load_identity(directory)
     else:
-        raise ConfigError(f"{directory} is the identity of {existing_name!r}; pass that name")
-    certificate = inspect_certificate(new_identity.certificate)
+        current = generate_identity(name, directory, timedelta(days=days), passphrase)
+    if current.name != name:
+        raise ConfigError(f"{directory} is the identity of {current.name!r}; pass that name")
+    with preserve_ownership(directory):
+        if rotate:
+            current = rotate_certificate(directory, timedelta(days=days))
+        if passphrase:
+            current = encrypt_identity(current, passphrase)
+        if certificate_path:
+            current = install_certificate(current, certificate_path, key_path)
+        request_path = write_signing_request(current) if writes_request else None
     print(f"Identity:    {directory} (private; back it up)")
+    if request_path:
+        print(f"Request:     {request_path} (send it to your CA, then run `keygen --certificate`)")
+        return
+    certificate = inspect_certificate(current.certificate)
     print(f"Certificate: {directory / CERTIFICATE_FILE_NAME} (send it to the consortium)")
+    if certificate.name != name:
+        print(f"Subject:     {certificate.name!r} (pass {name}=FILE to `duotrain consortium`)")
     print(f"Fingerprint: {certificate.fingerprint}")
     print(f"Expires:     {certificate.not_after:%Y-%m-%d}")
 
@@ -68,7 +102,7 @@ def generate_keys(
 def assemble_consortium(
     certificates: Annotated[
         list[Path] | None,
-        Argument(metavar="CERTIFICATE...", help="Every party's certificate, in any order."),
+        Argument(metavar="CERTIFICATE...", help="Every party's certificate: FILE or NAME=FILE."),
     ] = None,
     orchestrator: Annotated[
         str | None,
@@ -157,18 +191,21 @@ def _amend_table(table: RunTable, run_id: str | None, release_step: int | None) 
 
 def _read_certificates(paths: list[Path]) -> dict[str, tuple[str, ...]]:
     certificates_by_name: dict[str, tuple[str, ...]] = {}
-    for path in paths:
-        with path.open(encoding="latin-1") as file:
-            pem = file.read(MAX_CERTIFICATE_BYTES)
-        if "PRIVATE KEY" in pem:
+    for argument in paths:
+        name, separator, file_name = str(argument).partition("=")
+        name, path = (
+            (name, Path(file_name)) if separator and not argument.exists() else ("", argument)
+        )
+        with path.open("rb") as file:
+            content = file.read(MAX_CHAIN_BYTES)
+        if b"PRIVATE KEY" in content:
             raise ConfigError(
                 f"{path} holds a private key, which must not be shared; "
                 f"pass the party's {CERTIFICATE_FILE_NAME}"
             )
-        try:
-            name = inspect_certificate(pem).name
-        except ConfigError as error:
-            raise ConfigError(f"{path}: {error}") from error
+        pem = parse_leaf_certificate(content, path)
+        if not (name := name or inspect_certificate(pem).name):
+            raise ConfigError(f"the subject of {path} names no party; pass NAME={path}")
         if pem not in certificates_by_name.setdefault(name, ()):
             certificates_by_name[name] += (pem,)
     return certificates_by_name

@@ -60,6 +60,7 @@ EventName = Literal[
     "refusal",
     "warning",
     "recovery",
+    "certificate_reload",
 ]
 
 HEARTBEAT_INTERVAL_SECONDS = 5.0

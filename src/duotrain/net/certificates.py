@@ -1,22 +1,36 @@
-"""Creates and inspects self-signed certificates. Only commands import this module, not nodes."""
+"""Creates and inspects certificates and signing requests. Nodes do not import this module."""
 
+import contextlib
 import secrets
 from dataclasses import dataclass
 from datetime import UTC, datetime, timedelta
+from pathlib import Path
+from typing import TypeAlias
 
 from cryptography import x509
+from cryptography.exceptions import UnsupportedAlgorithm
 from cryptography.hazmat.primitives import hashes, serialization
-from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.hazmat.primitives.asymmetric import ec, rsa
+from cryptography.hazmat.primitives.serialization import pkcs7
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from duotrain.errors import ConfigError
 
 _CLOCK_SKEW_MARGIN = timedelta(days=1)
+MAX_CHAIN_BYTES = 65536
+MIN_RSA_BITS = 2048
+_TLS_CURVES = (ec.SECP256R1, ec.SECP384R1, ec.SECP521R1)
+_USAGES = x509.ExtendedKeyUsage([ExtendedKeyUsageOID.CLIENT_AUTH, ExtendedKeyUsageOID.SERVER_AUTH])
+_NOT_A_CERTIFICATE = (
+    "not a duotrain certificate; use the certificate.pem that `duotrain keygen` made"
+)
+
+PrivateKey: TypeAlias = ec.EllipticCurvePrivateKey | rsa.RSAPrivateKey
 
 
 @dataclass(frozen=True)
 class CertificateInfo:
-    """The party name given to `keygen`, the validity period and the SHA-256 fingerprint in hex."""
+    """The subject's organization or else common name, the validity and the SHA-256 fingerprint."""
 
     name: str
     not_before: datetime
@@ -24,20 +38,14 @@ class CertificateInfo:
     fingerprint: str
 
 
-def create_key_and_certificate(name: str, validity: timedelta) -> tuple[bytes, bytes]:
-    """Return a P-256 private key and its certificate, both in PEM format.
+def create_key_and_certificate(name: str, validity: timedelta) -> tuple[PrivateKey, str]:
+    """Return a P-256 private key and its self-signed certificate in PEM format.
 
     The certificate cannot sign others and names no host. Its common name is random, because
     OpenSSL finds a pinned certificate by its subject and a party may have several.
     """
     key = ec.generate_private_key(ec.SECP256R1())
-    subject = x509.Name(
-        [
-            x509.NameAttribute(NameOID.ORGANIZATION_NAME, name),
-            x509.NameAttribute(NameOID.COMMON_NAME, f"duotrain {secrets.token_hex(8)}"),
-        ]
-    )
-    usages = [ExtendedKeyUsageOID.CLIENT_AUTH, ExtendedKeyUsageOID.SERVER_AUTH]
+    subject = _create_subject(name)
     now = datetime.now(UTC)
     certificate = (
         x509.CertificateBuilder()
@@ -48,27 +56,101 @@ def create_key_and_certificate(name: str, validity: timedelta) -> tuple[bytes, b
         .not_valid_before(now - _CLOCK_SKEW_MARGIN)
         .not_valid_after(now + validity)
         .add_extension(x509.BasicConstraints(ca=False, path_length=None), critical=True)
-        .add_extension(x509.ExtendedKeyUsage(usages), critical=False)
+        .add_extension(_USAGES, critical=False)
         .sign(key, hashes.SHA256())
     )
-    key_pem = key.private_bytes(
-        serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
+    return key, _encode_certificate(certificate)
+
+
+def encode_private_key(key: PrivateKey, password: bytes | None) -> bytes:
+    """Return `key` as PKCS #8 in PEM format."""
+    encryption = (
+        serialization.BestAvailableEncryption(password)
+        if password
+        else serialization.NoEncryption()
     )
-    return key_pem, certificate.public_bytes(serialization.Encoding.PEM)
+    return key.private_bytes(
+        serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8, encryption
+    )
+
+
+def read_private_key(path: Path, password: bytes | None) -> PrivateKey:
+    """Read a PEM private key of a type that TLS 1.3 supports."""
+    try:
+        key = serialization.load_pem_private_key(path.read_bytes(), password)
+    except (ValueError, TypeError, UnsupportedAlgorithm):
+        raise ConfigError(f"{path} holds no usable private key; pass one in PEM format") from None
+    if isinstance(key, rsa.RSAPrivateKey) and key.key_size >= MIN_RSA_BITS:
+        return key
+    if isinstance(key, ec.EllipticCurvePrivateKey) and isinstance(key.curve, _TLS_CURVES):
+        return key
+    raise ConfigError(
+        f"the key in {path} is not supported; use RSA with at least {MIN_RSA_BITS} bits, "
+        "or EC with P-256, P-384 or P-521"
+    )
+
+
+def create_signing_request(name: str, key: PrivateKey) -> bytes:
+    """Return a PKCS #10 request in PEM format for the party `name`."""
+    builder = x509.CertificateSigningRequestBuilder().subject_name(_create_subject(name))
+    request = builder.add_extension(_USAGES, critical=False).sign(key, hashes.SHA256())
+    return request.public_bytes(serialization.Encoding.PEM)
+
+
+def parse_leaf_certificate(content: bytes, path: Path) -> str:
+    """Return, in PEM format, the one certificate in `content` that has issued no other."""
+    chain = set(_parse_chain(content))
+    if not chain:
+        raise ConfigError(f"{path}: {_NOT_A_CERTIFICATE}")
+    issuers = {item.issuer for item in chain if item.issuer != item.subject}
+    leaves = [item for item in chain if item.subject not in issuers]
+    if len(leaves) != 1:
+        raise ConfigError(f"{path} holds {len(leaves)} leaf certificates; use one file for each")
+    return _encode_certificate(leaves[0])
+
+
+def matches_private_key(pem: str, key: PrivateKey) -> bool:
+    """Return whether the certificate `pem` holds the public key of `key`."""
+    return x509.load_pem_x509_certificate(pem.encode()).public_key() == key.public_key()
 
 
 def inspect_certificate(pem: str) -> CertificateInfo:
-    """Parse a certificate that `create_key_and_certificate` made."""
+    """Parse one PEM certificate. Its `name` is empty if the subject has neither attribute."""
     try:
         certificate = x509.load_pem_x509_certificate(pem.encode())
-        (name,) = certificate.subject.get_attributes_for_oid(NameOID.ORGANIZATION_NAME)
+        get_attributes = certificate.subject.get_attributes_for_oid
+        names = get_attributes(NameOID.ORGANIZATION_NAME) or get_attributes(NameOID.COMMON_NAME)
     except ValueError as error:
-        raise ConfigError(
-            "not a duotrain certificate; use the certificate.pem that `duotrain keygen` made"
-        ) from error
+        raise ConfigError(_NOT_A_CERTIFICATE) from error
     return CertificateInfo(
-        name=str(name.value),
+        name=str(names[0].value) if names else "",
         not_before=certificate.not_valid_before_utc,
         not_after=certificate.not_valid_after_utc,
         fingerprint=certificate.fingerprint(hashes.SHA256()).hex(),
     )
+
+
+def _create_subject(name: str) -> x509.Name:
+    return x509.Name(
+        [
+            x509.NameAttribute(NameOID.ORGANIZATION_NAME, name),
+            x509.NameAttribute(NameOID.COMMON_NAME, f"duotrain {secrets.token_hex(8)}"),
+        ]
+    )
+
+
+def _encode_certificate(certificate: x509.Certificate) -> str:
+    return certificate.public_bytes(serialization.Encoding.PEM).decode()
+
+
+def _parse_chain(content: bytes) -> list[x509.Certificate]:
+    for parse in (
+        x509.load_pem_x509_certificates,
+        pkcs7.load_pem_pkcs7_certificates,
+        pkcs7.load_der_pkcs7_certificates,
+    ):
+        with contextlib.suppress(ValueError, UnsupportedAlgorithm):
+            return parse(content)
+    with contextlib.suppress(ValueError):
+        return [x509.load_der_x509_certificate(content)]
+    return []

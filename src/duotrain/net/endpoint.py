@@ -15,6 +15,7 @@ import contextlib
 import functools
 import random
 import socket
+import weakref
 from collections.abc import AsyncIterator, Awaitable, Callable, Collection
 from typing import Any, TypeAlias
 
@@ -24,11 +25,8 @@ from duotrain.concurrency import discard_futures
 from duotrain.config.consortium import (
     Address,
     Consortium,
-    Role,
-    decode_certificate,
     is_loopback_host,
 )
-from duotrain.errors import ConfigError
 from duotrain.net.access_link import AccessLink
 from duotrain.net.connection import Connection
 from duotrain.net.control import (
@@ -46,10 +44,11 @@ from duotrain.net.errors import (
     UnresolvedHost,
 )
 from duotrain.net.heartbeats import HeartbeatMonitor
-from duotrain.net.identity import Credential, Identity
+from duotrain.net.identity import Identity
 from duotrain.net.link_meter import LinkMeter
 from duotrain.net.link_scheduler import LinkScheduler
 from duotrain.net.listener import Listener
+from duotrain.net.pinned_certificates import PinnedCertificates
 from duotrain.net.probe import PROBE_TIMEOUT_SECONDS, LinkMeasurement, answer_probes, measure_link
 from duotrain.net.sockets import bind_socket, configure_socket, connect_socket
 from duotrain.net.tls import TlsContext
@@ -61,6 +60,9 @@ MAX_BACKOFF_SECONDS = 0.25
 SHORT_BACKOFF_SECONDS = 0.05
 """The limit otherwise. Each backoff after a server's restart adds to the recovery time."""
 BACKOFF_SECONDS_PER_SILO = 0.001
+OUTAGE_BACKOFF_FRACTION = 0.05
+"""A silo's limit rises to this fraction of the sum of its backoffs in this outage."""
+MAX_OUTAGE_BACKOFF_SECONDS = 0.5
 CLOSE_TIMEOUT_SECONDS = 2.0
 _MAX_REMEMBERED_REFUSALS = 4096
 
@@ -88,7 +90,7 @@ class Endpoint:
         self.other_table_names: set[str] = set()
         """The clients whose newest connection had another `[run]` table."""
         self._consortium = consortium
-        self._credential = select_credential(identity, consortium)
+        self.certificates = PinnedCertificates(identity, consortium)
         is_silo = consortium.get_party(identity.name)[1] == "silo"
         self.link = AccessLink()
         self._scheduler = LinkScheduler(self.link)
@@ -98,6 +100,7 @@ class Endpoint:
         self._max_backoff_seconds = min(
             max(SHORT_BACKOFF_SECONDS, scaled_seconds), MAX_BACKOFF_SECONDS
         )
+        self._max_outage_backoff_seconds = is_silo * MAX_OUTAGE_BACKOFF_SECONDS
         self._job_hash = job_hash
         self._module_fingerprint = module_fingerprint
         self._consortium_summary = summarize_consortium(consortium)
@@ -107,10 +110,17 @@ class Endpoint:
         self._message_decoder = msgspec.msgpack.Decoder(message_type)
         self._on_refusal = on_refusal
         self._reported_refusals: set[str] = set()
-        self._parties_by_certificate: dict[bytes, tuple[str, Role]] = {}
+        self._peer_certificates = weakref.WeakKeyDictionary[Connection, bytes]()
         self._last_connections: dict[Address, Connection] = {}
         self._listeners: list[Listener] = []
-        self._client_context = self._create_context(is_server=False)
+
+    def replace_certificates(self, certificates: PinnedCertificates) -> None:
+        """Use `certificates` from now on, and end the connections of peers that it does not pin."""
+        self.certificates = certificates
+        for connection, der in list(self._peer_certificates.items()):
+            party = connection.peer_name, connection.peer_role
+            if not connection.is_closed and certificates.parties_by_certificate.get(der) != party:
+                connection.refuse("the certificate was removed from the consortium file")
 
     async def listen(
         self,
@@ -123,8 +133,7 @@ class Endpoint:
         The connection stays open if `on_connection` returns, and is closed if it raises. Probes
         are answered for every party of the consortium, whatever its role.
         """
-        context = self._create_context(is_server=True)
-        serve = functools.partial(self._serve_client, context, allowed_roles, on_connection)
+        serve = functools.partial(self._serve_client, allowed_roles, on_connection)
         listener = Listener(await bind_socket(bind_address), serve, self._report_refusal)
         self._listeners.append(listener)
         return listener
@@ -137,7 +146,7 @@ class Endpoint:
         if previous is not None and isinstance(previous.close_error, PeerRefused):
             # A caller that reconnects after each refusal of its hello must not spin.
             await _sleep_with_jitter(MAX_BACKOFF_SECONDS)
-        backoff_seconds = MIN_BACKOFF_SECONDS
+        backoff_seconds, outage_seconds = MIN_BACKOFF_SECONDS, 0.0
         while True:
             try:
                 connection = await self._open_connection(address, expected_name, is_probe=False)
@@ -145,9 +154,13 @@ class Endpoint:
                 if isinstance(error, UnresolvedHost):
                     self._report_refusal(str(error))
                 await _sleep_with_jitter(backoff_seconds)
+                outage_seconds += backoff_seconds
+                outage_limit_seconds = min(
+                    OUTAGE_BACKOFF_FRACTION * outage_seconds, self._max_outage_backoff_seconds
+                )
                 is_refusal = isinstance(error, PeerRefused)
                 limit_seconds = MAX_BACKOFF_SECONDS if is_refusal else self._max_backoff_seconds
-                backoff_seconds = min(2 * backoff_seconds, limit_seconds)
+                backoff_seconds = min(2 * backoff_seconds, max(limit_seconds, outage_limit_seconds))
             else:
                 self._finish_handshake(connection)
                 connection.send(hello)
@@ -210,7 +223,7 @@ class Endpoint:
     ) -> Connection:
         sock = await connect_socket(address)
         label = f"{expected_name!r} at {address}"
-        connection = self._create_connection(sock, self._client_context, label)
+        connection = self._create_connection(sock, self.certificates.client_context, label)
         async with _guard_exchange(connection, "handshake", HANDSHAKE_TIMEOUT_SECONDS):
             await self._identify_peer(connection)
             if connection.peer_name != expected_name:
@@ -228,13 +241,13 @@ class Endpoint:
 
     async def _serve_client(
         self,
-        context: TlsContext,
         allowed_roles: Collection[str],
         on_connection: ConnectionCallback,
         sock: socket.socket,
         peer_host: str,
     ) -> None:
         configure_socket(sock, peer_host)
+        context = self.certificates.get_server_context()
         # The label has no port, so that the retries of one peer give one distinct refusal.
         connection = self._create_connection(sock, context, f"a client at {peer_host}")
         with contextlib.suppress(ConnectionClosed):
@@ -282,11 +295,13 @@ class Endpoint:
 
     async def _identify_peer(self, connection: Connection) -> None:
         await connection.stream.wait_established()
-        party = self._parties_by_certificate.get(connection.stream.session.get_peer_certificate())
+        der = connection.stream.session.get_peer_certificate()
+        party = self.certificates.parties_by_certificate.get(der)
         if party is None:
             # OpenSSL also accepts a certificate that a pinned CA certificate has signed.
             raise ProtocolError("the certificate is unknown; the consortium file must list it")
         connection.peer_name, connection.peer_role = party
+        self._peer_certificates[connection] = der
 
     def _create_greeting(self, is_probe: bool) -> Greeting:
         fingerprint, summary = self._module_fingerprint, self._consortium_summary
@@ -332,16 +347,6 @@ class Endpoint:
                 "install the same factory code and PyTorch version on both sides"
             )
 
-    def _create_context(self, is_server: bool) -> TlsContext:
-        """Pin every party for a listener. A client parses only the servers' certificates."""
-        context = TlsContext(self._credential.key_path, is_server)
-        for party, role in self._consortium.iterate_parties():
-            if is_server or role != "silo":
-                for der in map(decode_certificate, party.certificates):
-                    context.trust_certificate(der, party.name)
-                    self._parties_by_certificate[der] = party.name, role
-        return context
-
     def _create_connection(
         self, sock: socket.socket, context: TlsContext, label: str
     ) -> Connection:
@@ -358,20 +363,6 @@ class Endpoint:
                 self._reported_refusals.clear()
             self._reported_refusals.add(reason)
             self._on_refusal(reason)
-
-
-def select_credential(identity: Identity, consortium: Consortium) -> Credential:
-    """Return the newest credential of `identity` that `consortium` pins."""
-    party, _ = consortium.get_party(identity.name)
-    pinned = set(map(decode_certificate, party.certificates))
-    for credential in identity.credentials:
-        with contextlib.suppress(ValueError):
-            if decode_certificate(credential.certificate) in pinned:
-                return credential
-    raise ConfigError(
-        f"the consortium file lists no certificate of the identity in {identity.directory} for "
-        f"{identity.name!r}; add its certificate.pem, or use the party's original identity"
-    )
 
 
 def _is_on_one_host(consortium: Consortium) -> bool:

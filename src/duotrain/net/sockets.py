@@ -71,6 +71,7 @@ def _shorten_timeouts(sock: socket.socket) -> None:
         sock.setsockopt(socket.IPPROTO_TCP, _TCP_RTO_MAX_MS, MAX_RETRANSMISSION_MILLISECONDS)
     with contextlib.suppress(OSError):
         sock.setsockopt(socket.IPPROTO_TCP, _TCP_DELACK_MAX_US, MAX_ACK_DELAY_MICROSECONDS)
+    with contextlib.suppress(OSError):
         if sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, 16).startswith(b"bbr"):
             sock.setsockopt(socket.IPPROTO_TCP, _TCP_RTO_MIN_US, MIN_RETRANSMISSION_MICROSECONDS)
 

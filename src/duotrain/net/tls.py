@@ -25,6 +25,7 @@ from duotrain.net.frames import Part
 # Plaintext bytes per socket call. A chunk stays in the L2 cache between the cipher and the kernel.
 CHUNK_BYTES = 256 * 1024
 _CIPHER_SUITE = b"TLS_AES_256_GCM_SHA384"
+_X509_PURPOSE_ANY = 7
 
 _binding: Any = Binding()
 _ffi, _lib = _binding.ffi, _binding.lib
@@ -48,7 +49,7 @@ class TlsContext:
     All sessions of a context must receive in one thread.
     """
 
-    def __init__(self, key_path: Path, is_server: bool) -> None:
+    def __init__(self, key_path: Path, password: bytes | None, is_server: bool) -> None:
         self.is_server = is_server
         self.handle = _ffi.gc(_lib.SSL_CTX_new(_lib.TLS_method()), _lib.SSL_CTX_free)
         self.input_buffer, self.input_address = _allocate_scratch(CHUNK_BYTES)
@@ -57,12 +58,17 @@ class TlsContext:
         # Without resumption, every connection verifies the peer's certificate.
         _lib.SSL_CTX_set_options(self.handle, _lib.SSL_OP_NO_TICKET)
         _lib.SSL_CTX_set_session_cache_mode(self.handle, _lib.SSL_SESS_CACHE_OFF)
+        # The pin authorizes a certificate, whatever its issuer and its extended key usage.
+        store = _lib.SSL_CTX_get_cert_store(self.handle)
+        _lib.X509_STORE_set_flags(store, _lib.X509_V_FLAG_PARTIAL_CHAIN)
+        _lib.X509_STORE_set_purpose(store, _X509_PURPOSE_ANY)
         path = os.fsencode(key_path)
         if not (
             _lib.SSL_CTX_set_min_proto_version(self.handle, _lib.TLS1_3_VERSION)
             and _lib.SSL_CTX_set_ciphersuites(self.handle, _CIPHER_SUITE)
             and _lib.SSL_CTX_use_certificate_file(self.handle, path, _lib.SSL_FILETYPE_PEM)
-            and _lib.SSL_CTX_use_PrivateKey_file(self.handle, path, _lib.SSL_FILETYPE_PEM)
+            and (key := _parse_private_key(key_path.read_bytes(), password))
+            and _lib.SSL_CTX_use_PrivateKey(self.handle, key)
             and _lib.SSL_CTX_check_private_key(self.handle)
         ):
             reason = _pop_error()[1]
@@ -188,6 +194,21 @@ def read_expiry_time(der: bytes, party_name: str) -> datetime:
     text = _ffi.string(_lib.ASN1_STRING_get0_data(_ffi.cast("ASN1_STRING *", time)))
     _lib.ASN1_GENERALIZEDTIME_free(time)
     return datetime.strptime(text[:14].decode(), "%Y%m%d%H%M%S").replace(tzinfo=UTC)
+
+
+def can_decrypt_key(pem: bytes, password: bytes) -> bool:
+    """Return whether `password` decrypts the private key in `pem`."""
+    can_decrypt = bool(_parse_private_key(pem, password))
+    _lib.ERR_clear_error()
+    return can_decrypt
+
+
+def _parse_private_key(pem: bytes, password: bytes | None) -> Any:
+    """Return NULL on failure. A NULL password would make OpenSSL prompt on the terminal."""
+    source = _ffi.gc(_lib.BIO_new_mem_buf(pem, len(pem)), _lib.BIO_free)
+    text = _ffi.new("char[]", password or b"")
+    key = _lib.PEM_read_bio_PrivateKey(source, _ffi.NULL, _ffi.NULL, text)
+    return _ffi.gc(key, _lib.EVP_PKEY_free)
 
 
 def _parse_certificate(der: bytes, party_name: str) -> Any:

@@ -32,11 +32,13 @@ from duotrain.file_locks import check_lock_support
 from duotrain.inspection.formatting import format_duration
 from duotrain.model_file import resolve_run_rules
 from duotrain.net.certificates import inspect_certificate
-from duotrain.net.endpoint import Endpoint, select_credential
+from duotrain.net.endpoint import Endpoint
 from duotrain.net.errors import NetworkError, PeerRefused
 from duotrain.net.frames import MAX_PAYLOAD_BYTES
 from duotrain.net.identity import load_identity
+from duotrain.net.pinned_certificates import select_credential
 from duotrain.net.probe import LinkMeasurement
+from duotrain.net.tls import TlsContext
 from duotrain.nn.module_fingerprint import compute_module_fingerprint
 from duotrain.preflight.measurements import (
     PartyMeasurement,
@@ -175,6 +177,7 @@ class Preflight:
         self._identity = identity = load_identity(self._options.identity_directory)
         _, self._role = self._consortium.get_party(identity.name)
         self._credential = select_credential(identity, self._consortium)
+        TlsContext(self._credential.key_path, self._credential.password, False)  # Loads the key.
         fingerprint = inspect_certificate(self._credential.certificate).fingerprint
         return f"{identity.name}, role {self._role}, certificate {fingerprint}"
 

@@ -6,8 +6,9 @@ from datetime import UTC, datetime, timedelta
 
 from duotrain.config.consortium import decode_certificate
 from duotrain.monitoring.monitor import Monitor
-from duotrain.net.endpoint import select_credential
+from duotrain.net.pinned_certificates import select_credential
 from duotrain.net.tls import read_expiry_time
+from duotrain.runtime.certificate_reload import refresh_certificates
 from duotrain.runtime.options import NodeOptions
 
 EXPIRY_WARNING_PERIOD = timedelta(days=30)
@@ -41,4 +42,7 @@ def schedule_expiry_warnings(options: NodeOptions, monitor: Monitor) -> None:
     for reason in iterate_expiry_warnings(options, datetime.now(UTC)):
         monitor.record_event("warning", reason=reason)
     loop = asyncio.get_running_loop()
-    loop.call_later(WARNING_INTERVAL_SECONDS, schedule_expiry_warnings, options, monitor)
+    loop.call_later(
+        WARNING_INTERVAL_SECONDS,
+        lambda: schedule_expiry_warnings(refresh_certificates(options), monitor),
+    )

@@ -16,6 +16,7 @@ from duotrain.nn.module_fingerprint import compute_module_fingerprint
 from duotrain.protocol.data_messages import Message
 from duotrain.protocol.messages import Ping, Pong
 from duotrain.ring.types import Words
+from duotrain.runtime.certificate_reload import watch_certificates
 from duotrain.runtime.options import NodeOptions
 from duotrain.runtime.ping_detector import PingDetector
 
@@ -29,6 +30,12 @@ async def open_endpoint(
     def report_refusal(reason: str) -> None:
         if monitor is not None:
             monitor.record_event("refusal", reason=reason)
+
+    def report_reload(problem: str | None) -> None:
+        if monitor is not None and problem is not None:
+            monitor.record_event("warning", reason=problem)
+        elif monitor is not None:
+            monitor.record_event("certificate_reload")
 
     install_error_handlers(asyncio.get_running_loop())
     job_hash = get_job_hash(options.job)
@@ -44,7 +51,8 @@ async def open_endpoint(
     )
     endpoint.link.limit_upload_rate(options.max_upload_mbit * BYTES_PER_MBIT)
     try:
-        yield endpoint
+        with watch_certificates(options, endpoint, report_reload):
+            yield endpoint
     finally:
         await endpoint.close()
 

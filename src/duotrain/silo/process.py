@@ -101,6 +101,7 @@ async def run_silo(
         str(data_path),
         None if validation_path is None else str(validation_path),
         names.index(options.identity.name),
+        consortium_path=None if options.consortium_path is None else str(options.consortium_path),
     )
     check_output_directories(options.job, [options.state_directory])
     open_disk = functools.partial(SiloDisk, is_locked=True)

@@ -92,6 +92,7 @@ class ExecutorGroup:
                 send_event,
                 publish_process_ids,
                 self._collect_pongs,
+                lambda: endpoint.certificates.consortium,
             )
             for i in range(1, self.count)
         ]

@@ -38,6 +38,7 @@ class ExecutorSettings(msgspec.Struct, frozen=True):
     sum_worker_indexes: list[int] = []
     module_cache: bytes = b""
     """The silo's captured PyTorch modules, from `serialize_cache`."""
+    consortium_path: str | None = None
 
 
 class OpenTables(msgspec.Struct, frozen=True, tag=True):

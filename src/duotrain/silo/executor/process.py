@@ -13,6 +13,7 @@ import msgspec
 import uvloop
 
 from duotrain.concurrency import run_first
+from duotrain.config.consortium import Consortium
 from duotrain.errors import DuotrainError, HaltError
 from duotrain.exit_status import is_crash_status
 from duotrain.net.identity import load_identity
@@ -72,6 +73,7 @@ class ExecutorProcess:
         send_event: Callable[[Event], None],
         on_start: Callable[[], None],
         on_pong: Callable[[], None],
+        get_consortium: Callable[[], Consortium],
     ) -> None:
         """arguments are the executor index, the executor count and the memory descriptor."""
         self.process_id: int | None = None
@@ -81,6 +83,7 @@ class ExecutorProcess:
         self._crash_count = 0
         self._on_pong = on_pong
         self._settings = settings
+        self._get_consortium = get_consortium
         self._arguments = arguments
         self._send_event = send_event
         self._on_start = on_start
@@ -127,7 +130,8 @@ class ExecutorProcess:
         parent_socket, child_socket = socket.socketpair()
         reader, writer = await asyncio.open_unix_connection(sock=parent_socket)
         self._writer = writer
-        _write_message(writer, self._settings)
+        consortium = self._get_consortium()  # Its certificates may have been reloaded.
+        _write_message(writer, msgspec.structs.replace(self._settings, consortium=consortium))
         _write_message(writer, Ping())
         if self._tables is not None:
             _write_message(writer, self._tables)
@@ -160,7 +164,13 @@ async def _run_executor(
     settings: ExecutorSettings = await _read_message(reader, ExecutorSettings)
     identity = load_identity(Path(settings.identity_directory))
     options = NodeOptions(
-        settings.job, settings.consortium, identity, Path(settings.state_directory)
+        settings.job,
+        settings.consortium,
+        identity,
+        Path(settings.state_directory),
+        consortium_path=None
+        if settings.consortium_path is None
+        else Path(settings.consortium_path),
     )
     load_cache(settings.module_cache)
     model = options.create_model()
