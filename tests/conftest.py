@@ -5,6 +5,10 @@ from itertools import chain, repeat
 
 from hypothesis import HealthCheck, settings
 
+# The tests' nodes must not use the proxy of the machine that runs them.
+for variable_name in ("HTTPS_PROXY", "https_proxy", "NO_PROXY", "no_proxy"):
+    os.environ.pop(variable_name, None)
+
 # Deadlines and the too_slow check measure wall time, which a loaded machine makes arbitrary.
 settings.register_profile(
     "quick",

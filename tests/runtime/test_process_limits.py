@@ -5,7 +5,7 @@ from unittest.mock import Mock
 
 import pytest
 
-from duotrain.net import endpoint, sockets
+from duotrain.net import endpoint, routing, sockets
 from duotrain.net.errors import NetworkError
 from duotrain.resources import get_core_count
 from net.harness import ANY_PORT, Hello, run_on_network
@@ -50,9 +50,8 @@ async def test_silo_backs_off_during_a_long_outage(network, monkeypatch):
             raise TimeoutError
 
     monkeypatch.setattr(endpoint, "_sleep_with_jitter", record_delay)
-    monkeypatch.setattr(endpoint, "connect_socket", Mock(side_effect=NetworkError("refused")))
+    monkeypatch.setattr(routing, "connect_socket", Mock(side_effect=NetworkError("refused")))
     with pytest.raises(TimeoutError):
         await network.create_endpoint("bank").connect(ANY_PORT, "orchestrator", Hello())
-    assert len(delays) < 180
-    assert max(delays[:20]) == endpoint.SHORT_BACKOFF_SECONDS
-    assert max(delays) == 0.5
+    assert max(delays[:200]) == endpoint.SHORT_BACKOFF_SECONDS  # The first 10 s.
+    assert set(delays[210:]) == {0.5}

@@ -42,6 +42,7 @@ COMMANDS = {
     "verify": ("training", "verify_run", _ONE_MACHINE),
     "keygen": ("onboarding", "generate_keys", _ONBOARDING),
     "consortium": ("onboarding", "assemble_consortium", _ONBOARDING),
+    "proxy-config": ("onboarding", "print_proxy_config", _ONBOARDING),
     "hash": ("onboarding", "print_job_hash", _ONBOARDING),
     "check": ("check", "check_party", _ONBOARDING),
     "orchestrator": ("nodes", "start_orchestrator", _NODES),

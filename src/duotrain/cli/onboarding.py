@@ -1,4 +1,4 @@
-"""The commands that set up a consortium: `keygen`, `consortium` and `hash`."""
+"""The commands that set up a consortium: `keygen`, `consortium`, `proxy-config` and `hash`."""
 
 import contextlib
 from datetime import timedelta
@@ -18,12 +18,14 @@ from duotrain.config.consortium import (
     check_party_name,
     load_consortium,
     parse_address,
+    parse_optional_address,
     write_consortium,
 )
 from duotrain.config.job_file import get_job_hash, load_job
 from duotrain.config.run_table import RunTable
 from duotrain.errors import ConfigError
 from duotrain.net.certificates import MAX_CHAIN_BYTES, inspect_certificate, parse_leaf_certificate
+from duotrain.net.haproxy import generate_haproxy_config
 from duotrain.net.identity import (
     CERTIFICATE_FILE_NAME,
     DEFAULT_VALIDITY,
@@ -115,6 +117,17 @@ def assemble_consortium(
     helper: Annotated[
         str | None, Option(metavar="NAME=ADDRESS,ADDRESS...", help="The same for the helper.")
     ] = None,
+    orchestrator_public: Annotated[
+        str | None,
+        Option(
+            metavar="HOST:PORT",
+            help="The one address at which banks reach all of the orchestrator's processes. "
+            "See `duotrain proxy-config`.",
+        ),
+    ] = None,
+    helper_public: Annotated[
+        str | None, Option(metavar="HOST:PORT", help="The same for the helper.")
+    ] = None,
     output: Annotated[Path, Option(help="The consortium file.")] = DEFAULT_CONSORTIUM,
     show: Annotated[bool, Option("--show", help="List the existing file's parties.")] = False,
     run_id: Annotated[
@@ -132,6 +145,8 @@ def assemble_consortium(
     An existing file keeps its run table. Without certificates, only that table changes.
     """
     changes_table = run_id is not None or release_step is not None
+    if (orchestrator_public or helper_public) and (show or not certificates):
+        raise ConfigError("a public address needs every certificate, --orchestrator and --helper")
     if show and changes_table:
         raise ConfigError("--show changes nothing; omit it, or --run-id and --release-step")
     if show:
@@ -145,8 +160,8 @@ def assemble_consortium(
         certificates_by_name = _read_certificates(certificates)
         table = _read_existing_table(output, set(certificates_by_name))
         consortium = Consortium(
-            _pop_server("--orchestrator", orchestrator, certificates_by_name),
-            _pop_server("--helper", helper, certificates_by_name),
+            _pop_server("--orchestrator", orchestrator, orchestrator_public, certificates_by_name),
+            _pop_server("--helper", helper, helper_public, certificates_by_name),
             tuple(Silo(name, pems) for name, pems in certificates_by_name.items()),
             _amend_table(table, run_id, release_step),
         )
@@ -162,6 +177,37 @@ def assemble_consortium(
     create_console().print(create_table(("Party", "Role", "Expires", "Fingerprint"), rows))
     for key, value in msgspec.to_builtins(consortium.run).items():
         print(f"run.{key}: {value}")
+
+
+def print_proxy_config(
+    name: Annotated[str, Argument(help="The server's name in the consortium.")],
+    consortium_paths: Annotated[
+        list[Path] | None,
+        Option(
+            "--consortium",
+            help="The consortium file. Repeat it for concurrent runs. Default: consortium.toml.",
+        ),
+    ] = None,
+    bind: Annotated[
+        list[str] | None,
+        Option(
+            metavar="HOST:PORT",
+            help="An address to listen on. Repeatable. Default: the public port, on any interface.",
+        ),
+    ] = None,
+    user: Annotated[
+        str, Option(help="The account that HAProxy changes to. Pass '' unless root starts it.")
+    ] = "haproxy",
+) -> None:
+    """Print the HAProxy configuration that puts a server's processes behind its public address."""
+    servers = []
+    for path in consortium_paths or [DEFAULT_CONSORTIUM]:
+        party, _ = load_consortium(path).get_party(name)
+        if not isinstance(party, Server):
+            raise ConfigError(f"{name!r} is a silo in {path}; pass the name of a server")
+        servers.append(party)
+    bind_addresses = [parse_address(text) for text in bind or ()]
+    print(generate_haproxy_config(servers, bind_addresses, user), end="")
 
 
 def print_job_hash(job: JobArgument) -> None:
@@ -212,7 +258,10 @@ def _read_certificates(paths: list[Path]) -> dict[str, tuple[str, ...]]:
 
 
 def _pop_server(
-    option_name: str, value: str, certificates_by_name: dict[str, tuple[str, ...]]
+    option_name: str,
+    value: str,
+    public_address: str | None,
+    certificates_by_name: dict[str, tuple[str, ...]],
 ) -> Server:
     """Parse a server option, and remove that party from `certificates_by_name`."""
     name, _, address_list = value.rpartition("=")
@@ -227,4 +276,10 @@ def _pop_server(
             "already a server; use the name that this server gave to `duotrain keygen`"
         )
     coordinator, *workers = (parse_address(text.strip()) for text in address_list.split(","))
-    return Server(name, coordinator, tuple(workers), certificates_by_name.pop(name))
+    return Server(
+        name,
+        coordinator,
+        tuple(workers),
+        certificates_by_name.pop(name),
+        public_address=parse_optional_address(public_address),
+    )

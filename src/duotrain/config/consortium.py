@@ -23,6 +23,7 @@ from duotrain.errors import ConfigError
 FORMAT_VERSION = 1
 MAX_NAME_BYTES = 200
 MAX_REPLICA_COUNT = 8
+MAX_PUBLIC_HOST_LENGTH = 200  # A TLS server name adds a label, within DNS's 253 characters.
 RESERVED_NAMES = frozenset({".", "..", "identities"})
 
 Role: TypeAlias = Literal["orchestrator", "helper", "silo"]
@@ -52,6 +53,14 @@ def is_loopback_host(host: str) -> bool:
         return host == "localhost"
 
 
+def encode_host(host: str) -> str:
+    """Return `host` in ASCII, as DNS, HTTP and TLS need it."""
+    try:
+        return host.encode("idna").decode()
+    except UnicodeError as error:
+        raise ConfigError(f"invalid host name {host!r}; check its spelling") from error
+
+
 class Server(msgspec.Struct, frozen=True):
     """A server: the advertised addresses of its coordinator and workers, and PEM certificates."""
 
@@ -59,6 +68,13 @@ class Server(msgspec.Struct, frozen=True):
     address: Address
     workers: tuple[Address, ...]
     certificates: tuple[str, ...]
+    public_address: Address | None = None
+    """The routing proxy through which silos reach every process. Servers never use it."""
+
+    def get_process_addresses(self) -> dict[str, Address]:
+        """Return the address of every listening process, by a label such as "worker 0"."""
+        addresses = {"coordinator": self.address}
+        return addresses | {f"worker {index}": item for index, item in enumerate(self.workers)}
 
 
 class Silo(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -110,10 +126,17 @@ class _ServerTable(msgspec.Struct, forbid_unknown_fields=True):
     address: str
     workers: tuple[str, ...]
     certificates: tuple[str, ...]
+    public_address: str | None = None
 
     def parse_addresses(self) -> Server:
         workers = tuple(parse_address(worker) for worker in self.workers)
-        return Server(self.name, parse_address(self.address), workers, self.certificates)
+        return Server(
+            self.name,
+            parse_address(self.address),
+            workers,
+            self.certificates,
+            public_address=parse_optional_address(self.public_address),
+        )
 
 
 class _Document(msgspec.Struct, forbid_unknown_fields=True):
@@ -132,6 +155,11 @@ def parse_address(text: str) -> Address:
             f"invalid address {text!r}; use HOST:PORT or [IPV6]:PORT with a port from 1 to 65535"
         )
     return Address(match[1] or match[2], int(match[3]))
+
+
+def parse_optional_address(text: str | None) -> Address | None:
+    """Like `parse_address`, but return None for None."""
+    return None if text is None else parse_address(text)
 
 
 def decode_certificate(pem: str) -> bytes:
@@ -190,6 +218,8 @@ def write_consortium(path: Path, consortium: Consortium) -> None:
         lines += ["", "[[silos]]" if role == "silo" else f"[{role}]"]
         lines.append(f"name = {json.dumps(party.name, ensure_ascii=False)}")
         if isinstance(party, Server):
+            if party.public_address is not None:
+                lines.append(f'public_address = "{party.public_address}"')
             lines.append(f'address = "{party.address}"')
             lines.append("workers = [" + ", ".join(f'"{worker}"' for worker in party.workers) + "]")
         literals = (f"'''\n{pem.strip()}\n'''" for pem in party.certificates)
@@ -256,7 +286,16 @@ def _check_addresses(orchestrator: Server, helper: Server) -> None:
             f"the orchestrator has {len(orchestrator.workers)} workers and the helper has "
             f"{len(helper.workers)}; list the same number, at least 1, for both"
         )
-    addresses = [orchestrator.address, helper.address, *orchestrator.workers, *helper.workers]
+    addresses: list[Address] = []
+    for server in orchestrator, helper:
+        addresses += server.get_process_addresses().values()
+        if server.public_address is not None:
+            addresses.append(server.public_address)
+            if len(encode_host(server.public_address.host)) > MAX_PUBLIC_HOST_LENGTH:
+                raise ConfigError(
+                    f"the public_address of {server.name!r} has a host name of more than "
+                    f"{MAX_PUBLIC_HOST_LENGTH} characters; use a shorter one"
+                )
     for address in addresses:
         if addresses.count(address) > 1:
             raise ConfigError(f"address {address} is listed twice; give each process its own port")

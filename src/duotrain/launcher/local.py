@@ -45,6 +45,7 @@ from duotrain.launcher.run_table import choose_run_table, move_earlier_replicas,
 from duotrain.launcher.status import get_run_status
 from duotrain.launcher.supervisor import Node, Supervisor
 from duotrain.model_file import resolve_run_rules
+from duotrain.net.http_proxy import DIRECT_ENVIRONMENT
 from duotrain.net.identity import generate_identity, has_identity, load_identity
 from duotrain.protocol.release_policy import PLAINTEXT_OPTION, SHARING_OPTION
 from duotrain.resources import get_core_count
@@ -314,7 +315,7 @@ class Launcher:
         for name, value in flags.items():
             if value is not None:
                 command += [f"--{name}", str(value)]
-        return Node(party_name, state_directory, command)
+        return Node(party_name, state_directory, command, environment=DIRECT_ENVIRONMENT)
 
 
 def _has_setup_record(run_directory: Path) -> bool:

@@ -54,6 +54,8 @@ class Node:
     party_name: str
     state_directory: Path
     command: Sequence[str]
+    environment: dict[str, str] = field(default_factory=dict, kw_only=True)
+    """Variables that replace the supervisor's own."""
     process: subprocess.Popen[bytes] | None = None
     child_process_ids: list[int] = field(default_factory=list)
     finished_at: float | None = None
@@ -142,6 +144,7 @@ class Supervisor:
         with (node.state_directory / LOG_FILE).open("ab") as log_file:
             node.process = subprocess.Popen(
                 node.command,
+                env=os.environ | node.environment,
                 stdin=subprocess.DEVNULL,
                 stdout=log_file,
                 stderr=log_file,

@@ -58,6 +58,7 @@ class Connection:
         message_decoder: msgspec.msgpack.Decoder[Any],
         peer_label: str,
         on_refusal: Callable[[str], None],
+        tls_name: str | None = None,
     ) -> None:
         self.hello: Any = None
         self.on_transfer: TransferHandler | None = None
@@ -81,7 +82,7 @@ class Connection:
             lambda: self.stream.sender.fail_stream(),
         )
         self._meters: tuple[LinkMeter, PathMeter] | None = None
-        self.stream = TlsStream(sock, context, send_thread, self, peer_label)
+        self.stream = TlsStream(sock, context, send_thread, self, peer_label, tls_name)
 
     @property
     def is_closed(self) -> bool:

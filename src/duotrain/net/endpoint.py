@@ -41,6 +41,8 @@ from duotrain.net.errors import (
     NetworkError,
     PeerRefused,
     ProtocolError,
+    ProxyError,
+    ProxyRefused,
     UnresolvedHost,
 )
 from duotrain.net.heartbeats import HeartbeatMonitor
@@ -50,7 +52,8 @@ from duotrain.net.link_scheduler import LinkScheduler
 from duotrain.net.listener import Listener
 from duotrain.net.pinned_certificates import PinnedCertificates
 from duotrain.net.probe import PROBE_TIMEOUT_SECONDS, LinkMeasurement, answer_probes, measure_link
-from duotrain.net.sockets import bind_socket, configure_socket, connect_socket
+from duotrain.net.routing import Router
+from duotrain.net.sockets import bind_socket, configure_socket
 from duotrain.net.tls import TlsContext
 
 HANDSHAKE_TIMEOUT_SECONDS = 15.0
@@ -60,9 +63,11 @@ MAX_BACKOFF_SECONDS = 0.25
 SHORT_BACKOFF_SECONDS = 0.05
 """The limit otherwise. Each backoff after a server's restart adds to the recovery time."""
 BACKOFF_SECONDS_PER_SILO = 0.001
-OUTAGE_BACKOFF_FRACTION = 0.05
-"""A silo's limit rises to this fraction of the sum of its backoffs in this outage."""
-MAX_OUTAGE_BACKOFF_SECONDS = 0.5
+LONG_OUTAGE_SECONDS = 10.0
+OUTAGE_BACKOFF_SECONDS = 0.5
+"""A silo's limit once its backoffs add up to LONG_OUTAGE_SECONDS."""
+PROXY_REFUSAL_BACKOFF_SECONDS = 10.0
+"""Only an operator's change ends a proxy's refusal, and the proxy logs each request."""
 CLOSE_TIMEOUT_SECONDS = 2.0
 _MAX_REMEMBERED_REFUSALS = 4096
 
@@ -92,6 +97,7 @@ class Endpoint:
         self._consortium = consortium
         self.certificates = PinnedCertificates(identity, consortium)
         is_silo = consortium.get_party(identity.name)[1] == "silo"
+        self.router = Router(consortium, is_silo)
         self.link = AccessLink()
         self._scheduler = LinkScheduler(self.link)
         self._meter = None if _is_on_one_host(consortium) else LinkMeter(self.link, is_silo)
@@ -100,7 +106,7 @@ class Endpoint:
         self._max_backoff_seconds = min(
             max(SHORT_BACKOFF_SECONDS, scaled_seconds), MAX_BACKOFF_SECONDS
         )
-        self._max_outage_backoff_seconds = is_silo * MAX_OUTAGE_BACKOFF_SECONDS
+        self._is_silo = is_silo
         self._job_hash = job_hash
         self._module_fingerprint = module_fingerprint
         self._consortium_summary = summarize_consortium(consortium)
@@ -141,7 +147,10 @@ class Endpoint:
     async def connect(
         self, address: Address, expected_name: str, hello: msgspec.Struct
     ) -> Connection:
-        """Connect to the server `expected_name` and send `hello`. Retry until it succeeds."""
+        """Connect to the server `expected_name` and send `hello`. Retry until it succeeds.
+
+        `address` is from the initial consortium file. Each attempt takes its current path.
+        """
         previous = self._last_connections.get(address)
         if previous is not None and isinstance(previous.close_error, PeerRefused):
             # A caller that reconnects after each refusal of its hello must not spin.
@@ -151,16 +160,18 @@ class Endpoint:
             try:
                 connection = await self._open_connection(address, expected_name, is_probe=False)
             except NetworkError as error:
-                if isinstance(error, UnresolvedHost):
+                if isinstance(error, ProxyError | UnresolvedHost):
                     self._report_refusal(str(error))
+                if isinstance(error, ProxyRefused):
+                    backoff_seconds = PROXY_REFUSAL_BACKOFF_SECONDS
                 await _sleep_with_jitter(backoff_seconds)
                 outage_seconds += backoff_seconds
-                outage_limit_seconds = min(
-                    OUTAGE_BACKOFF_FRACTION * outage_seconds, self._max_outage_backoff_seconds
-                )
-                is_refusal = isinstance(error, PeerRefused)
-                limit_seconds = MAX_BACKOFF_SECONDS if is_refusal else self._max_backoff_seconds
-                backoff_seconds = min(2 * backoff_seconds, max(limit_seconds, outage_limit_seconds))
+                has_proxy = self.router.find_path(address).http_proxy is not None
+                is_costly = has_proxy or isinstance(error, PeerRefused)
+                limit_seconds = MAX_BACKOFF_SECONDS if is_costly else self._max_backoff_seconds
+                if self._is_silo and outage_seconds >= LONG_OUTAGE_SECONDS:
+                    limit_seconds = OUTAGE_BACKOFF_SECONDS
+                backoff_seconds = min(2 * backoff_seconds, limit_seconds)
             else:
                 self._finish_handshake(connection)
                 connection.send(hello)
@@ -221,15 +232,37 @@ class Endpoint:
     async def _open_connection(
         self, address: Address, expected_name: str, is_probe: bool
     ) -> Connection:
-        sock = await connect_socket(address)
-        label = f"{expected_name!r} at {address}"
-        connection = self._create_connection(sock, self.certificates.client_context, label)
+        path = self.router.find_path(address)
+        sock = await path.open_socket()
+        context, label = self.certificates.client_context, f"{expected_name!r} at {path}"
+        connection = self._create_connection(sock, context, label, path.tls_name)
+        try:
+            await self._complete_handshake(connection, address, expected_name, is_probe)
+        except ConnectionClosed as error:
+            if path.tls_name and not connection.bytes_received:
+                raise NetworkError(
+                    f"the routing proxy at {path.destination} did not forward the connection to "
+                    f"{path.address}; check that the node is running, and that the proxy has the "
+                    "output of `duotrain proxy-config` for this consortium file"
+                ) from error
+            is_tls_failure = isinstance(error, PeerRefused) and not connection.stream.is_established
+            if is_tls_failure and path.http_proxy is not None:
+                raise ProxyRefused(
+                    f"{error}. If the proxy inspects TLS, exempt {path.destination} instead"
+                ) from error
+            raise
+        return connection
+
+    async def _complete_handshake(
+        self, connection: Connection, address: Address, expected_name: str, is_probe: bool
+    ) -> None:
         async with _guard_exchange(connection, "handshake", HANDSHAKE_TIMEOUT_SECONDS):
             await self._identify_peer(connection)
             if connection.peer_name != expected_name:
                 raise ProtocolError(
-                    f"wrong server: {address} has the certificate of {connection.peer_name!r}, "
-                    f"not of {expected_name!r}; check the addresses in the consortium file"
+                    f"wrong server: {self.router.find_path(address)} has the certificate of "
+                    f"{connection.peer_name!r}, not of {expected_name!r}; check the addresses in "
+                    "the consortium file"
                 )
             connection.send(self._create_greeting(is_probe))
             greeting, _ = await receive_control(connection, Greeting)
@@ -237,7 +270,6 @@ class Endpoint:
             self._check_process(address, expected_name, greeting.worker_index)
             connection.listener_nonce = greeting.process_nonce
             self.heartbeats.extend_timeout(connection.stream, greeting.starvation_seconds)
-        return connection
 
     async def _serve_client(
         self,
@@ -330,8 +362,9 @@ class Endpoint:
                 for index in (worker_index, expected_index)
             )
             raise ProtocolError(
-                f"wrong process: {address} leads to {actual} of {server_name!r}, not to "
-                f"{expected}; check the addresses in the consortium file, --bind and any proxy"
+                f"wrong process: {self.router.find_path(address)} leads to {actual} of "
+                f"{server_name!r}, not to {expected}; check the addresses in the consortium file, "
+                "--bind and any proxy"
             )
 
     def _check_job_hash(self, greeting: Greeting) -> None:
@@ -348,11 +381,18 @@ class Endpoint:
             )
 
     def _create_connection(
-        self, sock: socket.socket, context: TlsContext, label: str
+        self, sock: socket.socket, context: TlsContext, label: str, tls_name: str | None = None
     ) -> Connection:
         thread = self.heartbeats.send_thread
         connection = Connection(
-            sock, context, thread, self._scheduler, CONTROL_DECODER, label, self._report_refusal
+            sock,
+            context,
+            thread,
+            self._scheduler,
+            CONTROL_DECODER,
+            label,
+            self._report_refusal,
+            tls_name,
         )
         self.heartbeats.add_stream(connection.stream)
         return connection

@@ -11,6 +11,14 @@ class UnresolvedHost(NetworkError):
     """A host name has no IP address, or DNS does not answer."""
 
 
+class ProxyError(NetworkError):
+    """This party's HTTP proxy is unreachable, or refuses."""
+
+
+class ProxyRefused(ProxyError):
+    """This party's HTTP proxy denied a connection, because of its policy or the credentials."""
+
+
 class ConnectionClosed(NetworkError):
     """The connection has ended. `reason` says why."""
 

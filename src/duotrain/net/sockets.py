@@ -103,8 +103,8 @@ def get_arrival_time(timestamp: bytes) -> float:
     return time.monotonic() - max(0.0, age_seconds)
 
 
-async def connect_socket(address: Address) -> socket.socket:
-    """Connect to the first IP address of `address` that answers."""
+async def connect_socket(address: Address, description: str = "the node") -> socket.socket:
+    """Connect to the first IP address of `address` that answers. `description` is for errors."""
     problem = "no IP address"
     for family, socket_address in await _resolve_address(address):
         try:
@@ -115,7 +115,7 @@ async def connect_socket(address: Address) -> socket.socket:
         except OSError as error:
             problem = describe_os_error(error)
     raise NetworkError(
-        f"cannot connect to {address}: {problem}; check that the node is running and that "
+        f"cannot connect to {address}: {problem}; check that {description} is running and that "
         "firewalls allow the port"
     )
 

@@ -48,9 +48,10 @@ class TlsStream:
         send_thread: SendThread,
         consumer: StreamConsumer,
         peer_label: str,
+        tls_name: str | None,
     ) -> None:
         self.peer_label = peer_label
-        self.session = TlsSession(context)
+        self.session = TlsSession(context, tls_name)
         # The reader reports a failed write, after the frames that the peer sent before it.
         self.sender = TlsSender(
             sock, self.session, send_thread, lambda: self._call_in_loop(self._read_socket)

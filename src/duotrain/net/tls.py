@@ -89,7 +89,8 @@ class TlsSession:
     thread that receives.
     """
 
-    def __init__(self, context: TlsContext) -> None:
+    def __init__(self, context: TlsContext, tls_name: str | None = None) -> None:
+        """A client sends `tls_name` as the server name, for routing. Nothing verifies it."""
         self._context = context
         self._handle = _ffi.gc(_lib.SSL_new(context.handle), _lib.SSL_free)
         # SSL_set_bio transfers ownership, so SSL_free frees both BIOs.
@@ -98,6 +99,8 @@ class TlsSession:
         self._address, self._sink_address = _get_address(self._handle), _get_address(sink)
         set_state = _lib.SSL_set_accept_state if context.is_server else _lib.SSL_set_connect_state
         set_state(self._handle)
+        if tls_name is not None:
+            _lib.SSL_set_tlsext_host_name(self._handle, tls_name.encode())
 
     def feed(self, byte_count: int) -> None:
         """Use the first `byte_count` bytes of the context's `input_buffer` as input, uncopied.

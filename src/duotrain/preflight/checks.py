@@ -33,11 +33,12 @@ from duotrain.inspection.formatting import format_duration
 from duotrain.model_file import resolve_run_rules
 from duotrain.net.certificates import inspect_certificate
 from duotrain.net.endpoint import Endpoint
-from duotrain.net.errors import NetworkError, PeerRefused
+from duotrain.net.errors import NetworkError, PeerRefused, ProxyRefused
 from duotrain.net.frames import MAX_PAYLOAD_BYTES
 from duotrain.net.identity import load_identity
 from duotrain.net.pinned_certificates import select_credential
 from duotrain.net.probe import LinkMeasurement
+from duotrain.net.routing import Router
 from duotrain.net.tls import TlsContext
 from duotrain.nn.module_fingerprint import compute_module_fingerprint
 from duotrain.preflight.measurements import (
@@ -405,6 +406,7 @@ class Preflight:
             yield CheckResult("link", "skipped", "--offline")
             return
         deadline = time.monotonic() + self._options.wait_seconds
+        router = Router(self._consortium, self._role == "silo")
         for server in self._consortium.servers:
             worker_links = []
             for index, address in enumerate((server.address, *server.workers)):
@@ -418,7 +420,8 @@ class Preflight:
                 yield CheckResult(
                     "link",
                     "ok",
-                    f"{label} at {address}: round trip {1e3 * link.round_trip_seconds:.1f} ms, "
+                    f"{label} at {router.find_path(address)}: "
+                    f"round trip {1e3 * link.round_trip_seconds:.1f} ms, "
                     f"up {link.upload_bytes_per_second * 8e-6:,.0f} Mbit/s, "
                     f"down {link.download_bytes_per_second * 8e-6:,.0f} Mbit/s",
                 )
@@ -443,7 +446,7 @@ class Preflight:
                 try:
                     return await endpoint.probe(address, server.name)
                 except NetworkError as error:
-                    if isinstance(error, PeerRefused) or time.monotonic() > deadline:
+                    if isinstance(error, PeerRefused | ProxyRefused) or time.monotonic() > deadline:
                         raise
                 await asyncio.sleep(RETRY_INTERVAL_SECONDS)
         finally:

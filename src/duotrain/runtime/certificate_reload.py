@@ -1,4 +1,7 @@
-"""Reloads a running node's certificates and TLS keys. Nothing else of the files is applied."""
+"""Reloads a running node's certificates, TLS keys and the addresses that it connects to.
+
+Its listening socket and its placement keep the initial addresses, and its run table stays.
+"""
 
 import asyncio
 import contextlib
@@ -41,7 +44,7 @@ def refresh_certificates(options: NodeOptions) -> NodeOptions:
     """Return `options` with the certificates on disk, or unchanged if those are not usable."""
     with contextlib.suppress(*_RELOAD_ERRORS):
         if options.consortium_path is not None:
-            return _load_certificates(options, options.consortium_path)[0]
+            return _load_certificates(options, _read_consortium(options.consortium_path))[0]
     return options
 
 
@@ -61,20 +64,29 @@ def watch_certificates(
 
     def poll_files(path: Path) -> None:
         current, loaded_versions, last_problem = options, None, None
+        addresses = _list_addresses(options.consortium)
         while not is_stopped.wait(POLL_INTERVAL_SECONDS):
             try:
                 if (versions := _read_file_versions(options, path)) == loaded_versions:
                     continue
-                loaded, certificates = _load_certificates(current, path)
+                consortium = _read_consortium(path)
+                loaded, certificates = _load_certificates(current, consortium)
             except _RELOAD_ERRORS as error:
-                problem = f"this node keeps its certificates: {str(error) or 'out of memory'}"
+                cause = str(error) or "out of memory"
+                problem = f"this node keeps its certificates and addresses: {cause}"
                 if problem != last_problem:
                     call_in_loop(on_reload, last_problem := problem)
                 continue
+            previous = current.consortium, current.identity, addresses
+            # Another worker count takes a restart, and its addresses are the new processes'.
+            if len(consortium.helper.workers) == len(options.consortium.helper.workers):
+                addresses = _list_addresses(consortium)
+                call_in_loop(endpoint.router.update_addresses, consortium)
             call_in_loop(endpoint.replace_certificates, certificates)
-            if (loaded.consortium, loaded.identity) != (current.consortium, current.identity):
+            if (loaded.consortium, loaded.identity, addresses) != previous:
                 call_in_loop(on_reload, None)
             current, loaded_versions, last_problem = loaded, versions, None
+            del consortium, previous  # Each can hold a copy of 1,000 certificates.
 
     if options.consortium_path is not None:
         threading.Thread(target=poll_files, args=[options.consortium_path], daemon=True).start()
@@ -84,10 +96,16 @@ def watch_certificates(
         is_stopped.set()
 
 
-def _load_certificates(options: NodeOptions, path: Path) -> tuple[NodeOptions, PinnedCertificates]:
+def _read_consortium(path: Path) -> Consortium:
     if not path.is_file():  # A second read of a pipe would block.
         raise ConfigError(f"{path} is not a regular file; store the consortium file in one")
-    consortium = merge_certificates(options.consortium, load_consortium(path))
+    return load_consortium(path)
+
+
+def _load_certificates(
+    options: NodeOptions, loaded: Consortium
+) -> tuple[NodeOptions, PinnedCertificates]:
+    consortium = merge_certificates(options.consortium, loaded)
     if consortium == options.consortium:
         consortium = options.consortium  # Keeps one copy of 1,000 certificates in memory.
     identity = reload_credentials(options.identity)
@@ -98,6 +116,10 @@ def _load_certificates(options: NodeOptions, path: Path) -> tuple[NodeOptions, P
 def _read_file_versions(options: NodeOptions, consortium_path: Path) -> set[tuple[int, int, int]]:
     paths = consortium_path, *options.identity.directory.glob("key-*.pem")
     return {(status.st_ino, status.st_size, status.st_ctime_ns) for status in map(Path.stat, paths)}
+
+
+def _list_addresses(consortium: Consortium) -> list[object]:
+    return [(item.get_process_addresses(), item.public_address) for item in consortium.servers]
 
 
 def _list_parties(consortium: Consortium) -> list[tuple[str, Role]]:
