@@ -11,12 +11,13 @@ from duotrain.nn.layers import Relu, RescaledRelu, Tape
 from duotrain.nn.resolution import count_lost_bits
 from duotrain.ring.fixed import decode_fixed
 from tolerance_harness import compute_fixed_gradients, compute_torch_gradients, group_by_layer
-from torch_oracle import TorchModel, compute_torch_losses
+from torch_oracle import TorchModel, append_torch_bins, compute_row_losses
 
 
 def trace_layers(torch_model, rows, layer_type):
     """Return the name, module, inputs and outputs of each layer of layer_type."""
     values = torch.tensor(decode_fixed(rows.numeric, FEATURE_FRACTION_BITS), requires_grad=True)
+    values = append_torch_bins(values, torch_model.job.data.bin_count)
     trace = []
     for part in "silo", "server":
         for index, layer in enumerate(getattr(torch_model, part)):
@@ -68,7 +69,7 @@ def compute_gradient_bounds(torch_model, rows):
         *trace_layers(torch_model, rows, torch.nn.Linear), strict=True
     )
     logits = outputs[-1]
-    loss = compute_torch_losses(job.model.loss, logits, torch.tensor(rows.labels)).sum()
+    loss = compute_row_losses(job.model.loss, logits, rows).sum()
     (loss_gradient,) = torch.autograd.grad(loss, logits, create_graph=True)
     slope = loss_gradient.detach().norm(dim=1).numpy()
     curvature = compute_jacobian_norms(loss_gradient, logits)

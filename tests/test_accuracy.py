@@ -15,6 +15,7 @@ from duotrain.reference import CentralRun, run_reference
 from torch_oracle import OracleData, OracleRun, TorchModel, compute_distance
 
 RELU, LAYER_NORM = {"type": "relu"}, {"type": "layer_norm"}
+GELU = {"type": "gelu"}
 MODULE = {"type": "torch", "factory": "torch_modules:ResidualBlock", "out_features": 8}
 CATEGORICAL = {
     "merchant": {"buckets": 32, "embedding_dim": 3},
@@ -37,12 +38,43 @@ DEEP_LAYERS = create_layers(12, RELU, 10, RELU, 8, RELU, 1)
 UNBIASED = {"type": "linear", "out_features": 6, "bias": False}
 THREE_CLASSES = {"server": create_layers(6, RELU, 3)}
 HEAVY_WEIGHT = {"loss": {"type": "bce", "pos_weight": 1000.0}}
+RESIDUAL = {
+    "type": "residual",
+    "layers": create_layers(LAYER_NORM, 24, GELU, {"type": "dropout", "p": 0.2}, 12),
+}
 CASES = {
     **{f"cut_{index}": create_cut(DEEP_LAYERS, index) for index in range(len(DEEP_LAYERS) + 1)},
     "no_bias": create_cut(create_layers(UNBIASED, RELU, UNBIASED, RELU, 1), 2),
     "categorical": {"data": {"categorical": CATEGORICAL}},
     "dropout": {"model": {"silo": create_layers(16, RELU, {"type": "dropout", "p": 0.2})}},
     "layer_norm": {"model": {"silo": create_layers(16, LAYER_NORM, RELU)}},
+    "bins": {"data": {"bins": 6, "categorical": CATEGORICAL}},
+    "bins_without_silo_layers": {"data": {"bins": 7}, "model": {"silo": []}},
+    "bins_before_module": {"data": {"bins": 3}, "model": {"silo": [MODULE]}},
+    "gelu": {"model": {"silo": create_layers(16, GELU, 8, GELU)}},
+    "residual": {"model": {"silo": create_layers(12, RESIDUAL, RESIDUAL, GELU)}},
+    "residual_before_module": {"model": {"silo": create_layers(12, RESIDUAL, MODULE)}},
+    "row_weights": {"data": {"weight": "weight"}},
+    "row_weights_and_class_weights": {
+        "data": {"weight": "weight", "categorical": CATEGORICAL},
+        "model": {"loss": {"type": "bce", "pos_weight": 5.0}},
+    },
+    "row_weights_without_server_layers": {"data": {"weight": "weight"}}
+    | create_cut(DEEP_LAYERS, len(DEEP_LAYERS)),
+    "row_weights_focal": {"data": {"weight": "weight"}, "model": {"loss": {"type": "focal"}}},
+    "row_weights_mse": {
+        "data": {"label": "target", "weight": "weight"},
+        "model": {"silo": [], "loss": {"type": "mse"}},
+    },
+    "row_weights_cross_entropy": {
+        "data": {"label": "category", "weight": "weight"},
+        "model": THREE_CLASSES | {"loss": {"type": "cross_entropy", "weight": [1.0, 2.0, 4.0]}},
+    },
+    "row_weights_adam_without_relu": {
+        "data": {"weight": "weight"},
+        "model": {"silo": create_layers(8, GELU), "server": create_layers(4, 1)},
+        "training": {"optimizer": ADAM},
+    },
     "module": {"model": {"silo": [MODULE]}, "data": {"categorical": CATEGORICAL}},
     "not_standardized": {"data": {"standardize": False}},
     "pos_weight": {"model": {"loss": {"type": "bce", "pos_weight": 5.0}}},
@@ -83,6 +115,7 @@ def data_directory(tmp_path_factory):
     target = table["f0"].to_numpy() * table["f1"].to_numpy() + table["f2"].to_numpy()
     table = table.append_column("target", pa.array(target))
     table = table.append_column("category", pa.array(np.digitize(target, [-0.5, 1.0])))
+    table = table.append_column("weight", pa.array(np.arange(len(table)) % 7 * 0.45))
     write_silos(directory, table, ROW_COUNTS)
     return directory
 
@@ -108,6 +141,15 @@ def test_training_follows_pytorch(name, run_type, data_directory, tmp_path):
     trained_distance = compute_distance(TorchModel(job).get_tensors(), expected)
     tolerance = 2e-3 if run_type is CentralRun else 1e-5
     assert compute_distance(tensors, expected) < tolerance * trained_distance
+
+
+def test_adam_with_row_weights_far_below_max_weight_follows_pytorch(data_directory, tmp_path):
+    """A rounding switches one row's ReLU at step 3, which causes most of the distance."""
+    job = create_job(tmp_path, {"data": {"weight": "weight"}, "training": {"optimizer": ADAM}})
+    expected = OracleRun(job, OracleData(job, data_directory)).train_until(job.training.steps)
+    tensors, _ = train_model(CentralRun, job, data_directory, tmp_path)
+    trained_distance = compute_distance(TorchModel(job).get_tensors(), expected)
+    assert compute_distance(tensors, expected) < 2e-2 * trained_distance
 
 
 def test_weighted_adam_with_every_layer_on_shares_follows_pytorch(data_directory, tmp_path):

@@ -42,6 +42,8 @@ LAYERS = """
     { type = "linear", out_features = 9 }, { type = "layer_norm" }, { type = "relu" },
     { type = "dropout" }, { type = "linear", out_features = 6, bias = false },
 """
+GELU = '{ type = "gelu" }'
+RESIDUAL = f'{{ type = "residual", layers = [{GELU}, {LAYERS}] }}'
 MODULE = '{ type = "torch", factory = "torch_modules:ResidualBlock", out_features = 5 }'
 FACTORIES = ["torch_modules:ResidualBlock"]
 JOBS = {
@@ -50,6 +52,12 @@ JOBS = {
     "categorical_only": {"columns": CATEGORICAL, "loss": "mse"},
     "regression": {"loss": "mse", "loss_keys": ", target_mean = 3, target_std = 0.5"},
     "multiclass": {"loss": "cross_entropy", "output_width": 3},
+    "bins": {"columns": f"bins = 7\n{NUMERIC}{CATEGORICAL}"},
+    "bins_without_silo_layers": {"columns": f"bins = 24\n{NUMERIC}", "silo": ""},
+    "module_after_bins": {"columns": f"bins = 3\n{NUMERIC}{CATEGORICAL}", "silo": MODULE},
+    "gelu": {"silo": f"{GELU}, {LAYERS} {GELU}"},
+    "residual": {"silo": LAYERS + RESIDUAL},
+    "module_after_residual": {"silo": f"{LAYERS} {RESIDUAL}, {MODULE}"},
     "module": {"silo": LAYERS + MODULE},
 }
 

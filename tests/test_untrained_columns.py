@@ -29,7 +29,9 @@ COLUMNS = {
 }
 
 
-def train_model(directory, optimizer, has_silo_layers, null_names, steps=20, seed=7, **model):
+def train_model(
+    directory, optimizer, has_silo_layers, null_names, steps=20, seed=7, bin_count=0, **model
+):
     generator = np.random.default_rng(0)
     columns = {
         name: [
@@ -41,7 +43,7 @@ def train_model(directory, optimizer, has_silo_layers, null_names, steps=20, see
     (directory / "data").mkdir(parents=True)
     pyarrow.parquet.write_table(pa.table(columns), directory / "data/bank.parquet")
     shop = {"buckets": 8} | ({"embedding_dim": 2} if has_silo_layers else {})
-    data = {"numeric": ["amount", "age"], "log1p": [], "standardize": False}
+    data = {"numeric": ["amount", "age"], "log1p": [], "standardize": False, "bins": bin_count}
     data["categorical"] = {"channel": {"values": ["pos", "web"]}, "shop": shop}
     model |= {} if has_silo_layers else {"silo": []}
     job_path = directory / "job.toml"
@@ -71,6 +73,12 @@ def test_untrained_columns_do_not_move_a_score(
     model_path = train_model(tmp_path, optimizer, has_silo_layers, COLUMNS)
     if not has_record:
         remove_column_record(model_path)
+    check_ignored_columns(model_path, tmp_path, caplog)
+
+
+@pytest.mark.parametrize("has_silo_layers", [True, False])
+def test_bins_of_untrained_columns_do_not_move_a_score(tmp_path, caplog, has_silo_layers):
+    model_path = train_model(tmp_path, OPTIMIZERS[0], has_silo_layers, COLUMNS, bin_count=4)
     check_ignored_columns(model_path, tmp_path, caplog)
 
 

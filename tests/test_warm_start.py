@@ -22,6 +22,7 @@ from duotrain.reference import run_reference
 from duotrain.training.warm_start import read_warm_start
 
 LINEAR, RELU = {"type": "linear", "out_features": 8}, {"type": "relu"}
+GELU = {"type": "gelu"}
 TABLE = create_table(900)
 BANK_ROWS = {"a": np.r_[:300], "b": np.r_[300:500], "c": np.r_[500:600]}
 """Indexes into TABLE."""
@@ -40,6 +41,10 @@ class RandomFeatures(nn.Module):
 
 
 RenamedFeatures = RandomFeatures
+
+
+def create_residual(*layers):
+    return {"type": "residual", "layers": list(layers)}
 
 
 def create_module_job(class_name="RandomFeatures"):
@@ -85,6 +90,15 @@ def list_trained_rows(workspace, bank_rows):
     [
         ([LINEAR, RELU], {"silo": [LINEAR, {"type": "dropout"}]}),
         ([LINEAR], {"silo": [LINEAR, RELU]}),
+        (
+            [LINEAR, create_residual(LINEAR, RELU)],
+            {"silo": [LINEAR, create_residual(LINEAR, GELU)]},
+        ),
+        (
+            [LINEAR, create_residual(LINEAR, RELU)],
+            {"silo": [LINEAR, create_residual(LINEAR), RELU]},
+        ),
+        ([LINEAR, RELU], {"silo": [LINEAR, GELU]}),
         ([LINEAR, {"type": "layer_norm"}], {"silo": [LINEAR, {"type": "layer_norm", "eps": 0.5}]}),
         ([LINEAR, RELU], {"loss": {"type": "mse"}}),
     ],
@@ -401,3 +415,39 @@ def check_refusal_after_unconfirmed_cut(tmp_path, bank_rows):
 def test_new_banks_may_have_as_many_rows_together_as_a_departed_bank(tmp_path):
     new_rows = {"d": np.r_[600:640], "e": np.r_[640:700]}
     check_holdout(tmp_path, {"a": BANK_ROWS["a"], "b": BANK_ROWS["b"]} | new_rows)
+
+
+def test_other_bin_count_is_refused(tmp_path):
+    _, second = create_runs(tmp_path, {"data": {"bins": 4}}, {"data": {"bins": 5}})
+    with pytest.raises(ConfigError, match=r"a different data\.bins"):
+        train_centrally(second)
+
+
+def test_bins_change_no_held_out_row_and_allow_a_warm_start(tmp_path):
+    job = HOLDOUT_JOB | {"data": HOLDOUT_JOB["data"] | {"bins": 4}}
+    _, second = create_runs(tmp_path, job, job)
+    train_centrally(second)
+    expected = list_trained_rows(create_run(tmp_path / "without_bins", HOLDOUT_JOB), BANK_ROWS)
+    assert list_trained_rows(second, BANK_ROWS) == expected
+
+
+@pytest.mark.parametrize("outer_dropout_count", [0, 1])
+def test_dropout_may_be_added_to_a_residual_block(tmp_path, outer_dropout_count):
+    dropout = {"type": "dropout"}
+    trained_layers = [LINEAR, GELU, create_residual(LINEAR, LINEAR, GELU)]
+    block = create_residual(dropout, LINEAR, LINEAR, GELU)
+    layers = [LINEAR, *[dropout] * outer_dropout_count, GELU, block]
+    first, second = create_runs(
+        tmp_path, {"model": {"silo": trained_layers}}, {"model": {"silo": layers}}
+    )
+    train_centrally(second)
+    trained, continued = (
+        read_model(each.run_directory / MODEL_FILE_NAME).tensors for each in (first, second)
+    )
+    shapes = {name: tensor.shape for name, tensor in continued.items()}
+    tensors = read_warm_start(load_job(second.job_path), shapes)
+    for index in range(2):
+        np.testing.assert_array_equal(
+            tensors[f"silo.{2 + outer_dropout_count}.layers.{index + 1}.weight"],
+            trained[f"silo.2.layers.{index}.weight"],
+        )

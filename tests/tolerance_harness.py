@@ -15,7 +15,7 @@ from duotrain.training.model import SILO_TERM_SUMS, Sum
 from duotrain.training.plain_rows import RowInputs, add_chunk_terms, create_central_model
 from duotrain.training.silo_data import Chunk
 from scale_harness import create_job, list_layers
-from torch_oracle import TorchModel, compute_torch_losses
+from torch_oracle import TorchModel, compute_row_losses
 
 RELU_MARGIN = 1e-3
 
@@ -97,7 +97,7 @@ def compute_torch_gradients(torch_model, rows):
     logits = torch_model(features, rows.categories, 1, np.arange(len(rows)))
     loss = torch_model.job.model.loss
     torch_model.zero_grad()
-    compute_torch_losses(loss, logits, torch.tensor(rows.labels)).mean().backward()
+    compute_row_losses(loss, logits, rows).mean().backward()
     return {name: tensor.grad.numpy() for name, tensor in torch_model.named_parameters()}
 
 

@@ -22,9 +22,11 @@ from duotrain.config.job import (
     CrossEntropySpec,
     DropoutSpec,
     FocalSpec,
+    GeluSpec,
     LayerNormSpec,
     LinearSpec,
     ReluSpec,
+    ResidualSpec,
     SgdSpec,
     get_output_width,
 )
@@ -54,6 +56,18 @@ def compute_torch_losses(spec, logits, labels):
     return F.mse_loss(outputs, labels, reduction="none")
 
 
+def compute_row_losses(spec, logits, rows):
+    """Return the loss of each row of a `Rows`, times its weight."""
+    losses = compute_torch_losses(spec, logits, torch.tensor(rows.labels))
+    return losses if rows.weights is None else losses * torch.tensor(rows.weights)
+
+
+def append_torch_bins(x, bin_count):
+    """The definition in docs/models.md."""
+    bins = ((x[:, :, None] + 3) * bin_count / 6 - torch.arange(bin_count)).clamp(0, 1) - 0.5
+    return torch.cat([x, bins.flatten(1)], dim=1)
+
+
 class TorchModel(nn.Module):
     """The job's model, whose `state_dict` has the names of model.safetensors."""
 
@@ -78,7 +92,8 @@ class TorchModel(nn.Module):
     def compute_activations(self, numeric, categories, step=None, row_indexes=None):
         """Return the cut activations. `step` is None in evaluation."""
         self.train(step is not None)
-        parts = [torch.as_tensor(numeric, dtype=self.dtype)]
+        numeric = torch.as_tensor(numeric, dtype=self.dtype)
+        parts = [append_torch_bins(numeric, self.job.data.bin_count)]
         columns = sorted(self.job.data.categorical.items())
         for (name, spec), indexes in zip(columns, torch.as_tensor(categories).T, strict=True):
             if spec.embedding_dim:
@@ -86,12 +101,18 @@ class TorchModel(nn.Module):
             else:
                 parts.append(F.one_hot(indexes, spec.category_count).to(self.dtype))
         values = torch.cat(parts, dim=1)
-        for index, (spec, layer) in enumerate(zip(self.job.model.silo, self.silo, strict=True)):
+        return self._apply_layers("silo", self.job.model.silo, values, step, row_indexes)
+
+    def _apply_layers(self, prefix, specs, values, step, row_indexes):
+        for index, (spec, layer) in enumerate(zip(specs, self.get_submodule(prefix), strict=True)):
             if isinstance(spec, DropoutSpec) and step is not None:
                 factors = draw_dropout_factors(
-                    self.job.seed, f"silo.{index}", spec, step, row_indexes, values.shape[1]
+                    self.job.seed, f"{prefix}.{index}", spec, step, row_indexes, values.shape[1]
                 )
                 values = values * torch.from_numpy(factors != 0) / (1 - spec.p)
+            elif isinstance(spec, ResidualSpec):
+                name = f"{prefix}.{index}.layers"
+                values = values + self._apply_layers(name, spec.layers, values, step, row_indexes)
             else:
                 values = layer(values)
         return values
@@ -110,6 +131,10 @@ def _create_layers(specs, width):
             layers.append(nn.Linear(width, spec.out_features, spec.bias))
         elif isinstance(spec, ReluSpec):
             layers.append(nn.ReLU())
+        elif isinstance(spec, GeluSpec):
+            layers.append(nn.GELU())
+        elif isinstance(spec, ResidualSpec):
+            layers.append(nn.ModuleDict({"layers": _create_layers(spec.layers, width)}))
         elif isinstance(spec, DropoutSpec):
             layers.append(nn.Dropout(spec.p))
         elif isinstance(spec, LayerNormSpec):
@@ -134,6 +159,7 @@ class OracleData:
         self.training_rows = np.delete(np.arange(len(table)), self.held_out_rows)
         self.stream = BatchStream(job, [len(self.training_rows)])
         self.labels = table[job.data.label].to_numpy().astype(np.float64)
+        self.weights = table[job.data.weight].to_numpy() if job.data.weight else np.ones(len(table))
         self.numeric = np.empty((len(table), len(job.data.numeric)))
         for index, name in enumerate(job.data.numeric):
             values = table[name].to_numpy().astype(np.float64)
@@ -173,7 +199,8 @@ class OracleRun:
             logits = model(data.numeric[rows], data.categories[rows], self.step, rows)
             labels = torch.as_tensor(data.labels[rows], dtype=model.dtype)
             self._optimizer.zero_grad()
-            compute_torch_losses(job.model.loss, logits, labels).mean().backward()
+            weights = labels.new_tensor(data.weights[rows])
+            (compute_torch_losses(job.model.loss, logits, labels) * weights).mean().backward()
             if job.training.max_grad_norm is not None:
                 nn.utils.clip_grad_norm_(model.parameters(), job.training.max_grad_norm)
             self._optimizer.step()

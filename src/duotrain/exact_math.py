@@ -5,7 +5,7 @@ IEEE 754 defines exactly, one NumPy call each or in a kernel that is compiled wi
 """
 
 import math
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
@@ -25,6 +25,15 @@ EXP_SERIES = np.array([1 / math.factorial(n) for n in range(14)])
 ATANH_SERIES = np.array([2 / (2 * n + 3) for n in range(10)])
 _COS_SERIES = np.array([(-1) ** n / math.factorial(2 * n) for n in range(10)])
 _SIN_SERIES = np.array([(-1) ** n / math.factorial(2 * n + 1) for n in range(10)])
+
+# A weighted least-squares fit of the upper tail of the standard normal distribution at a >= 0:
+# exp(-a**2 / 2) times this polynomial in NORMAL_TAIL_SCALE / (NORMAL_TAIL_SCALE + a).
+NORMAL_TAIL_SCALE = 4.0
+NORMAL_TAIL_SERIES = np.array([
+    -5.125504273525668e-05, 0.10063362769077724, 0.0929095571627248, 0.12287634642578837,
+    0.003727663938649024, 0.1845308729418007, -0.03959142936544014, -0.044941459869771,
+    0.22346839778748429, -0.21552251722476878, 0.0843455636240722, -0.012385368069790756,
+])  # fmt: skip
 
 
 def exp(x: ArrayLike) -> _Floats:
@@ -72,6 +81,19 @@ def cos(x: ArrayLike) -> _Floats:
     sine = remainder * evaluate_polynomial(_SIN_SERIES, square)
     magnitude = np.where(quadrant % 2 == 0, cosine, sine)
     return np.where((quadrant + 1) % 4 < 2, magnitude, -magnitude)
+
+
+def compute_normal_distribution(
+    x: _Floats, compute_exp: Callable[[_Floats], _Floats] = exp
+) -> tuple[_Floats, _Floats]:
+    """Return the standard normal CDF, within 2e-12, and the density.
+
+    `compute_exp=np.exp` is faster, and gives bits that depend on the platform.
+    """
+    gaussian = compute_exp(-0.5 * x * x)
+    ratio = NORMAL_TAIL_SCALE / (NORMAL_TAIL_SCALE + np.abs(x))
+    tail = gaussian * evaluate_polynomial(NORMAL_TAIL_SERIES, ratio)
+    return 0.5 + np.copysign(0.5 - tail, x), gaussian * (1 / math.sqrt(math.tau))
 
 
 def _reduce_argument(values: _Floats, period_parts: Sequence[float]) -> tuple[_Floats, _Floats]:

@@ -56,7 +56,9 @@ class FloatRun(CentralRun):
                 self._state[0],
                 chunk.rows,
                 TrainingBatch(step, chunk.indexes),
-                functools.partial(compute_loss_gradient, self._job.model.loss),
+                functools.partial(
+                    compute_loss_gradient, self._job.model.loss, row_weights=chunk.rows.weights
+                ),
             )
             norm = np.linalg.norm(gradient_sum) / training.batch_size
         if not np.isfinite(norm):
@@ -74,7 +76,9 @@ class FloatRun(CentralRun):
             for start in range(0, len(indexes), _VALIDATION_CHUNK_SIZE):
                 rows = silo.read_chunk(indexes[start : start + _VALIDATION_CHUNK_SIZE], 0).rows
                 logits = self._float_model.compute_logits(self._state[0], rows)
-                summary += summarize_scores(self._job, logits, rows.labels, key_arrays)
+                summary += summarize_scores(
+                    self._job, logits, rows.labels, key_arrays, rows.weights
+                )
         self.silo_state.apply_validation(refine_summary(self._job, summary, key_arrays or []), step)
 
     def write_outputs(self, directory: Path, step: int) -> dict[str, object]:

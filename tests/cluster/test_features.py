@@ -89,6 +89,30 @@ JOBS = {
         "model": {"silo": [], "server": [RELU, create_linear(1)]},
         "training": {"optimizer": {"type": "adam", "lr": 0.01}, "max_grad_norm": 0.1},
     },
+    "bins_without_silo_layers": {
+        "data": {"bins": 5, "categorical": ONE_HOT, "validation_fraction": 0.2},
+        "model": {"silo": []},
+    },
+    "bins_gelu_residual": {
+        "data": {"bins": 5, "validation_fraction": 0.2},
+        "model": {
+            "silo": [
+                create_linear(8),
+                {"type": "residual", "layers": [{"type": "gelu"}, create_linear(8)]},
+            ]
+        },
+    },
+    **{
+        f"row_weights_{name}": {
+            "data": {"label": label, "weight": "segment", "validation_fraction": 0.2},
+            "model": model,
+        }
+        for name, label, model in (
+            ("with_silo_layers", "is_fraud", {}),
+            ("bce_on_shares", "is_fraud", {"silo": [], "loss": {"type": "bce", "pos_weight": 3.3}}),
+            ("mse_on_shares", "target", {"silo": [], "loss": {"type": "mse"}}),
+        )
+    },
     "no_server_layers_clipping": {
         "data": {"categorical": EMBEDDED, "validation_fraction": 0.2},
         "model": {"silo": [create_linear(6), RELU, create_linear(1)], "server": []},

@@ -95,6 +95,13 @@ def test_either_model_part_may_be_empty():
         ('"sgd"', '"rmsprop"', "use one of sgd, adam, adamw"),
         ('{ type = "relu" }', '"relu"', "model.silo[1]: 'relu' is not a table"),
         ('{ type = "relu" }', "{}", "model.silo[1]: type is missing"),
+        ('"relu"', '"residual", layers = []', "length >= 1"),
+        ('"relu"', '"residual", layers = [{ type = "residual" }]', "'residual' is not supported"),
+        (
+            '"relu"',
+            '"residual", layers = [{ type = "linear", out_features = 3 }]',
+            "set out_features = 32 in its last linear layer",
+        ),
         ('"relu"', '"batch_norm"', "couples the rows of a batch"),
         ('"relu"', '"BatchNorm1d", momentum = 0.1', "couples the rows of a batch"),
         ("server = [", 'server = [{ type = "dropout" }, ', "move it to silo"),

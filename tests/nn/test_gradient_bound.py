@@ -5,6 +5,7 @@ import contextlib
 import numpy as np
 import pytest
 import torch
+from msgspec.structs import replace
 
 from duotrain.config.job import MseSpec
 from duotrain.data.rows import FEATURE_FRACTION_BITS, Rows
@@ -28,7 +29,8 @@ def draw_rows(job, generator, row_count):
     if not isinstance(job.model.loss, MseSpec):
         labels = (labels > 3).astype(np.float64)
     numeric = encode_fixed(features, FEATURE_FRACTION_BITS)
-    return Rows(numeric, np.empty((row_count, 0), np.int64), labels)
+    weights = generator.uniform(0, 3, row_count) if job.data.weight else None
+    return Rows(numeric, np.empty((row_count, 0), np.int64), labels, weights)
 
 
 def train_weights(job, generator, step_count=500):
@@ -82,6 +84,28 @@ def test_gradient_of_a_trained_model_is_within_tolerance(widths, options):
     for _ in range(3):
         errors, bounds, _ = measure_random_batch(model, tensors, generator).T
         assert (errors <= bounds).all()
+
+
+@pytest.mark.parametrize("bin_count", [1, 48])
+@pytest.mark.parametrize("has_silo_layers", [False, True])
+def test_gradient_with_bins_is_within_tolerance(bin_count, has_silo_layers):
+    job = create_job(8, list_layers(32, 16, 1), has_silo_layers=has_silo_layers, batch_size=256)
+    job = replace(job, data=replace(job.data, bins=bin_count))
+    generator = np.random.default_rng(0)
+    model, tensors = create_central_model(job), train_weights(job, generator, 100)
+    errors, bounds, _ = measure_random_batch(model, tensors, generator).T
+    assert 0 < (errors / bounds).max() <= 1
+
+
+@pytest.mark.parametrize("max_weight", [3, 16, 256])
+@pytest.mark.parametrize("has_silo_layers", [False, True])
+def test_gradient_with_row_weights_is_within_tolerance(max_weight, has_silo_layers):
+    job = create_job(32, list_layers(32, 1), has_silo_layers=has_silo_layers, batch_size=4096)
+    job = replace(job, data=replace(job.data, weight="w", max_weight=max_weight))
+    generator = np.random.default_rng(0)
+    model, tensors = create_central_model(job), train_weights(job, generator, 100)
+    errors, bounds, _ = measure_random_batch(model, tensors, generator).T
+    assert 0 < (errors / bounds).max() <= 1
 
 
 @pytest.mark.parametrize("seed", range(5))

@@ -25,10 +25,11 @@ LOSSES = [
 ]
 
 
-def create_model(loss_text, widths=(16,)):
+def create_model(loss_text, widths=(16,), has_row_weights=False):
+    weight_keys = ', weight = "w", max_weight = 1' * has_row_weights
     layers = "".join(f'{{type="linear", out_features={n}}}, {{type="relu"}}, ' for n in widths)
     job = parse_job(f"""
-        data = {{ label = "y", numeric = ["a", "b"] }}
+        data = {{ label = "y", numeric = ["a", "b"]{weight_keys} }}
         training = {{ batch_size = 64, steps = 1, optimizer = {{ type = "adam" }} }}
         [model]
         server = [{layers}{{type="linear", out_features=1}}]
@@ -49,13 +50,18 @@ def draw_rows(model, count):
     outputs = np.ldexp(logits * unit, server.plan.output_bits).clip(-(2**61.9), 2**61.9)
     outputs = outputs.astype(np.int64) | generator.integers(0, 2, count)
     logits = server.decode_logits(outputs, unit)
-    gradient = compute_loss_gradient(spec, logits[:, None], labels)[:, 0]
+    row_weights = None
+    if model.job.data.weight:
+        row_weights = generator.choice([0, 2.0**-99, 1, 1], count) * generator.uniform(
+            0.5, 1, count
+        )
+    gradient = compute_loss_gradient(spec, logits[:, None], labels, row_weights)[:, 0]
     scaled = np.ldexp(gradient, server.plan.loss_gradient_bits) / unit
     steps = generator.integers(-4, 5, count) * np.maximum(np.spacing(np.abs(scaled)) / 4, 2**-53)
     min_dither = np.arange(count) >= 400  # A dither of 0 takes the owner a bisection.
     dither = np.rint((-scaled % 1 + steps) * 2**53).clip(min_dither, 2**53 - 1) / 2**53
     expected = server.round_loss_gradient(gradient, unit, dither)
-    return outputs, model.shared_loss.encode_inputs(labels, unit, dither), expected
+    return outputs, model.shared_loss.encode_inputs(labels, unit, dither, row_weights), expected
 
 
 def assert_equal_or_excessive(result, expected):
@@ -65,9 +71,10 @@ def assert_equal_or_excessive(result, expected):
 
 
 @pytest.mark.parametrize("widths", [(), (16,), (16, 8)], ids=str)
-@pytest.mark.parametrize("loss_text", LOSSES)
-def test_integers_equal_those_of_float64(loss_text, widths):
-    model = create_model(loss_text, widths)
+@pytest.mark.parametrize("loss_text", [*LOSSES, 'type = "mse"'])
+@pytest.mark.parametrize("has_row_weights", [False, True])
+def test_integers_equal_those_of_float64(loss_text, widths, has_row_weights):
+    model = create_model(loss_text, widths, has_row_weights)
     outputs, inputs, expected = draw_rows(model, 8000)
     result = run_immediately(model.shared_loss.compute_gradient(CheckingEngine(), outputs, inputs))
     assert_equal_or_excessive(result, expected)
@@ -75,8 +82,10 @@ def test_integers_equal_those_of_float64(loss_text, widths):
 
 @pytest.mark.parametrize("stream_type", [Stream, ExtremeStream])
 @pytest.mark.parametrize("loss_text", LOSSES[1:3] + LOSSES[-1:])
-def test_integers_on_shares_and_material_per_row(loss_text, stream_type):
-    model, row_count, traffic = create_model(loss_text), 256, Traffic()
+@pytest.mark.parametrize("has_row_weights", [False, True])
+def test_integers_on_shares_and_material_per_row(loss_text, stream_type, has_row_weights):
+    model = create_model(loss_text, has_row_weights=has_row_weights)
+    row_count, traffic = 256, Traffic()
     loss, (outputs, inputs, expected) = model.shared_loss, draw_rows(model, row_count)
 
     async def run_program(engine, outputs):

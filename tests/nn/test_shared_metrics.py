@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from duotrain.config.job_file import parse_job
 from duotrain.mpc.plain import PlainEngine, run_immediately
@@ -56,13 +57,15 @@ def draw_rows(output_bits, logit_scale, row_count=2000):
     return outputs, units, (generator.logistic(size=row_count) < logits).astype(np.float64)
 
 
-def summarize_both_ways(job, output_bits, outputs, units, labels):
+def summarize_both_ways(job, output_bits, outputs, units, labels, row_weights=None):
     metrics = SharedMetrics(job, output_bits, MAX_UNIT)
-    program = metrics.summarize_outputs(PlainEngine(), outputs, metrics.encode_rows(labels, units))
+    program = metrics.summarize_outputs(
+        PlainEngine(), outputs, metrics.encode_rows(labels, units, row_weights)
+    )
     actual = np.concatenate(run_immediately(program))
     actual[: get_sums_size(job)] += summarize_labels(job, labels)
     logits = decode_fixed(outputs, output_bits) / units
-    return actual, summarize_scores(job, logits[:, None], labels)
+    return actual, summarize_scores(job, logits[:, None], labels, row_weights=row_weights)
 
 
 @pytest.mark.parametrize("output_bits", [10, 16, 20, 32, 40])
@@ -197,3 +200,15 @@ def test_reduction_on_shares_equals_the_plain_one(factor, stream_type):
     expected = run_immediately(reduce_counts(PlainEngine(), histogram))
     actual = run_on_shares(reduce_counts, histogram, stream_type=stream_type)
     assert np.array_equal(actual, expected)
+
+
+@pytest.mark.parametrize("logit_scale", [3, 1e15])
+@pytest.mark.parametrize("loss", [BINARY_LOSSES[2], BINARY_LOSSES[3], MSE_LOSS])
+def test_weighted_loss_is_within_its_tolerance(loss, logit_scale):
+    job = create_job(loss)
+    job = replace(job, data=replace(job.data, weight="w", max_weight=256))
+    row_weights = np.linspace(0, 256, 2000)
+    actual, expected = summarize_both_ways(job, 16, *draw_rows(16, logit_scale), row_weights)
+    assert compute_metrics(job, actual) == pytest.approx(
+        compute_metrics(job, expected), rel=1e-9, abs=256e-6
+    )

@@ -1,5 +1,6 @@
 """The silo model against PyTorch, its independence of the cut, and its range checks."""
 
+import hashlib
 import subprocess
 import sys
 
@@ -21,11 +22,28 @@ ROW_COUNT = 48
 LINEAR = '{ type = "linear", out_features = 12 }'
 UNBIASED = '{ type = "linear", out_features = 7, bias = false }'
 RELU, LAYER_NORM = '{ type = "relu" }', '{ type = "layer_norm" }'
+GELU = '{ type = "gelu" }'
 DROPOUT = '{ type = "dropout", p = 0.3 }'
 ONE_HOT = 'channel = { values = ["pos", "web"] }'
 EMBEDDED = f"{ONE_HOT}\nbank = {{ buckets = 9, embedding_dim = 3 }}"
+
+
+def format_residual(*layers):
+    return f'{{ type = "residual", layers = [{", ".join(layers)}] }}'
+
+
 MODELS = {
     "linear": ([LINEAR, RELU, UNBIASED, LINEAR, RELU], ""),
+    "gelu": ([GELU, LINEAR, GELU, UNBIASED, GELU], EMBEDDED),
+    "residual": ([LINEAR, format_residual(LAYER_NORM, UNBIASED, GELU, DROPOUT, LINEAR), RELU], ""),
+    "leading_residual": (
+        [
+            format_residual(RELU),
+            format_residual(DROPOUT, LINEAR, RELU, LINEAR.replace("12", "5")),
+            format_residual(GELU),
+        ],
+        "",
+    ),
     "one_hot": ([LINEAR], ONE_HOT),
     "embeddings": ([RELU, LINEAR, RELU], EMBEDDED),
     "embeddings_only": ([DROPOUT], EMBEDDED),
@@ -120,6 +138,35 @@ def test_results_do_not_depend_on_the_cut(name, has_headroom, owners):
         np.testing.assert_array_equal(activations, expected[row_indexes])
         remainder -= gradient
     assert not remainder.any()
+
+
+def test_gelu_is_within_one_rounding_of_pytorch_and_equal_on_every_platform():
+    words = np.append(np.arange(-(2**19), 2**19), [-(2**30), 2**30, 2**20, 0]).reshape(-1, 5)
+    rows = Rows(words, np.zeros((len(words), 0), int), np.zeros(len(words)))
+    model = create_silo_model(create_job([GELU]))
+    outputs, _ = model.forward(np.zeros(0, int), rows, np.arange(len(words)), None)
+    expected = torch.nn.functional.gelu(torch.tensor(decode_fixed(words, 16))).numpy()
+    assert np.abs(outputs - expected * 2**16).max() < 0.500001
+    assert hashlib.sha256(outputs).hexdigest()[:16] == "b4ea9a3974d130c4"
+
+
+def test_gelu_keeps_gradients_below_half_a_unit():
+    """Each row's gradient is 1 unit, and GELU's slope at -0.5 is 0.1325."""
+    row_count = 65536
+    model = create_silo_model(create_job([LINEAR, GELU], batch_size=row_count))
+    tensors = {"silo.0.weight": np.zeros((12, 5)), "silo.0.bias": np.full(12, -0.5)}
+    weights = model.encode_weights(model.layout.from_tensors(tensors))
+    rows = Rows(np.zeros((row_count, 5), int), np.zeros((row_count, 0), int), np.zeros(row_count))
+    cut_gradient = np.full((row_count, 12), 1 / row_count)
+    _, gradient = run_passes(model, weights, rows, np.arange(row_count), cut_gradient)
+    gradients = model.layout.to_tensors(decode_fixed(gradient, model.gradient_fraction_bits))
+    np.testing.assert_allclose(gradients["silo.0.bias"], 0.1325, rtol=0.04)
+
+
+def test_a_chain_of_residual_sums_is_refused_before_it_wraps():
+    job = create_job([format_residual(RELU)] * 64)
+    with pytest.raises(RangeError, match=r"input to silo\.1\d exceeds"):
+        create_silo_model(job).forward(np.zeros(0, int), draw_rows(job), np.arange(ROW_COUNT), 1)
 
 
 def test_empty_model_returns_the_encoded_features():

@@ -7,7 +7,7 @@ values; msgspec adds the key's path to the ValueError that it raises.
 import math
 import re
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from typing import Annotated, Literal
 
 import msgspec
@@ -21,11 +21,13 @@ from duotrain.config.run_rules import RunRules
 
 MAX_WIDTH = 4096
 MAX_CATEGORY_COUNT = 2**20
+MAX_BIN_COUNT = 256
 MAX_LAYER_COUNT = 64
 MAX_PARAMETER_COUNT = 2**24
 MAX_BATCH_SIZE = 65536
 MAX_STEP_COUNT = 10**8
 MAX_CLASS_WEIGHT = 10_000
+DEFAULT_MAX_ROW_WEIGHT, MAX_ROW_WEIGHT = 16.0, 256
 CHECKPOINT_RETAINED_WORD_COUNT = 2**21
 MIN_DEFAULT_CHECKPOINT_INTERVAL, MAX_DEFAULT_CHECKPOINT_INTERVAL = 8, 50
 
@@ -100,8 +102,23 @@ class DataSpec(_Spec, frozen=True):
     validation_fraction: Annotated[float, Meta(ge=0, le=0.9)] = 0.0
     categorical: dict[Name, CategoricalSpec] = {}
     split_key: Name | msgspec.UnsetType = msgspec.UNSET
+    bins: Annotated[int, Meta(ge=0, le=MAX_BIN_COUNT)] | msgspec.UnsetType = msgspec.UNSET
+    weight: Name | msgspec.UnsetType = msgspec.UNSET
+    max_weight: Annotated[float, Meta(ge=1, le=MAX_ROW_WEIGHT)] | msgspec.UnsetType = msgspec.UNSET
 
     def __post_init__(self) -> None:
+        if self.max_weight == DEFAULT_MAX_ROW_WEIGHT:
+            msgspec.structs.force_setattr(self, "max_weight", msgspec.UNSET)
+        _require_true(
+            bool(self.weight) or not self.max_weight,
+            "max_weight has no effect without a column of row weights; set weight",
+        )
+        if self.bins == 0:
+            msgspec.structs.force_setattr(self, "bins", msgspec.UNSET)
+        _require_true(
+            bool(self.numeric) or not self.bins,
+            "bins has no effect without a numeric column; set numeric or remove bins",
+        )
         _require_true(
             (self.split_key or "").strip().casefold() != self.label.strip().casefold()
             or not self.split_key,
@@ -109,7 +126,8 @@ class DataSpec(_Spec, frozen=True):
         )
         # Surrounding spaces do not count when a name is matched to a file's column.
         _require_distinct(
-            map(str.strip, self.column_names), "among label, numeric and categorical, the column"
+            map(str.strip, self.column_names),
+            "among label, weight, numeric and categorical, the column",
         )
         _require_distinct(self.log1p, "in log1p, the column")
         for name in self.log1p:
@@ -120,17 +138,37 @@ class DataSpec(_Spec, frozen=True):
         _require_true(
             self.input_width <= MAX_WIDTH,
             f"the columns make {self.input_width} model inputs and the limit is {MAX_WIDTH}; "
+            f"{'lower bins, ' if self.bins else ''}"
             "set embedding_dim on large categoricals or declare fewer columns",
         )
 
     @property
     def column_names(self) -> tuple[str, ...]:
-        """Every declared column: numeric, then categorical in sorted order, then the label."""
-        return (*self.numeric, *sorted(self.categorical), self.label)
+        """Every declared column: the inputs, then any row weight, then the label."""
+        return (*self.input_names, *([self.weight] if self.weight else []), self.label)
+
+    @property
+    def input_names(self) -> tuple[str, ...]:
+        """The columns that the model reads: numeric, then categorical in sorted order."""
+        return (*self.numeric, *sorted(self.categorical))
+
+    @property
+    def max_row_weight(self) -> float:
+        return (self.max_weight or DEFAULT_MAX_ROW_WEIGHT) if self.weight else 1.0
+
+    @property
+    def bin_count(self) -> int:
+        """The number of bins of each numeric column."""
+        return self.bins or 0
+
+    @property
+    def numeric_width(self) -> int:
+        """The number of model inputs that the numeric columns become."""
+        return len(self.numeric) * (1 + self.bin_count)
 
     @property
     def input_width(self) -> int:
-        return len(self.numeric) + sum(spec.width for spec in self.categorical.values())
+        return self.numeric_width + sum(spec.width for spec in self.categorical.values())
 
 
 class LinearSpec(_Spec, frozen=True, tag="linear"):
@@ -139,6 +177,10 @@ class LinearSpec(_Spec, frozen=True, tag="linear"):
 
 
 class ReluSpec(_Spec, frozen=True, tag="relu"):
+    pass
+
+
+class GeluSpec(_Spec, frozen=True, tag="gelu"):
     pass
 
 
@@ -161,7 +203,16 @@ class TorchSpec(_Spec, frozen=True, tag="torch"):
         )
 
 
-LayerSpec = LinearSpec | ReluSpec | DropoutSpec | LayerNormSpec | TorchSpec
+BranchLayerSpec = LinearSpec | ReluSpec | GeluSpec | DropoutSpec | LayerNormSpec
+
+
+class ResidualSpec(_Spec, frozen=True, tag="residual"):
+    """Adds the output of `layers` to their input."""
+
+    layers: Annotated[tuple[BranchLayerSpec, ...], Meta(min_length=1, max_length=MAX_LAYER_COUNT)]
+
+
+LayerSpec = BranchLayerSpec | ResidualSpec | TorchSpec
 Layers = Annotated[tuple[LayerSpec, ...], Meta(max_length=MAX_LAYER_COUNT)]
 
 
@@ -228,6 +279,32 @@ class ModelSpec(_Spec, frozen=True):
 def get_output_width(layers: Iterable[LayerSpec], input_width: int) -> int:
     widths = [layer.out_features for layer in layers if isinstance(layer, LinearSpec | TorchSpec)]
     return widths[-1] if widths else input_width
+
+
+def iterate_layer_list(
+    prefix: str, layers: Iterable[LayerSpec], width: int
+) -> Iterator[tuple[str, LayerSpec, int]]:
+    """Yield each layer's name, specification and input width. The first has `width` inputs."""
+    for index, layer in enumerate(layers):
+        yield f"{prefix}.{index}", layer, width
+        width = get_output_width([layer], width)
+
+
+def iterate_branch(
+    name: str, block: ResidualSpec, width: int
+) -> Iterator[tuple[str, LayerSpec, int]]:
+    """Like `iterate_layer_list`, for the layers of the residual block `name`."""
+    return iterate_layer_list(f"{name}.layers", block.layers, width)
+
+
+def _count_layer_parameters(layers: Iterable[tuple[str, LayerSpec, int]]) -> int:
+    count = 0
+    for _, layer, width in layers:
+        if isinstance(layer, LinearSpec):
+            count += (width + layer.bias) * layer.out_features
+        elif isinstance(layer, LayerNormSpec):
+            count += 2 * width
+    return count
 
 
 class SgdSpec(_Spec, frozen=True, tag="sgd"):
@@ -340,11 +417,24 @@ class Job(_Spec, frozen=True, kw_only=True):
                 "and model.silo = [] keeps every weight on shares; remove embedding_dim "
                 "to make the column one-hot",
             )
-        parameter_count = self._count_parameters(self.model.silo + self.model.server)
+        for name, layer, width in self.iterate_silo_layers():
+            if isinstance(layer, ResidualSpec):
+                _require_true(
+                    get_output_width(layer.layers, width) == width,
+                    f"model.{name} adds the output of its layers to {width} inputs; "
+                    f"set out_features = {width} in its last linear layer",
+                )
+        server_layers = iterate_layer_list("server", self.model.server, self.get_cut_width())
+        parameter_count = self._count_silo_parameters() + _count_layer_parameters(server_layers)
         _require_true(
             parameter_count <= MAX_PARAMETER_COUNT,
             f"the model has {parameter_count} parameters and the limit is {MAX_PARAMETER_COUNT}; "
             "reduce out_features, buckets or embedding_dim",
+        )
+        _require_true(
+            self._get_max_class_weight() * self.data.max_row_weight <= MAX_CLASS_WEIGHT,
+            f"data.max_weight ({self.data.max_row_weight:g}) times the largest class weight "
+            f"exceeds {MAX_CLASS_WEIGHT}; lower one of them",
         )
         if stopping := self.validation.early_stopping:
             metrics = _STOPPING_METRICS.get(type(self.model.loss), _BINARY_METRICS)
@@ -371,25 +461,24 @@ class Job(_Spec, frozen=True, kw_only=True):
 
     def get_checkpoint_interval(self) -> int:
         """The default bounds the summed silo gradients that an empty server has to copy."""
-        step_count = CHECKPOINT_RETAINED_WORD_COUNT // max(
-            1, self._count_parameters(self.model.silo)
-        )
+        step_count = CHECKPOINT_RETAINED_WORD_COUNT // max(1, self._count_silo_parameters())
         default = min(
             max(step_count, MIN_DEFAULT_CHECKPOINT_INTERVAL), MAX_DEFAULT_CHECKPOINT_INTERVAL
         )
         return self.training.checkpoint_interval or default
 
-    def _count_parameters(self, layers: Iterable[LayerSpec]) -> int:
+    def iterate_silo_layers(self) -> Iterator[tuple[str, LayerSpec, int]]:
+        """Like `iterate_layer_list`, with the layers of each residual block after that block."""
+        silo_layers = iterate_layer_list("silo", self.model.silo, self.data.input_width)
+        for name, layer, width in silo_layers:
+            yield name, layer, width
+            if isinstance(layer, ResidualSpec):
+                yield from iterate_branch(name, layer, width)
+
+    def _count_silo_parameters(self) -> int:
         categoricals = self.data.categorical.values()
         count = sum(spec.category_count * (spec.embedding_dim or 0) for spec in categoricals)
-        width = self.data.input_width
-        for layer in layers:
-            if isinstance(layer, LinearSpec):
-                count += (width + layer.bias) * layer.out_features
-            elif isinstance(layer, LayerNormSpec):
-                count += 2 * width
-            width = get_output_width([layer], width)
-        return count
+        return count + _count_layer_parameters(self.iterate_silo_layers())
 
     def get_cut_width(self) -> int:
         """Return the width of the activations that a silo shares with the servers."""
@@ -408,10 +497,16 @@ class Job(_Spec, frozen=True, kw_only=True):
         if self.precision.gradient_scale is not None:
             return self.precision.gradient_scale
         if isinstance(self.model.loss, MseSpec):
-            return 16
-        if isinstance(self.training.optimizer, SgdSpec):
-            return 1 << max(0, self._get_class_weight_bits() - _SGD_RESOLUTION_BITS)
-        return 1 << (self._get_class_weight_bits() - self.get_headroom_bits())
+            bit_count = 4
+        elif isinstance(self.training.optimizer, SgdSpec):
+            bit_count = max(0, self._get_class_weight_bits() - _SGD_RESOLUTION_BITS)
+        else:
+            bit_count = self._get_class_weight_bits() - self.get_headroom_bits()
+        # Unlike a class weight, the largest row weight may apply to most rows of a batch.
+        return 1 << (bit_count + self.get_row_weight_bits())
+
+    def get_row_weight_bits(self) -> int:
+        return _count_weight_bits(self.data.max_row_weight)
 
     def get_headroom_bits(self) -> int:
         """Return the bits by which the limits on one row's gradient exceed `gradient_scale`.
@@ -424,7 +519,9 @@ class Job(_Spec, frozen=True, kw_only=True):
         return min(max(0, self._get_class_weight_bits() - _SCALE_ONLY_BITS), _MAX_HEADROOM_BITS)
 
     def _get_class_weight_bits(self) -> int:
-        """Return the least n >= 0 for which no class weight exceeds 2**n."""
+        return _count_weight_bits(self._get_max_class_weight())
+
+    def _get_max_class_weight(self) -> float:
         match self.model.loss:
             case BceSpec(pos_weight=largest_weight):
                 pass
@@ -432,7 +529,12 @@ class Job(_Spec, frozen=True, kw_only=True):
                 largest_weight = max(weight or (1.0,))
             case _:
                 largest_weight = 1.0
-        return (math.ceil(largest_weight) - 1).bit_length()
+        return largest_weight
+
+
+def _count_weight_bits(weight: float) -> int:
+    """Return the least n >= 0 for which `weight` is at most 2**n."""
+    return (math.ceil(weight) - 1).bit_length()
 
 
 _SGD_RESOLUTION_BITS = 4  # SGD trades this much of the class weight's range for resolution.

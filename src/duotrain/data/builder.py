@@ -76,7 +76,8 @@ def _scan_file(request: BuildRequest, path: Path) -> Scan:
             profiler.add_column(job.data.column_names[index], column)
         repeated_rows.add_batch(batch)
         if request.samples_rows:
-            sampler.add_rows(batch.values)
+            # A row that two files share is a repetition even if its weights differ.
+            sampler.add_rows(np.delete(batch.values, -2, 0) if job.data.weight else batch.values)
         inputs = inputs.add_values(job, batch.values)
         is_small = profiler.row_count * len(batch.values) <= SMALL_TABLE_VALUE_COUNT
         kept_batches = [*kept_batches, batch] if is_small else []

@@ -78,25 +78,33 @@ def write_scan(file: BinaryIO, key: bytes, scan: Scan) -> None:
     file.write(compute_cache_key(key, payload) + payload)
 
 
+def get_record_width(job: Job) -> int:
+    """Return the number of int32 in a record of `RowFormat`."""
+    return len(job.data.input_names) + 2 * bool(job.data.weight) + 3
+
+
 class RowFormat:
     """A prepared file is its key, then one record of int32 per row.
 
-    A record holds the features, the category indexes, the two halves of the float64 label, and a
-    checksum of these, the key and the row's index. Checking each row as it is read finds damage
-    without reading gigabytes at start-up.
+    A record holds the features, the category indexes, the two halves of any float64 row weight and
+    of the label, and a checksum of these, the key and the row's index. Checking each row as it is
+    read finds damage without reading gigabytes at start-up.
     """
 
     def __init__(self, job: Job, key: bytes) -> None:
         self._key = key
         self._numeric_count = len(job.data.numeric)
-        self._width = len(job.data.column_names) + 2
+        self._width = get_record_width(job)
+        self._has_weights = bool(job.data.weight)
         factors = np.frombuffer(hashlib.shake_128(key).digest(8 * self._width), dtype=np.int64)
         self._factors = factors | 1
 
     def encode_records(self, rows: Rows, first_index: int) -> NDArray[np.int32]:
         records = np.empty((len(rows), self._width), dtype=np.int32)
         records[:, : self._numeric_count] = rows.numeric
-        records[:, self._numeric_count : -3] = rows.categories
+        records[:, self._numeric_count : -3 - 2 * self._has_weights] = rows.categories
+        if rows.weights is not None:
+            records[:, -5:-3] = rows.weights.view(np.int32).reshape(-1, 2)
         records[:, -3:-1] = rows.labels.view(np.int32).reshape(-1, 2)
         records[:, -1] = compute_checksums(records, self._factors, first_index)
         return records
@@ -104,7 +112,13 @@ class RowFormat:
     def read_rows(self, records: NDArray[np.int32], indexes: Words) -> Rows | None:
         """Return the rows at `indexes`, or None if the record of any is damaged."""
         columns = read_records(records, self._factors, indexes, self._numeric_count)
-        return None if columns is None else Rows(*columns)
+        if columns is None:
+            return None
+        if not self._has_weights:
+            return Rows(*columns)
+        numeric, integers, labels = columns
+        weights = integers[:, -2:].astype(np.int32).ravel().view(np.float64)
+        return Rows(numeric, integers[:, :-2].copy(), labels, weights)
 
     def map_records(self, path: Path, row_count: int) -> NDArray[np.int32] | None:
         """Return the file's records, or None unless it has this key and `row_count` records."""

@@ -8,11 +8,14 @@ import numpy as np
 from numpy.typing import NDArray
 
 from duotrain import exact_math
-from duotrain.config.job import CrossEntropySpec, Job, MseSpec
+from duotrain.config.job import MAX_ROW_WEIGHT, CrossEntropySpec, Job, MseSpec
 from duotrain.data.rows import FEATURE_FRACTION_BITS, FEATURE_LIMIT, Rows
 from duotrain.data.statistics import RAW_VALUE_LIMIT, Statistics
 from duotrain.errors import DataError
 from duotrain.ring.types import Floats, Words
+
+# A smaller weight could underflow in a float64 product, which the loss on shares would not repeat.
+_MIN_POSITIVE_ROW_WEIGHT = 2.0**-100
 
 
 @dataclass(frozen=True, slots=True, repr=False, eq=False)
@@ -20,7 +23,8 @@ class ValueBatch:
     """Consecutive rows of a file, before standardization.
 
     `values` is [column, row] in the order of `data.column_names`: numbers after log1p with NaN
-    for null, then category indexes, then labels. `row_numbers` locates each row in the file.
+    for null, then category indexes, any row weights, and labels. `row_numbers` locates each row in
+    the file.
     """
 
     values: Floats
@@ -99,9 +103,40 @@ def check_labels(job: Job, labels: Floats, location: ColumnLocation) -> None:
     )
 
 
+def transform_row_weights(job: Job, weights: Floats, location: ColumnLocation) -> Floats:
+    """Check the range of each weight, and round the negligible ones to 0."""
+    location.refuse_cells(
+        ~(weights >= 0),
+        lambda index: (
+            f"the row weight is {'missing' if np.isnan(weights[index]) else weights[index]}; "
+            "give every row a weight of at least 0"
+        ),
+    )
+    location.refuse_cells(
+        weights > job.data.max_row_weight,
+        lambda index: (
+            f"the row weight {weights[index]} exceeds data.max_weight, which is "
+            f"{job.data.max_row_weight:g}; raise that in every party's job file, up to "
+            f"{MAX_ROW_WEIGHT}, or divide every bank's weights by one factor"
+        ),
+    )
+    return np.where(weights < _MIN_POSITIVE_ROW_WEIGHT, 0.0, weights)
+
+
+def check_largest_row_weight(job: Job, path: Path, largest_weight: float) -> None:
+    """Refuse a file whose weights are all too small for the resolution of the gradients."""
+    if 0 < largest_weight < (minimum := job.data.max_row_weight / MAX_ROW_WEIGHT):
+        raise DataError(
+            f"{path}: the largest row weight in column {job.data.weight!r} is {largest_weight:g}, "
+            f"and the resolution of the gradients needs {minimum:g} (data.max_weight / "
+            f"{MAX_ROW_WEIGHT}); multiply every bank's weights by one factor, or lower "
+            "data.max_weight"
+        )
+
+
 def prepare_rows(job: Job, path: Path, batch: ValueBatch, statistics: Statistics) -> Rows:
     """Standardize and round each value by itself, so that the result is the same in any silo."""
-    numeric_count = len(job.data.numeric)
+    numeric_count, input_count = len(job.data.numeric), len(job.data.input_names)
     features = batch.values[:numeric_count] - statistics.mean[:, None]
     features /= statistics.std[:, None]
     features[np.isnan(features)] = 0.0
@@ -119,6 +154,7 @@ def prepare_rows(job: Job, path: Path, batch: ValueBatch, statistics: Statistics
     np.floor(features, out=features)
     return Rows(
         numeric=features.T.astype(np.int64, order="C"),
-        categories=batch.values[numeric_count:-1].T.astype(np.int64, order="C"),
+        categories=batch.values[numeric_count:input_count].T.astype(np.int64, order="C"),
         labels=batch.values[-1].copy(),
+        weights=batch.values[input_count].copy() if job.data.weight else None,
     )

@@ -18,7 +18,9 @@ from duotrain.data.features import (
     ColumnLocation,
     ValueBatch,
     check_labels,
+    check_largest_row_weight,
     transform_numbers,
+    transform_row_weights,
 )
 from duotrain.data.files import (
     SUPPORTED_FORMS,
@@ -48,11 +50,11 @@ def read_values(
     selector: HoldoutSelector | None = None,
     signature: TableSignature | None = None,
 ) -> Iterator[ValueBatch]:
-    """Yield non-empty batches of checked values. Without `has_labels`, every label is 0.
+    """Yield non-empty batches of checked values. Without `has_labels`, labels and weights are 0.
 
     With a `signature`, each file that is opened must match it. A `selector` receives every row.
     """
-    names = job.data.column_names if has_labels else job.data.column_names[:-1]
+    names = job.data.column_names if has_labels else job.data.input_names
     decoders = _create_category_decoders(job, path, profiler, has_labels)
     key_name = _find_key_name(job) if selector else None
     key_date_format = read_date_formats(job, path).get(key_name) if key_name else None
@@ -75,6 +77,9 @@ def read_values(
             labels = decode_numbers(column, cells.decimal_mark, location, is_label=True)
             batch.values[index] = labels + 0.0
             check_labels(job, batch.values[index], location)
+        elif name == job.data.weight:
+            weights = decode_numbers(column, cells.decimal_mark, location)
+            batch.values[index] = transform_row_weights(job, weights, location)
         else:
             numbers = decode_numbers(column, cells.decimal_mark, location)
             batch.values[index] = transform_numbers(job, numbers, location)
@@ -84,7 +89,7 @@ def read_values(
     # Parsing text releases the GIL for long enough to gain from threads. Converting binary
     # columns does not: see journal/data-loading.md.
     is_text = is_csv_file(path)
-    row_count = 0
+    row_count, largest_weight = 0, 0.0
     with ThreadPoolExecutor(_TEXT_THREAD_COUNT) as pool:
         for cells in _prefetch_cells(_read_cells(job, path, read_names, signature), pool):
             if len(cells.row_numbers):
@@ -93,13 +98,16 @@ def read_values(
                 decode, indexes = partial(decode_column, cells, batch), range(len(names))
                 list(pool.map(decode, indexes) if is_text else map(decode, indexes))
                 if selector is not None:
-                    inputs = dict(zip(names, values[:-1], strict=False)) | raw_numbers
+                    inputs = dict(zip(job.data.input_names, values, strict=False)) | raw_numbers
                     key_hashes = hash_key_column(cells, key_name) if key_name else None
                     selector.add_rows(inputs, key_hashes)
+                if job.data.weight:
+                    largest_weight = max(largest_weight, values[-2].max())
                 row_count += len(batch)
                 yield batch
     if row_count == 0:
         raise DataError(f"{path}: the file has no rows; add at least one row or remove the file")
+    check_largest_row_weight(job, path, largest_weight)
 
 
 def _find_key_name(job: Job) -> str | None:
@@ -158,7 +166,7 @@ def _read_cells(
             yield from read_csv_cells(
                 path,
                 names,
-                set(names).difference(job.data.numeric, [job.data.label]),
+                set(names).difference(job.data.numeric, [job.data.label, job.data.weight]),
                 batch_row_count,
                 signature,
                 keeps_null_rows=is_scoring,

@@ -37,12 +37,7 @@ def add_activation(builder: GraphBuilder, node: onnx.NodeProto) -> str | None:
         case "Erf":
             return _add_erf(builder, x)
         case "Gelu":
-            if any(attribute.s == b"tanh" for attribute in node.attribute):
-                cubic = add("Add", x, add("Mul", add("Pow", x, 3.0), 0.044715))
-                gate = add("Tanh", add("Mul", cubic, math.sqrt(2 / math.pi)))
-            else:
-                gate = _add_erf(builder, add("Mul", x, math.sqrt(0.5)))
-            return add("Mul", add("Mul", x, 0.5), add("Add", gate, 1.0))
+            return add_gelu(builder, x, any(each.s == b"tanh" for each in node.attribute))
         case "LeakyRelu" | "PRelu":
             slope = node.input[1] if node.op_type == "PRelu" else get_number(node, "alpha", 0.01)
             return add("Add", add("Relu", x), add("Mul", add("Min", x, 0.0), slope))
@@ -79,6 +74,17 @@ def add_activation(builder: GraphBuilder, node: onnx.NodeProto) -> str | None:
             gate = add("Clip", add("Add", scaled, get_number(node, "beta", 0.5)), 0.0, 1.0)
             return add("Mul", x, gate) if is_swish else gate
     return None
+
+
+def add_gelu(builder: GraphBuilder, x: str, uses_tanh: bool = False) -> str:
+    """`uses_tanh` selects PyTorch's `approximate="tanh"`."""
+    add = create_node_adder(builder)
+    if uses_tanh:
+        cubic = add("Add", x, add("Mul", add("Pow", x, 3.0), 0.044715))
+        gate = add("Tanh", add("Mul", cubic, math.sqrt(2 / math.pi)))
+    else:
+        gate = _add_erf(builder, add("Mul", x, math.sqrt(0.5)))
+    return add("Mul", add("Mul", x, 0.5), add("Add", gate, 1.0))
 
 
 def _add_erf(builder: GraphBuilder, x: str) -> str:

@@ -17,22 +17,27 @@ from onnx import TensorProto, helper
 from duotrain.compatibility.onnx_categories import add_legacy_indexes
 from duotrain.config.job import (
     CrossEntropySpec,
+    GeluSpec,
     LayerNormSpec,
     LayerSpec,
     LinearSpec,
     MseSpec,
     ReluSpec,
+    ResidualSpec,
     TorchSpec,
+    iterate_branch,
 )
 from duotrain.data.input_summary import get_null_values
 from duotrain.data.rows import FEATURE_FRACTION_BITS, FEATURE_LIMIT
 from duotrain.data.statistics import RAW_VALUE_LIMIT
+from duotrain.inference.onnx_activations import add_gelu
 from duotrain.inference.onnx_builder import ML_DOMAIN, RUNTIME_DOMAIN, STANDARD_DOMAIN, GraphBuilder
 from duotrain.inference.onnx_categories import add_category_indexes
 from duotrain.inference.onnx_log import add_signed_log1p
 from duotrain.inference.onnx_module import convert_module
 from duotrain.inference.onnx_tolerance import check_tolerance
 from duotrain.model_file import FORMAT_VERSION, Model, compute_model_digest
+from duotrain.nn.bins import BIN_LIMIT, MAX_BIN_INPUT, get_bin_centers
 from duotrain.nn.float_model import iterate_layers
 from duotrain.nn.inputs import get_embedding_name
 from duotrain.nn.module_fingerprint import list_factories
@@ -63,7 +68,7 @@ def build_onnx_model(model: Model) -> onnx.ModelProto:
             graph = convert_module(model, name, spec, width, _OPSET_VERSIONS[STANDARD_DOMAIN])
             values = _add_torch_module(builder, name, graph, values)
         else:
-            values = _add_layer(builder, name, spec, values)
+            values = _add_layer(builder, name, spec, width, values)
     logits = builder.add_node("Identity", values, output="logits")
     if isinstance(loss := job.model.loss, MseSpec):
         scaled = builder.add_node("Mul", logits, builder.add_constant(loss.target_std))
@@ -140,7 +145,22 @@ def _add_numeric_inputs(builder: GraphBuilder) -> Sequence[_InputPart]:
     scale = add_constant(2.0**FEATURE_FRACTION_BITS)
     words = add_node("Floor", add_node("Add", add_node("Mul", values, scale), add_constant(0.5)))
     is_invalid = add_node("Cast", invalid_counts, to=TensorProto.BOOL)
+    if data.bin_count:
+        words = add_node("Concat", words, _add_bins(builder, words, data.bin_count), axis=1)
     return [_InputPart(add_node("Div", words, scale), is_invalid)]
+
+
+def _add_bins(builder: GraphBuilder, words: str, bin_count: int) -> str:
+    """Return the integers that `append_bins` appends, which float64 holds exactly."""
+    add_node, add_constant = builder.add_node, builder.add_constant
+    # With the 0.5, no quotient is near an integer, so `Floor` tolerates an inexact division.
+    scaled = add_node("Mul", words, add_constant(float(bin_count)))
+    dividends = add_node("Add", scaled, add_constant(BIN_LIMIT + 0.5))
+    positions = add_node("Floor", add_node("Div", dividends, add_constant(2.0 * BIN_LIMIT)))
+    centers = add_constant(get_bin_centers(1, bin_count).astype(np.float64))
+    inputs = add_node("Sub", add_node("Unsqueeze", positions, add_constant([2])), centers)
+    limits = [add_constant(sign * float(MAX_BIN_INPUT)) for sign in (-1, 1)]
+    return add_node("Clip", add_node("Flatten", inputs), *limits)
 
 
 def _add_categorical_inputs(builder: GraphBuilder) -> Sequence[_InputPart]:
@@ -171,7 +191,7 @@ def _add_categorical_inputs(builder: GraphBuilder) -> Sequence[_InputPart]:
     return parts
 
 
-def _add_layer(builder: GraphBuilder, name: str, spec: LayerSpec, inputs: str) -> str:
+def _add_layer(builder: GraphBuilder, name: str, spec: LayerSpec, width: int, inputs: str) -> str:
     match spec:
         case LinearSpec():
             suffixes = ("weight", "bias") if spec.bias else ("weight",)
@@ -179,6 +199,13 @@ def _add_layer(builder: GraphBuilder, name: str, spec: LayerSpec, inputs: str) -
             return builder.add_node("Gemm", inputs, *parameters, transB=1)
         case ReluSpec():
             return builder.add_node("Relu", inputs)
+        case GeluSpec():
+            return add_gelu(builder, inputs)
+        case ResidualSpec():
+            values = inputs
+            for layer in iterate_branch(name, spec, width):
+                values = _add_layer(builder, *layer, values)
+            return builder.add_node("Add", inputs, values)
         case LayerNormSpec():
             return _add_layer_norm(builder, name, spec, inputs)
         case _:  # Dropout is the identity in evaluation.

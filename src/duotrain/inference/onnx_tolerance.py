@@ -13,12 +13,10 @@ from duotrain.inference.onnx_float64 import has_narrowing_node
 from duotrain.inference.onnx_module import create_session
 from duotrain.model_file import Model
 from duotrain.nn.float_model import FloatModel
-from duotrain.nn.inputs import InputEncoder
 from duotrain.nn.losses import compute_scores
 from duotrain.nn.module_fingerprint import list_factories
-from duotrain.nn.parameters import ParameterLayout
 from duotrain.nn.pytorch.values import draw_probe_values
-from duotrain.ring.fixed import decode_fixed, encode_fixed
+from duotrain.ring.fixed import encode_fixed
 from duotrain.ring.types import Floats
 
 _ABSOLUTE_TOLERANCE, _RELATIVE_TOLERANCE = 1e-5, 1e-9
@@ -34,7 +32,6 @@ def check_tolerance(model: Model, layers: onnx.ModelProto) -> None:
     is_captured = model.job.get_rules().captures_modules
     allows_logit_errors, has_warned = not is_captured and has_narrowing_node(layers), False
     float_model, session = FloatModel(model.job), create_session(layers)
-    encoder = InputEncoder(model.job.data, ParameterLayout())
     weights = float_model.layout.from_tensors(model.tensors)
     for bound in np.geomspace(1, FEATURE_LIMIT, _BATCH_COUNT):
         rows = _draw_rows(model.job, bound)
@@ -46,10 +43,8 @@ def check_tolerance(model: Model, layers: onnx.ModelProto) -> None:
             if is_transient_error(error):
                 raise
             continue
-        parts = [decode_fixed(rows.numeric, FEATURE_FRACTION_BITS)]
-        if encoder.columns:
-            parts.append(encoder.encode_categories(weights, rows.categories, 1))
-        actual = np.stack(session.run(None, {layers.graph.input[0].name: np.hstack(parts)}))
+        inputs = float_model.encode_rows(weights, rows)
+        actual = np.stack(session.run(None, {layers.graph.input[0].name: inputs}))
         score_error, logit_error = map(_measure_error, actual, expected)
         if score_error or (logit_error and not allows_logit_errors):
             raise ConfigError(

@@ -4,7 +4,7 @@ It has the fixed-point model's parameter names, initial weights and dropout mask
 rounding nor its limits. Its sums come from BLAS, so the last bits depend on the platform.
 """
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from functools import partial
 from typing import NamedTuple
 
@@ -12,15 +12,20 @@ import numpy as np
 
 from duotrain.config.job import (
     DropoutSpec,
+    GeluSpec,
     Job,
     LayerNormSpec,
     LayerSpec,
     LinearSpec,
     ReluSpec,
+    ResidualSpec,
     TorchSpec,
-    get_output_width,
+    iterate_branch,
+    iterate_layer_list,
 )
 from duotrain.data.rows import FEATURE_FRACTION_BITS, Rows
+from duotrain.exact_math import compute_normal_distribution
+from duotrain.nn.bins import append_bins
 from duotrain.nn.inputs import InputEncoder
 from duotrain.nn.layers import add_linear_parameters
 from duotrain.nn.parameters import ParameterLayout
@@ -46,11 +51,8 @@ _Layer = Callable[[Floats, Floats, TrainingBatch | None], tuple[Floats, Backward
 
 def iterate_layers(job: Job) -> Iterator[tuple[str, LayerSpec, int]]:
     """Yield the name, specification and input width of each silo layer, then each server layer."""
-    width = job.data.input_width
-    for part_name, specs in (("silo", job.model.silo), ("server", job.model.server)):
-        for index, spec in enumerate(specs):
-            yield f"{part_name}.{index}", spec, width
-            width = get_output_width([spec], width)
+    yield from iterate_layer_list("silo", job.model.silo, job.data.input_width)
+    yield from iterate_layer_list("server", job.model.server, job.get_cut_width())
 
 
 class FloatModel:
@@ -59,11 +61,19 @@ class FloatModel:
     def __init__(self, job: Job) -> None:
         self.layout = ParameterLayout()
         self._encoder = InputEncoder(job.data, self.layout)
-        self._layers: list[tuple[_Layer, slice]] = []
-        for name, spec, width in iterate_layers(job):
+        self._bin_count = job.data.bin_count
+        self._layers = self._create_layers(job, iterate_layers(job), 0)
+
+    def _create_layers(
+        self, job: Job, specs: Iterable[tuple[str, LayerSpec, int]], offset: int
+    ) -> list[tuple[_Layer, slice]]:
+        """Return each layer with the indexes of its weights, counted from `offset`."""
+        layers = []
+        for name, spec, width in specs:
             start = self.layout.size
             layer = self._create_layer(job, name, spec, width)
-            self._layers.append((layer, slice(start, self.layout.size)))
+            layers.append((layer, slice(start - offset, self.layout.size - offset)))
+        return layers
 
     def _create_layer(self, job: Job, name: str, spec: LayerSpec, width: int) -> _Layer:
         match spec:
@@ -72,6 +82,11 @@ class FloatModel:
                 return partial(_apply_linear, spec)
             case ReluSpec():
                 return _apply_relu
+            case GeluSpec():
+                return _apply_gelu
+            case ResidualSpec():
+                specs = iterate_branch(name, spec, width)
+                return partial(_apply_residual, self._create_layers(job, specs, self.layout.size))
             case DropoutSpec():
                 return partial(_apply_dropout, job.seed, name, spec)
             case LayerNormSpec():
@@ -82,7 +97,7 @@ class FloatModel:
 
     def compute_logits(self, weights: Floats, rows: Rows) -> Floats:
         """Return the [n, k] outputs in evaluation mode."""
-        values = self._encode_rows(weights, rows)
+        values = self.encode_rows(weights, rows)
         for layer, indexes in self._layers:
             values = layer(weights[indexes], values, None)[0]
         return values
@@ -95,23 +110,53 @@ class FloatModel:
         compute_logit_gradient: Callable[[Floats, Floats], Floats],
     ) -> Floats:
         """Return the flat gradient, summed over the rows. The callback takes logits and labels."""
-        values = self._encode_rows(weights, rows)
-        backward_passes = []
-        for layer, indexes in self._layers:
-            values, backward = layer(weights[indexes], values, batch)
-            backward_passes.append((backward, indexes))
-        row_gradient = compute_logit_gradient(values, rows.labels)
-        gradient = np.zeros(self.layout.size)
-        for backward, indexes in reversed(backward_passes):
-            row_gradient, gradient[indexes] = backward(row_gradient)
+        inputs = self.encode_rows(weights, rows)
+        logits, backward = _apply_layers(self._layers, weights, inputs, batch)
+        row_gradient, gradient = backward(compute_logit_gradient(logits, rows.labels))
         self._encoder.add_gradient(gradient, rows.categories, row_gradient)
         return gradient
 
-    def _encode_rows(self, weights: Floats, rows: Rows) -> Floats:
-        numeric = decode_fixed(rows.numeric, FEATURE_FRACTION_BITS)
+    def encode_rows(self, weights: Floats, rows: Rows) -> Floats:
+        """Return the inputs of the first layer."""
+        numeric = decode_fixed(append_bins(rows.numeric, self._bin_count), FEATURE_FRACTION_BITS)
         if not self._encoder.columns:
             return numeric
         return np.hstack([numeric, self._encoder.encode_categories(weights, rows.categories, 1)])
+
+
+def _apply_layers(
+    layers: Sequence[tuple[_Layer, slice]],
+    weights: Floats,
+    values: Floats,
+    batch: TrainingBatch | None,
+) -> tuple[Floats, Backward]:
+    backward_passes = []
+    for layer, indexes in layers:
+        values, backward_pass = layer(weights[indexes], values, batch)
+        backward_passes.append((backward_pass, indexes))
+
+    def backward(gradient: Floats) -> tuple[Floats, Floats]:
+        weight_gradient = np.zeros(len(weights))
+        for backward_pass, indexes in reversed(backward_passes):
+            gradient, weight_gradient[indexes] = backward_pass(gradient)
+        return gradient, weight_gradient
+
+    return values, backward
+
+
+def _apply_residual(
+    layers: Sequence[tuple[_Layer, slice]],
+    weights: Floats,
+    inputs: Floats,
+    batch: TrainingBatch | None,
+) -> tuple[Floats, Backward]:
+    outputs, backward_pass = _apply_layers(layers, weights, inputs, batch)
+
+    def backward(gradient: Floats) -> tuple[Floats, Floats]:
+        input_gradient, weight_gradient = backward_pass(gradient)
+        return gradient + input_gradient, weight_gradient
+
+    return inputs + outputs, backward
 
 
 def _apply_linear(
@@ -131,6 +176,11 @@ def _apply_linear(
 
 def _apply_relu(_: Floats, inputs: Floats, __: TrainingBatch | None) -> tuple[Floats, Backward]:
     return np.maximum(inputs, 0.0), lambda gradient: (gradient * (inputs > 0), _NO_PARAMETERS)
+
+
+def _apply_gelu(_: Floats, inputs: Floats, __: TrainingBatch | None) -> tuple[Floats, Backward]:
+    cdf, density = compute_normal_distribution(inputs, np.exp)
+    return inputs * cdf, lambda gradient: (gradient * (cdf + inputs * density), _NO_PARAMETERS)
 
 
 def _apply_dropout(

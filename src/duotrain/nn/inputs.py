@@ -1,4 +1,4 @@
-"""The model's input vector: numeric features, then each categorical column in sorted name order."""
+"""The model's input vector: numeric features, their bins, then the categoricals in sorted order."""
 
 import math
 from typing import NamedTuple, TypeVar
@@ -34,7 +34,7 @@ class InputEncoder:
     def __init__(self, data: DataSpec, layout: ParameterLayout) -> None:
         """Append the embedding tables to `layout`."""
         self.columns: list[CategoricalInput] = []
-        self.width = len(data.numeric)
+        self.width = data.numeric_width
         for name, spec in sorted(data.categorical.items()):
             table = None
             if spec.embedding_dim is not None:

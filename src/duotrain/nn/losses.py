@@ -4,9 +4,9 @@ Every result is a function of its own row only, computed with IEEE-exact operati
 the same bits on every platform and in every chunk. No form here exponentiates a positive number,
 so all of them hold for any finite logit.
 
-The training objective is the sum of the row losses divided by `batch_size`, also with class
-weights. PyTorch's weighted cross-entropy divides by the sum of the batch's class weights instead,
-which no silo may learn.
+The training objective is the sum of the row losses divided by `batch_size`, also with class and
+row weights. PyTorch's weighted cross-entropy divides by the sum of the batch's class weights
+instead, which no silo may learn.
 """
 
 import numpy as np
@@ -19,6 +19,19 @@ from duotrain.ring.types import Floats
 def standardize_targets(spec: MseSpec, labels: Floats) -> Floats:
     """Return the values that the model's output fits. At the defaults they equal `labels`."""
     return (labels - spec.target_mean) / spec.target_std
+
+
+def combine_weights(spec: LossSpec, labels: Floats, row_weights: Floats | None = None) -> Floats:
+    """Return each row's class weight times its row weight."""
+    if isinstance(spec, BceSpec):
+        weights = np.where(labels > 0, spec.pos_weight, 1.0)
+    elif isinstance(spec, FocalSpec):
+        weights = np.where(labels > 0, spec.alpha, 1.0 - spec.alpha)
+    elif isinstance(spec, CrossEntropySpec) and spec.weight is not None:
+        weights = np.take(spec.weight, labels.astype(np.intp))
+    else:
+        weights = np.ones(len(labels))
+    return weights if row_weights is None else weights * row_weights
 
 
 def compute_losses(spec: LossSpec, logits: Floats, labels: Floats) -> Floats:
@@ -36,28 +49,30 @@ def compute_losses(spec: LossSpec, logits: Floats, labels: Floats) -> Floats:
         positive_losses, negative_losses = _compute_softplus_pair(outputs)
         return spec.pos_weight * labels * positive_losses + (1.0 - labels) * negative_losses
     cross_entropies, factors = _compute_focal_terms(spec, outputs, labels)
-    return factors * cross_entropies
+    return combine_weights(spec, labels) * factors * cross_entropies
 
 
-def compute_loss_gradient(spec: LossSpec, logits: Floats, labels: Floats) -> Floats:
+def compute_loss_gradient(
+    spec: LossSpec, logits: Floats, labels: Floats, row_weights: Floats | None = None
+) -> Floats:
     """Return the [n, k] gradient of the summed loss with respect to `logits`."""
+    weights = combine_weights(spec, labels, row_weights)[:, None]
     if isinstance(spec, CrossEntropySpec):
         gradient = compute_scores(spec, logits)
         classes = labels.astype(np.intp)
         gradient[np.arange(len(classes)), classes] -= 1.0
-        if spec.weight is not None:
-            gradient *= np.take(spec.weight, classes)[:, None]
+        gradient *= weights
         return gradient
     targets = labels[:, None]
     if isinstance(spec, MseSpec):
-        return 2.0 * (logits - standardize_targets(spec, targets))
+        return 2.0 * (logits - standardize_targets(spec, targets)) * weights
     complements, probabilities = _compute_sigmoid_pair(logits)
     if isinstance(spec, BceSpec):
-        return (1.0 - targets) * probabilities - spec.pos_weight * targets * complements
+        return weights * np.where(targets > 0, -complements, probabilities)
     cross_entropies, factors = _compute_focal_terms(spec, logits, targets)
     positive_slopes = -(complements + spec.gamma * probabilities * cross_entropies)
     negative_slopes = probabilities + spec.gamma * complements * cross_entropies
-    return factors * np.where(targets > 0, positive_slopes, negative_slopes)
+    return weights * factors * np.where(targets > 0, positive_slopes, negative_slopes)
 
 
 def compute_scores(spec: LossSpec, logits: Floats) -> Floats:
@@ -96,12 +111,11 @@ def _compute_softplus_pair(logits: Floats) -> tuple[Floats, Floats]:
 
 
 def _compute_focal_terms(spec: FocalSpec, logits: Floats, labels: Floats) -> tuple[Floats, Floats]:
-    """Return -log(p) and alpha * (1 - p)**gamma, where p is the probability of the label."""
+    """Return -log(p) and (1 - p)**gamma, where p is the probability of the label."""
     is_positive = labels > 0
     margins = np.where(is_positive, logits, -logits)
     cross_entropies, complement_entropies = _compute_softplus_pair(margins)
-    class_weights = np.where(is_positive, spec.alpha, 1.0 - spec.alpha)
-    return cross_entropies, class_weights * exact_math.exp(-spec.gamma * complement_entropies)
+    return cross_entropies, exact_math.exp(-spec.gamma * complement_entropies)
 
 
 def _subtract_row_maxima(logits: Floats) -> Floats:

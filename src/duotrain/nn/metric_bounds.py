@@ -5,12 +5,13 @@ bin's boundary. So the bounds allow any order and any ties among *unordered* bin
 margin of each other, and those whose float64 probabilities are too close to 0 or 1 to differ.
 """
 
+import math
 from collections.abc import Mapping
 from typing import Generic, NamedTuple
 
 import numpy as np
 
-from duotrain.config.job import Job
+from duotrain.config.job import Job, get_output_width
 from duotrain.mpc.engine import Engine, T
 from duotrain.mpc.plain import PlainEngine
 from duotrain.nn.histograms import POSITION_BITS, encode_keys, sum_in_order
@@ -19,6 +20,7 @@ from duotrain.ring.types import Floats, Words
 RANKING_METRIC_NAMES = ("average_precision", "roc_auc", "recall")
 
 _MAX_WEIGHT_LIMIT_PER_BIN = 32  # A larger limit rounds the server weights more coarsely.
+_MAX_INPUT_NORM_PER_BIN = 2  # The servers round a row relative to its norm.
 _SATURATION_LOGITS = np.array([28.0, -508.0])
 
 
@@ -84,7 +86,12 @@ def compute_bounds(job: Job, histogram: Words) -> list[float]:
 
 
 def _count_margin_bins(job: Job) -> int:
-    return max(1, job.get_weight_limit() // _MAX_WEIGHT_LIMIT_PER_BIN)
+    """Without a silo matrix, `data.bins` enlarges the norm of the cut. See journal/bins.md."""
+    count = max(1, job.get_weight_limit() // _MAX_WEIGHT_LIMIT_PER_BIN)
+    if get_output_width(job.model.silo, 0):
+        return count
+    added_norm = math.sqrt(len(job.data.numeric) * job.data.bin_count) / 2
+    return max(count, math.ceil(added_norm / _MAX_INPUT_NORM_PER_BIN))
 
 
 def _find_unordered_bins(job: Job, bin_count: int) -> tuple[Words, Words]:

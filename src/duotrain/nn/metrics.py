@@ -82,14 +82,21 @@ def summarize_labels(job: Job, labels: Floats) -> Words:
 
 
 def summarize_scores(
-    job: Job, logits: Floats, labels: Floats, key_arrays: list[Words] | None = None
+    job: Job,
+    logits: Floats,
+    labels: Floats,
+    key_arrays: list[Words] | None = None,
+    row_weights: Floats | None = None,
 ) -> Words:
     """Return the summary of the rows with these [n, k] `logits` and [n] `labels`.
 
-    If the job has sub-bins, append the rows' [n, k] keys to `key_arrays`.
+    If the job has sub-bins, append the rows' [n, k] keys to `key_arrays`. `row_weights` multiply
+    only the losses.
     """
     loss = job.model.loss
     terms = _compute_label_terms(job, labels) | {"loss": compute_losses(loss, logits, labels)}
+    if row_weights is not None:
+        terms["loss"] *= row_weights
     if isinstance(loss, MseSpec):
         terms["absolute_error"] = np.abs(logits[:, 0] - terms["label"])
     elif isinstance(loss, CrossEntropySpec):
@@ -128,6 +135,8 @@ def compute_metrics(job: Job, summary: Words) -> dict[str, float]:
     if isinstance(job.model.loss, MseSpec):
         standardized_error = float(sums["absolute_error"] / row_count)
         metrics["mean_absolute_error"] = standardized_error * job.model.loss.target_std
+        if job.data.weight:  # r2 would compare a weighted sum with an unweighted one.
+            return metrics
         label_variation = sums["squared_label"] - sums["label"] ** 2 / row_count
         # Each squared label was rounded to float64 and to the sums' resolution.
         if label_variation > sums["squared_label"] / 2**50 + row_count / 2**_SUM_FRACTION_BITS:

@@ -39,7 +39,8 @@ def get_loss_scale_bits(job: Job) -> int:
     if isinstance(loss, CrossEntropySpec) and loss.weight and max(loss.weight) < 1:
         return math.frexp(max(loss.weight))[1]
     default_job = msgspec.structs.replace(job, precision=PrecisionSpec())
-    return default_job.get_gradient_scale().bit_length() - 1
+    # Row weights may be far below data.max_weight, so its bits count as lost.
+    return default_job.get_gradient_scale().bit_length() - 1 - job.get_row_weight_bits()
 
 
 def get_extra_gradient_bits(job: Job) -> int:

@@ -37,7 +37,7 @@ from duotrain.mpc.floats import (
     split_sign,
 )
 from duotrain.mpc.wide_products import MANTISSA_BITS, compare_thresholds, multiply_shared
-from duotrain.nn.losses import compute_loss_gradient, standardize_targets
+from duotrain.nn.losses import combine_weights, compute_loss_gradient, standardize_targets
 from duotrain.nn.server_model import ServerModel
 from duotrain.ring.types import Floats, Words
 
@@ -45,38 +45,46 @@ SharedLossSpec = BceSpec | FocalSpec | MseSpec
 
 _MAX_OUTPUT = 2**62 - 1
 _MATERIAL_BYTES = {BceSpec: 24_000, FocalSpec: 77_000, MseSpec: 8_000}
+_WEIGHTED_MSE_MATERIAL_BYTES = 8_600
 
 
 class SharedLoss:
     """The owner's inputs hold the label, the dither and `unit`, and depend on no weight."""
 
-    def __init__(self, spec: LossSpec, server: ServerModel) -> None:
+    def __init__(self, spec: LossSpec, server: ServerModel, has_row_weights: bool) -> None:
         if not isinstance(spec, SharedLossSpec):
             raise TypeError(f"{type(spec).__name__} cannot run on shares")
         self._spec = spec
         self._server = server
+        self._is_weighted_mse = has_row_weights and isinstance(spec, MseSpec)
 
     def get_material_bytes(self) -> int:
         """Return about how much the owner deals for one row."""
+        if self._is_weighted_mse:
+            return _WEIGHTED_MSE_MATERIAL_BYTES
         return _MATERIAL_BYTES[type(self._spec)]
 
     def list_input_shapes(self, row_count: int) -> list[Shape]:
-        sizes = (4, 2, 2) if isinstance(self._spec, MseSpec) else (4, 2, 2, 3)
+        sizes = [4, 2, 2] if isinstance(self._spec, MseSpec) else [4, 2, 2, 3]
+        sizes += [2] * self._is_weighted_mse
         return [(size, row_count) for size in sizes]
 
-    def encode_inputs(self, labels: Floats, unit: Words, dither: Floats) -> list[Words]:
+    def encode_inputs(
+        self, labels: Floats, unit: Words, dither: Floats, row_weights: Floats | None = None
+    ) -> list[Words]:
         """Return the owner's inputs. Each argument has one element per row."""
         spec, inputs = self._spec, [encode_divisors(unit), encode_floats(dither)]
+        weights = encode_floats(combine_weights(spec, labels, row_weights))
         if isinstance(spec, MseSpec):
-            return [*inputs, encode_floats(-standardize_targets(spec, labels))]
+            inputs.append(encode_floats(-standardize_targets(spec, labels)))
+            return inputs + [weights] * self._is_weighted_mse
         is_positive = labels > 0
         output_bits = self._server.plan.output_bits
         bounds = np.minimum(unit * MAX_MAGNITUDE, (_MAX_OUTPUT >> output_bits) + 1) << output_bits
         underflow_bounds = np.full(len(unit), _MAX_OUTPUT)
         for index in np.flatnonzero(is_positive & (dither == 0)):
-            underflow_bounds[index] = self._find_underflow_bound(unit[index : index + 1])
-        pair = (spec.pos_weight, 1.0) if isinstance(spec, BceSpec) else (spec.alpha, 1 - spec.alpha)
-        weights = encode_floats(np.where(is_positive, *pair))
+            row_weight = None if row_weights is None else row_weights[[index]]
+            underflow_bounds[index] = self._find_underflow_bound(unit[[index]], row_weight)
         return [*inputs, weights, np.array([1 - 2 * is_positive, bounds, underflow_bounds])]
 
     async def compute_gradient(self, engine: Engine[T], outputs: T, inputs: list[T]) -> T:
@@ -135,20 +143,24 @@ class SharedLoss:
         mantissa, exponent = await self._decode_logits(engine, magnitudes, divisor)
         logits = SharedFloat(mantissa - await engine.select(is_negative, mantissa) * 2, exponent)
         errors = await add_floats(engine, logits, negated_targets)
-        return await split_float_sign(engine, scale_float(engine, errors, 1))
+        magnitude, signs = await split_float_sign(engine, scale_float(engine, errors, 1))
+        if self._is_weighted_mse:
+            weights = SharedFloat(inputs[1][0], inputs[1][1])
+            magnitude = await multiply_floats(engine, magnitude, weights)
+        return magnitude, signs
 
     async def _decode_logits(self, engine: Engine[T], magnitudes: T, divisor: T) -> SharedFloat[T]:
         value = await convert_integer(engine, magnitudes)
         value = scale_float(engine, value, -self._server.plan.output_bits)
         return await divide_by_integer(engine, value, divisor)
 
-    def _find_underflow_bound(self, unit: Words) -> int:
+    def _find_underflow_bound(self, unit: Words, row_weight: Floats | None) -> int:
         """Return the largest output for which a positive row without dither rounds below 0."""
         server, low, high = self._server, -_MAX_OUTPUT, _MAX_OUTPUT
         while low < high:
             middle = (low + high + 1) // 2
             logits = server.decode_logits(np.array([[middle]]), unit)
-            gradient = compute_loss_gradient(self._spec, logits, np.ones(1))
+            gradient = compute_loss_gradient(self._spec, logits, np.ones(1), row_weight)
             is_negative = server.round_loss_gradient(gradient, unit, np.zeros(1)).item() < 0
             low, high = (middle, high) if is_negative else (low, middle - 1)
         return low

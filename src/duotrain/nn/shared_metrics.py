@@ -12,15 +12,15 @@ from duotrain.config.job import BceSpec, FocalSpec, Job, MseSpec
 from duotrain.mpc.engine import Engine, T
 from duotrain.mpc.wide_products import compare_thresholds, shift_right, stack_rows
 from duotrain.nn.histograms import FIRST_OCTAVE_WIDTH, OCTAVE_COUNT
-from duotrain.nn.losses import compute_losses, standardize_targets
+from duotrain.nn.losses import combine_weights, compute_losses, standardize_targets
 from duotrain.nn.metrics import LIMB_BITS, LIMB_COUNT, get_sum_names, split_limbs
 from duotrain.nn.wide_numbers import multiply_wide, normalize_limbs
 from duotrain.ring.fixed import encode_fixed
 from duotrain.ring.types import Floats, Words
 
-CONSTANT_COUNT = 11
+_CONSTANT_COUNT = 11
 """Five limbs of the row's inverse scale. Then six of its `mse` target, or else three of its class
-weight, its label, its unit and 2**_DIVISION_BITS // unit."""
+weight, its label, its unit and 2**_DIVISION_BITS // unit. Row weights add three for `mse`."""
 WORDS_PER_ROW = 1300
 """A worker's memory for the material and tensors of one row."""
 
@@ -43,17 +43,18 @@ class SharedMetrics:
         self._division_count = -(-_DIVISION_BITS // gained_bits)
         if isinstance(loss := self._loss, BceSpec | FocalSpec):
             self._coefficients = _fit_polynomials(loss)
-            self._class_weights = (
-                (1, loss.pos_weight) if isinstance(loss, BceSpec) else (1 - loss.alpha, loss.alpha)
-            )
+        is_weighted_mse = isinstance(loss, MseSpec) and bool(job.data.weight)
+        self.constant_count = _CONSTANT_COUNT + 3 * is_weighted_mse
 
-    def encode_rows(self, labels: Floats, unit: Words) -> Words:
-        """Return the owner's CONSTANT_COUNT words per row, none of which depends on the model."""
+    def encode_rows(self, labels: Floats, unit: Words, row_weights: Floats | None = None) -> Words:
+        """Return the owner's constant_count words per row, none of which depends on the model."""
         reciprocals = split_limbs(2.0 ** (2 * LIMB_BITS - self._output_bits) / unit)
+        weights = split_limbs(combine_weights(self._loss, labels, row_weights))[:3]
         if isinstance(self._loss, MseSpec):
             others = split_limbs(standardize_targets(self._loss, labels))[:6]
+            if row_weights is not None:
+                others = np.concatenate([others, weights])
         else:
-            weights = split_limbs(np.take(self._class_weights, labels > 0))[:3]
             others = np.array([*weights, labels > 0, unit, 2**_DIVISION_BITS // unit])
         return np.concatenate([reciprocals[:_RECIPROCAL_LIMB_COUNT], others])
 
@@ -64,6 +65,9 @@ class SharedMetrics:
         if isinstance(self._loss, MseSpec):
             logits = await _decode_outputs(engine, outputs, reciprocals)
             terms = await _compute_errors(engine, logits - others[:5])
+            if self._job.data.weight:
+                losses = terms["loss"][:LIMB_COUNT]
+                terms["loss"] = (await multiply_wide(engine, losses, others[6:]))[2:]
         else:
             negated, labels = await engine.mask(-outputs), others[3]
             is_negative = await engine.is_positive(negated, 63)

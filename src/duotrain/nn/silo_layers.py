@@ -4,6 +4,7 @@ Rounding happens per row and sums over rows are integer sums, so a result does n
 other rows share its chunk. Floating-point steps use only IEEE-exact elementwise operations.
 """
 
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 from typing import Any, Protocol
 
@@ -123,6 +124,35 @@ class SiloRelu:
     def backward(self, tape: SiloTape, gradient: Words) -> Words:
         zero_inactive(gradient, tape.saved.pop())
         return gradient
+
+
+@dataclass(frozen=True)
+class Residual:
+    """inputs + layers(inputs). The checks keep a chain of these sums from wrapping."""
+
+    name: str
+    layers: Sequence[SiloLayer]
+
+    def forward(self, tape: SiloTape, inputs: Words) -> Words:
+        check_activations(self.name, inputs)
+        return inputs + forward_silo_layers(self.layers, tape, inputs)
+
+    def backward(self, tape: SiloTape, gradient: Words) -> Words:
+        tape.plan.check_gradient(self.name, gradient)
+        gradient += backward_silo_layers(self.layers, tape, gradient.copy())
+        return gradient
+
+
+def forward_silo_layers(layers: Sequence[SiloLayer], tape: SiloTape, values: Words) -> Words:
+    for layer in layers:
+        values = layer.forward(tape, values)
+    return values
+
+
+def backward_silo_layers(layers: Sequence[SiloLayer], tape: SiloTape, gradient: Words) -> Words:
+    for layer in reversed(layers):
+        gradient = layer.backward(tape, gradient)
+    return gradient
 
 
 def draw_dropout_factors(

@@ -1,18 +1,26 @@
 """The part of the model that every silo holds: the input encoding and the job's silo layers."""
 
+from collections.abc import Iterable
 from dataclasses import replace
 
 import numpy as np
 
 from duotrain.config.job import (
     DropoutSpec,
+    GeluSpec,
     Job,
     LayerNormSpec,
+    LayerSpec,
     LinearSpec,
     ReluSpec,
+    ResidualSpec,
     TorchSpec,
+    iterate_branch,
+    iterate_layer_list,
 )
 from duotrain.data.rows import Rows
+from duotrain.nn.bins import append_bins
+from duotrain.nn.gelu import Gelu
 from duotrain.nn.inputs import InputEncoder
 from duotrain.nn.layers import add_linear_parameters
 from duotrain.nn.parameters import ParameterLayout
@@ -20,11 +28,14 @@ from duotrain.nn.pytorch.layer import TorchLayer, TorchModule
 from duotrain.nn.silo_layers import (
     Dropout,
     LayerNorm,
+    Residual,
     SiloLayer,
     SiloLinear,
     SiloRelu,
     SiloTape,
     add_layer_norm_parameters,
+    backward_silo_layers,
+    forward_silo_layers,
 )
 from duotrain.nn.silo_limits import (
     ACTIVATION_FRACTION_BITS,
@@ -48,37 +59,43 @@ class SiloModel:
         self.gradient_fraction_bits = self._plan.sum_bits
         self.layout = ParameterLayout()
         self._encoder = InputEncoder(job.data, self.layout)
-        self.output_width = self._encoder.width
-        self._layers: list[SiloLayer] = []
+        self.output_width = job.get_cut_width()
         # Without embeddings, the backward pass ends at the first layer that has parameters.
         self._first_backward_index = 0
-        for index, spec in enumerate(job.model.silo):
-            previous = self._layers[-1] if self._layers else None
-            if isinstance(spec, ReluSpec) and isinstance(previous, SiloLinear):
-                self._layers[-1] = replace(previous, has_relu=True)
-                continue
-            if not self.layout.size:
-                self._first_backward_index = len(self._layers)
-            self._layers.append(self._create_layer(f"silo.{index}", spec))
+        specs = iterate_layer_list("silo", job.model.silo, self._encoder.width)
+        self._layers = self._create_layers(specs, is_branch=False)
 
-    def _create_layer(
-        self, name: str, spec: LinearSpec | ReluSpec | DropoutSpec | LayerNormSpec | TorchSpec
-    ) -> SiloLayer:
-        width = self.output_width
+    def _create_layers(
+        self, specs: Iterable[tuple[str, LayerSpec, int]], is_branch: bool
+    ) -> list[SiloLayer]:
+        layers: list[SiloLayer] = []
+        for name, spec, width in specs:
+            if isinstance(spec, ReluSpec) and layers and isinstance(layers[-1], SiloLinear):
+                layers[-1] = replace(layers[-1], has_relu=True)
+                continue
+            if not self.layout.size and not is_branch:
+                self._first_backward_index = len(layers)
+            layers.append(self._create_layer(name, spec, width, is_branch))
+        return layers
+
+    def _create_layer(self, name: str, spec: LayerSpec, width: int, is_branch: bool) -> SiloLayer:
         match spec:
             case LinearSpec(out_features=out_features, bias=has_bias):
-                needs_input_gradient = self.layout.size > 0
+                needs_input_gradient = is_branch or self.layout.size > 0
                 indexes = add_linear_parameters(self.layout, name, width, out_features, has_bias)
-                self.output_width = out_features
                 return SiloLinear(name, indexes, out_features, has_bias, needs_input_gradient)
             case ReluSpec():
                 return SiloRelu()
+            case GeluSpec():
+                return Gelu(name)
+            case ResidualSpec():
+                specs = iterate_branch(name, spec, width)
+                return Residual(name, self._create_layers(specs, is_branch=True))
             case DropoutSpec():
                 return Dropout(name, spec, self._job.seed)
             case LayerNormSpec(eps=eps):
                 return LayerNorm(name, eps, *add_layer_norm_parameters(self.layout, name, width))
             case TorchSpec(out_features=out_features):
-                self.output_width = out_features
                 module = TorchModule(self._job, name, spec, width, self.layout)
                 return TorchLayer(module, checks_single_rows=self._job.setup_version >= 3)
 
@@ -105,9 +122,7 @@ class SiloModel:
     ) -> tuple[Words, SiloTape]:
         """Return the cut activations with 16 fraction bits. `step` is None in evaluation."""
         tape = SiloTape(weights, row_indexes, rows.categories, step, self._plan)
-        values = self._encode_rows(weights, rows)
-        for layer in self._layers:
-            values = layer.forward(tape, values)
+        values = forward_silo_layers(self._layers, tape, self._encode_rows(weights, rows))
         check_activations("the server layers", values)
         return values, tape
 
@@ -129,8 +144,8 @@ class SiloModel:
         )
         if self.layout.size:
             gradient = tape.encode_gradient("cut", cut_gradient, plan.row_bits)
-            for layer in reversed(self._layers[self._first_backward_index :]):
-                gradient = layer.backward(tape, gradient)
+            layers = self._layers[self._first_backward_index :]
+            gradient = backward_silo_layers(layers, tape, gradient)
             if self._encoder.has_embeddings:
                 maxima = plan.check_gradient("embeddings", gradient)
                 plan.check_products("embeddings", plan.activation_one, maxima)
@@ -139,11 +154,12 @@ class SiloModel:
         return tape.gradient
 
     def _encode_rows(self, weights: Words, rows: Rows) -> Words:
+        numeric = append_bins(rows.numeric, self._job.data.bin_count)
         if not self._encoder.columns:
-            return rows.numeric
+            return numeric
         values = self._encoder.encode_categories(weights, rows.categories, 2**WEIGHT_FRACTION_BITS)
         values = round_shift(values, WEIGHT_FRACTION_BITS - ACTIVATION_FRACTION_BITS)
-        return np.concatenate([rows.numeric, values], axis=1)
+        return np.concatenate([numeric, values], axis=1)
 
 
 def create_silo_model(job: Job) -> SiloModel:

@@ -26,6 +26,7 @@ from duotrain.config.consortium import Address, Server, load_consortium
 from duotrain.config.job import Job
 from duotrain.config.job_file import get_job_hash, load_job
 from duotrain.config.run_rules import SETUP_VERSION
+from duotrain.data.cache import get_record_width
 from duotrain.errors import ConfigError, DataError, DuotrainError, StorageError, quote_claim
 from duotrain.exit_status import is_transient_error
 from duotrain.file_locks import check_lock_support
@@ -245,7 +246,7 @@ class Preflight:
         if refusal := find_target_refusal(self._job, options.data_path, options.state_directory):
             raise ConfigError(f"{refusal}. {REJOIN_REMEDY}")
         self._row_count = summary.row_count
-        row_bytes = 4 * (len(self._job.data.column_names) + 2)
+        row_bytes = 4 * get_record_width(self._job)
         self._prepared_bytes = row_bytes * (summary.row_count + summary.validation_row_count)
         message = (
             f"{summary.row_count:,} rows and {summary.validation_row_count:,} rows in a "

@@ -144,8 +144,9 @@ def _estimate_peak_bytes(model: SplitModel, kind: str, row_count: int) -> int:
 
 def _estimate_tape_bytes(model: SplitModel) -> int:
     """Return the memory of one row's features and activations in the silo layers."""
-    layers, width = model.job.model.silo, model.job.data.input_width
-    return WORD_BYTES * sum(get_output_width(layers[:end], width) for end in range(len(layers) + 1))
+    job = model.job
+    widths = (get_output_width([spec], width) for _, spec, width in job.iterate_silo_layers())
+    return WORD_BYTES * (job.data.input_width + sum(widths))
 
 
 def _estimate_executor_bytes(model: SplitModel) -> int:

@@ -101,7 +101,7 @@ class SplitModel:
         self.refined_class_count = 0 if self.hides_logits else count_refined_classes(job)
         self.shared_loss = None
         if self.hides_logits and not is_central:
-            self.shared_loss = SharedLoss(job.model.loss, self.server)
+            self.shared_loss = SharedLoss(job.model.loss, self.server, bool(job.data.weight))
         self.server_state_shape = (self.server.optimizer.slot_count, self.server.layout.size)
         uses_fusing = self.server.plan.requires_fusing or (prefers_fusing and job.mode == "secure")
         self.fused = fuse_layers(self.server.plan) if uses_fusing else None

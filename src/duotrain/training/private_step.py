@@ -18,7 +18,11 @@ def own_private_rows(
     activations, _ = model.silo.forward(weights, chunk.rows, chunk.indexes, step)
     inputs, unit = model.server.encode_activations(activations)
     dither = draw_dither(model, chunk, step)
-    yield inputs, unit, *loss.encode_inputs(chunk.rows.labels, unit[:, 0], dither[:, 0])
+    yield (
+        inputs,
+        unit,
+        *loss.encode_inputs(chunk.rows.labels, unit[:, 0], dither[:, 0], chunk.rows.weights),
+    )
 
 
 async def train_private_rows(

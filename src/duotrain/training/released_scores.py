@@ -51,7 +51,7 @@ class ReleasedScores:
         job, labels = self._job, chunk.rows.labels
         logits = self._float_model.compute_logits(self._weights, chunk.rows)
         rounded = self.compute_fixed_point_logits(chunk)
-        self._summary += summarize_scores(job, logits, labels)
+        self._summary += summarize_scores(job, logits, labels, row_weights=chunk.rows.weights)
         self._max_logit_error = max(self._max_logit_error, float(np.abs(logits - rounded).max()))
         exact_odds, rounded_odds = (
             np.array([column for column, _ in list_ranked_columns(job, values, labels)])

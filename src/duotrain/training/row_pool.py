@@ -95,7 +95,7 @@ class _PoolMemory:
             (model.count_weight_rows("step"), model.server.layout.size),
             (row_count, len(data.numeric)),
             (row_count, len(data.categorical)),
-            (2, row_count),
+            (2 + bool(data.weight), row_count),
             (row_count, model.refined_class_count),
             (process_count + 1, self.count_term_words(model)),
         ]
@@ -105,7 +105,7 @@ class _PoolMemory:
         self.silo_weights, self.server_weights, numeric, categories, columns, self.keys, vectors = (
             part.reshape(shape) for part, shape in zip(parts, shapes, strict=True)
         )
-        self.chunk = Chunk(Rows(numeric, categories, columns[0].view(np.float64)), columns[1])
+        self.chunk = Chunk(Rows(numeric, categories, *columns[1:].view(np.float64)), columns[0])
         self.terms, self.total = vectors[:-1], vectors[-1]
         self.term_sizes = {kind: _list_term_sizes(model, kind) for kind in ROW_KINDS}
 

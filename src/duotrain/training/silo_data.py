@@ -32,11 +32,12 @@ class Chunk(NamedTuple):
         if len(chunks) == 1:
             return chunks[0]
         columns = zip(*(chunk.list_arrays() for chunk in chunks), strict=True)
-        numeric, categories, labels, indexes = map(np.concatenate, columns)
-        return cls(Rows(numeric, categories, labels), indexes)
+        numeric, categories, labels, indexes, *weights = map(np.concatenate, columns)
+        return cls(Rows(numeric, categories, labels, *weights), indexes)
 
     def list_arrays(self) -> list[NDArray[Any]]:
-        return [self.rows.numeric, self.rows.categories, self.rows.labels, self.indexes]
+        weights = [] if self.rows.weights is None else [self.rows.weights]
+        return [self.rows.numeric, self.rows.categories, self.rows.labels, self.indexes, *weights]
 
     def select_rows(self, span: slice) -> "Chunk":
         return Chunk(self.rows[span], self.indexes[span])

@@ -52,7 +52,7 @@ def own_training_rows(
         cut_gradient = server.decode_cut_gradient(revealed, unit)
     else:
         logits = decode_fixed(activations, ACTIVATION_FRACTION_BITS)
-        cut_gradient = compute_loss_gradient(model.job.model.loss, logits, chunk.rows.labels)
+        cut_gradient = _compute_chunk_gradient(model, chunk, logits)
     model.silo.backward(weights, tape, cut_gradient, silo_sum)
 
 
@@ -61,8 +61,13 @@ def encode_loss_gradient(
 ) -> tuple[Words, Words]:
     """Return the owner's second inputs. The labels go no further than this."""
     logits = model.server.decode_logits(outputs, unit)
-    gradient = compute_loss_gradient(model.job.model.loss, logits, chunk.rows.labels)
+    gradient = _compute_chunk_gradient(model, chunk, logits)
     return model.server.encode_loss_gradient(gradient, unit, draw_dither(model, chunk, step))
+
+
+def _compute_chunk_gradient(model: SplitModel, chunk: Chunk, logits: Floats) -> Floats:
+    rows = chunk.rows
+    return compute_loss_gradient(model.job.model.loss, logits, rows.labels, rows.weights)
 
 
 def draw_dither(model: SplitModel, chunk: Chunk, step: int) -> Floats:

@@ -8,7 +8,7 @@ import functools
 from duotrain.mpc.engine import Engine, Owner, T
 from duotrain.nn.layers import Tape, forward_layers
 from duotrain.nn.metrics import get_sums_size, summarize_labels, summarize_scores
-from duotrain.nn.shared_metrics import CONSTANT_COUNT, SharedMetrics
+from duotrain.nn.shared_metrics import SharedMetrics
 from duotrain.nn.silo_limits import ACTIVATION_FRACTION_BITS
 from duotrain.ring.fixed import decode_fixed
 from duotrain.ring.types import Words
@@ -31,7 +31,9 @@ def own_validation_rows(
         logits = model.server.decode_logits((yield inputs, unit), unit)
     else:
         logits = decode_fixed(activations, ACTIVATION_FRACTION_BITS)
-    silo_sum += summarize_scores(model.job, logits, chunk.rows.labels, key_arrays)
+    silo_sum += summarize_scores(
+        model.job, logits, chunk.rows.labels, key_arrays, chunk.rows.weights
+    )
 
 
 async def validate_rows(
@@ -49,18 +51,27 @@ def own_private_validation_rows(
     inputs, unit = model.server.encode_activations(activations)
     labels = chunk.rows.labels
     silo_sum[: get_sums_size(model.job)] += summarize_labels(model.job, labels)
-    yield inputs, unit, _get_shared_metrics(model).encode_rows(labels, unit[:, 0])
+    yield (
+        inputs,
+        unit,
+        _get_shared_metrics(model).encode_rows(labels, unit[:, 0], chunk.rows.weights),
+    )
 
 
 async def validate_private_rows(
     engine: Engine[T], model: SplitModel, port: RowPort[T], row_count: int
 ) -> None:
-    shapes = (row_count, model.server.input_width), (row_count, 1), (CONSTANT_COUNT, row_count)
+    metrics = _get_shared_metrics(model)
+    shapes = (
+        (row_count, model.server.input_width),
+        (row_count, 1),
+        (metrics.constant_count, row_count),
+    )
     inputs, unit, constants = await engine.receive_inputs(*shapes)
     tape = Tape(engine, await port.load_weights(), unit)
     outputs = await forward_layers(model.server.plan.layers, tape, inputs)
     summary, checks = await engine.gather(
-        _get_shared_metrics(model).summarize_outputs(engine, outputs[:, 0], constants),
+        metrics.summarize_outputs(engine, outputs[:, 0], constants),
         model.server.measure_activations(tape),
     )
     port.add_term(Sum.SILO, summary)

@@ -8,7 +8,16 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
-from duotrain.config.job import DropoutSpec, Job, LayerSpec, MseSpec, ReluSpec, TorchSpec
+from duotrain.config.job import (
+    DropoutSpec,
+    GeluSpec,
+    Job,
+    LayerSpec,
+    MseSpec,
+    ReluSpec,
+    ResidualSpec,
+    TorchSpec,
+)
 from duotrain.data.statistics import Statistics
 from duotrain.errors import ConfigError
 from duotrain.model_file import MODEL_FILE_NAME, Model, read_model
@@ -36,7 +45,7 @@ def read_warm_start(job: Job, shapes: Mapping[str, tuple[int, ...]]) -> dict[str
         return {}
     path = Path(job.model.warm_start)
     model = read_model(path)
-    for key in ("numeric", "log1p", "standardize", "categorical"):
+    for key in ("numeric", "log1p", "standardize", "bins", "categorical"):
         if getattr(model.job.data, key) != getattr(job.data, key):
             raise ConfigError(
                 f"model.warm_start: {path} was trained with a different data.{key}; "
@@ -139,14 +148,14 @@ def _find_moved_layers(job: Job, model: Model) -> dict[str, str]:
     """
     old_layers, new_layers = (
         {
-            f"silo.{index}": isinstance(spec, TorchSpec)
-            for index, spec in enumerate(specs)
-            if not isinstance(spec, DropoutSpec | ReluSpec)
+            name: isinstance(spec, TorchSpec)
+            for name, spec, _ in each.iterate_silo_layers()
+            if not isinstance(spec, DropoutSpec | GeluSpec | ReluSpec | ResidualSpec)
         }
-        for specs in (model.job.model.silo, job.model.silo)
+        for each in (model.job, job)
     )
-    stored_names = {".".join(name.split(".")[:2]) for name in model.tensors}
-    if stored_names & old_layers.keys() <= new_layers.keys():
+    moved_prefixes = tuple(f"{name}." for name in old_layers.keys() - new_layers.keys())
+    if not any(name.startswith(moved_prefixes) for name in model.tensors):
         return {}
     old_modules, new_modules = (set(compress(x, x.values())) for x in (old_layers, new_layers))
     if old_modules != new_modules:
@@ -180,7 +189,12 @@ def _list_layers(job: Job, includes_factories: bool) -> list[str]:
         fields = msgspec.to_builtins(spec)
         if isinstance(spec, TorchSpec) and not includes_factories:
             del fields["factory"]
+        if isinstance(spec, ResidualSpec):
+            fields["layers"] = _remove_dropout(spec.layers)
         return f"the layer {msgspec.json.encode(fields).decode()}"
 
-    specs = job.model.silo + job.model.server
-    return [describe_layer(spec) for spec in specs if not isinstance(spec, DropoutSpec)]
+    return list(map(describe_layer, _remove_dropout(job.model.silo + job.model.server)))
+
+
+def _remove_dropout(specs: Iterable[LayerSpec]) -> list[LayerSpec]:
+    return [spec for spec in specs if not isinstance(spec, DropoutSpec)]

@@ -1,6 +1,6 @@
 # The encoding behind `data.bins`, and the recommended job
 
-This entry describes commit 05ad4cc, which was never released. Its paths and links refer to that commit.
+The sections before "What the port changed" were measured at commit 05ad4cc, which was never released.
 
 ## Problem
 
@@ -75,3 +75,27 @@ The `private` profile also runs all its 14,649 steps on 2 million rows within th
 
 One integer division per feature, then a repeat, a subtraction and a clip in NumPy, per chunk. I had planned a C kernel and did not write it:
 each added input also costs a row of a matrix product. ONNX computes the same integers in float64.
+
+## What the port changed
+
+- `bins = 0` becomes unset, which keeps the job hash without a list of omitted defaults. Bins without a numeric column are refused.
+- An untrained column needed no code: its standard deviation makes the prepared value 0 before `append_bins`. The holdout's hash reads
+  raw values, and the memory estimate reads `input_width`.
+- The ONNX export's comparison for PyTorch modules built the first layer's input itself, and would have omitted the bins. It now calls
+  `FloatModel.encode_rows`.
+- The margin of the metrics' bounds grows with the bins that reach the servers.
+
+The servers round a row relative to its norm, and `b` bins add about `sqrt(b) / 2` to every row's norm. The table has 10 heavy-tailed synthetic
+columns, 1,500 AdamW steps of 512 rows, one seed, and 20,000 new rows, against the margin of a job without bins:
+
+| Silo / server layers | Bins per column | Largest logit error | Relative to the margin | Rows outside | New factor |
+|---|---|---|---|---|---|
+| None / 64-64-32-1 | 0 | 0.0093 | 2.39 | 98 | 1 |
+| None / 64-64-32-1 | 8 | 0.0082 | 2.11 | 79 | 3 |
+| None / 64-64-32-1 | 48 | 0.0153 | 3.92 | 6,505 | 6 |
+| None / 64-1 | 48 | 0.0038 | 0.98 | 0 | 6 |
+| 64-64 / 32-1 | 48 | 0.0012 | 0.31 | 0 | 1 |
+
+With the old margin, a third of the rows of the deep job with 48 bins were outside. The factor `ceil(sqrt(b) / 4)` covers each measured job
+with bins, at the cost of wider bounds. The deep job without bins also has rows outside, which each bank's warning reports.
+A later run of the deep job with 200 bins per column, and so a factor of 12, reached 0.67 of its new margin.

@@ -1,6 +1,6 @@
 # Bit-exact GELU, and the range of row weights
 
-This entry describes commit 05ad4cc, which was never released. Its paths and links refer to that commit.
+The sections before "What the port changed" describe commit 05ad4cc, which was never released. Their paths refer to that commit.
 
 ## GELU
 
@@ -56,3 +56,47 @@ cores of a busy machine. `local` took 20 to 48 s for the training jobs and `pred
 | Evaluation of all rows with `steps = 0` | 20 s; 60 s with `local` | |
 
 On 5,000 rows with the demo job, `local` took at most 8.1 s with any feature, and the other commands at most 2.3 s.
+
+## What the port changed
+
+### GELU
+
+- The backward pass rounded to nearest, which erases a gradient of one unit wherever the slope is below 0.5. It now rounds through
+  `SiloTape.encode_gradient`, so it has dither in the jobs in which the other layers do.
+- The two interpolated tables and their C kernel became tables with an entry for each of the 917,504 inputs in [-7, 7). That needs no native
+  code, and lowers the error from 0.53 to 0.5 units. It costs 5.5 MB in each process that runs a GELU. I did not time it against the kernel.
+- ONNX uses the GELU that the export of PyTorch modules already had, so there is one such graph.
+
+### Residual blocks
+
+A warm start may add or remove dropout, which moves the indexes in tensor names. Its comparison and its renaming read only the outer layer
+list, and the memory estimate would have missed a block's hidden activations. All three, and the parameter count, now descend into blocks;
+`Job.iterate_silo_layers` yields the nested names. The comparison keeps the nesting, because a ReLU inside a block and one after it have the same tensors.
+
+Neither layer changes the margin of the metrics' bounds. In the setting of [bins.md](bins.md#what-the-port-changed), two residual blocks reached
+0.20 of the margin. Two GELU layers reached 1.13, with 2 of 20,000 rows outside, which a bank's warning reports. Like LayerNorm, neither has a
+formula for its gradient's error; tests compare both passes with PyTorch.
+
+### Row weights
+
+- The float64 loss on shares needs the owner's order of operations. So the owner first multiplies the class weight by the row weight, in
+  `combine_weights`, and `bce` and `focal` need no further operation on shares. `mse` needs one product: 8.6 KB of material per row.
+  Weights below 2**-100 become 0, because a product on shares does not underflow.
+- The bits of `max_weight` count as lost, which selects the dither and the truncating plan as a raised `gradient_scale` does. At most 8 bits may be
+  lost, so the limit of `max_weight` fell from 10,000 to 256.
+- Weights that are normalized to a sum of 1 would lose far more bits without a message. A file whose largest weight is below `max_weight / 256` is
+  refused. A check across banks would need another secure sum, and a check of each cell would refuse weights that decay with age.
+- The holdout's hash and the sample that finds training rows in a validation file omit the weight, so reweighting moves no row across the split.
+
+The distance from PyTorch after 20 Adam steps, relative to the distance that training moved, for seeds 0 to 4 and weights from 0 to 2.7:
+
+| Setting | Distance |
+|---|---|
+| No row weights | 1.2e-4 to 3.8e-4 |
+| `max_weight = 3` | 3.0e-4 to 7.2e-4 |
+| `max_weight = 16` | 4.3e-5 to 4.2e-4 |
+| `max_weight = 256` | 1.8e-4 to 1.5e-3 |
+
+Seed 7 with `max_weight = 16` gave 4.1e-3, above the 2e-3 of the other accuracy tests. My guess was the lost bits, and it was wrong: the distance
+is 1.8e-5 after step 2, and 7.0e-4 after step 3, in which a rounding switches one row's ReLU. That job stays as a test with a tolerance
+of 2e-2, and one without a ReLU has 2e-3.
