@@ -98,14 +98,15 @@ def test_rewind_of_an_early_release_gives_spare_replicas_no_second_model(tmp_pat
         assert release_model(run, None) == result
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the [run] table fixes the step, and not the plans"
-)
-def test_spare_replicas_do_not_retrain_a_lost_release_under_defer(tmp_path):
-    with create_private_run(tmp_path, steps=8, **DEFER_SETTINGS) as run:
+@pytest.mark.parametrize(("bug", "node_name"), REFUSING_NODES)
+def test_spare_replicas_do_not_retrain_a_lost_release_under_defer(tmp_path, bug, node_name):
+    with create_private_run(tmp_path, bug, steps=8, **DEFER_SETTINGS) as run:
         lose_early_release(run)
         delete_state(run, *run.silo_names)
-        assert not request_model(run, 6, OTHER_NAME)
+        assert "run.lost_release_step is 6" in expect_halt(run, 6, node_name)
+        assert list_steps(run, "step") == [1, 2]
+        run.nodes[REFUSING_NAME].flags[CONSENT_FLAG] = True
+        assert request_model(run, 6, OTHER_NAME)
 
 
 @pytest.mark.xfail(

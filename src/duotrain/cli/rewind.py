@@ -38,7 +38,11 @@ def approve_rewind(
     ] = None,
     release_step: Annotated[
         int | None,
-        Option("--release-step", min=0, help="The step of a lost release, from the halt message."),
+        Option("--release-step", min=0, help="The step that ends the run, from the halt message."),
+    ] = None,
+    lost_release_step: Annotated[
+        int | None,
+        Option("--lost-release", min=1, help="The step of a lost release, from the halt message."),
     ] = None,
     consortium_path: Annotated[
         Path | None,
@@ -80,7 +84,9 @@ def approve_rewind(
                 "copy the command from the newest halt message, or another party's [run] table"
             )
         step = table.release_step if release_step is None else release_step
-        table = RunTable(table.id, count, record_hash, step)
+        table = RunTable(
+            table.id, count, record_hash, step, lost_release_step or table.lost_release_step
+        )
         changes.append((path, consortium, table))
     for path, consortium, table in changes:
         if table == consortium.run:

@@ -327,13 +327,13 @@ class Ledger:
             raise HaltError(f"{error} For a new run, use `duotrain consortium --run-id` instead.")
 
     async def check_silo_head(
-        self, head: SiloHead | None, silo_name: str = "a silo", release_step: int | None = None
+        self, head: SiloHead | None, silo_name: str = "a silo", rewind_options: str = ""
     ) -> None:
         """Raise HaltError if the silo has seen a record that is lost, and no rewind covers it.
 
         Call it before serving the silo. It waits only for the session's first synchronization
-        and, on a contradiction, for one round trip to the peer. The error's `rewind` command sets
-        release_step, if that is given.
+        and, on a contradiction, for one round trip to the peer. The error's `rewind` command ends
+        with rewind_options.
         """
         session = self._get_session()
         with _translate_disk_full_error():
@@ -346,7 +346,7 @@ class Ledger:
             await session.probe_peer()
         if not self._is_consistent(head):
             raise self._create_loss_error(
-                f"{head.index} (step {head.step}), which {silo_name} saw committed", release_step
+                f"{head.index} (step {head.step}), which {silo_name} saw committed", rewind_options
             )
 
     def _is_consistent(self, head: SiloHead) -> bool:
@@ -358,22 +358,19 @@ class Ledger:
             return True
         return self.has_record(head.index, head.record_hash)
 
-    def _create_loss_error(
-        self, record_description: str, release_step: int | None = None
-    ) -> HaltError:
+    def _create_loss_error(self, record_description: str, rewind_options: str = "") -> HaltError:
         """During a commit the servers' heads differ, so both name the session's initial head."""
         survivor, head = self._get_session().machine.initial_head, self.head
         step = survivor.header.step if survivor else 0
         position = f"step {step}"
         if head is not None and head.step > step:
             position = f"step {head.step} and accept any loss after {position}"
-        option = "" if release_step is None else f" --release-step {release_step}"
         return HaltError(
             f"The servers lack record {record_description}; restore a newer backup on either "
             f"server or, to continue from {position}, run "
             f"`duotrain rewind --to {get_head_hash(survivor).hex()} --count "
-            f"{self.run.rewind_count + 1}{option}` on every copy of the consortium file, or once "
-            "with the --run-dir of a local run."
+            f"{self.run.rewind_count + 1}{rewind_options}` on every copy of the consortium file, "
+            "or once with the --run-dir of a local run."
         )
 
     def _check_stored_run(self) -> None:

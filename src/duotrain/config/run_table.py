@@ -50,12 +50,14 @@ class RunTable(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_def
         rewind_hash: The record, in hexadecimal, that survived the newest rewind.
         release_step: The step whose model is released. None means the servers' --steps, or else
             training.steps.
+        lost_release_step: The step of a private job's release that a rewind has discarded.
     """
 
     id: str | None = None
     rewind_count: int = 0
     rewind_hash: str | None = None
     release_step: int | None = None
+    lost_release_step: int | None = None
 
     def __post_init__(self) -> None:
         if self.id is not None and not _ID_PATTERN.fullmatch(self.id):
@@ -66,6 +68,7 @@ class RunTable(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_def
         for name, value, maximum in (
             ("rewind_count", self.rewind_count, MAX_REWIND_COUNT),
             ("release_step", self.release_step or 0, MAX_RELEASE_STEP),
+            ("lost_release_step", self.lost_release_step or 0, MAX_RELEASE_STEP),
         ):
             if not 0 <= value <= maximum:
                 raise InvalidRunTableError(f"run.{name} is {value}; use 0 to {maximum}")

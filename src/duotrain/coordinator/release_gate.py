@@ -17,6 +17,7 @@ from duotrain.protocol.messages import ModelRelease, SiloHello
 from duotrain.protocol.release_policy import (
     RELEASE_KINDS,
     Ancestors,
+    check_lost_release,
     check_minimums,
     check_release_step,
     check_rows_after_release,
@@ -59,7 +60,8 @@ class ReleaseGate:
             is_scheduled = kinds <= {"step", "checkpoint"} or (
                 is_interval_export and not self._is_private
             )
-            if not is_scheduled or self._list_rewound_releases():
+            has_lost_release = self._context.ledger.run.lost_release_step is not None
+            if not is_scheduled or has_lost_release or self._list_rewound_releases():
                 silos.require_every_silo()
 
     def check_consent(self, kind: Kind, parent: ChainHead) -> None:
@@ -79,6 +81,10 @@ class ReleaseGate:
             self._check_new_model(step)
         elif kind == "setup":
             self._check_minimums(self._context.model.job.training.steps)
+        if (run := self._context.ledger.run).lost_release_step:
+            check_lost_release(
+                self._context.model.job, run, kind, step, self._list_refusing_names()
+            )
 
     def check_stop_step(self, stop_step: int) -> None:
         """Raise an error before the silos send any row toward an export that would be refused.
@@ -123,6 +129,7 @@ class ReleaseGate:
         return bool(
             describe_shortfall(job, step, context.silos.layout.stream.training_row_count)
             or not is_release_step(job, context.ledger.run, step)
+            or context.ledger.run.lost_release_step not in (None, step)
             or any(release.parent_hash != context.ledger.head_hash for release in releases)
         )
 

@@ -16,7 +16,7 @@ from duotrain.errors import ConfigError, HaltError
 from duotrain.net.connection import Connection
 from duotrain.protocol import messages
 from duotrain.protocol.attempts import AttemptRules, get_chain_head
-from duotrain.protocol.release_policy import get_early_release_step, requires_consent
+from duotrain.protocol.release_policy import format_rewind_options, requires_consent
 from duotrain.protocol.sharing import derive_silo_key
 from duotrain.ring.types import Words
 from duotrain.runtime.links import refuse_message
@@ -225,11 +225,11 @@ class SiloRegistry:
         return max(candidates, key=get_rank, default=None)
 
     async def _check_head(self, link: SiloLink) -> None:
-        release_step = get_early_release_step(self._options.job, link.hello)
-        if release_step is not None and requires_consent(self._options.create_model()):
-            release_step = None
+        rewind_options = format_rewind_options(self._options.job, link.hello)
+        if rewind_options and requires_consent(self._options.create_model()):
+            rewind_options = ""
         try:
-            await self._ledger.check_silo_head(link.hello.head, link.name, release_step)
+            await self._ledger.check_silo_head(link.hello.head, link.name, rewind_options)
         except HaltError as error:
             if self._ledger.has_record(0, link.hello.setup_hash):
                 raise

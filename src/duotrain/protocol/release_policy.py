@@ -203,15 +203,41 @@ def check_step_after_validation(step: int, refusing_names: Sequence[str]) -> Non
         )
 
 
-def get_early_release_step(job: Job, hello: SiloHello) -> int | None:
-    """Return the step below training.steps at which a release ended the silo's run, or None.
+def format_rewind_options(job: Job, hello: SiloHello) -> str:
+    """Return the options of `duotrain rewind` that copy the silo's release into the [run] table.
 
-    A rewind of a private job stores it as run.release_step, which outlives that silo's state.
+    The table outlives that silo's state, and binds the replicas that never saw the release.
     """
     release, head = hello.release, hello.head
-    if release and head and head.step == release.step < job.training.steps:
-        return release.step
-    return None
+    if not (release and release.step and head and head.step == release.step):
+        return ""
+    end_option = f" --release-step {release.step}" if release.step < job.training.steps else ""
+    return f"{end_option} --lost-release {release.step}"
+
+
+def check_lost_release(
+    job: Job, run: RunTable, kind: Kind, step: int, refusing_names: Sequence[str]
+) -> None:
+    """Raise RunHalted if the record can lead to another model than that of run.lost_release_step.
+
+    Retraining repeats the lost steps only if their plans are final, and the first record, which
+    pins every bank's data, has survived.
+    """
+    lost_step = run.lost_release_step
+    if not lost_step or not refusing_names:
+        return
+    if kind == "setup":
+        is_repetition = False
+    elif kind == "step":
+        is_repetition = job.training.straggler_policy == "wait" and step <= lost_step
+    else:
+        is_repetition = kind == "checkpoint" or step in (0, lost_step)
+    if not is_repetition:
+        raise RunHalted(
+            f"run.lost_release_step is {lost_step}, and a second model would expose rows of "
+            f"{', '.join(refusing_names[:5])} to the other banks; keep the released model, or "
+            f"have every bank connect with {SHARING_OPTION}"
+        )
 
 
 class Ancestors(NamedTuple):

@@ -26,6 +26,7 @@ from duotrain.protocol.attempts import (
 )
 from duotrain.protocol.release_policy import (
     RELEASE_KINDS,
+    check_lost_release,
     check_minimums,
     check_release_step,
     check_rows_after_release,
@@ -346,6 +347,7 @@ class SiloAttempt:
                 refuse_second_release(job, release, ancestors, names)
         elif attempt.kind in RELEASE_KINDS:
             check_release_step(job, options.consortium.run, attempt.step, names)
+        check_lost_release(job, options.consortium.run, attempt.kind, attempt.step, names)
         step = attempt.step if attempt.kind in RELEASE_KINDS else job.training.steps
         check_minimums(job, step, self._context.layout.stream.training_row_count, names)
 
