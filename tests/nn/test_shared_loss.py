@@ -45,8 +45,9 @@ def create_private_job(loss_name, plan_name):
 
 def draw_rows(generator, row_count):
     features = encode_fixed(generator.standard_t(3, (row_count, INPUT_WIDTH)), 16)
-    labels = generator.integers(0, 2, row_count) * 1.0
-    return Rows(features, np.zeros((row_count, 0), np.int64), labels)
+    labels, weights = generator.integers(0, 2, row_count) * 1.0, generator.uniform(0, 1, row_count)
+    weights[::50] = 0
+    return Rows(features, np.zeros((row_count, 0), np.int64), labels, weights)
 
 
 def draw_outputs(server, generator, row_count, max_logit):
@@ -79,7 +80,9 @@ def test_gradient_is_close_to_float64_and_unbiased(loss_name, plan_name):
     assert terms.tolist() == [0] * (len(terms) - 1) + [np.abs(words).sum()]
 
     def compute_expected(logits):
-        gradient = compute_loss_gradient(model.job.model.loss, logits, rows.labels)[:, 0]
+        gradient = compute_loss_gradient(model.job.model.loss, logits, rows.labels, rows.weights)[
+            :, 0
+        ]
         return gradient * 2.0**plan.loss_gradient_bits / unit
 
     expected, step = compute_expected(logits), max(1, plan.row_gradient_limit / 2**29)
@@ -97,6 +100,7 @@ def test_gradient_is_close_to_float64_and_unbiased(loss_name, plan_name):
 def test_row_beyond_the_gradient_limit_is_refused(loss_name):
     model, generator = SplitModel(create_private_job(loss_name, "deep")), np.random.default_rng(2)
     rows, dither = draw_rows(generator, 4), np.zeros((4, 2))
+    rows.weights[:] = 1
     rows.labels[:] = 0, 1, 0, 1
     unit, outputs = np.ones(4, np.int64), np.array([0, 2**42, -(2**42), 1])
     if loss_name != "mse":

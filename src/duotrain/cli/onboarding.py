@@ -1,4 +1,4 @@
-"""The commands that set up a consortium: `keygen`, `consortium` and `hash`."""
+"""The commands that set up a consortium: `keygen`, `consortium`, `proxy-config` and `hash`."""
 
 import contextlib
 from datetime import timedelta
@@ -18,22 +18,27 @@ from duotrain.config.consortium import (
     check_party_name,
     load_consortium,
     parse_address,
+    parse_optional_address,
     write_consortium,
 )
 from duotrain.config.job_file import get_job_hash, load_job
 from duotrain.config.run_table import RunTable
 from duotrain.errors import ConfigError
-from duotrain.net.certificates import inspect_certificate
+from duotrain.net.certificates import MAX_CHAIN_BYTES, inspect_certificate, parse_leaf_certificate
+from duotrain.net.haproxy import generate_haproxy_config
 from duotrain.net.identity import (
     CERTIFICATE_FILE_NAME,
     DEFAULT_VALIDITY,
+    encrypt_identity,
     generate_identity,
+    has_identity,
+    install_certificate,
     load_identity,
     rotate_certificate,
+    write_signing_request,
 )
+from duotrain.net.passphrase import read_passphrase
 from duotrain.training.model import SplitModel
-
-MAX_CERTIFICATE_BYTES = 16384
 
 
 def generate_keys(
@@ -47,20 +52,51 @@ def generate_keys(
     days: Annotated[
         int, Option("--days", min=1, max=36500, help="The certificate's validity period.")
     ] = DEFAULT_VALIDITY.days,
+    writes_request: Annotated[
+        bool, Option("--csr", help="Write a signing request for the party's own CA.")
+    ] = False,
+    certificate_path: Annotated[
+        Path | None, Option("--certificate", help="Install the certificate that a CA has issued.")
+    ] = None,
+    key_path: Annotated[
+        Path | None, Option("--key", help="The key of --certificate, if keygen did not create it.")
+    ] = None,
+    passphrase_path: Annotated[
+        Path | None, Option("--encrypt-with", help="A file with a new passphrase for all keys.")
+    ] = None,
 ) -> None:
     """Create a party's identity. Only its certificate leaves the machine."""
     check_party_name(name)
     directory = identity or Path(name)
-    if not rotate:
-        new_identity = generate_identity(name, directory, timedelta(days=days))
-    elif (existing_name := load_identity(directory).name) == name:
-        with preserve_ownership(directory):
-            new_identity = rotate_certificate(directory, timedelta(days=days))
+    if key_path and not certificate_path:
+        raise ConfigError("--key needs its certificate; pass --certificate too")
+    if certificate_path and (rotate or writes_request):
+        raise ConfigError("--certificate adds an issued certificate; omit --rotate and --csr")
+    passphrase = read_passphrase(passphrase_path) if passphrase_path else None
+    needs_identity = rotate or (certificate_path and not key_path)
+    accepts_identity = writes_request or certificate_path or passphrase
+    if needs_identity or (accepts_identity and has_identity(directory)):
+        current = load_identity(directory)
     else:
-        raise ConfigError(f"{directory} is the identity of {existing_name!r}; pass that name")
-    certificate = inspect_certificate(new_identity.certificate)
+        current = generate_identity(name, directory, timedelta(days=days), passphrase)
+    if current.name != name:
+        raise ConfigError(f"{directory} is the identity of {current.name!r}; pass that name")
+    with preserve_ownership(directory):
+        if rotate:
+            current = rotate_certificate(directory, timedelta(days=days))
+        if passphrase:
+            current = encrypt_identity(current, passphrase)
+        if certificate_path:
+            current = install_certificate(current, certificate_path, key_path)
+        request_path = write_signing_request(current) if writes_request else None
     print(f"Identity:    {directory} (private; back it up)")
+    if request_path:
+        print(f"Request:     {request_path} (send it to your CA, then run `keygen --certificate`)")
+        return
+    certificate = inspect_certificate(current.certificate)
     print(f"Certificate: {directory / CERTIFICATE_FILE_NAME} (send it to the consortium)")
+    if certificate.name != name:
+        print(f"Subject:     {certificate.name!r} (pass {name}=FILE to `duotrain consortium`)")
     print(f"Fingerprint: {certificate.fingerprint}")
     print(f"Expires:     {certificate.not_after:%Y-%m-%d}")
 
@@ -68,7 +104,7 @@ def generate_keys(
 def assemble_consortium(
     certificates: Annotated[
         list[Path] | None,
-        Argument(metavar="CERTIFICATE...", help="Every party's certificate, in any order."),
+        Argument(metavar="CERTIFICATE...", help="Every party's certificate: FILE or NAME=FILE."),
     ] = None,
     orchestrator: Annotated[
         str | None,
@@ -80,6 +116,17 @@ def assemble_consortium(
     ] = None,
     helper: Annotated[
         str | None, Option(metavar="NAME=ADDRESS,ADDRESS...", help="The same for the helper.")
+    ] = None,
+    orchestrator_public: Annotated[
+        str | None,
+        Option(
+            metavar="HOST:PORT",
+            help="The one address at which banks reach all of the orchestrator's processes. "
+            "See `duotrain proxy-config`.",
+        ),
+    ] = None,
+    helper_public: Annotated[
+        str | None, Option(metavar="HOST:PORT", help="The same for the helper.")
     ] = None,
     output: Annotated[Path, Option(help="The consortium file.")] = DEFAULT_CONSORTIUM,
     show: Annotated[bool, Option("--show", help="List the existing file's parties.")] = False,
@@ -98,6 +145,8 @@ def assemble_consortium(
     An existing file keeps its run table. Without certificates, only that table changes.
     """
     changes_table = run_id is not None or release_step is not None
+    if (orchestrator_public or helper_public) and (show or not certificates):
+        raise ConfigError("a public address needs every certificate, --orchestrator and --helper")
     if show and changes_table:
         raise ConfigError("--show changes nothing; omit it, or --run-id and --release-step")
     if show:
@@ -111,8 +160,8 @@ def assemble_consortium(
         certificates_by_name = _read_certificates(certificates)
         table = _read_existing_table(output, set(certificates_by_name))
         consortium = Consortium(
-            _pop_server("--orchestrator", orchestrator, certificates_by_name),
-            _pop_server("--helper", helper, certificates_by_name),
+            _pop_server("--orchestrator", orchestrator, orchestrator_public, certificates_by_name),
+            _pop_server("--helper", helper, helper_public, certificates_by_name),
             tuple(Silo(name, pems) for name, pems in certificates_by_name.items()),
             _amend_table(table, run_id, release_step),
         )
@@ -128,6 +177,37 @@ def assemble_consortium(
     create_console().print(create_table(("Party", "Role", "Expires", "Fingerprint"), rows))
     for key, value in msgspec.to_builtins(consortium.run).items():
         print(f"run.{key}: {value}")
+
+
+def print_proxy_config(
+    name: Annotated[str, Argument(help="The server's name in the consortium.")],
+    consortium_paths: Annotated[
+        list[Path] | None,
+        Option(
+            "--consortium",
+            help="The consortium file. Repeat it for concurrent runs. Default: consortium.toml.",
+        ),
+    ] = None,
+    bind: Annotated[
+        list[str] | None,
+        Option(
+            metavar="HOST:PORT",
+            help="An address to listen on. Repeatable. Default: the public port, on any interface.",
+        ),
+    ] = None,
+    user: Annotated[
+        str, Option(help="The account that HAProxy changes to. Pass '' unless root starts it.")
+    ] = "haproxy",
+) -> None:
+    """Print the HAProxy configuration that puts a server's processes behind its public address."""
+    servers = []
+    for path in consortium_paths or [DEFAULT_CONSORTIUM]:
+        party, _ = load_consortium(path).get_party(name)
+        if not isinstance(party, Server):
+            raise ConfigError(f"{name!r} is a silo in {path}; pass the name of a server")
+        servers.append(party)
+    bind_addresses = [parse_address(text) for text in bind or ()]
+    print(generate_haproxy_config(servers, bind_addresses, user), end="")
 
 
 def print_job_hash(job: JobArgument) -> None:
@@ -157,25 +237,31 @@ def _amend_table(table: RunTable, run_id: str | None, release_step: int | None) 
 
 def _read_certificates(paths: list[Path]) -> dict[str, tuple[str, ...]]:
     certificates_by_name: dict[str, tuple[str, ...]] = {}
-    for path in paths:
-        with path.open(encoding="latin-1") as file:
-            pem = file.read(MAX_CERTIFICATE_BYTES)
-        if "PRIVATE KEY" in pem:
+    for argument in paths:
+        name, separator, file_name = str(argument).partition("=")
+        name, path = (
+            (name, Path(file_name)) if separator and not argument.exists() else ("", argument)
+        )
+        with path.open("rb") as file:
+            content = file.read(MAX_CHAIN_BYTES)
+        if b"PRIVATE KEY" in content:
             raise ConfigError(
                 f"{path} holds a private key, which must not be shared; "
                 f"pass the party's {CERTIFICATE_FILE_NAME}"
             )
-        try:
-            name = inspect_certificate(pem).name
-        except ConfigError as error:
-            raise ConfigError(f"{path}: {error}") from error
+        pem = parse_leaf_certificate(content, path)
+        if not (name := name or inspect_certificate(pem).name):
+            raise ConfigError(f"the subject of {path} names no party; pass NAME={path}")
         if pem not in certificates_by_name.setdefault(name, ()):
             certificates_by_name[name] += (pem,)
     return certificates_by_name
 
 
 def _pop_server(
-    option_name: str, value: str, certificates_by_name: dict[str, tuple[str, ...]]
+    option_name: str,
+    value: str,
+    public_address: str | None,
+    certificates_by_name: dict[str, tuple[str, ...]],
 ) -> Server:
     """Parse a server option, and remove that party from `certificates_by_name`."""
     name, _, address_list = value.rpartition("=")
@@ -190,4 +276,10 @@ def _pop_server(
             "already a server; use the name that this server gave to `duotrain keygen`"
         )
     coordinator, *workers = (parse_address(text.strip()) for text in address_list.split(","))
-    return Server(name, coordinator, tuple(workers), certificates_by_name.pop(name))
+    return Server(
+        name,
+        coordinator,
+        tuple(workers),
+        certificates_by_name.pop(name),
+        public_address=parse_optional_address(public_address),
+    )

@@ -15,6 +15,7 @@ import contextlib
 import functools
 import random
 import socket
+import weakref
 from collections.abc import AsyncIterator, Awaitable, Callable, Collection
 from typing import Any, TypeAlias
 
@@ -24,11 +25,8 @@ from duotrain.concurrency import discard_futures
 from duotrain.config.consortium import (
     Address,
     Consortium,
-    Role,
-    decode_certificate,
     is_loopback_host,
 )
-from duotrain.errors import ConfigError
 from duotrain.net.access_link import AccessLink
 from duotrain.net.connection import Connection
 from duotrain.net.control import (
@@ -43,15 +41,19 @@ from duotrain.net.errors import (
     NetworkError,
     PeerRefused,
     ProtocolError,
+    ProxyError,
+    ProxyRefused,
     UnresolvedHost,
 )
 from duotrain.net.heartbeats import HeartbeatMonitor
-from duotrain.net.identity import Credential, Identity
+from duotrain.net.identity import Identity
 from duotrain.net.link_meter import LinkMeter
 from duotrain.net.link_scheduler import LinkScheduler
 from duotrain.net.listener import Listener
+from duotrain.net.pinned_certificates import PinnedCertificates
 from duotrain.net.probe import PROBE_TIMEOUT_SECONDS, LinkMeasurement, answer_probes, measure_link
-from duotrain.net.sockets import bind_socket, configure_socket, connect_socket
+from duotrain.net.routing import Router
+from duotrain.net.sockets import bind_socket, configure_socket
 from duotrain.net.tls import TlsContext
 
 HANDSHAKE_TIMEOUT_SECONDS = 15.0
@@ -61,6 +63,11 @@ MAX_BACKOFF_SECONDS = 0.25
 SHORT_BACKOFF_SECONDS = 0.05
 """The limit otherwise. Each backoff after a server's restart adds to the recovery time."""
 BACKOFF_SECONDS_PER_SILO = 0.001
+LONG_OUTAGE_SECONDS = 10.0
+OUTAGE_BACKOFF_SECONDS = 0.5
+"""A silo's limit once its backoffs add up to LONG_OUTAGE_SECONDS."""
+PROXY_REFUSAL_BACKOFF_SECONDS = 10.0
+"""Only an operator's change ends a proxy's refusal, and the proxy logs each request."""
 CLOSE_TIMEOUT_SECONDS = 2.0
 _MAX_REMEMBERED_REFUSALS = 4096
 
@@ -88,8 +95,9 @@ class Endpoint:
         self.other_table_names: set[str] = set()
         """The clients whose newest connection had another `[run]` table."""
         self._consortium = consortium
-        self._credential = select_credential(identity, consortium)
+        self.certificates = PinnedCertificates(identity, consortium)
         is_silo = consortium.get_party(identity.name)[1] == "silo"
+        self.router = Router(consortium, is_silo)
         self.link = AccessLink()
         self._scheduler = LinkScheduler(self.link)
         self._meter = None if _is_on_one_host(consortium) else LinkMeter(self.link, is_silo)
@@ -98,6 +106,7 @@ class Endpoint:
         self._max_backoff_seconds = min(
             max(SHORT_BACKOFF_SECONDS, scaled_seconds), MAX_BACKOFF_SECONDS
         )
+        self._is_silo = is_silo
         self._job_hash = job_hash
         self._module_fingerprint = module_fingerprint
         self._consortium_summary = summarize_consortium(consortium)
@@ -107,10 +116,17 @@ class Endpoint:
         self._message_decoder = msgspec.msgpack.Decoder(message_type)
         self._on_refusal = on_refusal
         self._reported_refusals: set[str] = set()
-        self._parties_by_certificate: dict[bytes, tuple[str, Role]] = {}
+        self._peer_certificates = weakref.WeakKeyDictionary[Connection, bytes]()
         self._last_connections: dict[Address, Connection] = {}
         self._listeners: list[Listener] = []
-        self._client_context = self._create_context(is_server=False)
+
+    def replace_certificates(self, certificates: PinnedCertificates) -> None:
+        """Use `certificates` from now on, and end the connections of peers that it does not pin."""
+        self.certificates = certificates
+        for connection, der in list(self._peer_certificates.items()):
+            party = connection.peer_name, connection.peer_role
+            if not connection.is_closed and certificates.parties_by_certificate.get(der) != party:
+                connection.refuse("the certificate was removed from the consortium file")
 
     async def listen(
         self,
@@ -123,8 +139,7 @@ class Endpoint:
         The connection stays open if `on_connection` returns, and is closed if it raises. Probes
         are answered for every party of the consortium, whatever its role.
         """
-        context = self._create_context(is_server=True)
-        serve = functools.partial(self._serve_client, context, allowed_roles, on_connection)
+        serve = functools.partial(self._serve_client, allowed_roles, on_connection)
         listener = Listener(await bind_socket(bind_address), serve, self._report_refusal)
         self._listeners.append(listener)
         return listener
@@ -132,21 +147,30 @@ class Endpoint:
     async def connect(
         self, address: Address, expected_name: str, hello: msgspec.Struct
     ) -> Connection:
-        """Connect to the server `expected_name` and send `hello`. Retry until it succeeds."""
+        """Connect to the server `expected_name` and send `hello`. Retry until it succeeds.
+
+        `address` is from the initial consortium file. Each attempt takes its current path.
+        """
         previous = self._last_connections.get(address)
         if previous is not None and isinstance(previous.close_error, PeerRefused):
             # A caller that reconnects after each refusal of its hello must not spin.
             await _sleep_with_jitter(MAX_BACKOFF_SECONDS)
-        backoff_seconds = MIN_BACKOFF_SECONDS
+        backoff_seconds, outage_seconds = MIN_BACKOFF_SECONDS, 0.0
         while True:
             try:
                 connection = await self._open_connection(address, expected_name, is_probe=False)
             except NetworkError as error:
-                if isinstance(error, UnresolvedHost):
+                if isinstance(error, ProxyError | UnresolvedHost):
                     self._report_refusal(str(error))
+                if isinstance(error, ProxyRefused):
+                    backoff_seconds = PROXY_REFUSAL_BACKOFF_SECONDS
                 await _sleep_with_jitter(backoff_seconds)
-                is_refusal = isinstance(error, PeerRefused)
-                limit_seconds = MAX_BACKOFF_SECONDS if is_refusal else self._max_backoff_seconds
+                outage_seconds += backoff_seconds
+                has_proxy = self.router.find_path(address).http_proxy is not None
+                is_costly = has_proxy or isinstance(error, PeerRefused)
+                limit_seconds = MAX_BACKOFF_SECONDS if is_costly else self._max_backoff_seconds
+                if self._is_silo and outage_seconds >= LONG_OUTAGE_SECONDS:
+                    limit_seconds = OUTAGE_BACKOFF_SECONDS
                 backoff_seconds = min(2 * backoff_seconds, limit_seconds)
             else:
                 self._finish_handshake(connection)
@@ -208,15 +232,37 @@ class Endpoint:
     async def _open_connection(
         self, address: Address, expected_name: str, is_probe: bool
     ) -> Connection:
-        sock = await connect_socket(address)
-        label = f"{expected_name!r} at {address}"
-        connection = self._create_connection(sock, self._client_context, label)
+        path = self.router.find_path(address)
+        sock = await path.open_socket()
+        context, label = self.certificates.client_context, f"{expected_name!r} at {path}"
+        connection = self._create_connection(sock, context, label, path.tls_name)
+        try:
+            await self._complete_handshake(connection, address, expected_name, is_probe)
+        except ConnectionClosed as error:
+            if path.tls_name and not connection.bytes_received:
+                raise NetworkError(
+                    f"the routing proxy at {path.destination} did not forward the connection to "
+                    f"{path.address}; check that the node is running, and that the proxy has the "
+                    "output of `duotrain proxy-config` for this consortium file"
+                ) from error
+            is_tls_failure = isinstance(error, PeerRefused) and not connection.stream.is_established
+            if is_tls_failure and path.http_proxy is not None:
+                raise ProxyRefused(
+                    f"{error}. If the proxy inspects TLS, exempt {path.destination} instead"
+                ) from error
+            raise
+        return connection
+
+    async def _complete_handshake(
+        self, connection: Connection, address: Address, expected_name: str, is_probe: bool
+    ) -> None:
         async with _guard_exchange(connection, "handshake", HANDSHAKE_TIMEOUT_SECONDS):
             await self._identify_peer(connection)
             if connection.peer_name != expected_name:
                 raise ProtocolError(
-                    f"wrong server: {address} has the certificate of {connection.peer_name!r}, "
-                    f"not of {expected_name!r}; check the addresses in the consortium file"
+                    f"wrong server: {self.router.find_path(address)} has the certificate of "
+                    f"{connection.peer_name!r}, not of {expected_name!r}; check the addresses in "
+                    "the consortium file"
                 )
             connection.send(self._create_greeting(is_probe))
             greeting, _ = await receive_control(connection, Greeting)
@@ -224,17 +270,16 @@ class Endpoint:
             self._check_process(address, expected_name, greeting.worker_index)
             connection.listener_nonce = greeting.process_nonce
             self.heartbeats.extend_timeout(connection.stream, greeting.starvation_seconds)
-        return connection
 
     async def _serve_client(
         self,
-        context: TlsContext,
         allowed_roles: Collection[str],
         on_connection: ConnectionCallback,
         sock: socket.socket,
         peer_host: str,
     ) -> None:
         configure_socket(sock, peer_host)
+        context = self.certificates.get_server_context()
         # The label has no port, so that the retries of one peer give one distinct refusal.
         connection = self._create_connection(sock, context, f"a client at {peer_host}")
         with contextlib.suppress(ConnectionClosed):
@@ -282,11 +327,13 @@ class Endpoint:
 
     async def _identify_peer(self, connection: Connection) -> None:
         await connection.stream.wait_established()
-        party = self._parties_by_certificate.get(connection.stream.session.get_peer_certificate())
+        der = connection.stream.session.get_peer_certificate()
+        party = self.certificates.parties_by_certificate.get(der)
         if party is None:
             # OpenSSL also accepts a certificate that a pinned CA certificate has signed.
             raise ProtocolError("the certificate is unknown; the consortium file must list it")
         connection.peer_name, connection.peer_role = party
+        self._peer_certificates[connection] = der
 
     def _create_greeting(self, is_probe: bool) -> Greeting:
         fingerprint, summary = self._module_fingerprint, self._consortium_summary
@@ -315,8 +362,9 @@ class Endpoint:
                 for index in (worker_index, expected_index)
             )
             raise ProtocolError(
-                f"wrong process: {address} leads to {actual} of {server_name!r}, not to "
-                f"{expected}; check the addresses in the consortium file, --bind and any proxy"
+                f"wrong process: {self.router.find_path(address)} leads to {actual} of "
+                f"{server_name!r}, not to {expected}; check the addresses in the consortium file, "
+                "--bind and any proxy"
             )
 
     def _check_job_hash(self, greeting: Greeting) -> None:
@@ -332,22 +380,19 @@ class Endpoint:
                 "install the same factory code and PyTorch version on both sides"
             )
 
-    def _create_context(self, is_server: bool) -> TlsContext:
-        """Pin every party for a listener. A client parses only the servers' certificates."""
-        context = TlsContext(self._credential.key_path, is_server)
-        for party, role in self._consortium.iterate_parties():
-            if is_server or role != "silo":
-                for der in map(decode_certificate, party.certificates):
-                    context.trust_certificate(der, party.name)
-                    self._parties_by_certificate[der] = party.name, role
-        return context
-
     def _create_connection(
-        self, sock: socket.socket, context: TlsContext, label: str
+        self, sock: socket.socket, context: TlsContext, label: str, tls_name: str | None = None
     ) -> Connection:
         thread = self.heartbeats.send_thread
         connection = Connection(
-            sock, context, thread, self._scheduler, CONTROL_DECODER, label, self._report_refusal
+            sock,
+            context,
+            thread,
+            self._scheduler,
+            CONTROL_DECODER,
+            label,
+            self._report_refusal,
+            tls_name,
         )
         self.heartbeats.add_stream(connection.stream)
         return connection
@@ -358,20 +403,6 @@ class Endpoint:
                 self._reported_refusals.clear()
             self._reported_refusals.add(reason)
             self._on_refusal(reason)
-
-
-def select_credential(identity: Identity, consortium: Consortium) -> Credential:
-    """Return the newest credential of `identity` that `consortium` pins."""
-    party, _ = consortium.get_party(identity.name)
-    pinned = set(map(decode_certificate, party.certificates))
-    for credential in identity.credentials:
-        with contextlib.suppress(ValueError):
-            if decode_certificate(credential.certificate) in pinned:
-                return credential
-    raise ConfigError(
-        f"the consortium file lists no certificate of the identity in {identity.directory} for "
-        f"{identity.name!r}; add its certificate.pem, or use the party's original identity"
-    )
 
 
 def _is_on_one_host(consortium: Consortium) -> bool:

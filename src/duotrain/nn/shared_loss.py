@@ -11,7 +11,7 @@ from abc import ABC, abstractmethod
 import numpy as np
 from msgspec.structs import replace
 
-from duotrain.config.job import BceSpec, FocalSpec, LossSpec, MseSpec
+from duotrain.config.job import BceSpec, FocalSpec, MseSpec
 from duotrain.data.rows import Rows
 from duotrain.errors import RangeError
 from duotrain.mpc.engine import (
@@ -23,7 +23,7 @@ from duotrain.mpc.engine import (
     Interpolation,
     T,
 )
-from duotrain.nn.losses import compute_loss_gradient, standardize_targets
+from duotrain.nn.losses import combine_weights, compute_loss_gradient, standardize_targets
 from duotrain.nn.server_model import RangeCheck, ServerModel
 from duotrain.ring.fixed import encode_fixed
 from duotrain.ring.types import Floats, Words
@@ -94,9 +94,8 @@ class MarginLoss(SharedLoss):
         self._is_coarse = self._output_bits > _MAX_OUTPUT_BITS
 
     def encode_rows(self, rows: Rows, unit: Words, dither: Floats) -> list[Words]:
-        factors = np.floor(
-            self._count_steps(_get_row_weights(self._spec, rows), unit) + dither[:, 1]
-        )
+        weights = combine_weights(self._spec, rows.labels, rows.weights)
+        factors = np.floor(self._count_steps(weights, unit) + dither[:, 1])
         if factors.max() > self._factor_limit:
             raise RangeError(self._server.row_gradient_message)
         signs = np.where(rows.labels > 0, -1, 1)
@@ -125,8 +124,11 @@ class SquaredErrorLoss(SharedLoss):
         self._spec = spec
 
     def encode_rows(self, rows: Rows, unit: Words, dither: Floats) -> list[Words]:
-        steps = self._count_steps(2 * _get_row_weights(self._spec, rows), unit) / unit
-        slopes = encode_fixed(steps, _DITHER_BITS - COARSE_OUTPUT_BITS)
+        weights = combine_weights(self._spec, rows.labels, rows.weights)
+        steps = self._count_steps(2 * weights, unit) / unit
+        slopes = encode_fixed(
+            steps * 2 ** (_DITHER_BITS - COARSE_OUTPUT_BITS) + dither[:, 1] - 0.5, 0
+        )
         bounds = (int(self._step_limit) << _DITHER_BITS) // np.maximum(slopes, 1)
         return [_encode_targets(self._spec, rows, unit), slopes, _encode_dither(dither), bounds]
 
@@ -146,16 +148,6 @@ class SquaredErrorLoss(SharedLoss):
 
 def create_shared_loss(server: ServerModel, spec: SharedLossSpec) -> SharedLoss:
     return SquaredErrorLoss(server, spec) if isinstance(spec, MseSpec) else MarginLoss(server, spec)
-
-
-def _get_row_weights(spec: LossSpec, rows: Rows) -> Floats:
-    """Return each row's class weight."""
-    class_weights = 1.0, 1.0
-    if isinstance(spec, BceSpec):
-        class_weights = spec.pos_weight, 1.0
-    elif isinstance(spec, FocalSpec):
-        class_weights = spec.alpha, 1.0 - spec.alpha
-    return np.where(rows.labels > 0, *class_weights)
 
 
 def _fit_knots(spec: BceSpec | FocalSpec) -> Floats:

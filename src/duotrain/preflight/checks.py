@@ -26,17 +26,21 @@ from duotrain.config.consortium import Address, Server, load_consortium
 from duotrain.config.job import Job
 from duotrain.config.job_file import get_job_hash, load_job
 from duotrain.config.run_rules import SETUP_VERSION
+from duotrain.data.cache import get_record_width
 from duotrain.errors import ConfigError, DataError, DuotrainError, StorageError, quote_claim
 from duotrain.exit_status import is_transient_error
 from duotrain.file_locks import check_lock_support
 from duotrain.inspection.formatting import format_duration
 from duotrain.model_file import resolve_run_rules
 from duotrain.net.certificates import inspect_certificate
-from duotrain.net.endpoint import Endpoint, select_credential
-from duotrain.net.errors import NetworkError, PeerRefused
+from duotrain.net.endpoint import Endpoint
+from duotrain.net.errors import NetworkError, PeerRefused, ProxyRefused
 from duotrain.net.frames import MAX_PAYLOAD_BYTES
 from duotrain.net.identity import load_identity
+from duotrain.net.pinned_certificates import select_credential
 from duotrain.net.probe import LinkMeasurement
+from duotrain.net.routing import Router
+from duotrain.net.tls import TlsContext
 from duotrain.nn.module_fingerprint import compute_module_fingerprint
 from duotrain.preflight.measurements import (
     PartyMeasurement,
@@ -175,6 +179,7 @@ class Preflight:
         self._identity = identity = load_identity(self._options.identity_directory)
         _, self._role = self._consortium.get_party(identity.name)
         self._credential = select_credential(identity, self._consortium)
+        TlsContext(self._credential.key_path, self._credential.password, False)  # Loads the key.
         fingerprint = inspect_certificate(self._credential.certificate).fingerprint
         return f"{identity.name}, role {self._role}, certificate {fingerprint}"
 
@@ -245,7 +250,7 @@ class Preflight:
         if refusal := find_target_refusal(self._job, options.data_path, options.state_directory):
             raise ConfigError(f"{refusal}. {REJOIN_REMEDY}")
         self._row_count = summary.row_count
-        row_bytes = 4 * (len(self._job.data.column_names) + 2)
+        row_bytes = 4 * get_record_width(self._job)
         self._prepared_bytes = row_bytes * (summary.row_count + summary.validation_row_count)
         message = (
             f"{summary.row_count:,} rows and {summary.validation_row_count:,} rows in a "
@@ -402,6 +407,7 @@ class Preflight:
             yield CheckResult("link", "skipped", "--offline")
             return
         deadline = time.monotonic() + self._options.wait_seconds
+        router = Router(self._consortium, self._role == "silo")
         for server in self._consortium.servers:
             worker_links = []
             for index, address in enumerate((server.address, *server.workers)):
@@ -415,7 +421,8 @@ class Preflight:
                 yield CheckResult(
                     "link",
                     "ok",
-                    f"{label} at {address}: round trip {1e3 * link.round_trip_seconds:.1f} ms, "
+                    f"{label} at {router.find_path(address)}: "
+                    f"round trip {1e3 * link.round_trip_seconds:.1f} ms, "
                     f"up {link.upload_bytes_per_second * 8e-6:,.0f} Mbit/s, "
                     f"down {link.download_bytes_per_second * 8e-6:,.0f} Mbit/s",
                 )
@@ -440,7 +447,7 @@ class Preflight:
                 try:
                     return await endpoint.probe(address, server.name)
                 except NetworkError as error:
-                    if isinstance(error, PeerRefused) or time.monotonic() > deadline:
+                    if isinstance(error, PeerRefused | ProxyRefused) or time.monotonic() > deadline:
                         raise
                 await asyncio.sleep(RETRY_INTERVAL_SECONDS)
         finally:
