@@ -3,10 +3,12 @@
 import asyncio
 import contextlib
 
+from duotrain.commit.fingerprints import FingerprintLog
 from duotrain.commit.ledger import Ledger
 from duotrain.commit.messages import ChainSummary
 from duotrain.concurrency import run_first
 from duotrain.config.job_file import get_job_hash
+from duotrain.coordinator.metrics_store import MetricsStore
 from duotrain.coordinator.process import Coordinator
 from duotrain.monitoring.monitor import Monitor
 from node_harness import RecordingConnection, create_options, wait_until
@@ -34,7 +36,11 @@ def test_orchestrator_reconnects_if_the_connection_closes_right_after_the_greeti
         ledger = Ledger(directory, get_job_hash(options.job), storage_key, 0)
         with contextlib.closing(ledger):
             endpoint = ScriptedEndpoint([first, second])
-            coordinator = Coordinator(options, options.create_model(), 0, ledger, endpoint, monitor)
+            model, files = (
+                options.create_model(),
+                (MetricsStore(directory), FingerprintLog(directory)),
+            )
+            coordinator = Coordinator(options, model, 0, ledger, endpoint, monitor, *files)
             await run_first(coordinator.run(), wait_until(lambda: second.sent))
         return second.sent[0][0]
 

@@ -67,6 +67,8 @@ class Scenario:
     stop_step: int | None = None
     """The --steps of the first part of the run, which the operator then resumes."""
     has_early_stopping: bool = False
+    standby_names: tuple[str, ...] = ()
+    """The servers that have a standby coordinator."""
 
     @property
     def last_step(self):
@@ -155,7 +157,8 @@ class Scenario:
                 Address(f"{name}-{port * self.has_several_hosts}.invalid", port)
                 for port in range(1, self.worker_count + 2)
             )
-            return Server(name, address, tuple(workers), create_certificates(name))
+            standby = Address(f"{name}-standby.invalid", 1) if name in self.standby_names else None
+            return Server(name, address, tuple(workers), create_certificates(name), standby=standby)
 
         silos = tuple(Silo(name, create_certificates(name)) for name in SILO_NAMES)
         return Consortium(*map(create_server, SERVER_NAMES), silos)

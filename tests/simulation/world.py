@@ -102,6 +102,10 @@ class World:
         self.network = Network(self.scheduler, self.random, self._observe_message)
         self.on_point = lambda process, name: None
         self.coordinators = [Node(name, name, index) for index, name in enumerate(SERVER_NAMES)]
+        self.coordinators += [
+            Node(f"{name}.1", name, SERVER_NAMES.index(name), replica_index=1)
+            for name in scenario.standby_names
+        ]
         self.workers = [
             Node(f"{name}/worker-{worker_index}", name, server_index, worker_index)
             for server_index, name in enumerate(SERVER_NAMES)
@@ -169,6 +173,7 @@ class World:
             endpoint_type=functools.partial(SimulatedEndpoint, self.network),
             allows_gradient_sharing=True,
             stop_step=self.stop_step if node.is_coordinator else None,
+            replica_index=node.replica_index if node.is_coordinator else 0,
         )
         role = self.consortium.get_party(node.party_name)[1]
         role = role if node.worker_index is None else "worker"

@@ -88,6 +88,10 @@ RejoinTimeoutOption = Annotated[
         help="After the run has ended, how long to wait for a node that is known to be down.",
     ),
 ]
+CoordinatorReplicaOption = Annotated[
+    int,
+    Option("--replica", min=0, max=1, help="1 runs the standby, in a state directory of its own."),
+]
 
 
 def start_orchestrator(
@@ -96,6 +100,7 @@ def start_orchestrator(
     consortium: ConsortiumOption = DEFAULT_CONSORTIUM,
     identity: IdentityOption,
     state_directory: StateDirectoryOption,
+    replica: CoordinatorReplicaOption = 0,
     steps: StepsOption = None,
     absence_timeout: Annotated[
         float,
@@ -112,16 +117,13 @@ def start_orchestrator(
     metrics: MetricsOption = None,
 ) -> None:
     """Run the coordinator of the orchestrator, the server that sequences steps."""
-    from duotrain.coordinator.process import run_coordinator
-
     options = _load_options(
         job, consortium, identity, state_directory, bind, metrics, steps, linger
     )
     options = dataclasses.replace(
         options, absence_timeout_seconds=absence_timeout, rejoin_timeout_seconds=rejoin_timeout
     )
-    _check_role(options, "orchestrator")
-    _run_node(options, "orchestrator", lambda monitor: run_coordinator(options, 0, monitor))
+    _start_coordinator(options, 0, replica)
 
 
 def start_helper(
@@ -130,6 +132,7 @@ def start_helper(
     consortium: ConsortiumOption = DEFAULT_CONSORTIUM,
     identity: IdentityOption,
     state_directory: StateDirectoryOption,
+    replica: CoordinatorReplicaOption = 0,
     steps: Annotated[
         int | None,
         Option("--steps", min=0, help="Approve an early end, with a release, at this step."),
@@ -140,14 +143,24 @@ def start_helper(
     metrics: MetricsOption = None,
 ) -> None:
     """Run the coordinator of the helper, the second server."""
-    from duotrain.coordinator.process import run_coordinator
-
     options = _load_options(
         job, consortium, identity, state_directory, bind, metrics, steps, linger
     )
     options = dataclasses.replace(options, rejoin_timeout_seconds=rejoin_timeout)
-    _check_role(options, "helper")
-    _run_node(options, "helper", lambda monitor: run_coordinator(options, 1, monitor))
+    _start_coordinator(options, 1, replica)
+
+
+def _start_coordinator(options: NodeOptions, server_index: int, replica_index: int) -> None:
+    from duotrain.coordinator.process import run_coordinator
+
+    role = _check_role(options, SERVER_ROLES[server_index])
+    if replica_index and options.consortium.servers[server_index].standby is None:
+        raise ConfigError(
+            f"--replica is 1, but the consortium file has no standby for the {role}; "
+            f"add one with `duotrain consortium --{role}-standby HOST:PORT`"
+        )
+    options = dataclasses.replace(options, replica_index=replica_index)
+    _run_node(options, role, lambda monitor: run_coordinator(options, server_index, monitor))
 
 
 def start_worker(
@@ -307,7 +320,9 @@ def _run_node(options: NodeOptions, role: str, run: Callable[[Monitor], Awaitabl
                     compile_circuits(model)
                 if role != "silo":
                     consortium = options.consortium
-                    check_file_limit(len(consortium.silos), len(consortium.helper.workers))
+                    has_standby = any(server.standby for server in consortium.servers)
+                    silo_count = len(consortium.silos) * (1 + has_standby)  # For the roles.
+                    check_file_limit(silo_count, len(consortium.helper.workers))
                 schedule_expiry_warnings(options, monitor)
                 await run(monitor)
             except ExceptionGroup as group:

@@ -117,6 +117,13 @@ def assemble_consortium(
     helper: Annotated[
         str | None, Option(metavar="NAME=ADDRESS,ADDRESS...", help="The same for the helper.")
     ] = None,
+    orchestrator_standby: Annotated[
+        str | None,
+        Option(metavar="HOST:PORT", help="The address of the orchestrator's standby coordinator."),
+    ] = None,
+    helper_standby: Annotated[
+        str | None, Option(metavar="HOST:PORT", help="The same for the helper.")
+    ] = None,
     orchestrator_public: Annotated[
         str | None,
         Option(
@@ -147,6 +154,8 @@ def assemble_consortium(
     changes_table = run_id is not None or release_step is not None
     if (orchestrator_public or helper_public) and (show or not certificates):
         raise ConfigError("a public address needs every certificate, --orchestrator and --helper")
+    if (orchestrator_standby or helper_standby) and (show or not certificates):
+        raise ConfigError("a standby needs every certificate, --orchestrator and --helper")
     if show and changes_table:
         raise ConfigError("--show changes nothing; omit it, or --run-id and --release-step")
     if show:
@@ -160,8 +169,14 @@ def assemble_consortium(
         certificates_by_name = _read_certificates(certificates)
         table = _read_existing_table(output, set(certificates_by_name))
         consortium = Consortium(
-            _pop_server("--orchestrator", orchestrator, orchestrator_public, certificates_by_name),
-            _pop_server("--helper", helper, helper_public, certificates_by_name),
+            _pop_server(
+                "--orchestrator",
+                orchestrator,
+                orchestrator_standby,
+                orchestrator_public,
+                certificates_by_name,
+            ),
+            _pop_server("--helper", helper, helper_standby, helper_public, certificates_by_name),
             tuple(Silo(name, pems) for name, pems in certificates_by_name.items()),
             _amend_table(table, run_id, release_step),
         )
@@ -260,6 +275,7 @@ def _read_certificates(paths: list[Path]) -> dict[str, tuple[str, ...]]:
 def _pop_server(
     option_name: str,
     value: str,
+    standby: str | None,
     public_address: str | None,
     certificates_by_name: dict[str, tuple[str, ...]],
 ) -> Server:
@@ -282,4 +298,5 @@ def _pop_server(
         tuple(workers),
         certificates_by_name.pop(name),
         public_address=parse_optional_address(public_address),
+        standby=parse_optional_address(standby),
     )

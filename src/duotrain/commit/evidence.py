@@ -18,6 +18,7 @@ from duotrain.commit.fingerprints import FINGERPRINT_FILE_NAME, read_fingerprint
 from duotrain.commit.payload_files import read_payload_file
 from duotrain.commit.record import compute_payload_digest
 from duotrain.commit.silo_head import HEAD_FILE_NAME, SiloHead, find_current_slot
+from duotrain.commit.standby_marker import is_standby_directory
 from duotrain.errors import StorageError
 from duotrain.ring.types import Words
 
@@ -86,7 +87,7 @@ def collect_evidence(state_directories: Iterable[Path]) -> list[NodeEvidence]:
             node.findings.append(Finding("directory", message))
         if (path := directory / HEAD_FILE_NAME).is_file():
             _read_silo_head(path, node)
-    for directory, node in nodes.items():
+    for directory, node in sorted(nodes.items(), key=lambda x: not is_standby_directory(x[0])):
         if (directory / DATABASE_FILE_NAME).is_file():
             try:
                 _read_server_chain(directory, node)
@@ -95,6 +96,8 @@ def collect_evidence(state_directories: Iterable[Path]) -> list[NodeEvidence]:
     for directory, node in nodes.items():
         if node.chain is not None:
             _check_payloads(directory, node.chain, node)
+            if is_standby_directory(directory):
+                _reduce_to_head(node.chain, node)
         if (path := directory / FINGERPRINT_FILE_NAME).is_file():
             node.fingerprints = read_fingerprints(path)
         elif node.silo_head or (node.chain and node.chain.entries):
@@ -108,6 +111,14 @@ def collect_evidence(state_directories: Iterable[Path]) -> list[NodeEvidence]:
             )
             node.findings.append(Finding("directory", message))
     return list(nodes.values())
+
+
+def _reduce_to_head(chain: StoredChain, node: NodeEvidence) -> None:
+    """Like a silo, a standby may lag. Its chain is no substitute for the other server's."""
+    node.chain = None
+    for entry in chain.entries[: chain.confirmed_count][-1:]:
+        node.silo_head = SiloHead(entry.header.index, entry.header.step, entry.record_hash)
+        node.setup_hash = chain.entries[0].record_hash
 
 
 def _lacks_records(directory: Path, node: NodeEvidence) -> bool:

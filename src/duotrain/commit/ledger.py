@@ -29,6 +29,7 @@ import msgspec
 import numpy as np
 
 from duotrain.commit.chain import Entry, find_retained_payloads, get_head_hash
+from duotrain.commit.copier import ChainReader, ChainWriter, Mirror
 from duotrain.commit.disk import ServerDisk
 from duotrain.commit.errors import DiskFullError, PrunedPayloadError, SessionError
 from duotrain.commit.host import Proposal
@@ -87,6 +88,8 @@ class Ledger:
         run: RunTable = DEFAULT_RUN_TABLE,
     ) -> None:
         self.run = run
+        self.mirror: Mirror | None = None
+        """The standby of this server, if it has one."""
         self._description = f"The chain for {state_directory}"
         self._loop = asyncio.get_running_loop()
         self._job_hash = job_hash
@@ -109,18 +112,31 @@ class Ledger:
 
     def close(self) -> None:
         """End the session, finish the write in progress and unlock the state directory."""
-        if self._session is not None:
-            self._session.close()
+        self.close_session()
         for executor in self._executor, self._payload_executor:
             executor.shutdown(cancel_futures=True)
         self._store.close()
+
+    def close_session(self) -> None:
+        if self._session is not None:
+            self._session.close()
+
+    def create_reader(self) -> ChainReader:
+        pools = self._executor, self._payload_executor
+        return ChainReader(self._store, *(partial(self.writes.submit, pool) for pool in pools))
+
+    def create_writer(self) -> ChainWriter:
+        """Use it only while no session is open."""
+        return ChainWriter(self._store, partial(self.writes.submit, self._executor))
 
     def open_session(self, send: SendFunction) -> Session:
         """Start synchronizing over a new connection, and fence the previous session."""
         if self._session is not None:
             self._session.fail(SessionError("A newer connection replaced this session."))
         submit = partial(self.writes.submit, self._executor)
-        self._session = Session(send, self._store, submit, self._is_orchestrator, self._on_recovery)
+        self._session = Session(
+            send, self._store, submit, self._is_orchestrator, self._on_recovery, self.mirror
+        )
         return self._session
 
     def request_full_check(self) -> None:
@@ -155,7 +171,10 @@ class Ledger:
         words = np.ascontiguousarray(payload, dtype=np.int64)
         words.flags.writeable = False
         stage_payload = partial(self._store.payloads.stage_payload, words.reshape(-1), is_abandoned)
-        return self.writes.submit(self._payload_executor, stage_payload)
+        digest = self.writes.submit(self._payload_executor, stage_payload)
+        if self.mirror is not None:
+            self.mirror.send_payload(words)
+        return digest
 
     def create_record(
         self,
@@ -233,6 +252,11 @@ class Ledger:
     def prune_index(self) -> int:
         """The index of the newest checkpoint record that was passed to `prune`, or 0."""
         return self._store.prune_index
+
+    def get_rewind_count(self) -> int:
+        """Return that of the newest record, even if it is pending."""
+        newest = self._store.get_pending() or self._store.get_head()
+        return 0 if newest is None else decode_record(newest.encoded).rewind_count
 
     def get_run_id(self) -> RunId:
         setup = self.get_latest("setup")

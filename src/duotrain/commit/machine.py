@@ -7,12 +7,13 @@
     confirm          <- ChainAcknowledgement --
 
 The machine may be stopped at any await. The next session's synchronization completes a decided
-commit by copying it.
+commit by copying it. A server with a standby copies each record to it before the confirmation.
 """
 
 from typing import NoReturn
 
 from duotrain.commit.chain import Entry
+from duotrain.commit.copier import Mirror
 from duotrain.commit.errors import SessionError
 from duotrain.commit.host import Delivery, Host, Proposal, SynchronizationRequest
 from duotrain.commit.messages import ChainAcknowledgement, ChainCommit, ChainSummary
@@ -31,7 +32,10 @@ class CommitMachine:
         initial_head: The head after the first synchronization. It is equal on both servers.
     """
 
-    def __init__(self, host: Host, store: Store, is_orchestrator: bool) -> None:
+    def __init__(
+        self, host: Host, store: Store, is_orchestrator: bool, mirror: Mirror | None = None
+    ) -> None:
+        self._mirror = mirror
         self._host = host
         self._store = store
         self._is_orchestrator = is_orchestrator
@@ -69,6 +73,8 @@ class CommitMachine:
             case ChainCommit() as decision if not self._is_orchestrator and self.is_synchronized:
                 self._decision = decision
             case ChainAcknowledgement(record_hash) if self._is_awaiting(record_hash):
+                if self._mirror is not None:
+                    await self._mirror.replicate_entry(self._store.get_pending())
                 await self._host.call_store(self._store.confirm_pending)
                 self._decision = None
             case message:
@@ -87,7 +93,12 @@ class CommitMachine:
                 f"The two servers built different records for attempt {decision.attempt.hex()}; "
                 "check that both run the same release on working hardware."
             )
-        await self._host.call_store(self._store.append_record, proposal.encoded, True)
+        if self._mirror is None:
+            await self._host.call_store(self._store.append_record, proposal.encoded, True)
+        else:
+            await self._host.call_store(self._store.append_record, proposal.encoded, False)
+            await self._mirror.replicate_entry(self._store.get_pending())
+            await self._host.call_store(self._store.confirm_pending, True)
         self._host.send_message(ChainAcknowledgement(proposal.record_hash))
 
     def _is_awaiting(self, record_hash: bytes) -> bool:
@@ -109,7 +120,7 @@ class CommitMachine:
                 case message:
                     raise SessionError(f"The peer sent an unexpected {type(message).__name__}.")
         synchronization = Synchronization(
-            self._host, self._store, self._receive_delivery, self._is_orchestrator
+            self._host, self._store, self._receive_delivery, self._is_orchestrator, self._mirror
         )
         await synchronization.merge_chains(own, peer)
         self.has_backfill = synchronization.has_backfill

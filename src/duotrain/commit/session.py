@@ -8,6 +8,7 @@ from typing import Any
 
 from duotrain.backlog import Backlog
 from duotrain.commit.backfill import Backfill
+from duotrain.commit.copier import Mirror
 from duotrain.commit.errors import SessionError
 from duotrain.commit.host import Delivery, Event, Parameters, Result, SynchronizationRequest
 from duotrain.commit.machine import CommitMachine
@@ -45,6 +46,7 @@ class Session:
         submit: Callable[[Callable[[], Any]], Awaitable[Any]],
         is_orchestrator: bool,
         on_recovery: RecoveryCallback,
+        mirror: Mirror | None = None,
     ) -> None:
         self._send = send
         self._submit = submit
@@ -57,7 +59,7 @@ class Session:
         self._has_changed = asyncio.Event()
         self._error: BaseException | None = None
         self._request_count = self._probe_count = self._answered_probe_number = 0
-        self.machine = CommitMachine(self, store, is_orchestrator)
+        self.machine = CommitMachine(self, store, is_orchestrator, mirror)
         self._store = store
         self._backfill = Backfill(self, store, self._has_changed.set)
         self._tasks = [

@@ -19,6 +19,7 @@ from typing import TypeVar
 import msgspec
 
 from duotrain.commit.chain import Entry, create_entry, find_retained_digests, get_head_hash
+from duotrain.commit.copier import Mirror
 from duotrain.commit.errors import (
     InvalidChainError,
     SessionError,
@@ -76,7 +77,9 @@ class Synchronization:
         store: Store,
         receive_delivery: Callable[[], Awaitable[Delivery]],
         is_orchestrator: bool,
+        mirror: Mirror | None = None,
     ) -> None:
+        self._mirror = mirror
         self._is_orchestrator = is_orchestrator
         self._host = host
         self._store = store
@@ -110,7 +113,13 @@ class Synchronization:
                 raise SessionError("The peer sent an unrequested message during synchronization.")
         if self._peer_head_hash != head_hash:
             raise SessionError("The peer synchronized to a different head record.")
+        await self._replicate_chain()
         await host.call_store(store.finish_synchronization)
+
+    async def _replicate_chain(self) -> None:
+        """Call only when the peer holds the pending record too."""
+        if self._mirror is not None:
+            await self._mirror.replicate_entry(self._store.get_pending() or self._store.get_head())
 
     async def _repair_chain(self, spool: RecordSpool) -> None:
         """The hash of the head, which is in memory, authenticates every record before it."""
@@ -179,12 +188,14 @@ class Synchronization:
         head_record = spool.head.encoded if spool.head else None
         if spool.next_index <= confirmed_count or spool.entry_count > 1:
             await self._write_chain(spool, True, prune_index)
+            await self._replicate_chain()
             return
         await host.call_store(store.prune_payloads, prune_index)
         if head_record != own.pending_record:  # As in `append_record`, it is confirmed separately.
             await self._write_chain(spool, False, prune_index)
         # The sender of a pending record may confirm it only after the peer has stored it.
         if head_record == peer.pending_record:
+            await self._replicate_chain()
             await host.call_store(store.confirm_pending, True)
 
     async def _fetch_chain(self, own: ChainSummary, peer: ChainSummary, spool: RecordSpool) -> None:

@@ -70,10 +70,17 @@ class Server(msgspec.Struct, frozen=True):
     certificates: tuple[str, ...]
     public_address: Address | None = None
     """The routing proxy through which silos reach every process. Servers never use it."""
+    standby: Address | None = None
+    """The address of the coordinator with replica index 1."""
+
+    @property
+    def coordinators(self) -> tuple[Address, ...]:
+        """The addresses of the one or two coordinators, in order of replica index."""
+        return (self.address,) if self.standby is None else (self.address, self.standby)
 
     def get_process_addresses(self) -> dict[str, Address]:
         """Return the address of every listening process, by a label such as "worker 0"."""
-        addresses = {"coordinator": self.address}
+        addresses = dict(zip(("coordinator", "standby"), self.coordinators, strict=False))
         return addresses | {f"worker {index}": item for index, item in enumerate(self.workers)}
 
 
@@ -127,6 +134,7 @@ class _ServerTable(msgspec.Struct, forbid_unknown_fields=True):
     workers: tuple[str, ...]
     certificates: tuple[str, ...]
     public_address: str | None = None
+    standby: str | None = None
 
     def parse_addresses(self) -> Server:
         workers = tuple(parse_address(worker) for worker in self.workers)
@@ -136,6 +144,7 @@ class _ServerTable(msgspec.Struct, forbid_unknown_fields=True):
             workers,
             self.certificates,
             public_address=parse_optional_address(self.public_address),
+            standby=parse_optional_address(self.standby),
         )
 
 
@@ -221,6 +230,8 @@ def write_consortium(path: Path, consortium: Consortium) -> None:
             if party.public_address is not None:
                 lines.append(f'public_address = "{party.public_address}"')
             lines.append(f'address = "{party.address}"')
+            if party.standby is not None:
+                lines.append(f'standby = "{party.standby}"')
             lines.append("workers = [" + ", ".join(f'"{worker}"' for worker in party.workers) + "]")
         literals = (f"'''\n{pem.strip()}\n'''" for pem in party.certificates)
         lines.append(f"certificates = [{', '.join(literals)}]")

@@ -44,6 +44,18 @@ class MetricsStore:
         loop = asyncio.get_running_loop()
         return await loop.run_in_executor(self._pool, self._read_slot, index, silo_index)
 
+    async def read_file(self, index: int) -> bytes:
+        """Return every silo's slot, for the standby."""
+        return await asyncio.get_running_loop().run_in_executor(self._pool, self._read_file, index)
+
+    def store_file(self, index: int, content: bytes) -> None:
+        asyncio.get_running_loop().run_in_executor(self._pool, self._write_slot, index, 0, content)
+
+    def _read_file(self, index: int) -> bytes:
+        with contextlib.suppress(OSError):
+            return (self._directory / str(index)).read_bytes()
+        return b""
+
     def _write_slot(self, index: int, silo_index: int, ciphertext: bytes) -> None:
         with contextlib.suppress(OSError):
             self._directory.mkdir(exist_ok=True)

@@ -2,7 +2,7 @@
 
 A session lasts as long as one connection between the coordinators. It starts by making the two
 chains equal. When it ends, its attempts are dropped and the silos are disconnected, so that they
-present their heads again.
+present their heads again. With a standby, failover.py runs a Coordinator while this node is active.
 """
 
 import asyncio
@@ -17,6 +17,7 @@ from duotrain.commit.fingerprints import FingerprintLog
 from duotrain.commit.ledger import Ledger
 from duotrain.commit.messages import LEDGER_MESSAGE_TYPES, ChainCommit, LedgerMessage
 from duotrain.commit.record import get_setup_version, is_in_roster
+from duotrain.commit.standby_marker import set_standby_marker
 from duotrain.compatibility.rewound_releases import check_rewound_releases
 from duotrain.concurrency import Notifier, run_first
 from duotrain.config.job_file import get_job_hash
@@ -24,11 +25,15 @@ from duotrain.config.run_rules import SETUP_VERSION
 from duotrain.coordinator.attempt import ServerContext
 from duotrain.coordinator.attempt_failures import AttemptFailures
 from duotrain.coordinator.copy_router import CopyRouter
+from duotrain.coordinator.failover import Failover
 from duotrain.coordinator.helper import Helper
+from duotrain.coordinator.log_follower import ObsoleteChainError
+from duotrain.coordinator.log_sender import RunOutcome
 from duotrain.coordinator.metrics_store import MetricsStore
 from duotrain.coordinator.orchestrator import Orchestrator
 from duotrain.coordinator.range_checks import RangeChecks
 from duotrain.coordinator.record_stream import ReleaseSource
+from duotrain.coordinator.role_server import RoleServer, listen_as_coordinator
 from duotrain.coordinator.shutdown import Shutdown
 from duotrain.coordinator.silo_registry import SiloRegistry
 from duotrain.coordinator.worker_pool import WorkerPool
@@ -46,7 +51,9 @@ from duotrain.protocol import messages
 from duotrain.protocol.data_messages import ReleasedPart
 from duotrain.protocol.failures import RunHalted
 from duotrain.protocol.release_policy import requires_consent
+from duotrain.protocol.standby_messages import RoleHello
 from duotrain.ring.types import Words
+from duotrain.runtime.coordinator_finder import CoordinatorFinder
 from duotrain.runtime.disk_space import retry_while_disk_is_full, wait_for_disk_space
 from duotrain.runtime.links import ExclusiveLink, open_endpoint
 from duotrain.runtime.mailbox import Mailboxes
@@ -59,6 +66,16 @@ PROGRESS_INTERVAL_SECONDS = 0.5
 
 
 async def run_coordinator(options: NodeOptions, server_index: int, monitor: Monitor) -> None:
+    while True:
+        try:
+            return await _run_on_ledger(options, server_index, monitor)
+        except ObsoleteChainError as error:
+            disk = ServerDisk(options.state_directory, is_locked=True)
+            await retry_while_disk_is_full(monitor, disk.quarantine_chain)
+            monitor.record_event("recovery", action="set_aside_chain", detail=str(error))
+
+
+async def _run_on_ledger(options: NodeOptions, server_index: int, monitor: Monitor) -> None:
     def record_recovery(action: str, detail: str) -> None:
         monitor.record_event("recovery", action=action, detail=detail)
 
@@ -75,7 +92,17 @@ async def run_coordinator(options: NodeOptions, server_index: int, monitor: Moni
         check_module_record(state_directory, options.job, ledger)
         _limit_reported_step(monitor, ledger)
         async with open_endpoint(options, monitor) as endpoint:
-            await Coordinator(options, model, server_index, ledger, endpoint, monitor).run()
+            files = MetricsStore(state_directory), FingerprintLog(state_directory)
+            create_coordinator = functools.partial(
+                Coordinator, options, model, server_index, ledger, endpoint, monitor, *files
+            )
+            if options.consortium.servers[server_index].standby is None:
+                set_standby_marker(state_directory, False)
+                await create_coordinator().run()
+            else:
+                await Failover(
+                    options, server_index, ledger, endpoint, monitor, files[0], create_coordinator
+                ).run()
 
 
 def _limit_reported_step(monitor: Monitor, ledger: Ledger) -> None:
@@ -94,6 +121,8 @@ class Coordinator:
         ledger: Ledger,
         endpoint: Endpoint,
         monitor: Monitor,
+        metrics: MetricsStore,
+        fingerprints: FingerprintLog,
     ) -> None:
         self._options = options
         self._model = model
@@ -105,8 +134,9 @@ class Coordinator:
         self._other_server = options.consortium.servers[1 - server_index]
         self._changes = Notifier()
         self._mailboxes = Mailboxes()
-        self._fingerprints = FingerprintLog(options.state_directory)
-        self._metrics = MetricsStore(options.state_directory)
+        self._fingerprints = fingerprints
+        self._metrics = metrics
+        self._finder = CoordinatorFinder(endpoint, options.consortium.helper)
         self._peer = ExclusiveLink(self._other_server.name)
         self._range_checks = RangeChecks(
             self._peer, self._mailboxes, self._changes, monitor, ledger.get_run_id
@@ -129,13 +159,27 @@ class Coordinator:
         self._fatal_error: asyncio.Future[None] = asyncio.get_running_loop().create_future()
 
     async def run(self) -> None:
-        roles = (
-            ["silo", "orchestrator", "helper"] if self._server_index else ["silo", "orchestrator"]
+        """Run as the sole coordinator of a server."""
+        await listen_as_coordinator(self._options, self._endpoint, self.accept_connection)
+        await self.serve_run()
+
+    @property
+    def is_disk_full(self) -> bool:
+        """A full disk ends each session, so its report outlasts one, but not a commit."""
+        return (
+            self._full_disk_head_hash == self._ledger.head_hash
+            and asyncio.get_running_loop().time() < self._full_disk_deadline
         )
-        await self._endpoint.listen(self._options.bind or self._server.address, roles, self._accept)
-        loops = self._run_sessions(), self._check_links(), self._report_progress()
+
+    def get_outcome(self) -> RunOutcome:
+        return RunOutcome(self._range_checks.file.find_own_failure(), self._shutdown.find_run_end())
+
+    async def serve_run(self) -> None:
+        """Return when the coordinator may exit."""
+        loops = [self._run_sessions(), self._check_links(), self._report_progress()]
+        role_loops = [] if self._server_index else self._finder.list_loops()
         try:
-            await run_first(self._fatal_error, self._shutdown.run(), *loops)
+            await run_first(self._fatal_error, self._shutdown.run(), *loops, *role_loops)
         except RangeError as error:
             reason = str(error)
             if (head := self._ledger.head) is not None:
@@ -145,6 +189,10 @@ class Coordinator:
             raise RangeError(reason) from None
         except RunHalted as error:
             self._broadcast(messages.Finish(str(error)))
+            raise
+        except asyncio.CancelledError:
+            if self._peer.connection is not None:
+                self._peer.connection.close()
             raise
 
     async def _check_links(self) -> None:
@@ -170,11 +218,7 @@ class Coordinator:
         self._report_disk_fault()
 
     def _report_disk_fault(self) -> None:
-        """A full disk ends each session, so its report outlasts one, but not a commit."""
-        is_full = (
-            self._full_disk_head_hash == self._ledger.head_hash
-            and asyncio.get_running_loop().time() < self._full_disk_deadline
-        )
+        is_full = self.is_disk_full
         blocked_seconds = self._ledger.writes.get_oldest_seconds()
         if is_full or blocked_seconds >= self._monitor.get_overdue_threshold():
             fault = messages.DiskFault(is_full)
@@ -194,7 +238,7 @@ class Coordinator:
                 connection.send(failure)
             connection.send(message)
 
-    async def _accept(self, connection: Connection) -> None:
+    async def accept_connection(self, connection: Connection) -> None:
         match connection.hello:
             case messages.SiloHello() if connection.peer_role == "silo":
                 await self._serve_silo(connection)
@@ -207,6 +251,8 @@ class Coordinator:
                 if self._copy_router is not None:
                     await self._copy_router.serve_connection(connection)
                 connection.close()
+            case RoleHello():  # The client's consortium file still has a standby.
+                await RoleServer(self._options.consortium).serve_client(connection)
             case _:
                 connection.refuse(
                     f"wrong role: this is the coordinator of {self._server.name}; "
@@ -303,9 +349,7 @@ class Coordinator:
 
     async def _get_peer_connection(self) -> Connection:
         if self._server_index == 0:
-            helper = self._other_server
-            hello = messages.PeerHello()
-            self._peer.connection = await self._endpoint.connect(helper.address, helper.name, hello)
+            self._peer.connection = await self._finder.connect_active(messages.PeerHello())
             # If it has closed already, its session ends at once and the next one reconnects.
             return self._peer.connection
         while self._peer.connection is None or self._peer.connection.is_closed:
@@ -360,7 +404,7 @@ class Coordinator:
 
     async def _synchronize_chains(self, router: CopyRouter) -> None:
         peer, hello = self._other_server, messages.CopyHello()
-        connect = functools.partial(self._endpoint.connect, peer.address, peer.name, hello)
+        connect = functools.partial(self._endpoint.connect, self._finder.address, peer.name, hello)
         openings = [] if self._server_index else [router.open_connections(connect)]
         try:
             await run_first(self._ledger.synchronize(), *openings)

@@ -84,6 +84,9 @@ class Shutdown:
         head = self._ledger.head
         return head is not None and (head.kind, head.step) == ("export", self._run_end.step)
 
+    def find_run_end(self) -> messages.RunEnded | None:
+        return self._run_end if self.has_ended else None
+
     def record_end(self, run_end: messages.RunEnded) -> None:
         """Only the orchestrator can tell from its arguments whether a stopped run resumes."""
         self._ledger.mark_run_ending()
@@ -163,6 +166,8 @@ class Shutdown:
             if self._is_orchestrator and link.applied.index == self._ledger.record_count - 1:
                 self.finish_replica(link.connection)
 
+        if self._ledger.mirror is not None:  # A successor must not wait for silos that have exited.
+            await self._ledger.mirror.flush_state()
         self._peer.send(self._run_end)
         silos.on_message = handle_message
         silos.allow_early_welcome()
@@ -174,7 +179,7 @@ class Shutdown:
         """Return when the coordinator may exit."""
 
         def is_complete() -> bool:
-            self._workers.set_run_end(self._run_end if self.has_ended else None)
+            self._workers.set_run_end(self.find_run_end())
             return self.has_ended and not self._get_awaited_names()
 
         has_ended = self._changes.wait_until(lambda: self.has_ended)

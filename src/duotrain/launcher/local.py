@@ -86,6 +86,8 @@ class LocalOptions:
     silo_process_count: int | None = None
     command_prefix: Sequence[str] = (sys.executable, "-P", "-m", "duotrain")
     """The command that receives each node's arguments. A wrapper can add profiling or faults."""
+    has_standbys: bool = False
+    """A run that has had standbys keeps them, because they may hold its newest steps."""
 
     def __post_init__(self) -> None:
         for name, value, maximum in (
@@ -132,6 +134,8 @@ class Launcher:
             self.job, len(self.silo_files), get_core_count()
         )
         self._run = RunDirectory(options.run_directory.absolute())
+        directory_count = len(self._run.list_coordinator_directories(*SERVER_NAMES))
+        self._coordinator_count = 1 + (options.has_standbys or directory_count > len(SERVER_NAMES))
         self._supervisor = Supervisor(self._create_nodes(), self._run.processes_path)
         state_directories = [node.state_directory for node in self._supervisor.nodes]
         check_output_directories(self.job, [self._run.path, *state_directories])
@@ -141,17 +145,17 @@ class Launcher:
         """Train up to the stop step, and return the content of result.json."""
         silo_count = len(self.silo_files) * self.options.replica_count
         check_local_memory(SplitModel(self.job, self.worker_count), silo_count)
-        check_file_limit(silo_count, self.worker_count)
+        check_file_limit(silo_count * self._coordinator_count, self.worker_count)
         with (
             self._run.acquire_lock() as lock_descriptor,
-            reserve_addresses(2 * (1 + self.worker_count)) as addresses,
+            reserve_addresses(2 * (self._coordinator_count + self.worker_count)) as addresses,
         ):
             committed_step, absent_names = check_resumption(
                 self._run, self.job, list(self.silo_files), self.options.stop_step
             )
             if not absent_names:  # A silo that is slow to start is not left out of a release.
-                orchestrator = self._supervisor.nodes[0]
-                orchestrator.command = [*orchestrator.command, "--absence-timeout", "inf"]
+                for node in self._supervisor.nodes[: self._coordinator_count]:
+                    node.command = [*node.command, "--absence-timeout", "inf"]
             with ThreadPoolExecutor(MAX_SCAN_THREAD_COUNT) as executor:
                 list(executor.map(self._scan_small_files, self.silo_files))
             consortium = self._create_consortium(addresses, absent_names)
@@ -191,7 +195,7 @@ class Launcher:
         self, first_step: int, on_status: Callable[[RunStatus], None] | None
     ) -> dict[str, Any] | None:
         """Return the result, or None once a stop is requested."""
-        orchestrator = self._supervisor.nodes[0]
+        orchestrators = self._supervisor.nodes[: self._coordinator_count]
         started_at = time.time()
         committed_step = first_step - 1
         while not self._is_stop_requested:
@@ -202,7 +206,7 @@ class Launcher:
             committed_step = status.committed_step
             if on_status is not None:
                 on_status(status)
-            if orchestrator.finished_at is not None and (
+            if any(node.finished_at is not None for node in orchestrators) and (
                 result := collect_result(
                     self._run,
                     self._get_replica_names(must_have_finished=committed_step < first_step),
@@ -261,16 +265,32 @@ class Launcher:
             certificates = dict(zip(names, executor.map(get_certificates, names), strict=True))
         table = choose_run_table(self._run, silo_names)
         release_step = None if self.options.stop_step is None else self.stop_step
+
+        def create_server(name: str) -> Server:
+            address, *workers = addresses[SERVER_NAMES.index(name) :: 2]
+            standby = workers.pop() if self._coordinator_count > 1 else None
+            return Server(name, address, tuple(workers), certificates[name], standby=standby)
+
         return Consortium(
-            Server(ORCHESTRATOR, addresses[0], tuple(addresses[2::2]), certificates[ORCHESTRATOR]),
-            Server(HELPER, addresses[1], tuple(addresses[3::2]), certificates[HELPER]),
+            create_server(ORCHESTRATOR),
+            create_server(HELPER),
             tuple(Silo(name, certificates[name]) for name in silo_names),
             msgspec.structs.replace(table, release_step=release_step),
         )
 
     def _create_nodes(self) -> list[Node]:
-        """Return the orchestrator's coordinator first, and each coordinator before its workers."""
-        nodes = [self._create_node(name, name, name, steps=self.stop_step) for name in SERVER_NAMES]
+        """Return the orchestrator's coordinators first, and each coordinator before the workers."""
+        nodes = [
+            self._create_node(
+                name,
+                name,
+                get_replica_name(name, index),
+                steps=self.stop_step,
+                replica=index or None,
+            )
+            for name in SERVER_NAMES
+            for index in range(self._coordinator_count)
+        ]
         for index in range(self.worker_count):
             nodes += [
                 self._create_node("worker", name, name, f"{WORKER_PREFIX}{index}", index=index)
@@ -320,9 +340,9 @@ class Launcher:
 
 def _has_setup_record(run_directory: Path) -> bool:
     """Only that record fixes the run's silos."""
-    for server_name in SERVER_NAMES:
+    for directory in RunDirectory(run_directory).list_coordinator_directories(*SERVER_NAMES):
         with contextlib.suppress(StorageError):
-            if read_history_ends(run_directory / server_name).entries:
+            if read_history_ends(directory).entries:
                 return True
     return False
 
@@ -330,9 +350,9 @@ def _has_setup_record(run_directory: Path) -> bool:
 def _find_setup_version(run_directory: Path) -> int:
     """A server replaces a missing or damaged log with a copy from the other server."""
     versions = [SETUP_VERSION]
-    for server_name in SERVER_NAMES:
+    for directory in RunDirectory(run_directory).list_coordinator_directories(*SERVER_NAMES):
         with contextlib.suppress(StorageError):
-            versions.append(read_setup_version(run_directory / server_name))
+            versions.append(read_setup_version(directory))
     return min(versions)
 
 

@@ -12,7 +12,7 @@ from duotrain.config.job import Job
 from duotrain.errors import ConfigError, HaltError, StorageError
 from duotrain.inspection.formatting import format_names
 from duotrain.inspection.step_log import check_same_run
-from duotrain.launcher.run_directory import ORCHESTRATOR, RunDirectory
+from duotrain.launcher.run_directory import RunDirectory
 from duotrain.model_file import MODEL_FILE_NAME, remove_result, write_result
 from duotrain.output_file import replace_file
 from duotrain.silo.release_store import ReleaseStore, read_verified_result
@@ -26,10 +26,10 @@ def check_resumption(
     Refuse arguments that contradict a server's log. Only a release may lack a silo's file.
     """
     committed_step, absent_names = 0, set[str]()
-    for server_name in SERVER_NAMES:
+    for directory in run.list_coordinator_directories(*SERVER_NAMES):
         # A server replaces a missing or damaged log with a copy from the other server.
         with contextlib.suppress(StorageError):
-            history = read_history_ends(run.path / server_name)
+            history = read_history_ends(directory)
             absent_names |= {silo.name for silo in history.roster}.difference(silo_names)
             check_same_run(history, run.path, job, [*silo_names, *absent_names])
             committed_step = max([committed_step, *(e.record.step for e in history.entries)])
@@ -60,7 +60,7 @@ def collect_result(
     steps from `first_step` that were committed after the Unix time `started_at`.
     """
     results: dict[str, dict[str, Any]] = {}
-    entries = read_history_ends(run.path / ORCHESTRATOR).entries
+    entries = read_history_ends(run.find_active_directory()).entries
     export_hash = entries[-1].record_hash if entries else b""
     is_new_export = final_step >= first_step  # Then outputs without a release file are stale.
     for group in replica_names:
@@ -81,7 +81,7 @@ def collect_result(
                 f"{source_name} and {name} hold different models for step {final_step}; "
                 "run `duotrain audit` and `duotrain verify` on the run directory"
             )
-    commit_times = read_commit_times(run.path / ORCHESTRATOR, first_step)
+    commit_times = read_commit_times(run.find_active_directory(), first_step)
     result |= summarize_commit_times([time for time in commit_times if time >= started_at])
     remove_result(run.path)
     replace_file(

@@ -12,10 +12,12 @@ from duotrain.atomic_file import create_directory
 from duotrain.commit.files import LOCK_FILE_NAME, translate_os_errors
 from duotrain.commit.fingerprints import FINGERPRINT_FILE_NAME
 from duotrain.commit.record import SERVER_NAMES
+from duotrain.commit.standby_marker import is_standby_directory
 from duotrain.errors import ConfigError, StorageError
 from duotrain.file_locks import check_lock_support
 from duotrain.launcher.fork_safety import close_after_fork
 from duotrain.model_file import MODEL_FILE_NAME, RESULT_FILE_NAME
+from duotrain.monitoring.status_files import read_node_status
 from duotrain.runtime.run_end import RUN_END_FILE_NAME
 
 ORCHESTRATOR, HELPER = SERVER_NAMES
@@ -55,6 +57,22 @@ class RunDirectory:
     def get_identity_directory(self, party_name: str) -> Path:
         return self.path / "identities" / party_name
 
+    def list_coordinator_directories(self, *server_names: str) -> list[Path]:
+        """Return the state directories of these servers' coordinators, with any standby's."""
+        standbys = (self.path / get_replica_name(name, 1) for name in server_names)
+        return [*(self.path / name for name in server_names), *filter(Path.is_dir, standbys)]
+
+    def find_active_directory(self, server_name: str = ORCHESTRATOR) -> Path:
+        """A coordinator that was replaced while it was down has not marked its directory."""
+
+        def get_rank(path: Path) -> tuple[bool, int, float]:
+            if is_standby_directory(path) or (status := read_node_status(path)) is None:
+                return False, 0, 0.0
+            return True, status.committed_step, status.updated_at
+
+        paths = self.list_coordinator_directories(server_name)
+        return max(paths, key=get_rank) if paths[1:] else paths[0]
+
     def find_state_directories(self, includes_workers: bool) -> list[Path]:
         """Return the directories of coordinators and silos, and of workers that created seeds."""
         paths = list(self.path.glob(f"*/{LOCK_FILE_NAME}"))
@@ -64,7 +82,10 @@ class RunDirectory:
 
     def list_party_directories(self) -> list[Path]:
         """Return the state directory of each party that has an identity, even if it is missing."""
-        return sorted(self.path / path.name for path in self.path.glob("identities/*/"))
+        return sorted(
+            self.find_active_directory(name) if name in SERVER_NAMES else self.path / name
+            for name in (path.name for path in self.path.glob("identities/*/"))
+        )
 
     @contextlib.contextmanager
     def acquire_lock(self) -> Iterator[int]:
@@ -94,9 +115,9 @@ class RunDirectory:
             return None
 
 
-def get_replica_name(silo_name: str, replica_index: int) -> str:
+def get_replica_name(party_name: str, replica_index: int) -> str:
     """Return the name of a replica's state directory and of its entry in processes.json."""
-    return f"{silo_name}.{replica_index}" if replica_index else silo_name
+    return f"{party_name}.{replica_index}" if replica_index else party_name
 
 
 def _try_lock(descriptor: int, mode: int) -> bool:

@@ -11,7 +11,7 @@ from duotrain.config.job import Job
 from duotrain.data.files import find_silo_files
 from duotrain.data.table import scan_table
 from duotrain.errors import DataError, HaltError
-from duotrain.launcher.run_directory import ORCHESTRATOR, RunDirectory
+from duotrain.launcher.run_directory import RunDirectory
 from duotrain.model_file import MODEL_FILE_NAME
 from duotrain.net.identity import has_identity, load_identity
 from duotrain.silo.table_digest import compute_table_digest
@@ -24,7 +24,7 @@ def find_changed_silos(
 
     The record's digests are keyed, so a silo without an identity in `run` cannot be compared.
     """
-    entries, names = read_history_ends(run.path / ORCHESTRATOR).entries, []
+    entries, names = read_history_ends(run.find_active_directory()).entries, []
     for name, digests in digests_by_name.items():
         if entries and has_identity(directory := run.get_identity_directory(name)):
             table_digest = compute_table_digest(load_identity(directory).storage_key, *digests)

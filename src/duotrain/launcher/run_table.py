@@ -30,7 +30,8 @@ def choose_run_table(run: RunDirectory, silo_names: list[str]) -> RunTable:
     tables = _list_primary_tables(run, silo_names)
     if _open_end_file(run, installed).run_end is None:
         tables += filter(None, map(_read_silo_table, _list_spare_directories(run, silo_names)))
-    database_paths = (run.path / name / DATABASE_FILE_NAME for name in SERVER_NAMES)
+    server_directories = run.list_coordinator_directories(*SERVER_NAMES)
+    database_paths = (path / DATABASE_FILE_NAME for path in server_directories)
     if not tables and not any(map(Path.exists, database_paths)):
         return RunTable(secrets.token_hex(8))
     run_id = (tables[0] if tables else installed).id
@@ -61,7 +62,7 @@ def _open_end_file(run: RunDirectory, table: RunTable) -> RunEndFile:
 
 def _list_primary_tables(run: RunDirectory, silo_names: Iterable[str]) -> list[RunTable]:
     """Return the stored tables of the servers, and then those of each silo's replica 0."""
-    tables = [_read_server_table(run.path / name) for name in SERVER_NAMES]
+    tables = list(map(_read_server_table, run.list_coordinator_directories(*SERVER_NAMES)))
     tables += (_read_silo_table(run.path / name) for name in silo_names)
     return [table for table in tables if table is not None]
 

@@ -17,17 +17,15 @@ def get_run_status(run_directory: Path) -> RunStatus:
     """Return the status of a local run: the orchestrator's, or a wait for the orchestrator."""
     run = RunDirectory(run_directory)
     launcher_start_time = run.get_launcher_start_time()
-    orchestrator = read_node_status(run.path / ORCHESTRATOR)
-    helper = read_node_status(run.path / HELPER)
+    orchestrator = read_node_status(directory := run.find_active_directory())
+    helper = read_node_status(run.find_active_directory(HELPER))
     status = orchestrator or helper
     if status is None:
         if not run.lock_path.exists():
             raise ConfigError(f"{run.path} holds no run; pass the --run-dir of `duotrain local`")
         state = "stopped" if launcher_start_time is None else "starting"
         return RunStatus(party=ORCHESTRATOR, state=state)
-    state = (
-        get_effective_state(orchestrator, run.path / ORCHESTRATOR) if orchestrator else "stopped"
-    )
+    state = get_effective_state(orchestrator, directory) if orchestrator else "stopped"
     if launcher_start_time is not None:
         has_exited = state in ("stopped", "finished", "failed")
         if has_exited and status.started_at < launcher_start_time:
@@ -47,7 +45,7 @@ def _find_own_result(run: RunDirectory) -> dict[str, Any]:
     """Return a silo's result.json that is the output of a server's last record, or {}."""
     for server_name in ORCHESTRATOR, HELPER:
         with contextlib.suppress(StorageError):
-            for entry in read_history_ends(run.path / server_name).entries[-1:]:
+            for entry in read_history_ends(run.find_active_directory(server_name)).entries[-1:]:
                 for path in sorted(run.path.glob(f"*/{RESULT_FILE_NAME}")):
                     if result := read_verified_result(path.parent, entry.record_hash):
                         return result

@@ -32,6 +32,7 @@ State = Literal[
     "preparing",
     "connecting",
     "recovering",
+    "standby",
     "training",
     "waiting",
     "finishing",

@@ -410,14 +410,14 @@ class Preflight:
         router = Router(self._consortium, self._role == "silo")
         for server in self._consortium.servers:
             worker_links = []
-            for index, address in enumerate((server.address, *server.workers)):
-                label = f"{server.name} " + (f"worker {index - 1}" if index else "coordinator")
+            for process_name, address in server.get_process_addresses().items():
+                label = f"{server.name} {process_name}"
                 try:
                     link = uvloop.run(self._probe_link(server, address, deadline))
                 except NetworkError as error:
                     yield CheckResult("link", "failed", f"{label}: {error}")
                     continue
-                worker_links += [link] if index else []
+                worker_links += [link] if address in server.workers else []
                 yield CheckResult(
                     "link",
                     "ok",

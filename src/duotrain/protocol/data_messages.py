@@ -11,6 +11,7 @@ import msgspec
 
 from duotrain.config.run_rules import SETUP_VERSION, SetupVersionNumber
 from duotrain.protocol.messages import Attempt, BaseMessage, ControlMessage, Index, SeedKey
+from duotrain.protocol.standby_messages import StandbyMessage
 from duotrain.training.model import Sum
 from duotrain.training.programs import Input
 
@@ -196,4 +197,4 @@ DataMessage = (
     | TaskSeed | Material | TaskWords | TaskBatch | TermSeed | Contribution
     | MaskedShare | ReleasedPart | SumLimit | ReleaseSeed
 )  # fmt: skip
-Message = ControlMessage | DataMessage
+Message = ControlMessage | DataMessage | StandbyMessage

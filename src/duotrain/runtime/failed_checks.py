@@ -45,17 +45,23 @@ def read_failed_check(
 
     A restore in place can leave the file of another run, which is ignored.
     """
+    content = _read_content(state_directory, party_name, run_id)
+    return None if content is None else (content.failure, content.reporter_name)
+
+
+def _read_content(state_directory: Path, party_name: str, run_id: RunId) -> _Content | None:
     path = state_directory / FAILED_CHECK_FILE_NAME
     try:
         with translate_os_errors(path), contextlib.suppress(FileNotFoundError, NotADirectoryError):
             content = msgspec.msgpack.decode(read_checked_file(path), type=_Content)
             if not content.run_id.differs_from(run_id):
-                return content.failure, content.reporter_name
+                return content
     except msgspec.DecodeError:
-        return FailedCheck(0, "a range check failed, and its file is corrupt"), party_name
+        return _Content(FailedCheck(0, "a range check failed, and its file is corrupt"), party_name)
     for index, marker_run_id in sorted(_read_markers(state_directory).values()):
         if not marker_run_id.differs_from(run_id):
-            return FailedCheck(index, "a range check failed while the disk was full"), party_name
+            failure = FailedCheck(index, "a range check failed while the disk was full")
+            return _Content(failure, party_name, marker_run_id)
     return None
 
 
@@ -89,8 +95,9 @@ class FailedCheckFile:
         self._reporter_name = monitor.party_name
         self._path = state_directory / FAILED_CHECK_FILE_NAME
         self._monitor = monitor
-        if stored := read_failed_check(state_directory, monitor.party_name, get_run_id()):
-            self.failure, self._reporter_name = stored
+        self._run_id = RunId()
+        if stored := _read_content(state_directory, monitor.party_name, get_run_id()):
+            self.failure, self._reporter_name, self._run_id = stored
         elif get_run_id().run_hash:
             # Another run's file would count again if this node lost its chain or head.
             _remove_failure_files(state_directory)
@@ -103,7 +110,8 @@ class FailedCheckFile:
         self._monitor.record_event(
             "failed_check", index=failure.index, party=reporter_name, reason=failure.reason
         )
-        content = _Content(failure, reporter_name, self._get_run_id())
+        self._run_id = self._get_run_id()
+        content = _Content(failure, reporter_name, self._run_id)
         try:
             with open_replacement(self._path) as file:
                 file.write(add_checksum(msgspec.msgpack.encode(content)))
@@ -115,6 +123,12 @@ class FailedCheckFile:
                 self._path.with_name(name).touch(PRIVATE_MODE)
                 sync_path(self._path.parent)
         return True
+
+    def find_own_failure(self) -> tuple[FailedCheck, str] | None:
+        """Return the failure and its reporter, unless the file has turned out as another run's."""
+        if self.failure is None or self._run_id.differs_from(self._get_run_id()):
+            return None
+        return self.failure, self._reporter_name
 
     def describe_failure(self) -> str:
         return quote_claim(self._reporter_name, self.failure.reason) if self.failure else ""

@@ -47,6 +47,8 @@ class NodeOptions:
     max_upload_mbit: float = math.inf
     """The most Mbit/s of bulk data that all processes of this silo send together."""
     consortium_path: Path | None = None
+    replica_index: int = 0
+    """Which of its server's coordinators this is."""
 
     def replace_setup_version(self, setup_version: int) -> "NodeOptions":
         """For a server's nodes, which read neither cells nor the warm-start file."""

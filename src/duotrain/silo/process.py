@@ -42,6 +42,7 @@ from duotrain.protocol.release_policy import check_gradient_sharing
 from duotrain.ring.prg import Seed
 from duotrain.ring.types import WORD_BYTES, Words
 from duotrain.runtime.congestion_detector import CongestionDetector
+from duotrain.runtime.coordinator_finder import CoordinatorFinder
 from duotrain.runtime.disk_space import retry_while_disk_is_full, retry_write_periodically
 from duotrain.runtime.links import open_endpoint, refuse_message
 from duotrain.runtime.mailbox import MAX_REMEMBERED_ATTEMPTS, Mailbox
@@ -50,6 +51,7 @@ from duotrain.runtime.ping_detector import PingDetector
 from duotrain.runtime.run_end import wait_until_idle
 from duotrain.silo.attempt import SiloAttempt, SiloContext
 from duotrain.silo.dealing_timer import DealingTimer
+from duotrain.silo.election import create_finders
 from duotrain.silo.executor.executor import open_silo_data
 from duotrain.silo.executor.group import ExecutorGroup
 from duotrain.silo.executor.messages import (
@@ -178,6 +180,8 @@ class Silo:
         self._digest_file = TableDigestFile(state_directory, table_digest)
         is_finished = bool(self._follower.export_hash) and self._compare_stored_digest()
 
+        finders = create_finders(self._options, self._endpoint, self._follower.heads, replica_index)
+
         async def run_sessions() -> None:
             follower = self._follower
             holds_out_rows = self._options.job.data.validation_fraction > 0
@@ -201,7 +205,7 @@ class Silo:
                     setup_hash=follower.heads.setup_hash,
                 )
                 with self._delay_errors():
-                    await self._run_session(hello)
+                    await self._run_session(finders, hello)
 
         def is_needed() -> bool:
             roles = [connection.peer_role for connection in self._connections]
@@ -221,8 +225,9 @@ class Silo:
             loops.append(wait_until_idle(is_needed, self._options.linger_seconds))
         if is_finished and (head := self._follower.heads.head):
             self._monitor.record_commit(head.step)
+        role_loops = [loop for finder in finders for loop in finder.list_loops()]
         try:
-            await run_first(self._result, self._limit_exit_delay(), *loops)
+            await run_first(self._result, self._limit_exit_delay(), *loops, *role_loops)
         finally:
             self._status.cancel_timer()
 
@@ -300,7 +305,9 @@ class Silo:
                 await run_until_replaced(self._context)
         await asyncio.Event().wait()
 
-    async def _run_session(self, hello: messages.SiloHello) -> None:
+    async def _run_session(
+        self, finders: list[CoordinatorFinder], hello: messages.SiloHello
+    ) -> None:
         servers, connections, inbox = self._options.consortium.servers, self._connections, Mailbox()
 
         async def serve_connection(index: int) -> None:
@@ -319,7 +326,7 @@ class Silo:
                     self._handle_message(connection, message)
 
             server = servers[index]
-            connection = await self._endpoint.connect(server.address, server.name, hello)
+            connection = await finders[index].connect_active(hello)
             connections.insert(index, connection)
             self._has_reached_server = True
             self._changes.notify()

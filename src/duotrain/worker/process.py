@@ -20,6 +20,7 @@ from duotrain.net.endpoint import Endpoint
 from duotrain.protocol import data_messages, messages
 from duotrain.protocol.failures import describe_failure
 from duotrain.ring.types import Words
+from duotrain.runtime.coordinator_finder import CoordinatorFinder
 from duotrain.runtime.key_limit import KeyLimitCounter
 from duotrain.runtime.links import ExclusiveLink, open_endpoint, refuse_message
 from duotrain.runtime.mailbox import Mailboxes
@@ -88,7 +89,11 @@ class Worker:
         roles = ["silo", "orchestrator", "helper"] if is_helper else ["silo", "orchestrator"]
         bind_address = self._options.bind or server.workers[self._index]
         await self._endpoint.listen(bind_address, roles, self._accept_connection)
-        loops = [self._follow_coordinator(), report_upload_progress(self._list_validating_silos)]
+        finder = CoordinatorFinder(self._endpoint, server)
+        loops = [
+            self._follow_coordinator(finder),
+            report_upload_progress(self._list_validating_silos),
+        ]
         loops += [self._connect_to_worker(server, index) for index in range(self._index)]
         if not is_helper:
             helper = self._options.consortium.helper
@@ -97,7 +102,7 @@ class Worker:
         if self._is_balanced or is_remote(self._options.consortium):
             loops.append(self._round_trips.run(lambda: self._attempts))
         try:
-            await run_first(self._result, self._linger_after_end(), *loops)
+            await run_first(self._result, self._linger_after_end(), *loops, *finder.list_loops())
         finally:
             self._fail_attempts("the worker is stopping")
 
@@ -113,12 +118,12 @@ class Worker:
             self._options.linger_seconds,
         )
 
-    async def _follow_coordinator(self) -> None:
+    async def _follow_coordinator(self, finder: CoordinatorFinder) -> None:
         server = self._server
         while True:
             self._monitor.set_state("connecting", [server.name])
             hello = messages.WorkerHello(self._index, self._is_balanced)
-            connection = await self._endpoint.connect(server.address, server.name, hello)
+            connection = await finder.connect_active(hello)
             connection.on_transfer = self._traffic.count_inside
             self._coordinator.connection, self._waiting = connection, messages.Waiting([])
             self._coordinator.set_handler(connection, self._handle_coordinator_message)

@@ -1,0 +1,20 @@
+"""Marks the state directory of a coordinator that is not active, whose chain may lag."""
+
+import contextlib
+from pathlib import Path
+
+STANDBY_FILE_NAME = "standby.v1"
+
+
+def is_standby_directory(state_directory: Path) -> bool:
+    return (state_directory / STANDBY_FILE_NAME).exists()
+
+
+def set_standby_marker(state_directory: Path, is_standby: bool) -> None:
+    """Only commands read the marker, so a node continues without it."""
+    path = state_directory / STANDBY_FILE_NAME
+    with contextlib.suppress(OSError):
+        if is_standby:
+            path.write_bytes(b"")
+        elif path.exists():
+            path.unlink()

@@ -1,0 +1,106 @@
+"""The messages of a server that has a standby coordinator. coordinator/terms.py has the rules."""
+
+from typing import Annotated
+
+import msgspec
+
+from duotrain.protocol.messages import BaseMessage, FailedCheck, Index, RunEnded
+
+ReplicaIndex = Annotated[int, msgspec.Meta(ge=0, le=1)]
+
+
+# Between each of a server's coordinators and each of its clients
+
+
+class RoleHello(BaseMessage, frozen=True):
+    """A silo, a worker or the orchestrator asks for each CoordinatorRole on this connection."""
+
+
+class CoordinatorRole(BaseMessage, frozen=True):
+    """Coordinator to client, on each change.
+
+    Attributes:
+        term_number: The newest term in which it is a candidate, or None if it has no standby.
+        is_elected: The banks have elected it in that term.
+        candidate_record_count: The length of its chain while it asks for votes, or else None.
+    """
+
+    replica_index: ReplicaIndex = 0
+    term_number: Index | None = None
+    is_active: bool = True
+    is_elected: bool = False
+    candidate_record_count: Index | None = None
+
+
+class Vote(BaseMessage, frozen=True):
+    """A silo's replica 0 to both coordinators: the newest term that it knows, and its choice."""
+
+    term_number: Index = 0
+    replica_index: ReplicaIndex | None = None
+
+
+# Between the two coordinators of one server
+
+
+class ReplicaHello(BaseMessage, frozen=True):
+    """Replica 1 to replica 0."""
+
+
+class ReplicaState(BaseMessage, frozen=True):
+    """Each one's first message. The fields after term_number rank the two, in this order."""
+
+    term_number: Index
+    rewind_count: Index
+    record_count: Index
+    is_alone: bool
+    is_active: bool
+
+
+class FollowRequest(BaseMessage, frozen=True):
+    """The lower-ranked one: it has durably left every earlier term, and has this chain."""
+
+    record_count: Index
+    head_hash: bytes
+
+
+class ChainDiverged(BaseMessage, frozen=True):
+    """Active to standby: the chain of the FollowRequest is no prefix of its own."""
+
+
+class StagedPayload(BaseMessage, frozen=True):
+    """Active to standby. Payload: one that a later record may name."""
+
+
+class MetricsFile(BaseMessage, frozen=True):
+    """Active to standby. Payload: the banks' encrypted metrics of the validation `index`."""
+
+    index: Index
+
+
+class RecordBatch(BaseMessage, frozen=True):
+    """Active to standby. Payload: size_bytes of encoded records, which both servers hold.
+
+    With is_last, the standby requests the payloads that it lacks, and stores all batches.
+    """
+
+    size_bytes: Index
+    is_last: bool
+    prune_index: Index
+    failed_check: tuple[FailedCheck, str] | None
+    run_end: RunEnded | None
+
+
+class BatchResult(BaseMessage, frozen=True):
+    """Standby to active: whether it durably holds every batch, with the retained payloads."""
+
+    is_stored: bool
+
+
+class StandbyAdmitted(BaseMessage, frozen=True):
+    """Active to standby: it has every confirmed record, and each further one will wait for it."""
+
+
+StandbyMessage = (
+    RoleHello | CoordinatorRole | Vote | ReplicaHello | ReplicaState | FollowRequest
+    | ChainDiverged | StagedPayload | MetricsFile | RecordBatch | BatchResult | StandbyAdmitted
+)  # fmt: skip

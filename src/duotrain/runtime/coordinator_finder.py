@@ -1,0 +1,116 @@
+"""How a silo, a worker or the orchestrator reaches the active one of a server's coordinators."""
+
+import asyncio
+import math
+from collections.abc import Awaitable, Callable
+from typing import Any
+
+from duotrain.concurrency import Notifier, run_first
+from duotrain.config.consortium import Address, Server
+from duotrain.net.connection import Connection
+from duotrain.net.endpoint import Endpoint
+from duotrain.protocol.messages import BaseMessage
+from duotrain.protocol.standby_messages import CoordinatorRole, RoleHello, Vote
+from duotrain.ring.types import Words
+from duotrain.runtime.links import refuse_message
+
+RECONNECTION_DELAY_SECONDS = 0.05
+
+
+def _get_rank(role: CoordinatorRole) -> tuple[float, bool]:
+    """A replaced coordinator that has not noticed ranks below its successor."""
+    return math.inf if role.term_number is None else role.term_number, role.is_elected
+
+
+class CoordinatorFinder:
+    """If the server has a standby, an idle connection to each coordinator reports its role.
+
+    update_vote is None unless this node votes in the server's elections.
+    """
+
+    def __init__(
+        self,
+        endpoint: Endpoint,
+        server: Server,
+        update_vote: Callable[[CoordinatorRole], Vote] | None = None,
+    ) -> None:
+        self.address = server.address
+        """That of the newest connection from `connect_active`."""
+        self._endpoint = endpoint
+        self._server = server
+        self._update_vote = update_vote
+        self._changes = Notifier()
+        self._roles: dict[Address, CoordinatorRole] = {}
+        self._sent_votes: dict[Connection, Vote | None] = {}
+        self._connection: Connection | None = None
+        self._rank = -math.inf, False
+
+    def list_loops(self) -> list[Awaitable[None]]:
+        """Return the coroutines that must run beside `connect_active`."""
+        addresses = () if self._server.standby is None else self._server.coordinators
+        return [self._watch_role(address) for address in addresses]
+
+    async def connect_active(self, hello: BaseMessage) -> Connection:
+        """Return a connection that closes once the server's other coordinator has taken over."""
+        name = self._server.name
+        if self._server.standby is None:
+            return await self._endpoint.connect(self.address, name, hello)
+        self._connection = None
+        while True:
+            if (address := self._find_active_address()) is None:
+                await self._changes.wait_for_change()
+                continue
+            self.address, self._rank = address, _get_rank(self._roles[address])
+            has_moved = self._changes.wait_until(
+                lambda: self._find_active_address() != self.address
+            )
+            connection: Connection | None = await run_first(
+                self._endpoint.connect(address, name, hello), has_moved
+            )
+            if connection is not None:
+                self._connection = connection
+                self._close_if_replaced()
+                return connection
+
+    def _find_active_address(self) -> Address | None:
+        addresses = [address for address, role in self._roles.items() if role.is_active]
+        return max(addresses, key=lambda address: _get_rank(self._roles[address]), default=None)
+
+    def _close_if_replaced(self) -> None:
+        if self._connection is None or (address := self._find_active_address()) is None:
+            return
+        rank = _get_rank(self._roles[address])
+        if address == self.address:
+            self._rank = rank
+        elif rank > self._rank:
+            self._connection.close()
+
+    async def _watch_role(self, address: Address) -> None:
+        def handle_message(message: Any, payload: Words) -> None:
+            if not isinstance(message, CoordinatorRole):
+                refuse_message(connection, message)
+                return
+            self._roles[address] = message
+            if self._update_vote is not None:
+                self._send_vote(self._update_vote(message))
+            self._close_if_replaced()
+            self._changes.notify()
+
+        while True:
+            connection = await self._endpoint.connect(address, self._server.name, RoleHello())
+            self._sent_votes[connection] = None
+            try:
+                connection.set_handler(handle_message)
+                await connection.wait_closed()
+            finally:
+                connection.close()
+                del self._sent_votes[connection]
+                self._roles.pop(address, None)
+            self._changes.notify()
+            await asyncio.sleep(RECONNECTION_DELAY_SECONDS)
+
+    def _send_vote(self, vote: Vote) -> None:
+        for connection, sent_vote in self._sent_votes.items():
+            if vote != sent_vote:
+                self._sent_votes[connection] = vote
+                connection.send(vote)

@@ -1,0 +1,346 @@
+"""Takeovers by standby coordinators. The checker finds any fork, lost step and reused seed."""
+
+import msgspec
+import pytest
+
+from duotrain.commit.record import compute_record_hash
+from duotrain.protocol.standby_messages import CoordinatorRole, ReplicaHello
+from mutation import Edit, apply_edits
+from simulation.disk_image import DiskImage
+from simulation.faults import FaultInjector
+from simulation.scenario import SERVER_NAMES
+from simulation.scripted import ViolationError
+from simulation.standby_runs import NODE_FAULTS, start_run
+from simulation.stored_chain import read_chain
+
+MAX_GAP_SECONDS = 3.0
+STANDBY_NAMES = tuple(f"{name}.1" for name in SERVER_NAMES)
+each_server = pytest.mark.parametrize("name", SERVER_NAMES)
+
+
+def get_other_name(name):
+    return SERVER_NAMES[1 - SERVER_NAMES.index(name)]
+
+
+def begin_training(run):
+    run.advance_by(3)
+    run.wait_for_standbys(*(name for name in STANDBY_NAMES if name in run.nodes))
+
+
+def test_every_node_exits_with_the_whole_chain_and_the_banks_metrics():
+    with start_run(step_count=12, checkpoint_interval=3, validation_interval=4) as run:
+        run.advance_by(12)
+        run.wait_until(lambda: all(node.has_finished for node in run.nodes.values()), 3)
+        run.check_end()
+        for name in SERVER_NAMES:
+            active, standby = (run.nodes[key].image for key in (name, f"{name}.1"))
+            paths = [path for path in active.files if path.startswith("encrypted-metrics/")]
+            assert len(paths) == 3
+            assert [*map(active.read_file, paths)] == [*map(standby.read_file, paths)]
+
+
+@each_server
+@pytest.mark.parametrize("fault", [*NODE_FAULTS, "full disk"])
+def test_standby_takes_over_twice_and_the_old_coordinator_follows(name, fault):
+    with start_run(standby_names=(name,)) as run:
+        begin_training(run)
+        for lost_name, next_name in (name, f"{name}.1"), (f"{name}.1", name):
+            end_fault = run.lose_node(lost_name, fault)
+            assert run.measure_gap() < MAX_GAP_SECONDS
+            end_fault()
+            run.wait_for_standbys(lost_name)
+            assert run.get_active_names() == [next_name]
+
+
+@pytest.mark.parametrize("fault", NODE_FAULTS)
+@pytest.mark.parametrize(
+    "names", [SERVER_NAMES, STANDBY_NAMES, ("orchestrator", "helper.1")], ids="+".join
+)
+def test_run_ends_after_one_coordinator_of_each_server_is_lost_at_once(names, fault):
+    with start_run(step_count=12, checkpoint_interval=4, straggler_policy="defer") as run:
+        begin_training(run)
+        for name in names:
+            run.lose_node(name, fault)
+        assert run.measure_gap() < MAX_GAP_SECONDS
+        run.check_models()
+
+
+def lose_both_active_coordinators_at_a_confirmation(name="orchestrator"):
+    with start_run(step_count=12) as run:
+        begin_training(run)
+        node, step = run.nodes[name], run.step + 1
+        run.wait_until(lambda: node.monitor.committed_step > step)
+        for lost_name in SERVER_NAMES:
+            run.lose_node(lost_name)
+        run.check_models()
+
+
+@each_server
+def test_confirmed_step_survives_the_loss_of_both_active_coordinators(name):
+    lose_both_active_coordinators_at_a_confirmation(name)
+
+
+@each_server
+@pytest.mark.parametrize("moment", ["export", "first exit"])
+def test_takeover_at_the_end_repeats_no_export(name, moment):
+    with start_run(step_count=6) as run:
+        records, nodes = run.world.checker.reported_records, run.nodes.values()
+        run.advance_by(6)
+        run.wait_until(lambda: records[-1].kind == moment or any(n.has_finished for n in nodes))
+        run.lose_node(name)
+        run.check_models()
+        run.wait_until(lambda: all(node.has_finished for node in nodes), 90)
+        assert [record.kind for record in records].count("export") == 1
+
+
+def test_only_one_half_of_a_partition_commits():
+    """Each half has a coordinator of each server and a replica of each bank."""
+    with start_run(replica_counts=(2, 2, 2)) as run:
+        begin_training(run)
+        first = ["orchestrator", "helper", "bank-000.0", "bank-001.1", "bank-002.1"]
+        second = [*STANDBY_NAMES, "bank-000.1", "bank-001.0", "bank-002.0"]
+        heal_links = run.cut_links(first, second)
+        assert run.measure_gap() < MAX_GAP_SECONDS
+        assert set(STANDBY_NAMES) <= set(run.get_active_names())
+        heal_links()
+        run.wait_for_standbys(*SERVER_NAMES)
+        assert run.get_active_names() == sorted(STANDBY_NAMES)
+
+
+def test_active_coordinator_stays_if_only_the_link_to_its_standby_fails():
+    with start_run() as run:
+        begin_training(run)
+        run.cut_links(["helper"], ["helper.1"])
+        assert run.measure_gap() < MAX_GAP_SECONDS
+        run.run_for(1)
+        assert run.get_active_names() == sorted(SERVER_NAMES)
+
+
+def test_nodes_leave_a_replaced_coordinator_that_they_still_reach():
+    with start_run() as run:
+        begin_training(run)
+        run.cut_links(["helper"], ["helper.1", *(node.name for node in run.world.silos)])
+        assert run.measure_gap() < MAX_GAP_SECONDS
+
+
+def test_lagging_standby_does_not_take_over_whatever_the_other_server_sends():
+    with start_run() as run:
+        begin_training(run)
+        run.lose_node("helper.1")
+        run.advance_by(3)
+        run.lose_node("helper")
+        run.restart_node("helper.1")
+        orchestrator, standby = run.nodes["orchestrator"].process, run.nodes["helper.1"]
+
+        def send_forged_messages():
+            for connection in list(orchestrator.connections):
+                if connection.peer.process.node is standby:
+                    connection.send(CoordinatorRole(1, 99, is_elected=True))
+                    connection.send(ReplicaHello())
+
+        run.run_for(1)
+        orchestrator.call_soon(send_forged_messages)
+        run.expect_stall(8)
+        assert run.get_active_names() == ["orchestrator"]
+        run.replace_disk("helper", DiskImage())  # The orchestrator has the other records.
+        run.forget_confirmations()
+        run.advance_by(3)
+
+
+@pytest.mark.parametrize("disk", ["old", "empty"])
+def test_restored_disks_form_no_stale_pair(disk):
+    """The old disks are of the current term, so only the banks' heads show that they are stale."""
+    with start_run() as run:
+        begin_training(run)
+        images = [run.nodes[name].get_image() for name in SERVER_NAMES]
+        run.advance_by(3)
+        end_faults = [run.lose_node(name, "pause") for name in STANDBY_NAMES]
+        for name, image in zip(SERVER_NAMES, images, strict=True):
+            run.replace_disk(name, image if disk == "old" else DiskImage())
+        run.expect_stall(8)
+        assert run.get_active_names() == []
+        for end_fault in end_faults:
+            end_fault()
+        assert run.measure_gap() < MAX_GAP_SECONDS
+
+
+@each_server
+def test_elected_coordinator_recovers_from_an_empty_disk_without_its_replica(name):
+    with start_run(checkpoint_interval=4) as run:
+        begin_training(run)
+        run.lose_node(name)
+        run.advance_by(30, timeout_seconds=30)  # The copy then begins with an excerpt.
+        run.forget_confirmations()
+        run.replace_disk(f"{name}.1", DiskImage())
+        assert run.measure_gap() < MAX_GAP_SECONDS
+        run.replace_disk(name, DiskImage())
+        run.wait_for_standbys(name)
+        run.lose_node(f"{name}.1")
+        assert run.measure_gap() < MAX_GAP_SECONDS
+
+
+def test_bank_remembers_its_vote_after_a_restart():
+    with start_run() as run:
+        begin_training(run)
+        run.lose_node("helper/worker-0", "pause")  # No head then tells the two candidates apart.
+        run.expect_stall(1)
+        silo_names = [node.name for node in run.world.silos]
+        heal_links = run.cut_links(["helper.1"], silo_names)
+        run.cut_links(["helper"], ["helper.1"])
+        run.run_for(2)
+        run.cut_links(["helper"], silo_names)
+        for name in silo_names:
+            run.replace_disk(name, run.nodes[name].get_image())
+        heal_links()
+        run.run_for(2)
+        assert run.get_active_names() == sorted(SERVER_NAMES)
+
+
+def test_split_banks_elect_one_coordinator():
+    with start_run() as run:
+        begin_training(run)
+        run.cut_links(["helper"], ["helper.1", "bank-001.0", "bank-002.0"])
+        run.cut_links(["helper.1"], ["bank-000.0"])
+        run.run_for(3)
+        assert "helper.1" in run.get_active_names()
+
+
+def test_standby_that_has_not_caught_up_asks_for_no_votes():
+    with start_run() as run:
+        begin_training(run)
+        run.lose_node("helper.1")
+        run.advance_by(3)
+        for node in run.world.silos:
+            run.lose_node(node.name)
+        run.run_for(0.5)
+        run.restart_node("helper.1")
+        run.run_for(0.01)
+        run.wait_until(lambda: run.get_status("helper.1").state == "recovering")
+        run.lose_node("helper")
+        for node in run.world.silos:  # Without their heads, the banks cannot tell.
+            run.replace_disk(node.name, DiskImage())
+        run.expect_stall(8)
+        assert run.get_active_names() == ["orchestrator"]
+
+
+def test_rewind_does_not_halt_the_standbys_that_have_the_lost_records():
+    with start_run(step_count=24) as run:
+        world = run.world
+        begin_training(run)
+        end_fault = run.lose_node("helper/worker-0", "pause")
+        run.expect_stall(1)
+        images = [run.nodes[name].get_image() for name in SERVER_NAMES]
+        survivor_hashes = world.checker.reported_hashes.copy()
+        end_fault()
+        run.advance_by(8)
+        for name in run.nodes:
+            run.lose_node(name)
+        world.checker.rewind_to(set(survivor_hashes))
+        run.forget_confirmations()
+        table = msgspec.structs.replace(
+            world.approved_table, rewind_count=1, rewind_hash=survivor_hashes[-1].hex()
+        )
+        world.run_tables = dict.fromkeys(world.run_tables, table)
+        for name, image in zip(SERVER_NAMES, images, strict=True):
+            run.nodes[name].image = image
+        for name in run.nodes.keys() - STANDBY_NAMES:
+            run.nodes[name].has_finished = False
+        for node in world.get_nodes():
+            world.start_node(node)
+        run.advance_by(2)
+        world.checker.ignored_nodes = [run.nodes[name] for name in STANDBY_NAMES]
+        for name in STANDBY_NAMES:
+            run.restart_node(name)
+        run.wait_for_standbys(*STANDBY_NAMES)
+        world.checker.ignored_nodes = []
+        for name in SERVER_NAMES:
+            run.lose_node(name)
+        run.check_models()
+        hashes = [*map(compute_record_hash, world.checker.reported_records)]
+        assert read_chain(run.nodes["helper.1"].get_image(), is_durable=True).hashes == hashes
+
+
+def run_random_faults(seed):
+    """Interrupt any node at random points, and lose a current coordinator for good at times."""
+    policy, fault_names = ["wait", "defer"][seed % 2], ["interrupt_at_point"] * 3
+    fault_names += ["interrupt_commit", "interrupt_now", "partition_one_way", "fill_disk"]
+    fields = {"step_count": 14, "checkpoint_interval": 3, "validation_interval": 5}
+    with start_run(straggler_policy=policy, **fields) as run:
+        world, random = run.world, run.world.random
+        random.seed(seed)
+        injector = FaultInjector(world, fault_names)
+        while run.step < 11:
+            for _ in range(random.randint(1, 3)):
+                injector.inject_fault()
+                run.run_for(random.expovariate(5))
+            run.advance_by(1, timeout_seconds=60)
+        injector.stop_faults()
+        run.check_models()
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_random_faults_lose_no_step(seed):
+    run_random_faults(seed)
+
+
+_TERMS, _VOTER = "coordinator.terms:TermMachine", "silo.election:Voter"
+FENCING_MUTANTS = {
+    "confirm before the standby has the record": (
+        [
+            Edit(
+                "coordinator.log_sender:LogSender.replicate_entry",
+                "await self.",
+                "_ = lambda: self.",
+            )
+        ],
+        lose_both_active_coordinators_at_a_confirmation,
+        "without a confirmed record|The servers lack record|was replaced",
+    ),
+    "a minority elects": (
+        [Edit(f"{_TERMS}._has_majority", "> self._silo_count", "> 0")],
+        test_split_banks_elect_one_coordinator,
+        "are alone",
+    ),
+    "a bank votes twice in a term": (
+        [Edit(f"{_VOTER}.update_vote", " and vote.replica_index is None", "")],
+        test_bank_remembers_its_vote_after_a_restart,
+        "are alone",
+    ),
+    "a vote is not stored": (
+        [Edit(f"{_VOTER}.update_vote", "self._file.store_value(vote)", "self._file.value = vote")],
+        test_bank_remembers_its_vote_after_a_restart,
+        "are alone",
+    ),
+    "every replica of a bank votes": (
+        [Edit("silo.election:create_finders", " and not replica_index", "")],
+        test_only_one_half_of_a_partition_commits,
+        "are alone",
+    ),
+    "a bank ignores its head": (
+        [Edit(f"{_VOTER}._has_every_record", "head is None or", "True or")],
+        lambda: test_restored_disks_form_no_stale_pair("old"),
+        "without a confirmed record",
+    ),
+    "a standby is a candidate before its admission": (
+        [Edit(f"{_TERMS}.follow_replica", "is_candidate=False", "is_candidate=True")],
+        test_standby_that_has_not_caught_up_asks_for_no_votes,
+        "without a confirmed record",
+    ),
+    "the shorter chain becomes active": (
+        [Edit("coordinator.terms:outranks_replica", "state.record_count, ", "")],
+        lambda: test_restored_disks_form_no_stale_pair("old"),
+        "without a confirmed record",
+    ),
+    "the active coordinator stays alone after an admission": (
+        [Edit(f"{_TERMS}.admit_standby", "self.is_alone = False", "pass")],
+        test_nodes_leave_a_replaced_coordinator_that_they_still_reach,
+        "are alone",
+    ),
+}
+
+
+@pytest.mark.parametrize("name", FENCING_MUTANTS)
+def test_each_part_of_the_fencing_is_necessary(name):
+    edits, run_test, expected_violation = FENCING_MUTANTS[name]
+    with apply_edits(edits), pytest.raises(ViolationError, match=expected_violation):
+        run_test()
