@@ -16,7 +16,12 @@ import numpy as np
 from duotrain.commit.errors import SessionError
 from duotrain.commit.fingerprints import FingerprintLog
 from duotrain.commit.ledger import Ledger
-from duotrain.commit.record import PayloadName, Record, derive_mask_seed, derive_release_seed
+from duotrain.commit.record import (
+    PayloadName,
+    Record,
+    derive_mask_seed,
+    derive_release_seed,
+)
 from duotrain.concurrency import Notifier, discard_futures, run_all
 from duotrain.coordinator.range_checks import PASSED_KEY, RangeChecks
 from duotrain.coordinator.silo_registry import SiloRegistry
@@ -96,6 +101,7 @@ class CoordinatorAttempt:
         self._digests: dict[PayloadName, bytes] = {}
         self._has_record = False
         self._abandoned = threading.Event()
+        self._has_committed_parent = asyncio.Event()
         self.opening_time = self.parent_commit_time = time.monotonic()
         self.end_times: dict[str, float] = {}
         """The monotonic time at which each phase that has any work ended. Phases overlap."""
@@ -144,6 +150,7 @@ class CoordinatorAttempt:
     async def compute_record(self, peer_seed_hash: bytes) -> Record:
         """Return the record, once both servers have its payloads. Nothing is decided yet."""
         self.parent_commit_time = time.monotonic()
+        self._has_committed_parent.set()
         attempt, context = self.attempt, self._context
         await self._task
         seed_hashes = [peer_seed_hash]
@@ -202,11 +209,12 @@ class CoordinatorAttempt:
                 if name == "gradient" and model.clipper is not None and index < model.owner_count:
                     await send_share("clip_factor", index, share[size:])
 
-    async def _read_share(self, record: Record, name: PayloadName) -> Words:
+    async def _read_share(self, record: Record, name: PayloadName, offset: int = 0) -> Words:
         context = self._context
-        public = await context.ledger.read_payload(record, name)
-        root_seed = derive_mask_seed(context.storage_key, record.attempt)
-        stream, share = Stream(derive_payload_seed(root_seed, name)), np.empty_like(public)
+        public = (await context.ledger.read_payload(record, name))[offset:]
+        derive_seed = derive_release_seed if name == "released" else derive_mask_seed
+        seed = derive_payload_seed(derive_seed(context.storage_key, record.attempt), name)
+        stream, share = Stream(seed, offset), np.empty_like(public)
         for part, output in zip(_split_payload(public), _split_payload(share), strict=True):
             output[:] = Masked(part, stream.draw_words(part.size), context.server_index).get_share()
         return share
@@ -215,6 +223,7 @@ class CoordinatorAttempt:
         """Return once the range checks have passed, and so never if one has failed."""
         context, attempt, has_passed = self._context, self.attempt, asyncio.Event()
         _, share = await self._mailbox.get("verdict")
+        await self._wait_if_queued()
         if not self._is_plaintext:
             sending = context.range_checks.send_share(
                 attempt, share, context.silos.links, has_passed
@@ -243,6 +252,8 @@ class CoordinatorAttempt:
             await self._stage_payload(name, payload)
             return
         await self._collect_shares(share_name, row_count, masked)
+        if share_name == "export" and (export := self._find_repeated_export()):
+            masked[:] = await self._read_share(export, name, offset)
         mask_seed = derive_mask_seed(context.storage_key, self.attempt.id)
         seed = derive_payload_seed(self._release_seed if name == "released" else mask_seed, name)
         stream = Stream(seed, offset)
@@ -254,6 +265,16 @@ class CoordinatorAttempt:
             else:
                 part += await self._receive_opening(name, part.size)
         await self._stage_payload(name, payload)
+
+    def _find_repeated_export(self) -> Record | None:
+        """Return the committed export of the attempt's step, if the loss runs on shares.
+
+        A further export repeats its payload. In a second computation, a server's errors could
+        cancel the last update, and the two models would show that update to the banks.
+        """
+        export = self._context.ledger.get_latest("export")
+        is_repeated = export is not None and export.step == self.attempt.step
+        return export if is_repeated and self._context.model.shared_loss is not None else None
 
     async def _receive_opening(self, name: messages.OpeningName, size: int) -> Words:
         words: Words = await self._mailbox.get(("opening", name))
@@ -278,7 +299,17 @@ class CoordinatorAttempt:
         parts = self._context.model.list_released_parts(self.attempt.kind)
         payload = np.empty(sum(part.size for part in parts), np.int64)
         await self._join_parts(payload)
+        await self._wait_if_queued()
         await self._stage_payload("released", payload)
+
+    async def _wait_if_queued(self) -> None:
+        """In a streamed job, wait for the parent's commit.
+
+        A failed range check forbids every retry, so it must not precede the commit of an earlier
+        step. And the ledger keeps a staged payload for only a few records.
+        """
+        if self._context.model.is_streamed:
+            await self._has_committed_parent.wait()
 
     async def _join_parts(self, payload: Words) -> None:
         """Join the masked parts, of which each server's workers finish some."""

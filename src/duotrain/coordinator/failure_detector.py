@@ -53,7 +53,12 @@ class _Probe:
 
 
 class LatenessDetector:
-    def __init__(self, ledger: Ledger, is_server_down: Callable[[], object]) -> None:
+    """queued_count is how many more records a silo may lag, because no step needs them."""
+
+    def __init__(
+        self, ledger: Ledger, is_server_down: Callable[[], object], queued_count: int = 0
+    ) -> None:
+        self._max_lag_count = MAX_LAG_RECORD_COUNT + queued_count
         self.clock_seconds = 0.0
         self.step_seconds = INITIAL_STEP_SECONDS
         """The median duration of the recent steps' successful attempts."""
@@ -214,4 +219,4 @@ class LatenessDetector:
         is_overdue = self.clock_seconds - start_seconds >= self._get_stall_timeout()
         if is_overdue and link.applied.index < self._newest_applied_index:
             return True
-        return self._ledger.record_count - 1 - link.applied.index > MAX_LAG_RECORD_COUNT
+        return self._ledger.record_count - 1 - link.applied.index > self._max_lag_count

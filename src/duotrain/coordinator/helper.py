@@ -25,6 +25,7 @@ from duotrain.protocol.attempts import (
 from duotrain.protocol.failures import ProtocolViolation
 from duotrain.protocol.messages import NONCE_BYTES
 from duotrain.protocol.release_policy import allows_release, list_next_kinds
+from duotrain.protocol.streaming import MAX_OPEN_ATTEMPT_COUNT
 from duotrain.runtime.links import ExclusiveLink
 from duotrain.runtime.options import NodeOptions
 from duotrain.training.plan_history import PLAN_REFUSAL, PlanHistory, PlanReport
@@ -91,7 +92,7 @@ class Helper:
         finally:
             if seconds := self._get_running_seconds():  # A crashed orchestrator cannot count this.
                 self._failures.record_failure("the session ended", seconds)
-            for proposal in self._proposals.values():
+            for proposal in reversed(self._proposals.values()):  # See `_close_proposals`.
                 proposal.task.cancel()
 
     def _get_running_seconds(self) -> float:
@@ -188,7 +189,8 @@ class Helper:
         """The open proposals form one chain, so no record has two of them at a time."""
         if len(attempt.id) != NONCE_BYTES or attempt.id in self._proposals:
             refuse_attempt(attempt, "its nonce is not fresh")
-        if len(self._proposals) >= MAX_OPEN_PROPOSAL_COUNT:
+        queued_count = MAX_OPEN_ATTEMPT_COUNT * self._context.model.is_streamed
+        if len(self._proposals) >= MAX_OPEN_PROPOSAL_COUNT + queued_count:
             refuse_attempt(attempt, f"{len(self._proposals)} other attempts are open")
         parent = self._find_parent(attempt)
         check_succession(attempt, parent)
@@ -244,7 +246,10 @@ class Helper:
             raise ProtocolViolation("the orchestrator committed an attempt that has not begun")
 
     def _close_proposals(self, proposal_id: bytes) -> None:
-        """Close the proposal, if it is open, and all that depend on it."""
+        """Close the proposal, if it is open, and all that depend on it.
+
+        The last one closes first, because a worker starts a queued attempt when its parent closes.
+        """
         while proposal_id in self._proposals:
             self._proposals.popitem()[1].task.cancel()
             self._cache_id = b""
@@ -302,7 +307,7 @@ class Helper:
 
     def _request_weights(self) -> None:
         balancer = self._context.workers.balancer
-        balancer.update_weights()
+        balancer.update_weights(len(self._proposals) * self._context.model.is_streamed)
         if (weights := balancer.get_weights()) != self._requested_weights:
             self._requested_weights = weights
             self._context.peer.send(messages.WorkerWeights(weights))

@@ -46,6 +46,7 @@ class WorkerBalancer:
         self._round_trips: dict[str, float] = {}
         self._levels = dict.fromkeys(hosts, float(MAX_WORKER_WEIGHT))
         self._weights = dict.fromkeys(hosts, MAX_WORKER_WEIGHT)
+        self._queued_weights: deque[dict[str, int]] = deque()
 
     def get_weights(self) -> list[int]:
         return [self._weights[host] for host in self._hosts]
@@ -53,8 +54,15 @@ class WorkerBalancer:
     def add_sample(self, worker_index: int, round_trip_seconds: float) -> None:
         self._samples[self._hosts[worker_index]].append(round_trip_seconds)
 
-    def update_weights(self) -> None:
-        """Call once per step. Nothing changes until every machine has a new sample."""
+    def update_weights(self, queued_count: int = 0) -> None:
+        """Call once per step. Nothing changes until every machine has a new sample.
+
+        The samples show a change only after queued_count attempts. Until then, a weight stays
+        between half of the sampled one and one more than it.
+        """
+        self._queued_weights.append(dict(self._weights))
+        while len(self._queued_weights) > queued_count + 1:
+            self._queued_weights.popleft()
         if len(self._samples) < len(self._weights):
             return
         for host, samples in self._samples.items():
@@ -71,7 +79,11 @@ class WorkerBalancer:
         # Only ratios matter, so the highest level is always the maximum.
         shift = max(0.0, MAX_WORKER_WEIGHT - max(self._levels.values()))
         for host, level in self._levels.items():
-            self._levels[host] = level = min(float(MAX_WORKER_WEIGHT), level + shift)
+            level += shift
+            if queued_count:
+                sampled_weight = self._queued_weights[0][host]
+                level = min(max(level, sampled_weight // 2), sampled_weight + 1)
+            self._levels[host] = level = min(float(MAX_WORKER_WEIGHT), level)
             if abs(level - self._weights[host]) >= HYSTERESIS:
                 self._weights[host] = round(level)
 

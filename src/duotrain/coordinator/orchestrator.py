@@ -2,7 +2,8 @@
 
 Up to three attempts are open: one commits, the next runs on its results, and the silos send
 material ahead for the third. An attempt is dropped whenever its parent is. A checkpoint changes no
-state, so its successor runs beside it and only commits after it.
+state, so its successor runs beside it and only commits after it. For a streamed job,
+stream_planner.py opens further attempts.
 """
 
 import asyncio
@@ -24,6 +25,7 @@ from duotrain.coordinator.record_stream import SiloLink
 from duotrain.coordinator.release_gate import ReleaseGate
 from duotrain.coordinator.retry_policy import RetryPolicy
 from duotrain.coordinator.step_timing import StepTimingLog
+from duotrain.coordinator.stream_planner import StreamPlanner
 from duotrain.errors import ConfigError, DuotrainError, RangeError
 from duotrain.monitoring.wait_report import WaitFilter, WaitForwarder
 from duotrain.protocol import messages
@@ -101,6 +103,9 @@ class Orchestrator:
         self._stragglers.silo_loads.configure_links(
             WORD_BYTES * self._context.model.silo.layout.size, is_remote(options.consortium)
         )
+        self._stream: StreamPlanner | None = None
+        if context.model.is_streamed:
+            self._stream = StreamPlanner(context.model, self._stragglers.get_step_seconds)
         self._undeferrable_names: list[str] = []  # The late silos of a plan that was just refused.
         self._attempts: list[OpenAttempt] = []  # The running attempt, then its successors.
         self._checkpoint_seconds = 0.0  # The next step has run for this long when it begins.
@@ -111,7 +116,7 @@ class Orchestrator:
         self._cache_id = b""
         self._newest_step_id: bytes | None = None
         self._chunk_row_count = choose_chunk_row_count(
-            options.job, options.consortium, context.model.fused is not None
+            options.job, options.consortium, context.model.fused is not None, bool(self._stream)
         )
         self._timing = StepTimingLog(context.monitor, context.model.worker_count)
         self._watchdog = ProgressWatchdog(
@@ -207,7 +212,11 @@ class Orchestrator:
             return None
         if self._stragglers.has_unready_link(attempt.plan):
             return None
-        server_counts = self._timing.meter.message_count, self._context.workers.get_progress_count()
+        meter = self._timing.meter
+        own_count = meter.message_count
+        if self._stream is not None:  # Later attempts advance although this one has stalled.
+            own_count = meter.sum_bytes([attempt.execution.attempt.id] if attempt.execution else [])
+        server_counts = own_count, self._context.workers.get_progress_count()
         return attempt, server_counts, sum(attempt.progress_counts.values())
 
     async def _abort_stalled_attempts(self) -> None:
@@ -294,7 +303,6 @@ class Orchestrator:
             else:
                 await context.changes.wait_for_change()
         attempt.unfinished_links = set(plan.links)
-        task_costs = [task.cost for task in list_parameter_tasks(context.model, kind)]
         counts = plan.row_counts or [0] * len(context.silos.names)
         row_counts = {link.silo_index: counts[link.silo_index] for link in plan.links}
         silo_loads = self._stragglers.silo_loads
@@ -309,9 +317,7 @@ class Orchestrator:
             list(row_counts),
             plan.row_counts,
             list(position.debts),
-            silo_loads.choose_dealers(
-                row_counts, count_term_bytes(context.model, kind), task_costs
-            ),
+            self._choose_dealers(kind, row_counts),
             self._cache_id if kind in UPDATE_KINDS else b"",
             [context.workers.balancer.get_weights(), self._helper_weights] * can_use_weights,
             self._worker_machines * can_use_weights,
@@ -334,14 +340,28 @@ class Orchestrator:
             link.connection.on_transfer = self._timing.meter.count_silo
         for link in plan.links:
             link.connection.send(announcement)
+        if self._stream is not None:
+            self._stream.record_announcement(accepted, context.silos.layout.table_sizes)
         self._open_successor()
         return attempt.execution
 
-    def _open_successor(self) -> None:
-        """Keep the pipeline full. Checkpoints do not count."""
+    def _choose_dealers(self, kind: Kind, row_counts: dict[int, int]) -> list[int]:
+        if self._stream is not None:
+            return self._stream.choose_dealers(kind, row_counts)
+        model, silo_loads = self._context.model, self._stragglers.silo_loads
+        task_costs = [task.cost for task in list_parameter_tasks(model, kind)]
+        return silo_loads.choose_dealers(row_counts, count_term_bytes(model, kind), task_costs)
+
+    def _has_capacity(self) -> bool:
+        if self._stream is not None:
+            return self._stream.has_capacity()
         depth = PIPELINE_DEPTH if self._context.model.has_final_plans else PIPELINE_DEPTH - 1
+        return sum(attempt.kind != "checkpoint" for attempt in self._attempts) < depth
+
+    def _open_successor(self) -> None:
+        """Keep the pipeline full."""
         execution = self._attempts[-1].execution if self._attempts else None
-        if execution is None or sum(item.kind != "checkpoint" for item in self._attempts) >= depth:
+        if execution is None or not self._has_capacity():
             return
         head = execution.next_head
         may_open = head.kind in ("step", "checkpoint") and self._has_hellos(head)
@@ -377,14 +397,21 @@ class Orchestrator:
         self._stragglers.failures.remove_links(cast("Plan", attempt.plan).links)
         self._attempts.remove(attempt)
         execution.close()
+        queued_count = 0
+        if self._stream is not None:
+            self._stream.record_commit(record.attempt)
+            queued_count = len(self._attempts)
         self._timing.write_steps()
-        self._context.workers.balancer.update_weights()
+        self._context.workers.balancer.update_weights(queued_count)
         seconds = execution.end_times["commit"] - execution.parent_commit_time
         if record.kind == "step":
             end_times = execution.end_times
             sum_time = end_times.get("silo_sum", end_times.get("server_sum", -math.inf))
             self._stragglers.record_step(
-                record.attempt, self._checkpoint_seconds + seconds, end_times["commit"] - sum_time
+                record.attempt,
+                self._checkpoint_seconds + seconds,
+                end_times["commit"] - sum_time,
+                end_times["commit"] - execution.opening_time,
             )
             self._watchdog.record_step()
             self._timing.add_step(
@@ -430,7 +457,9 @@ class Orchestrator:
         return execution, outcome
 
     def _drop_attempts(self) -> None:
-        for attempt in self._attempts:
+        if self._stream is not None:
+            self._stream.record_abort()
+        for attempt in reversed(self._attempts):  # Each would start when its parent closes.
             discard_futures([attempt.opening])
             self._context.peer.send(messages.Close(attempt.proposal_id))
             if attempt.execution is not None and attempt.plan is not None:
@@ -463,6 +492,8 @@ class Orchestrator:
             for attempt in self._find_attempts(message.attempt_id):
                 attempt.unfinished_links.discard(link)
                 attempt.state_digests.add(message.state_digest)
+                if self._stream is not None:
+                    self._stream.record_done(link.silo_index, message.attempt_id)
                 if not attempt.unfinished_links:
                     attempt.all_finished.set()
         elif isinstance(message, messages.Failure) and message.reason == PLAN_REFUSAL:

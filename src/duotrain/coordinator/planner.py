@@ -18,12 +18,14 @@ from duotrain.coordinator.progress_watchdog import MIN_ATTEMPT_TIMEOUT_SECONDS
 from duotrain.coordinator.record_stream import SiloLink
 from duotrain.coordinator.replica_failures import TOLERATED_FAILURE_COUNT, ReplicaFailures
 from duotrain.protocol import messages
+from duotrain.protocol.streaming import MAX_OPEN_ATTEMPT_COUNT
 from duotrain.training.plan_history import PlanHistory
 from duotrain.training.schedule import ChainHead, Kind
 
 # Times within an attempt, as multiples of the median step time.
 EARLY_PROBE_STEPS = 0.75
 OVERDUE_STEPS = 1.25
+STREAMED_OVERDUE_STEPS = 3.0  # A retry would discard the workers' buffer.
 PROBE_INTERVAL_STEPS = 0.25
 
 MAX_EARLY_PROBE_LINK_COUNT = 64
@@ -44,7 +46,7 @@ SLOWNESS_WINDOW_STEPS = 5
 MIN_SLOWNESS = 2.0
 MAX_TIMED_ATTEMPT_COUNT = 8
 
-RETAINED_STEP_COUNT = 16
+RETAINED_STEP_COUNT = MAX_OPEN_ATTEMPT_COUNT + 16
 """More steps than can be open at once, because an abort plans each of them again."""
 
 
@@ -64,7 +66,9 @@ class StragglerPolicy:
         self.silo_loads = SiloBalancer(context.model.job.training.batch_size)
         self._context = context
         self._silos = context.silos
-        self._detector = LatenessDetector(context.ledger, is_server_down)
+        self._queued_count = MAX_OPEN_ATTEMPT_COUNT * context.model.is_streamed
+        self._overdue_steps = STREAMED_OVERDUE_STEPS if self._queued_count else OVERDUE_STEPS
+        self._detector = LatenessDetector(context.ledger, is_server_down, self._queued_count)
         self.failures = ReplicaFailures(lambda: self._detector.clock_seconds, is_server_down)
         self._late_seconds: dict[str, float] = {}
         self._running_links: list[SiloLink] = []
@@ -88,6 +92,9 @@ class StragglerPolicy:
         """The late or failing silos that block training, and for how long they have done so."""
         return self._late_seconds | self.failures.get_failing_seconds(self._running_links)
 
+    def get_step_seconds(self) -> float:
+        return self._detector.step_seconds
+
     def get_late_names(self) -> list[str]:
         return list(self._late_seconds)
 
@@ -99,19 +106,26 @@ class StragglerPolicy:
         await self._detector.run(self.failures.discard_recent_failures)
 
     def record_step(
-        self, attempt_id: bytes, seconds: float, sum_age_seconds: float = math.inf
+        self,
+        attempt_id: bytes,
+        seconds: float,
+        sum_age_seconds: float = math.inf,
+        open_seconds: float = 0.0,
     ) -> None:
         """A step that runs ahead of its parent's commit starts when the parent's silos are done and
         their sum is complete, because a Done can overtake the silo's term.
 
-        sum_age_seconds is the time since this step's sum was complete.
+        sum_age_seconds is the time since this step's sum was complete. A streamed step starts at
+        its announcement, open_seconds ago.
         """
         self._detector.record_step(seconds)
         done_times = self._done_times.pop(attempt_id, {})
         self.silo_loads.record_step({link.silo_index: t for link, t in done_times.items()}, seconds)
         now = asyncio.get_running_loop().time()
         start_time = now - seconds
-        if self._context.model.has_final_plans:
+        if self._context.model.is_streamed:
+            start_time = now - open_seconds
+        elif self._context.model.has_final_plans:
             start_time = min(start_time, self._last_done_time)
         last_done_time = max(done_times.values(), default=math.inf)
         self._last_done_time = max(last_done_time, now - sum_age_seconds)
@@ -128,7 +142,7 @@ class StragglerPolicy:
             self.silo_loads.record_rate(link.silo_index, message.upload_mbit)
             done_times = self._done_times.setdefault(message.attempt_id, {})
             done_times[link] = asyncio.get_running_loop().time()
-            if len(self._done_times) > MAX_TIMED_ATTEMPT_COUNT:
+            if len(self._done_times) > MAX_TIMED_ATTEMPT_COUNT + self._queued_count:
                 del self._done_times[next(iter(self._done_times))]
         elif isinstance(message, messages.Applied):
             self._detector.record_applied(message.index)
@@ -230,7 +244,7 @@ class StragglerPolicy:
                     interval = PROBE_INTERVAL_STEPS * max(step_seconds, elapsed_seconds / 2)
                     interval = max(MIN_PROBE_INTERVAL_SECONDS, interval)
                     next_probe_seconds = elapsed_seconds + min(MAX_PROBE_INTERVAL_SECONDS, interval)
-                is_overdue = elapsed_seconds >= OVERDUE_STEPS * step_seconds
+                is_overdue = elapsed_seconds >= self._overdue_steps * step_seconds
                 candidates = plan.links if is_overdue else unfinished_links
                 late_links = [link for link in candidates if detector.is_late(link)]
                 self._report_links(late_links, elapsed_seconds)
@@ -310,9 +324,13 @@ class StragglerPolicy:
             row_counts = []
         participants = [index for index, count in enumerate(row_counts) if count]
         if kind in ("checkpoint", "export"):  # One silo shares its state, or deals for the update.
+            sizes = silos.layout.table_sizes
+            if kind == "export" and self._context.model.is_streamed:
+                # A small silo's steps may never fill its uplink, so a slow one can be unknown.
+                sizes = [-size for size in sizes]
             ranks = (
                 (not best_links[i], i in late_silos, self.silo_loads.get_rate_deficit(i), size, i)
-                for i, size in enumerate(silos.layout.table_sizes)
+                for i, size in enumerate(sizes)
             )
             participants = [min(ranks)[-1]]
         return row_counts, {index: best_links[index] for index in participants}

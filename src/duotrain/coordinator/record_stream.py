@@ -6,10 +6,11 @@ import functools
 from weakref import WeakValueDictionary
 
 import msgspec
+import numpy as np
 
 from duotrain.commit.errors import PrunedPayloadError
 from duotrain.commit.ledger import Ledger
-from duotrain.commit.record import Record, find_release_seed
+from duotrain.commit.record import Record, compute_payload_digest, find_release_seed
 from duotrain.concurrency import run_first
 from duotrain.coordinator.metrics_store import MetricsStore
 from duotrain.net.connection import Connection
@@ -23,6 +24,7 @@ WINDOW_RECORD_COUNT = 8
 MAX_CACHED_HALF_BYTES = 2**26
 MAX_LIVE_LAG_COUNT = 4
 """A silo that is at most this many records behind still holds the sums that the workers sent."""
+_EMPTY_DIGEST = compute_payload_digest(np.empty(0, np.int64))
 
 
 class ReleaseSource:
@@ -47,6 +49,8 @@ class ReleaseSource:
         self.get_release = functools.lru_cache(2 * WINDOW_RECORD_COUNT)(self._create_release)
 
     async def read_half(self, record: Record) -> Words:
+        if record.payload_digests["released"] == _EMPTY_DIGEST:
+            return np.empty(0, np.int64)  # A silo that has paused may need it after its pruning.
         if record.index not in self._halves:
             async with self._read_locks.setdefault(record.index, asyncio.Lock()):
                 if record.index not in self._halves:

@@ -6,9 +6,10 @@ from collections.abc import Hashable
 from typing import Any
 
 from duotrain.backlog import Backlog
+from duotrain.protocol.streaming import MAX_OPEN_ATTEMPT_COUNT
 
 MAX_OPEN_MAILBOXES = 16
-MAX_REMEMBERED_ATTEMPTS = 256
+MAX_REMEMBERED_ATTEMPTS = 4 * MAX_OPEN_ATTEMPT_COUNT
 
 
 class Mailbox:

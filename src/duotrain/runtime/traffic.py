@@ -1,13 +1,15 @@
 """Counts the bytes of each attempt's messages, by link."""
 
 from collections import Counter
+from collections.abc import Iterable
 from typing import Any
 
 from duotrain.net.connection import TransferHandler
 from duotrain.protocol.data_messages import Assignment
 from duotrain.protocol.messages import Announce, Release
+from duotrain.protocol.streaming import MAX_OPEN_ATTEMPT_COUNT
 
-MAX_COUNTED_ATTEMPTS = 64
+MAX_COUNTED_ATTEMPTS = MAX_OPEN_ATTEMPT_COUNT + 64
 """The counts of a message that follows its attempt's report are dropped after this many others."""
 
 
@@ -24,6 +26,9 @@ class TrafficMeter:
         self.count_silo = self._create_handler("silos_to_orchestrator", "orchestrator_to_silos")
         self.count_peer = self._create_handler("between_servers", "between_servers")
         self.count_inside = self._create_handler("inside_orchestrator", "inside_orchestrator")
+
+    def sum_bytes(self, attempt_ids: Iterable[bytes]) -> int:
+        return sum(self._counts[key].total() for key in attempt_ids if key in self._counts)
 
     def take_counts(self, attempt_id: bytes) -> Counter[str]:
         return self._counts.pop(attempt_id, Counter())

@@ -1,6 +1,7 @@
 """A silo's part of one attempt: it selects rows, directs its executors and shares their sums."""
 
 import asyncio
+import itertools
 import math
 from collections.abc import Callable, Sequence
 from concurrent.futures import Executor
@@ -94,6 +95,7 @@ class SiloAttempt:
         self._earlier = [other for other in earlier if other.attempt.kind != "checkpoint"]
         self._sum_sizes = context.model.get_sum_sizes(attempt.kind)
         self._row_executors: list[int] = []
+        self._busy_executor_count = 0
         self._clip_executor: int | None = None
         self._parent_index = attempt.index - len(attempt.parent_attempts)
         self._parent_step = attempt.step - (attempt.kind == "step")
@@ -165,7 +167,7 @@ class SiloAttempt:
         context.changes.notify()
         if self._clip_executor is not None:
             await self._send_silo_squares(self._clip_executor)
-        await self._verify_weights(state_digest)
+        await self._finish_upload(state_digest, [*itertools.chain(*collectors)])
         rate = context.executors.link.rates.upload / BYTES_PER_MBIT
         upload_mbit = math.ceil(rate) if rate < math.inf else 0
         orchestrator.send(messages.Done(attempt.id, state_digest, upload_mbit))
@@ -185,6 +187,10 @@ class SiloAttempt:
         if attempt.kind == "step" and len(parts) > 1 and link.rates.download < math.inf:
             self._window = SumWindow(link, attempt.step, parts, [*map(sharing.get_primary, parts)])
             context.sums.attach_window(attempt.id, attempt.step, self._window)
+
+    async def _finish_upload(self, state_digest: bytes, collectors: Sequence[Connection]) -> None:
+        """Return once Done may be sent."""
+        await self._verify_weights(state_digest)
 
     async def _verify_weights(self, state_digest: bytes) -> None:
         """Wait for the parent's commit, and compare its weights with those that the rows used.
@@ -315,6 +321,7 @@ class SiloAttempt:
         ):
             if index == 0 or command.row_indexes or command.task_pairs:
                 executor.send_command(command)
+                self._busy_executor_count += 1
 
     def _check_parent(self) -> None:
         """The newest applied record is the attempt's parent, or the step before that checkpoint."""

@@ -145,6 +145,10 @@ class SiloFollower:
         extent = (0, b"") if is_replaced else self.validations.get_extent()
         return messages.Subscribe(self.get_report(), *indexes, *extent)
 
+    def has_reached_subscription(self) -> bool:
+        """Return whether the checkpoint and the export that the session began with are applied."""
+        return self.index >= max(self._subscribed_checkpoint_index, self._newest_export_index)
+
     def can_prepare_step(self, step: int) -> bool:
         """A replay that skips the step's record would never compare the prepared sum with it."""
         return self.state.step == step - 1 and self.index >= self._subscribed_checkpoint_index

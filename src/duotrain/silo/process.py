@@ -59,6 +59,7 @@ from duotrain.silo.executor.messages import (
     OpenTables,
     RangeExceeded,
     SumReady,
+    UploadSent,
 )
 from duotrain.silo.final_metrics import needs_final_metrics, store_final_metrics
 from duotrain.silo.follower import SiloFollower
@@ -74,6 +75,7 @@ from duotrain.silo.setup_version import (
     run_with_setup_version,
     select_previous_version,
 )
+from duotrain.silo.streamed_attempt import StreamedAttempt
 from duotrain.silo.table_digest import TableDigestFile, compute_table_digest
 from duotrain.silo.validation_sums import SUMMARY_KEY
 from duotrain.training.plan_history import PlanHistory
@@ -425,7 +427,7 @@ class Silo:
             self._plan_writer,
             self._metrics_pool,
             self._broadcast,
-            timer if is_remote(options.consortium) else None,
+            timer if is_remote(options.consortium) and not self._model.is_streamed else None,
         )
 
     def _broadcast(self, message: messages.BaseMessage) -> None:
@@ -449,7 +451,8 @@ class Silo:
                 if not self._checks.file.allows_opening(spec.kind):
                     connection.send(messages.Failure(spec.id, "a range check has failed"))
                     return
-                attempt = SiloAttempt(self._context, spec, earlier)
+                attempt_type = StreamedAttempt if self._model.is_streamed else SiloAttempt
+                attempt = attempt_type(self._context, spec, earlier)
                 task = asyncio.create_task(self._run_attempt(attempt, connection))
                 self._attempts[spec.id] = attempt, task
             case messages.Close(attempt_id) if connection.peer_role == "orchestrator":
@@ -543,6 +546,12 @@ class Silo:
     def _handle_executor_event(self, event: Event) -> None:
         if isinstance(event, DataUnavailable):
             self._finish(DataError(event.reason).mark_transient(event.is_transient))
+            return
+        if isinstance(event, UploadSent) or (
+            isinstance(event, RangeExceeded) and self._model.is_streamed
+        ):
+            if entry := self._attempts.get(event.attempt_id):
+                entry[0].executor_events.put(type(event), event)
             return
         if isinstance(event, RangeExceeded):  # A worker can see this even if the attempt is closed.
             index = self._announced_indexes.get(event.attempt_id, 0)

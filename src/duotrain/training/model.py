@@ -28,6 +28,7 @@ from duotrain.training.topology import Topology, split_evenly
 
 MIN_SHARD_SIZE = 8_000
 MIN_ADAM_SHARD_SIZE = 4_200  # Adam costs several times as much per parameter as SGD.
+MAX_STREAMED_SHARD_COUNT = 3  # Per owner.
 MAX_SHARD_SIZE = 2**16
 MIN_SILO_PART_SIZE = 2**14
 MAX_SILO_PART_SIZE = 2**18
@@ -119,8 +120,11 @@ class SplitModel:
         part_count = max(1, len(self.shards), self._count_silo_parts(self.silo.layout.size))
         self.owner_count = min(part_count, max(1, worker_count))
         """The number of owners of shards or parts, at most one per worker. The last runs checks."""
-        self.has_shard_window = len(self.shards) > self.owner_count
+        max_shard_count = 1 if self.shared_loss is None else MAX_STREAMED_SHARD_COUNT
+        self.has_shard_window = len(self.shards) > max_shard_count * self.owner_count
         """Whether a worker runs a few shards at a time, and requests their material as it goes."""
+        self.is_streamed = self.shared_loss is not None and not self.has_shard_window
+        """Whether a silo uploads all of a step as soon as it is announced, seconds ahead."""
         self._create_topology = functools.lru_cache(maxsize=4)(Topology)
         self._parts: dict[tuple[str, Sum], list[SumPart]] = {}
 

@@ -108,15 +108,15 @@ class _ZeroPort:
         return Masked(zeros, zeros, 1)
 
 
-def measure_row_cost(model: SplitModel) -> Cost:
+def measure_row_cost(model: SplitModel, kind: str = "step") -> Cost:
     if not model.has_server_layers:
         return Cost()
     # An even row_count gives a split reveal equal halves, so the peer can return the message.
     row_count = min(CHUNK_ROW_COUNT, max(1, model.job.training.batch_size // 2 * 2))
-    engine = _CountingEngine(model.get_ring("step"), row_count)
+    engine = _CountingEngine(model.get_ring(kind), row_count)
     zeros = np.zeros(model.server.layout.size, np.int64)
-    port = DealerRowPort([Masked(zeros, zeros, 1)] * model.count_weight_rows("step"))
-    run_immediately(get_row_pass(model, "step").run_rows(engine, model, port, row_count))
+    port = DealerRowPort([Masked(zeros, zeros, 1)] * model.count_weight_rows(kind))
+    run_immediately(get_row_pass(model, kind).run_rows(engine, model, port, row_count))
     engine.cost.round_count = engine.round_count
     return engine.cost
 

@@ -77,9 +77,11 @@ def list_chunk_row_counts(job: Job) -> list[int]:
     return [CHUNK_ROW_COUNT, *other_counts]
 
 
-def choose_chunk_row_count(job: Job, consortium: Consortium, is_fused: bool = False) -> int:
+def choose_chunk_row_count(
+    job: Job, consortium: Consortium, is_fused: bool = False, is_streamed: bool = False
+) -> int:
     counts = list_chunk_row_counts(job)
-    if is_remote(consortium):
+    if is_remote(consortium) and not is_streamed:
         return min(counts) if is_fused and is_balanced(consortium) else CHUNK_ROW_COUNT
     return max(counts)
 

@@ -30,6 +30,7 @@ from duotrain.training.model import Sum
 from duotrain.training.programs import UPDATE_KINDS
 from duotrain.training.topology import is_balanced, is_remote
 from duotrain.worker.attempt import WorkerAttempt
+from duotrain.worker.attempt_queue import AttemptQueue
 from duotrain.worker.links import WorkerLinks, hold_sums
 from duotrain.worker.peer_outbox import is_valid_batch, split_batch
 from duotrain.worker.round_trips import RoundTripMeter
@@ -71,9 +72,10 @@ class Worker:
         self._silo_indexes = {silo.name: i for i, silo in enumerate(options.consortium.silos)}
         self._mailboxes = Mailboxes()
         self._attempts: dict[bytes, tuple[WorkerAttempt, asyncio.Task[None]]] = {}
+        self._queue = AttemptQueue()
         self._traffic = TrafficMeter()
         self._key_limit = KeyLimitCounter()
-        self._coordinator.get_progress_count = lambda: self._traffic.message_count
+        self._coordinator.get_progress_count = self._get_progress_count
         self._connected_links: set[ExclusiveLink] = set()
         end_key = options.consortium.run.bind_job_hash(get_job_hash(options.job))
         self._end_file = RunEndFile(options.state_directory, end_key)
@@ -100,6 +102,12 @@ class Worker:
             await run_first(self._result, self._linger_after_end(), *loops)
         finally:
             self._fail_attempts("the worker is stopping")
+
+    def _get_progress_count(self) -> int:
+        """Queued attempts receive material although the running ones have stalled."""
+        if self._context.model.is_streamed:
+            return self._traffic.sum_bytes(self._attempts)
+        return self._traffic.message_count
 
     def _list_validating_silos(self) -> list[Connection]:
         kinds = {attempt.spec.kind for attempt, _ in self._attempts.values()}
@@ -248,12 +256,15 @@ class Worker:
 
     def _handle_coordinator_message(self, message: Any, payload: Words) -> None:
         match message:
-            case data_messages.Assignment():
-                self._start_attempt(message)
+            case data_messages.Assignment(spec):
+                self._mailboxes.open(spec.id)
+                self._queue.add_assignment(message)
+                self._start_queued_attempts()
             case data_messages.StoredShare(attempt_id, name, index) if attempt_id in self._attempts:
                 self._attempts[attempt_id][0].inputs.put(name, index, payload)
             case messages.Close(attempt_id):
                 self._close_attempt(attempt_id)
+                self._start_queued_attempts()
             case messages.Progress(committed_step, head_index):
                 self._monitor.record_commit(committed_step)
                 self._monitor.record_head(head_index)
@@ -276,6 +287,12 @@ class Worker:
                 self._result.set_result(None)
             case messages.Finish(reason) if not self._result.done():
                 self._result.set_exception(HaltError(reason))
+
+    def _start_queued_attempts(self) -> None:
+        while assignment := self._queue.pop_startable(
+            self._context.model, (attempt.spec.kind for attempt, _ in self._attempts.values())
+        ):
+            self._start_attempt(assignment)
 
     def _start_attempt(self, assignment: data_messages.Assignment) -> None:
         if assignment.setup_version != self._context.model.job.setup_version:
@@ -332,11 +349,12 @@ class Worker:
 
     def _fail_attempts(self, reason: str) -> None:
         self._cache.clear()
-        for attempt_id in list(self._attempts):
+        for attempt_id in (*self._attempts, *self._queue.assignments):
             self._coordinator.send(messages.Failure(attempt_id, reason))
             self._close_attempt(attempt_id)
 
     def _close_attempt(self, attempt_id: bytes) -> None:
+        self._queue.assignments.pop(attempt_id, None)
         self._mailboxes.close(attempt_id)
         self._cache.discard_before(attempt_id)
         if attempt_id in self._attempts:

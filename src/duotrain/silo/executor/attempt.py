@@ -36,6 +36,7 @@ from duotrain.silo.executor.messages import (
     Prepare,
     RangeExceeded,
     SumReady,
+    UploadSent,
 )
 from duotrain.training.dealer_ports import DealerParameterPort, DealerRowPort, create_row_masks
 from duotrain.training.model import SILO_TERM_SUMS, SplitModel, Sum
@@ -72,7 +73,9 @@ class ExecutorAttempt:
         self.mailbox = Mailbox()
         self.progress_count = 0
         """The computations that have begun. Their number depends only on the public plan."""
+        self.connections: dict[Connection, None] = {}
         self._context = context
+        self._is_streamed_step = context.model.is_streamed and command.kind == "step"
         self._command = command
         self._is_plaintext = context.model.job.mode == "plaintext"
         self._root_seed = context.fingerprints.generate_seed().derive(self.id)
@@ -110,6 +113,15 @@ class ExecutorAttempt:
         routes, tasks = self._row_indexes, self._command.task_pairs
         await run_all([*map(self._deal_parameter_task, tasks), *map(self._run_route, routes)])
         self._row_masks.clear()  # The next step draws its own before this one closes.
+        if self._context.model.is_streamed:
+            for connection in self.connections:  # The rest fills the link during the next dealing.
+                await connection.wait_for_capacity(MATERIAL_MESSAGE_BYTES)
+            self._context.send_event(UploadSent(self.id))
+
+    async def _get_connections(self, pair: Pair) -> list[Connection]:
+        connections = await self._context.get_connections(pair)
+        self.connections.update(dict.fromkeys(connections))
+        return connections
 
     async def _wait_for_own_iteration(self) -> None:
         """Call before each computation, so that Pings are answered between two of them.
@@ -132,7 +144,7 @@ class ExecutorAttempt:
             run_immediately(definition.program(context, dealer, port))
 
         task = TaskId(self._context.settings.silo_index, None, task_index)
-        connections = await self._context.get_connections(self._command.task_pairs[task_index])
+        connections = await self._get_connections(self._command.task_pairs[task_index])
         if model.has_shard_window and definition.program is run_shard and not self._is_plaintext:
             await self._deal_on_request(task, connections, run_program)
             return
@@ -163,9 +175,13 @@ class ExecutorAttempt:
         context, command, model = self._context, self._command, self._context.model
         row_indexes = self._row_indexes[route_index]
         spans = self._chunks[route_index]
-        connections = await context.get_connections(command.route_pairs[route_index])
+        connections = await self._get_connections(command.route_pairs[route_index])
+        window_size = command.chunk_plan.window_size
 
         async def run_chunk(index: int) -> None:
+            if self._is_streamed_step and index >= window_size:  # This bounds a worker's memory.
+                task = TaskId(context.settings.silo_index, route_index, index - window_size)
+                await self.mailbox.get((task, 0 if self._is_plaintext else task.primary_index))
             chunk = context.data.read_chunk(
                 row_indexes[spans[index]], context.settings.global_offset
             )
@@ -190,7 +206,7 @@ class ExecutorAttempt:
                 context.send_event(RangeExceeded(self.id, str(error)))
                 raise
 
-        await run_window(run_checked_chunk, len(spans), command.chunk_plan.window_size)
+        await run_window(run_checked_chunk, len(spans), window_size)
 
     async def _run_row_task(
         self,
@@ -219,7 +235,7 @@ class ExecutorAttempt:
                 port.add_offsets(self._terms)
                 self._count_chunk(Sum.SERVER)
             revealed: Words = np.empty(0, np.int64)
-            if phase <= row_pass.reveal_count:
+            if phase <= row_pass.reveal_count and not self._is_streamed_step:
                 revealed = (await self._receive_output(task, dealer)).reshape(row_count, -1)
                 await self._wait_for_own_iteration()
             await primary.wait_for_capacity(TASK_CAPACITY_BYTES)

@@ -109,7 +109,9 @@ class Executor:
         has_silent_peer = self._congestion.poll_peers(self._detectors.values())
         is_ready = all(map(self._is_connected, self._own_workers))
         is_stalled = has_silent_peer or not all(map(self._is_connected, self._workers))
-        progress_count = sum(attempt.progress_count for attempt, _ in self._attempts.values())
+        counts = [attempt.progress_count for attempt, _ in self._attempts.values()]
+        # Later attempts of a streamed job advance although the oldest one has stalled.
+        progress_count = sum(counts[:1] if self._context.model.is_streamed else counts)
         progress_count += sum(each.progress_report_count for each in self._detectors.values())
         return messages.Pong(is_ready, is_stalled=is_stalled, progress_count=progress_count)
 
@@ -121,6 +123,11 @@ class Executor:
         keys = [(index, pair[index]) for index in self._servers]
         await self._changes.wait_until(lambda: all(key in self._detectors for key in keys))
         return [self._detectors[key].connection for key in keys]
+
+    def list_connections(self, attempt_id: bytes) -> list[Connection]:
+        """Return the connections that the attempt's tasks have used."""
+        entry = self._attempts.get(attempt_id)
+        return list(entry[0].connections) if entry else []
 
     def _is_connected(self, worker_index: int) -> bool:
         return all((index, worker_index) in self._detectors for index in self._servers)

@@ -87,6 +87,12 @@ class SumReady(msgspec.Struct, frozen=True, tag=True):
     """With Sum.SILO of a validation that has sub-bins, the keys of the executor's rows."""
 
 
+class UploadSent(msgspec.Struct, frozen=True, tag=True):
+    """Nearly all of the executor's upload for an attempt of a streamed job has left its process."""
+
+    attempt_id: bytes
+
+
 class RangeExceeded(msgspec.Struct, frozen=True, tag=True):
     """One of the silo's own range checks failed. The reason names only a layer."""
 
@@ -102,7 +108,7 @@ class DataUnavailable(msgspec.Struct, frozen=True, tag=True):
 
 
 Command = OpenTables | Prepare | Start | TaskInput | Close
-Event = SumReady | RangeExceeded | DataUnavailable | Failure
+Event = SumReady | UploadSent | RangeExceeded | DataUnavailable | Failure
 ChildCommand = Command | Ping
 ChildEvent = Event | Pong
 
