@@ -71,7 +71,8 @@ def test_cache_of_released_payloads_is_bounded_by_bytes():
     async def read_halves():
         source = ReleaseSource(mock.Mock(read_payload=read_payload), b"", 0, True, mock.Mock())
         for index in range(ATTEMPT_COUNT):
-            await asyncio.gather(*(source.read_half(mock.Mock(index=index)) for _ in range(3)))
+            record = mock.Mock(index=index, payload_digests={"released": b"digest"})
+            await asyncio.gather(*(source.read_half(record) for _ in range(3)))
         return sum(reference() is not None for reference in references)
 
     assert asyncio.run(read_halves()) <= 2

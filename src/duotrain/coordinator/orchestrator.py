@@ -99,12 +99,13 @@ class Orchestrator:
         self._gate = ReleaseGate(context)
         self._skips_to_export = False
         self._waits = PartyWaits(context, peer_link)
-        self._stragglers = StragglerPolicy(context, self._waits.is_server_down)
+        is_streamed = context.model.is_streamed
+        self._stragglers = StragglerPolicy(context, self._waits.is_server_down, is_streamed)
         self._stragglers.silo_loads.configure_links(
             WORD_BYTES * self._context.model.silo.layout.size, is_remote(options.consortium)
         )
         self._stream: StreamPlanner | None = None
-        if context.model.is_streamed:
+        if is_streamed:
             self._stream = StreamPlanner(context.model, self._stragglers.get_step_seconds)
         self._undeferrable_names: list[str] = []  # The late silos of a plan that was just refused.
         self._attempts: list[OpenAttempt] = []  # The running attempt, then its successors.
@@ -116,7 +117,7 @@ class Orchestrator:
         self._cache_id = b""
         self._newest_step_id: bytes | None = None
         self._chunk_row_count = choose_chunk_row_count(
-            options.job, options.consortium, context.model.fused is not None, bool(self._stream)
+            options.job, options.consortium, context.model.fused is not None, is_streamed
         )
         self._timing = StepTimingLog(context.monitor, context.model.worker_count)
         self._watchdog = ProgressWatchdog(

@@ -62,12 +62,18 @@ def _get_replica_key(link: SiloLink) -> tuple[int, int]:
 
 
 class StragglerPolicy:
-    def __init__(self, context: ServerContext, is_server_down: Callable[[], object]) -> None:
+    def __init__(
+        self,
+        context: ServerContext,
+        is_server_down: Callable[[], object],
+        is_streamed: bool = False,
+    ) -> None:
+        self._is_streamed = is_streamed
         self.silo_loads = SiloBalancer(context.model.job.training.batch_size)
         self._context = context
         self._silos = context.silos
-        self._queued_count = MAX_OPEN_ATTEMPT_COUNT * context.model.is_streamed
-        self._overdue_steps = STREAMED_OVERDUE_STEPS if self._queued_count else OVERDUE_STEPS
+        self._queued_count = MAX_OPEN_ATTEMPT_COUNT * is_streamed
+        self._overdue_steps = STREAMED_OVERDUE_STEPS if is_streamed else OVERDUE_STEPS
         self._detector = LatenessDetector(context.ledger, is_server_down, self._queued_count)
         self.failures = ReplicaFailures(lambda: self._detector.clock_seconds, is_server_down)
         self._late_seconds: dict[str, float] = {}
@@ -123,7 +129,7 @@ class StragglerPolicy:
         self.silo_loads.record_step({link.silo_index: t for link, t in done_times.items()}, seconds)
         now = asyncio.get_running_loop().time()
         start_time = now - seconds
-        if self._context.model.is_streamed:
+        if self._is_streamed:
             start_time = now - open_seconds
         elif self._context.model.has_final_plans:
             start_time = min(start_time, self._last_done_time)
@@ -325,7 +331,7 @@ class StragglerPolicy:
         participants = [index for index, count in enumerate(row_counts) if count]
         if kind in ("checkpoint", "export"):  # One silo shares its state, or deals for the update.
             sizes = silos.layout.table_sizes
-            if kind == "export" and self._context.model.is_streamed:
+            if kind == "export" and self._is_streamed:
                 # A small silo's steps may never fill its uplink, so a slow one can be unknown.
                 sizes = [-size for size in sizes]
             ranks = (
