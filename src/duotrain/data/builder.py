@@ -78,7 +78,7 @@ def _scan_file(request: BuildRequest, path: Path) -> Scan:
         if request.samples_rows:
             # A row that two files share is a repetition even if its weights differ.
             sampler.add_rows(np.delete(batch.values, -2, 0) if job.data.weight else batch.values)
-        inputs = inputs.add_values(job, batch.values)
+        inputs = inputs.add_values(job, batch.values, selector.batch_flags if selector else None)
         is_small = profiler.row_count * len(batch.values) <= SMALL_TABLE_VALUE_COUNT
         kept_batches = [*kept_batches, batch] if is_small else []
     values = row_numbers = None

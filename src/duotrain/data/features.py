@@ -123,17 +123,6 @@ def transform_row_weights(job: Job, weights: Floats, location: ColumnLocation) -
     return np.where(weights < _MIN_POSITIVE_ROW_WEIGHT, 0.0, weights)
 
 
-def check_largest_row_weight(job: Job, path: Path, largest_weight: float) -> None:
-    """Refuse a file whose weights are all too small for the resolution of the gradients."""
-    if 0 < largest_weight < (minimum := job.data.max_row_weight / MAX_ROW_WEIGHT):
-        raise DataError(
-            f"{path}: the largest row weight in column {job.data.weight!r} is {largest_weight:g}, "
-            f"and the resolution of the gradients needs {minimum:g} (data.max_weight / "
-            f"{MAX_ROW_WEIGHT}); multiply every bank's weights by one factor, or lower "
-            "data.max_weight"
-        )
-
-
 def prepare_rows(job: Job, path: Path, batch: ValueBatch, statistics: Statistics) -> Rows:
     """Standardize and round each value by itself, so that the result is the same in any silo."""
     numeric_count, input_count = len(job.data.numeric), len(job.data.input_names)

@@ -17,6 +17,8 @@ class HoldoutSelector:
         self._threshold = np.uint64(int(spec.validation_fraction * 2**64))
         self._bitmap = bytearray()
         self._unpacked_flags: NDArray[np.bool_] = np.empty(0, np.bool_)
+        self.batch_flags: NDArray[np.bool_] = np.empty(0, np.bool_)
+        """Whether each row of the last `add_rows` is held out."""
         self._null_key_count = 0
         self._distinct_hashes: Hashes = np.empty(0, np.uint64)
 
@@ -31,7 +33,8 @@ class HoldoutSelector:
             hashes = np.where(is_null, hashes, key_hashes)
         if len(self._distinct_hashes) <= MAX_COUNTED_KEY_COUNT:
             self._distinct_hashes = np.union1d(self._distinct_hashes, hashes)
-        flags = np.concatenate([self._unpacked_flags, hashes < self._threshold])
+        self.batch_flags = hashes < self._threshold
+        flags = np.concatenate([self._unpacked_flags, self.batch_flags])
         flags, self._unpacked_flags = np.split(flags, [len(flags) // 8 * 8])
         self._bitmap += _pack_flags(flags)
 

@@ -1,26 +1,32 @@
-"""What a table adds to the setup sum besides its moments: the columns with values, and a hash."""
+"""What a table adds to the setup sum besides its moments."""
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
 from duotrain.compatibility.row_fingerprints import count_fingerprints, extend_row_hash
 from duotrain.config.job import Job
+from duotrain.data.weight_totals import WeightTotals
 from duotrain.ring.types import Floats
 
 
 class InputSummary(msgspec.Struct, frozen=True):
-    """A function of a table's input columns.
+    """A function of a table's input columns and row weights.
 
     Attributes:
         populated_columns: Those in which some cell gives the model another input than null does.
         row_hash: From `extend_row_hash`, or 0 if the run has no row fingerprint.
+        weight_totals: Of the rows that are not held out. All are 0 without `data.weight`.
     """
 
     populated_columns: frozenset[str] = frozenset()
     row_hash: int = 0
     row_count: int = 0
+    weight_totals: WeightTotals = WeightTotals()
 
-    def add_values(self, job: Job, values: Floats) -> "InputSummary":
+    def add_values(
+        self, job: Job, values: Floats, is_held_out: NDArray[np.bool_] | None = None
+    ) -> "InputSummary":
         """Return the summary after the rows of `values`, which is that of a ValueBatch."""
         columns = dict(zip(job.data.column_names, values, strict=True))
         populated_columns = self.populated_columns.union(
@@ -31,7 +37,13 @@ class InputSummary(msgspec.Struct, frozen=True):
         row_hash = 0
         if count_fingerprints(job):
             row_hash = extend_row_hash(self.row_hash, self.row_count, values[:-1])
-        return InputSummary(populated_columns, row_hash, self.row_count + values.shape[1])
+        totals = self.weight_totals
+        if job.data.weight:
+            weights = columns[job.data.weight]
+            totals = totals.add_weights(
+                job, weights if is_held_out is None else weights[~is_held_out]
+            )
+        return InputSummary(populated_columns, row_hash, self.row_count + values.shape[1], totals)
 
 
 def get_null_values(job: Job) -> dict[str, int]:

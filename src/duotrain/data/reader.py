@@ -18,7 +18,6 @@ from duotrain.data.features import (
     ColumnLocation,
     ValueBatch,
     check_labels,
-    check_largest_row_weight,
     transform_numbers,
     transform_row_weights,
 )
@@ -89,7 +88,7 @@ def read_values(
     # Parsing text releases the GIL for long enough to gain from threads. Converting binary
     # columns does not: see journal/data-loading.md.
     is_text = is_csv_file(path)
-    row_count, largest_weight = 0, 0.0
+    row_count = 0
     with ThreadPoolExecutor(_TEXT_THREAD_COUNT) as pool:
         for cells in _prefetch_cells(_read_cells(job, path, read_names, signature), pool):
             if len(cells.row_numbers):
@@ -101,13 +100,10 @@ def read_values(
                     inputs = dict(zip(job.data.input_names, values, strict=False)) | raw_numbers
                     key_hashes = hash_key_column(cells, key_name) if key_name else None
                     selector.add_rows(inputs, key_hashes)
-                if job.data.weight:
-                    largest_weight = max(largest_weight, values[-2].max())
                 row_count += len(batch)
                 yield batch
     if row_count == 0:
         raise DataError(f"{path}: the file has no rows; add at least one row or remove the file")
-    check_largest_row_weight(job, path, largest_weight)
 
 
 def _find_key_name(job: Job) -> str | None:

@@ -140,10 +140,11 @@ def plan_server_layers(
     LAZY_MAX_LOST_BITS, a truncating plan dithers its hidden gradients, and allows a row at least
     the gradient of the lazy plan that it replaces.
 
-    With mean_gradient_limit, the plan truncates, and checks the norm of the mean gradient.
+    With mean_gradient_limit, the plan truncates, and checks the norm of the mean gradient. It also
+    truncates with row weights, whose mean may lie 8 bits below the range of data.max_weight.
     """
     plan, bounds = _plan_forward(job, input_width, needs_cut_gradient, truncates=False)
-    if max(bounds) <= PRODUCT_BOUND and mean_gradient_limit is None:
+    if max(bounds) <= PRODUCT_BOUND and mean_gradient_limit is None and not job.data.weight:
         _plan_lazy_backward(job, plan, bounds, input_width)
         resolution_bits = plan.loss_gradient_bits - LAZY_INPUT_BITS
         # Class weights enlarge the dominant gradients, whereas regression errors shrink.

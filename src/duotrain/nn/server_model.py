@@ -280,6 +280,9 @@ class ServerModel:
                 "a row's cut-layer activations exceed their limit; "
                 "lower lr or apply log1p to heavy-tailed columns"
             )
+        if self._job.data.bins:
+            # Most bin inputs are 0.5 or -0.5. An odd unit would round all of them up.
+            unit = np.maximum(unit & -2, 1)
         unit = unit[:, None]
         return scale_rows(activations, unit, ACTIVATION_FRACTION_BITS), unit
 

@@ -5,6 +5,7 @@ from typing import NamedTuple, NoReturn
 
 from duotrain.config.job import Job
 from duotrain.config.run_table import RunTable
+from duotrain.data.weight_totals import WeightTotals, get_min_weight
 from duotrain.errors import ConfigError
 from duotrain.protocol.failures import RunHalted
 from duotrain.protocol.messages import ModelRelease, SiloHello
@@ -109,6 +110,19 @@ def check_minimums(
         )
 
 
+def check_weighted_minimum(
+    job: Job, step: int, totals: WeightTotals, refusing_names: Sequence[str]
+) -> None:
+    """Like `check_minimums`, without the rows whose weight is too small to hide other rows."""
+    row_count = totals.count_significant_rows(step * job.training.batch_size)
+    try:
+        check_minimums(job, step, row_count, refusing_names)
+    except RunHalted as error:
+        raise RunHalted(
+            f"without the rows whose data.weight is below {get_min_weight(job):g}, {error}"
+        ) from None
+
+
 def check_steps_option(job: Job, run: RunTable, stop_step: int | None) -> None:
     """Raise ConfigError if run.release_step contradicts the job or a server's --steps."""
     if run.release_step is None:
@@ -126,10 +140,13 @@ def check_steps_option(job: Job, run: RunTable, stop_step: int | None) -> None:
 
 
 def is_release_step(job: Job, run: RunTable, step: int) -> bool:
-    """Return whether the table approves the model of step. Without a table, the servers decide."""
+    """Return whether the table approves the model of step. Without a table, the servers decide.
+
+    With row weights they do not, because only the banks can check the minimum of rows.
+    """
     if run.release_step is not None:
         return step == run.release_step
-    return run == RunTable() or step in (0, job.training.steps)
+    return (run == RunTable() and not job.data.weight) or step in (0, job.training.steps)
 
 
 def check_release_step(job: Job, run: RunTable, step: int, refusing_names: Sequence[str]) -> None:

@@ -29,6 +29,7 @@ from duotrain.protocol.release_policy import (
     check_minimums,
     check_release_step,
     check_rows_after_release,
+    check_weighted_minimum,
     refuse_second_release,
     repeats_release,
 )
@@ -348,6 +349,10 @@ class SiloAttempt:
             check_release_step(job, options.consortium.run, attempt.step, names)
         step = attempt.step if attempt.kind in RELEASE_KINDS else job.training.steps
         check_minimums(job, step, self._context.layout.stream.training_row_count, names)
+        if (totals := follower.state.weight_totals) is not None:
+            if attempt.kind not in RELEASE_KINDS:  # This bank may be absent at the release.
+                step = options.consortium.run.release_step or step
+            check_weighted_minimum(job, step, totals, names)
 
     def _get_term(self, name: Sum) -> Words:
         context, kind = self._context, self.attempt.kind

@@ -1,4 +1,4 @@
-"""The words of the setup sum: the moments, a flag per column, and any row fingerprints.
+"""The words of the setup sum: the moments, column flags, any weight totals and fingerprints.
 
 The servers reduce the summed flags and hashes on shares, so the silos receive only values that do
 not depend on how the table is cut. Runs of setup versions 1 and 2 have only the moments.
@@ -24,6 +24,7 @@ from duotrain.data.statistics import (
     get_released_moment_count,
     mark_untrained_columns,
 )
+from duotrain.data.weight_totals import WeightTotals
 from duotrain.mpc.engine import Engine, T
 from duotrain.ring.types import Words
 from duotrain.training.setup_sums import normalize_moments
@@ -34,7 +35,7 @@ _FLAG_SUM_BITS = 28
 
 
 def count_setup_words(job: Job) -> int:
-    return _get_flag_span(job).stop + count_fingerprints(job)
+    return _get_weight_span(job).stop + count_fingerprints(job)
 
 
 def create_setup_term(
@@ -42,7 +43,8 @@ def create_setup_term(
 ) -> Words:
     flags = [name in summary.inputs.populated_columns for name in _list_flagged_columns(job)]
     hashes = list_fingerprint_terms(job, silo_name, summary.inputs.row_hash, row_counts)
-    words = np.array([*flags, *hashes], np.int64)
+    totals = summary.inputs.weight_totals if job.data.weight else ()
+    words = np.array([*flags, *totals, *hashes], np.int64)
     return np.concatenate([summary.moments[: get_released_moment_count(job)], words])
 
 
@@ -55,6 +57,8 @@ async def reduce_setup_sum(engine: Engine[T], job: Job, summed_terms: T) -> T:
         # `truncate` rounds to nearest, and this makes it round up.
         raised_counts = engine.add_constant(counts, 2 ** (_FLAG_SUM_BITS - 1) - 1)
         parts.append(await engine.truncate(raised_counts, _FLAG_SUM_BITS))
+    if span := _get_weight_span(job):
+        parts.append(summed_terms[span.start : span.stop])
     if count_fingerprints(job):
         quotients = await engine.truncate(summed_terms[span.stop :], DISCARDED_BITS)
         parts.append(quotients * 2 ** (64 - FINGERPRINT_BITS))  # The carries overflow.
@@ -78,6 +82,11 @@ def decode_statistics(job: Job, released: Words, earlier: Statistics | None) -> 
     return replace(statistics, row_fingerprint=decode_fingerprint(job, released))
 
 
+def decode_weight_totals(job: Job, released: Words) -> WeightTotals | None:
+    span = _get_weight_span(job)
+    return WeightTotals(*released[span.start : span.stop].tolist()) if span else None
+
+
 def _list_flagged_columns(job: Job) -> list[str]:
     return list(get_null_values(job)) if job.setup_version >= 3 else []
 
@@ -85,3 +94,8 @@ def _list_flagged_columns(job: Job) -> list[str]:
 def _get_flag_span(job: Job) -> range:
     start = get_released_moment_count(job)
     return range(start, start + len(_list_flagged_columns(job)))
+
+
+def _get_weight_span(job: Job) -> range:
+    start = _get_flag_span(job).stop
+    return range(start, start + len(WeightTotals._fields) * bool(job.data.weight))

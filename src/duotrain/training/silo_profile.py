@@ -24,6 +24,7 @@ from duotrain.data.profile_warnings import find_anomalies, find_differences, fin
 from duotrain.data.row_samples import estimate_repeated_share
 from duotrain.data.statistics import ALL_NULL_STD, Statistics, decode_moments
 from duotrain.data.table import TableSummary
+from duotrain.data.weight_totals import get_min_weight
 from duotrain.errors import StorageError
 from duotrain.ring.types import Words
 
@@ -62,6 +63,13 @@ def create_silo_profile(
     if training.holdout_profile is not None:
         counts = training.row_count, training.holdout.held_out_count
         warnings += find_holdout_anomalies(job.data, training.holdout_profile, *counts)
+    for name, summary in ("training", training), ("validation", validation):
+        totals = summary.inputs.weight_totals if summary else None
+        if totals and totals.row_count and not totals.significant_count:
+            warnings.append(
+                f"column {job.data.weight!r} of the {name} file has only weights below "
+                f"{get_min_weight(job):g}, so its rows add almost nothing to the loss"
+            )
     if validation is None:
         return SiloProfile(FORMAT_VERSION, training.profile, None, warnings)
     warnings += find_anomalies(validation.profile, validation.suspects, "validation")

@@ -10,6 +10,7 @@ from duotrain.compatibility.positional_split import Split, resolve_split
 from duotrain.compatibility.row_fingerprints import check_fingerprint
 from duotrain.config.run_rules import RunRules
 from duotrain.data.statistics import Statistics
+from duotrain.data.weight_totals import WeightTotals
 from duotrain.model_file import (
     Model,
     compute_model_digest,
@@ -23,7 +24,11 @@ from duotrain.nn.pytorch.inspection import find_module_refusal
 from duotrain.ring.types import Floats, Words
 from duotrain.training.model import STOPPING_WORDS, SplitModel
 from duotrain.training.run_layout import RunLayout
-from duotrain.training.setup_results import create_setup_term, decode_statistics
+from duotrain.training.setup_results import (
+    create_setup_term,
+    decode_statistics,
+    decode_weight_totals,
+)
 from duotrain.training.silo_data import DataSummary
 from duotrain.training.warm_start import (
     complete_statistics,
@@ -77,6 +82,8 @@ class SiloState:
         self._stopping_state = create_early_stopping_state()
         self.has_stopped = False
         self.statistics: Statistics
+        self.weight_totals: WeightTotals | None = None
+        """Of all banks. None before the setup, and without `data.weight`."""
         self.metrics: dict[str, float] = {}
 
     def create_layout(
@@ -116,8 +123,12 @@ class SiloState:
             weights[:] = self._model.silo.encode_weights(self._next_state[0])
 
     def apply_setup(self, released: Words) -> None:
-        """Raise ConfigError if the held-out rows are not those of the warm-start file."""
+        """Raise ConfigError if the row weights are too small, or the held-out rows are not those
+        of the warm-start file."""
         job = self._model.job
+        self.weight_totals = decode_weight_totals(job, released)
+        if self.weight_totals is not None:
+            self.weight_totals.check_mean(job)
         if self._warm_statistics is not None:
             check_fingerprint(job, released, self._warm_statistics.row_fingerprint)
         self.statistics = decode_statistics(job, released, self._warm_statistics)
