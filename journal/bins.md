@@ -99,3 +99,22 @@ columns, 1,500 AdamW steps of 512 rows, one seed, and 20,000 new rows, against t
 With the old margin, a third of the rows of the deep job with 48 bins were outside. The factor `ceil(sqrt(b) / 4)` covers each measured job
 with bins, at the cost of wider bounds. The deep job without bins also has rows outside, which each bank's warning reports.
 A later run of the deep job with 200 bins per column, and so a factor of 12, reached 0.67 of its new margin.
+
+## Distances from PyTorch
+
+An independent test found private jobs with bins far from PyTorch: 0.10 of the weights' movement for an Adam warm start, and 0.019 for `mse` with 256 bins.
+To separate the causes, PyTorch replayed the ReLU signs of the fixed-point run (`tests/relu_replay.py`).
+
+- **A biased rounding.** The owner multiplies a row by an integer `unit` and rounds halves up. Nearly every bin input is 0.5 or -0.5, so an odd
+  `unit` raised all of them by half a step, and those errors added up over the layer. With bins, `unit` is now even.
+- **ReLU switches** are the rest. Float64 itself separates as far in most of these jobs if its initial weights are rounded once to 15 fraction bits.
+
+The table has a 16-1 model on 4 columns, 20 steps of 512 rows, and the range over four seeds.
+
+| Job | Equal signs, any `unit` | Equal signs, even `unit` | Own signs, even `unit` | Float64, rounded once |
+|---|---|---|---|---|
+| `mse`, 256 bins, row weights, SGD | 3.9e-4 to 4.0e-4 | 2.2e-5 to 4.3e-5 | 2.1e-3 to 1.4e-2 | 3.4e-3 to 1.2e-2 |
+| The same with Adam | 7.1e-4 to 7.0e-3 | 1.2e-4 to 3.3e-4 | 3.5e-2 to 0.10 | 6.7e-4 to 3.5e-2 |
+| `bce`, 32 bins, Adam warm start | 5.7e-4 to 4.3e-2 | 2.4e-4 to 3.3e-4 | 2.5e-4 to 2.8e-2 | 1.5e-3 to 2.4e-3 |
+
+The margins in the previous section were measured before this change.

@@ -84,8 +84,6 @@ formula for its gradient's error; tests compare both passes with PyTorch.
   Weights below 2**-100 become 0, because a product on shares does not underflow.
 - The bits of `max_weight` count as lost, which selects the dither and the truncating plan as a raised `gradient_scale` does. At most 8 bits may be
   lost, so the limit of `max_weight` fell from 10,000 to 256.
-- Weights that are normalized to a sum of 1 would lose far more bits without a message. A file whose largest weight is below `max_weight / 256` is
-  refused. A check across banks would need another secure sum, and a check of each cell would refuse weights that decay with age.
 - The holdout's hash and the sample that finds training rows in a validation file omit the weight, so reweighting moves no row across the split.
 
 The distance from PyTorch after 20 Adam steps, relative to the distance that training moved, for seeds 0 to 4 and weights from 0 to 2.7:
@@ -98,5 +96,46 @@ The distance from PyTorch after 20 Adam steps, relative to the distance that tra
 | `max_weight = 256` | 1.8e-4 to 1.5e-3 |
 
 Seed 7 with `max_weight = 16` gave 4.1e-3, above the 2e-3 of the other accuracy tests. My guess was the lost bits, and it was wrong: the distance
-is 1.8e-5 after step 2, and 7.0e-4 after step 3, in which a rounding switches one row's ReLU. That job stays as a test with a tolerance
-of 2e-2, and one without a ReLU has 2e-3.
+is 1.8e-5 after step 2, and 7.0e-4 after step 3, in which a rounding switches one row's ReLU. I first gave that job a tolerance of 2e-2. Now PyTorch
+gets the fixed-point run's ReLU signs (`tests/relu_replay.py`), and the distance is 5.6e-5. The test also bounds the inputs whose sign changed.
+
+## Why the first port was withheld
+
+In eight jobs on real processes, `verify` matched, and `predict` was within 1.7e-5 of PyTorch. An independent test then found these faults in
+commit 14da092. Distances are from PyTorch, relative to the weights' movement in training.
+
+| Fault | Evidence | Cause |
+|---|---|---|
+| Tiny weights gave a wrong model | Weights of 1e-4: 0.088 with Adam; 0.62 with a private focal loss | The check read each file's largest weight, but the mean decides the gradient's size |
+| All-zero weights gave an untrained model without a message | One run | That check exempted 0 |
+| The private minimum of 100,000 rows counted rows of weight 0 | From reading | It read only the tables' sizes |
+| Unexplained distances in private jobs | 0.10 for an Adam warm start; 0.019 for `mse` with 256 bins | The plan below, and [the rounding of bins](bins.md#distances-from-pytorch) |
+
+### Totals over all banks
+
+| Option | Assessment |
+|---|---|
+| Refuse each cell below `max_weight / 256` | Removes all three faults, and also weights of 0 and weights that decay with age |
+| Check each file's mean | Refuses a valid table if one bank has small weights, and cannot count rows |
+| Divide the weights by their mean | Changes the objective, and the range would depend on the data |
+| **Add three words to the setup sum** | The training rows, those with at least `max_weight / 256`, and the sum of their weights. The banks learn two more totals |
+
+The setup has committed when a bank sees the totals, so a refusal needs a new run. The servers never see them. So each bank checks the minimum
+before its first step, for the step that its `[run]` table approves, and the servers cannot choose an earlier one while it is absent.
+
+### The plan
+
+Counting the bits of `max_weight` as lost did not always select the truncating plan, as I had assumed: `bce` with one hidden layer and
+`max_weight = 16` kept the lazy plan, with 7 bits for a row's loss gradient where a job without weights has 11. My first guess was Adam's
+resolution, but the wide update left the distances as they were. Now every job with row weights truncates, which gives 15 bits in that job. It costs
+rounds and the fused layers; I did not time that. The table has a private 16-1 model, 20 Adam steps of 512 rows, and four seeds.
+
+| Job, with `max_weight = 16` | Lazy plan | Truncating plan |
+|---|---|---|
+| `bce`, mean weight 1.35 | 1.5e-4 to 4.4e-4 | 6.6e-4 to 2.1e-3 |
+| `bce`, mean 0.084 (lazy) or 0.064 | 2.1e-3 to 3.2e-3 | 4.7e-4 to 2.1e-3 |
+| `focal`, the same | 4.5e-3 to 1.0e-2 | 4.6e-4 to 3.8e-3 |
+| `focal`, mean 0.0013 | 0.22 to 0.38 | Refused |
+| `bce` after a warm start from step 300, with equal ReLU signs | 2.4e-3 to 4.1e-2 | 1.2e-4 to 6.8e-4 |
+
+The first row is worse, probably because the truncating plan's coarser inputs switch more ReLUs. The distance hardly depends on the mean any more.

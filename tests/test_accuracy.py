@@ -12,6 +12,7 @@ from duotrain.errors import RangeError
 from duotrain.float_reference import FloatRun
 from duotrain.model_file import read_model
 from duotrain.reference import CentralRun, run_reference
+from relu_replay import ReluReplay
 from torch_oracle import OracleData, OracleRun, TorchModel, compute_distance
 
 RELU, LAYER_NORM = {"type": "relu"}, {"type": "layer_norm"}
@@ -116,6 +117,7 @@ def data_directory(tmp_path_factory):
     table = table.append_column("target", pa.array(target))
     table = table.append_column("category", pa.array(np.digitize(target, [-0.5, 1.0])))
     table = table.append_column("weight", pa.array(np.arange(len(table)) % 7 * 0.45))
+    table = table.append_column("small_weight", pa.array(table["weight"].to_numpy() / 21))
     write_silos(directory, table, ROW_COUNTS)
     return directory
 
@@ -143,13 +145,49 @@ def test_training_follows_pytorch(name, run_type, data_directory, tmp_path):
     assert compute_distance(tensors, expected) < tolerance * trained_distance
 
 
-def test_adam_with_row_weights_far_below_max_weight_follows_pytorch(data_directory, tmp_path):
-    """A rounding switches one row's ReLU at step 3, which causes most of the distance."""
-    job = create_job(tmp_path, {"data": {"weight": "weight"}, "training": {"optimizer": ADAM}})
-    expected = OracleRun(job, OracleData(job, data_directory)).train_until(job.training.steps)
+PRIVATE_MODEL = {"silo": [], "server": create_layers(16, RELU, 1)}
+WEIGHTS, SMALL_WEIGHTS = {"weight": "weight"}, {"weight": "small_weight"}
+
+
+@pytest.mark.parametrize(
+    ("data", "model", "warm_step_count", "tolerance"),
+    [
+        (WEIGHTS, {}, 0, 2e-4),
+        (SMALL_WEIGHTS, PRIVATE_MODEL | {"loss": {"type": "focal"}}, 0, 2e-3),
+        (WEIGHTS, PRIVATE_MODEL, 300, 2e-3),
+        (WEIGHTS | {"bins": 32}, PRIVATE_MODEL, 300, 2e-3),
+        (
+            WEIGHTS | {"bins": 256, "label": "target"},
+            PRIVATE_MODEL | {"loss": {"type": "mse"}},
+            0,
+            5e-4,
+        ),
+    ],
+)
+def test_adam_with_row_weights_follows_pytorch_with_equal_relu_signs(
+    data, model, warm_step_count, tolerance, data_directory, tmp_path, monkeypatch
+):
+    training, initial = {"optimizer": ADAM}, None
+    if warm_step_count:
+        overrides = {
+            "data": data,
+            "model": model,
+            "training": training | {"steps": warm_step_count},
+        }
+        first_directory = tmp_path / "first"
+        first_job = create_job(first_directory, overrides)
+        initial, _ = train_model(FloatRun, first_job, data_directory, first_directory)
+        model = model | {"warm_start": str(first_directory / "model.safetensors")}
+    job = create_job(tmp_path, {"data": data, "model": model, "training": training})
+    replay = ReluReplay(monkeypatch)
     tensors, _ = train_model(CentralRun, job, data_directory, tmp_path)
-    trained_distance = compute_distance(TorchModel(job).get_tensors(), expected)
-    assert compute_distance(tensors, expected) < 2e-2 * trained_distance
+    oracle = OracleRun(job, OracleData(job, data_directory), tensors=initial)
+    replay.attach_to(oracle.model)
+    expected = oracle.train_until(job.training.steps)
+    trained_distance = compute_distance(TorchModel(job, initial).get_tensors(), expected)
+    assert compute_distance(tensors, expected) < tolerance * trained_distance
+    # The switched inputs are within the rounding error of a sum over the layer's inputs.
+    assert max(replay.switched_inputs, default=0) < 2**-13 * job.data.input_width**0.5
 
 
 def test_weighted_adam_with_every_layer_on_shares_follows_pytorch(data_directory, tmp_path):

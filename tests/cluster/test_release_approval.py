@@ -4,7 +4,7 @@ import time
 
 import pytest
 
-from cluster_harness import create_workspace
+from cluster_harness import create_table, create_workspace
 from duotrain.protocol.release_policy import MIN_PRIVATE_ROW_COUNT, MIN_PRIVATE_STEP_COUNT
 from fault_injection.runner import create_run
 from release_harness import (
@@ -57,6 +57,16 @@ def test_silo_sends_no_validation_rows_below_the_minimums(tmp_path):
         run.control.set_release_minimums(step_count=4)
         assert "a model of 3 step(s)" in expect_halt(run, 3, REFUSING_NAME)
         assert list_steps(run, "validation") == list_steps(run, "export") == []
+
+
+def test_rows_of_weight_0_do_not_count_toward_the_minimum(tmp_path):
+    table = create_table(600).append_column("w", [[0, 1] * 300])
+    job = {"data": {"weight": "w"}, "model": {"silo": []}}
+    with create_run(create_workspace(tmp_path, (400, 200), job, table)) as run:
+        run.control.set_release_minimums(row_count=301)
+        run.nodes[REFUSING_NAME].flags[CONSENT_FLAG] = None
+        assert "at most 300 distinct rows" in expect_halt(run, None, REFUSING_NAME)
+        assert list_steps(run, "step") == []
 
 
 def test_held_out_rows_do_not_count_toward_the_minimum(tmp_path):

@@ -8,12 +8,14 @@ import pyarrow as pa
 import pyarrow.parquet
 import pytest
 
-from cluster_harness import create_table, create_workspace
+from cluster_harness import create_table, create_workspace, run_cli
 from data_fixtures import create_job, load_rows
 from duotrain import api
-from duotrain.config.job_file import get_job_hash
+from duotrain.config.job_file import get_job_hash, load_job
+from duotrain.config.run_table import RunTable
 from duotrain.data.rows import Rows
 from duotrain.data.table import scan_table
+from duotrain.data.weight_totals import WeightTotals
 from duotrain.errors import ConfigError, DataError
 from duotrain.inference.export import export_model
 from duotrain.inference.predict import predict_file
@@ -21,9 +23,12 @@ from duotrain.model_file import MODEL_FILE_NAME, read_model
 from duotrain.nn.metrics import compute_metrics, summarize_scores
 from duotrain.nn.resolution import count_lost_bits
 from duotrain.nn.silo_limits import BackwardPlan
+from duotrain.protocol.failures import RunHalted
+from duotrain.protocol.release_policy import check_weighted_minimum, is_release_step
 from duotrain.training.plain_rows import RowInputs, add_chunk_terms, create_central_model
 from duotrain.training.row_pool import RowPool
 from duotrain.training.silo_data import Chunk
+from duotrain.training.silo_profile import create_silo_profile
 
 JOB = create_job(data={"weight": "w", "categorical": {"c": {"values": [0, 1, 2]}}})
 
@@ -85,10 +90,65 @@ def test_weighted_regression_reports_no_r2():
     assert metrics == {"row_count": 3, "loss": 3.0, "mean_absolute_error": 1.0}
 
 
-def test_file_with_only_tiny_weights_is_refused(tmp_path):
-    (tmp_path / "bank.csv").write_text("x,c,w,y\n1,0,0,1\n2,1,0.0001,0\n")
-    with pytest.raises(DataError, match=r"largest row weight .* is 0\.0001, .* needs 0\.0625"):
-        load_rows(JOB, tmp_path / "bank.csv")
+def create_weighted_workspace(directory, weights, data=None):
+    table = create_table(600).append_column("w", pa.array(weights, pa.float64()))
+    return create_workspace(directory, (300, 300), {"data": {"weight": "w"} | (data or {})}, table)
+
+
+@pytest.mark.parametrize(
+    ("weights", "message"),
+    [
+        (np.zeros(600), "'w' is 0 in every bank's training rows"),
+        (np.where(np.arange(600) % 300, 1e-4, 16), r"mean of at most 0\.0534 .* needs 0\.0625"),
+    ],
+)
+def test_weights_with_a_tiny_mean_are_refused(tmp_path, weights, message):
+    with pytest.raises(ConfigError, match=message):
+        create_weighted_workspace(tmp_path, weights).run_reference()
+
+
+@pytest.mark.cluster
+def test_cluster_refuses_zero_weights_before_the_first_step(tmp_path):
+    workspace = create_weighted_workspace(tmp_path, np.zeros(600))
+    result = run_cli("local", *workspace.get_arguments())
+    assert result.returncode == 2
+    assert "'w' is 0 in every bank's training rows" in result.stderr
+    assert workspace.read_log() == []
+
+
+def test_one_bank_may_have_only_zero_weights_and_is_warned(tmp_path):
+    workspace = create_weighted_workspace(tmp_path, np.repeat([0, 0.125], 300))
+    assert workspace.compute_reference_digest() != workspace.compute_reference_digest(steps=1)
+    job = load_job(workspace.job_path)
+    for name, warning_count in ("bank-000", 1), ("bank-001", 0):
+        summary = scan_table(
+            job, workspace.data_directory / f"{name}.parquet", tmp_path / name, isolate=False
+        )
+        warnings = create_silo_profile(job, summary).warnings
+        assert sum("only weights below 0.0625" in each for each in warnings) == warning_count
+
+
+def test_totals_omit_the_held_out_rows(tmp_path):
+    path, values = tmp_path / "bank.parquet", np.arange(70_000)
+    weights = np.resize([0, 2**-5, 2**-4, 16], len(values))
+    pyarrow.parquet.write_table(pa.table({"x": values, "w": weights, "y": values % 2}), path)
+    job = create_job(data={"weight": "w", "validation_fraction": 0.5})
+    for _ in range(2):  # The second scan reads the cache.
+        summary = scan_table(job, path, tmp_path / "cache", isolate=False)
+        kept = np.delete(weights, summary.holdout.list_held_out_rows())
+        assert summary.inputs.weight_totals == (len(kept), sum(kept >= 2**-4), kept.sum() * 2**18)
+
+
+def test_private_minimum_counts_the_drawn_rows_with_significant_weights():
+    job = create_job(data={"weight": "w"}, training={"batch_size": 100, "steps": 5000})
+    totals = WeightTotals().add_weights(job, np.resize([0, 1e-9, 1, 16], 10**6))
+    check_weighted_minimum(job, 2000, totals, ["bank"])
+    check_weighted_minimum(job, 1999, totals, [])
+    with pytest.raises(RunHalted, match="at most 99,950 distinct rows"):
+        check_weighted_minimum(job, 1999, totals, ["bank"])
+    # The servers lack the totals, so they may not choose an early step for an absent bank.
+    assert not is_release_step(job, RunTable(), 2000)
+    assert is_release_step(job, RunTable(release_step=2000), 2000)
 
 
 def test_default_max_weight_does_not_change_the_job_hash():

@@ -15,6 +15,7 @@ from duotrain.data.rows import FEATURE_LIMIT
 from duotrain.errors import ConfigError
 from duotrain.nn.bins import append_bins
 from duotrain.nn.metric_bounds import compute_logit_margins
+from duotrain.training.plain_rows import create_central_model
 
 ONE, HALF = 2**16, Fraction(1, 2)
 FEATURES = st.integers(-4 * ONE, 4 * ONE) | st.sampled_from(
@@ -70,3 +71,13 @@ def test_bins_in_the_cut_widen_the_logit_margin(bin_count, silo_layer_count, fac
         model={"silo": [layer] * silo_layer_count, "server": [layer]},
     )
     assert compute_logit_margins(job, np.zeros(1)).tolist() == [factor / 256]
+
+
+def test_scaling_of_a_row_rounds_no_saturated_bin():
+    job = create_job(
+        data={"bins": 64}, model={"silo": [], "server": [{"type": "linear", "out_features": 1}]}
+    )
+    activations = append_bins(np.arange(-(2**18), 2**18, 1001)[:, None], 64)
+    inputs, unit = create_central_model(job).server.encode_activations(activations)
+    is_saturated = np.abs(activations) == 2**15
+    np.testing.assert_array_equal((inputs << 16)[is_saturated], (activations * unit)[is_saturated])

@@ -144,7 +144,8 @@ def plan_server_layers(
     truncates with row weights, whose mean may lie 8 bits below the range of data.max_weight.
     """
     plan, bounds = _plan_forward(job, input_width, needs_cut_gradient, truncates=False)
-    if max(bounds) <= PRODUCT_BOUND and mean_gradient_limit is None and not job.data.weight:
+    must_truncate = mean_gradient_limit is not None or bool(job.data.weight and plan.linears)
+    if max(bounds) <= PRODUCT_BOUND and not must_truncate:
         _plan_lazy_backward(job, plan, bounds, input_width)
         resolution_bits = plan.loss_gradient_bits - LAZY_INPUT_BITS
         # Class weights enlarge the dominant gradients, whereas regression errors shrink.
