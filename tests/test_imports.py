@@ -16,7 +16,7 @@ LAYERS = [
     {"cli"},
     {"api", "report"},
     {"launcher", "preflight", "inference", "float_reference"},
-    {"target_trial"},
+    {"target_trial", "verification"},
     {"inspection", "reference"},
     {"coordinator", "worker", "silo"},
     {"runtime"},

@@ -71,7 +71,7 @@ class FloatRun(CentralRun):
     async def validate(self, step: int) -> None:
         summary = np.zeros(get_summary_size(self._job), dtype=np.int64)
         key_arrays: list[Words] | None = [] if self.model.refined_class_count else None
-        for silo_index, silo in enumerate(self._silos):
+        for silo_index, silo in self._silos.items():
             indexes = silo.get_validation_indexes(self.layout.stream, silo_index)
             for start in range(0, len(indexes), _VALIDATION_CHUNK_SIZE):
                 rows = silo.read_chunk(indexes[start : start + _VALIDATION_CHUNK_SIZE], 0).rows

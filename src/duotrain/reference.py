@@ -8,6 +8,7 @@ from collections.abc import Callable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from itertools import accumulate, pairwise
 from pathlib import Path
+from typing import NamedTuple
 
 import numpy as np
 
@@ -24,7 +25,7 @@ from duotrain.resources import get_core_count
 from duotrain.ring.allocator import tune_allocator
 from duotrain.ring.types import Words
 from duotrain.training.model import SILO_TERM_SUMS, Sum
-from duotrain.training.plain_ports import PlainPort
+from duotrain.training.plain_ports import PlainPort, RemoteSum
 from duotrain.training.plain_rows import (
     CHUNK_ROW_COUNT,
     RowInputs,
@@ -54,13 +55,39 @@ InputDigests = dict[str, tuple[bytes, bytes]]
 """The digests of each silo's tables and of the warm-start file, by silo name."""
 
 
+class RemoteSilos(NamedTuple):
+    """The silos whose rows other processes replay, in a verification run."""
+
+    names: Sequence[str] = ()
+    add_terms: RemoteSum | None = None
+
+
+NO_REMOTE_SILOS = RemoteSilos()
+
+
+class RunSnapshot(NamedTuple):
+    """What `CentralRun.load_snapshot` needs to continue after `position`, which is a step."""
+
+    position: ChainHead
+    silo_state: Words
+    server_values: dict[str, Words]
+
+
 class CentralRun:
-    """Treats the silos' files as one table, in order of silo name."""
+    """Treats the silos' files as one table, in order of silo name.
+
+    Only `_add_remote_terms` and `PlainPort` combine values of several silos. So with
+    `remote_silos`, the same code is one bank's part of a verification run.
+    """
 
     is_fixed_point = True
 
     def __init__(
-        self, job: Job, silos: Mapping[str, SiloData], executor: ThreadPoolExecutor
+        self,
+        job: Job,
+        silos: Mapping[str, SiloData],
+        executor: ThreadPoolExecutor,
+        remote_silos: RemoteSilos = NO_REMOTE_SILOS,
     ) -> None:
         self.model = create_central_model(job)
         self.row_pool: RowPool | None = None
@@ -69,19 +96,27 @@ class CentralRun:
         self._stored: dict[str, Words] = {"state": self.silo_state.create_server_state()}
         self._step = 0
         self._next_batch: Chunk | None = None
-        self._silos = list(silos.values())
+        self.position = ChainHead(kind="setup")
+        """The last record that `follow_schedule` has computed."""
+        names = sorted([*silos, *remote_silos.names]) if remote_silos.names else list(silos)
+        self._silos = {index: silos[name] for index, name in enumerate(names) if name in silos}
         self._executor = executor
-        summaries = list(executor.map(SiloData.scan_files, self._silos))
-        row_counts = {name: item.row_count for name, item in zip(silos, summaries, strict=True)}
-        held_out_counts = [summary.held_out_count for summary in summaries]
+        self._remote_sum = remote_silos.add_terms
+        summaries = list(executor.map(SiloData.scan_files, silos.values()))
+        counts = np.zeros((len(names), 3), np.int64)
+        for index, item in zip(self._silos, summaries, strict=True):
+            counts[index] = item.row_count, item.held_out_count, item.validation_row_count
+        counts = self._add_remote_terms("row counts", counts.ravel()).reshape(counts.shape)
+        table_sizes, held_out_counts, file_row_counts = counts.T.tolist()
+        row_counts = dict(zip(names, table_sizes, strict=True))
         self.layout = self.silo_state.create_layout(row_counts, held_out_counts, 1)
         self._summaries = dict(zip(silos, summaries, strict=True))
         terms = [self.silo_state.create_setup_term(*item) for item in self._summaries.items()]
-        summed_terms: Words = np.sum(terms, axis=0)
+        summed_terms = self._add_remote_terms("setup", np.sum(terms, axis=0))
         self._setup_sum = run_immediately(reduce_setup_sum(PlainEngine(), job, summed_terms))
         self.silo_state.apply_setup(self._setup_sum)
-        list(executor.map(lambda silo: silo.open_tables(self.silo_state.statistics), self._silos))
-        file_row_counts = [summary.validation_row_count for summary in summaries]
+        statistics = self.silo_state.statistics
+        list(executor.map(lambda silo: silo.open_tables(statistics), silos.values()))
         self.has_validation_rows = any(self.layout.count_validation_rows(file_row_counts))
 
     def get_input_digests(self) -> InputDigests:
@@ -101,6 +136,15 @@ class CentralRun:
             + list_holdout_warnings(self.silo_state.split, name)
         ]
 
+    def create_snapshot(self) -> RunSnapshot:
+        """Call from the `on_step` of `follow_schedule`."""
+        return RunSnapshot(self.position, self.silo_state.create_checkpoint(), self._stored)
+
+    def load_snapshot(self, snapshot: RunSnapshot) -> None:
+        self.position, self._stored = snapshot.position, snapshot.server_values
+        self._step = self.position.step
+        self.silo_state.load_checkpoint(snapshot.silo_state, self._step)
+
     async def compute_server_state(self) -> Words:
         """Return the server weights and the optimizer's state after the newest step."""
         if not self.model.shards:
@@ -117,7 +161,7 @@ class CentralRun:
 
     async def validate(self, step: int) -> None:
         stream = self.layout.stream
-        indexes = [silo.get_validation_indexes(stream, i) for i, silo in enumerate(self._silos)]
+        indexes = self._map_silos(lambda index, silo: silo.get_validation_indexes(stream, index))
         port = await self._run_pass("validation", step, indexes)
         self.silo_state.apply_validation(port.get_released(), step)
 
@@ -125,9 +169,19 @@ class CentralRun:
         exported = self.model.server.get_exported_rows(run_immediately(self.compute_server_state()))
         return self.silo_state.write_outputs(directory, exported.ravel(), step)
 
+    def _add_remote_terms(self, name: str, term: Words) -> Words:
+        return term if self._remote_sum is None else self._remote_sum(name, term)
+
+    def _map_silos(self, list_rows: Callable[[int, SiloData], Words]) -> list[Words]:
+        """Return list_rows(index, silo) for each silo. A remote silo has no rows here."""
+        rows = [np.empty(0, np.int64)] * len(self.layout.table_sizes)
+        for index, silo in self._silos.items():
+            rows[index] = list_rows(index, silo)
+        return rows
+
     async def _run_pass(self, kind: Kind, step: int, local_indexes: Sequence[Words]) -> PlainPort:
         silo_weights, offsets = self.silo_state.encode_weights(), self.layout.table_offsets
-        silo_indexes = np.repeat(np.arange(len(self._silos)), list(map(len, local_indexes)))
+        silo_indexes = np.repeat(np.arange(len(local_indexes)), list(map(len, local_indexes)))
         row_indexes = np.concatenate(local_indexes)
         key_arrays: list[Words] = []
 
@@ -157,7 +211,7 @@ class CentralRun:
                 if kind == "validation" and self.model.refined_class_count:
                     key_arrays.append(self.row_pool.copy_keys(span.stop - span.start))
 
-        port = PlainPort(self.model, kind, self._stored, sum_rows, key_arrays)
+        port = PlainPort(self.model, kind, self._stored, sum_rows, key_arrays, self._remote_sum)
         await port.run_tasks(step)
         return port
 
@@ -168,15 +222,19 @@ class CentralRun:
         stream = self.layout.stream
         batch = stream.get_batch(step, self.layout.expand_debts(debts), np.array(counts))
         ranks = batch - np.repeat(stream.offsets[:-1], counts)
-        spans = zip(self._silos, pairwise(accumulate(counts, initial=0)), strict=True)
-        return [silo.holdout.find_training_rows(ranks[start:stop]) for silo, (start, stop) in spans]
+        starts = list(accumulate(counts, initial=0))
+        return self._map_silos(
+            lambda i, silo: silo.holdout.find_training_rows(ranks[starts[i] : starts[i + 1]])
+        )
 
     def _read_batch(self, step: int, debts: Sequence[int], counts: Sequence[int]) -> Chunk:
-        row_indexes = np.concatenate(self._list_batch_rows(step, debts, counts))
-        return self._read_chunk(np.repeat(np.arange(len(counts)), counts), row_indexes)
+        rows = self._list_batch_rows(step, debts, counts)
+        silo_indexes = np.repeat(np.arange(len(rows)), list(map(len, rows)))
+        return self._read_chunk(silo_indexes, np.concatenate(rows))
 
-    def _read_wait_batch(self, step: int) -> Chunk:
-        return self._read_batch(step, (), self.layout.stream.get_wait_counts(step).tolist())
+    def _read_wait_batch(self, step: int) -> Chunk | None:
+        counts = self.layout.stream.get_wait_counts(step).tolist()
+        return self._read_batch(step, (), counts) if any(counts[i] for i in self._silos) else None
 
     def _split_rows(self, row_counts: Sequence[int]) -> list[slice]:
         """Return the chunks of a pass, given each silo's row count.
@@ -256,19 +314,20 @@ def run_reference(
             resources.callback(run.row_pool.close)
         if on_warnings is not None:
             on_warnings(run.list_profile_warnings())
-        last_step = run_immediately(_follow_schedule(run, stop_step, plans, on_step))
+        last_step = run_immediately(follow_schedule(run, stop_step, plans, on_step))
     return run.write_outputs(output_directory, last_step)
 
 
-async def _follow_schedule(
+async def follow_schedule(
     run: CentralRun,
     stop_step: int,
     plans: Sequence[Sequence[int]] | None,
     on_step: Callable[[int], None] | None,
 ) -> int:
-    position, layout = ChainHead(kind="setup"), run.layout
-    while kind := get_next_kind(layout.job, position, stop_step, run.has_validation_rows):
-        step, debts = position.step, position.debts
+    """Continue from `run.position`, and return the last step."""
+    layout = run.layout
+    while kind := get_next_kind(layout.job, run.position, stop_step, run.has_validation_rows):
+        step, debts = run.position.step, run.position.debts
         if kind == "step":
             step += 1
             counts = plans[step - 1] if plans else layout.stream.get_wait_counts(step).tolist()
@@ -277,8 +336,6 @@ async def _follow_schedule(
             except RangeError as error:
                 raise RangeError(f"{error}; {describe_last_model(step - 1)}") from None
             debts = layout.get_next_debts(step, debts, counts)
-            if on_step is not None:
-                on_step(step)
         elif kind == "validation":
             try:
                 await run.validate(step)
@@ -287,5 +344,7 @@ async def _follow_schedule(
                     raise RangeError(f"{error}; {describe_last_model(step)}") from None
                 logging.getLogger(__name__).warning("no validation metrics, because %s", error)
             stop_step = step if run.silo_state.has_stopped else stop_step
-        position = ChainHead(kind=kind, step=step, debts=debts)
-    return position.step
+        run.position = ChainHead(kind=kind, step=step, debts=debts)
+        if kind == "step" and on_step is not None:
+            on_step(step)
+    return run.position.step

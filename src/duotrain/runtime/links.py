@@ -23,7 +23,10 @@ from duotrain.runtime.ping_detector import PingDetector
 
 @contextlib.asynccontextmanager
 async def open_endpoint(
-    options: NodeOptions, monitor: Monitor | None, worker_index: int | None = None
+    options: NodeOptions,
+    monitor: Monitor | None,
+    worker_index: int | None = None,
+    message_type: Any = Message,
 ) -> AsyncIterator[Endpoint]:
     """Every node process, a silo's children included, calls this before it receives a share."""
 
@@ -44,7 +47,7 @@ async def open_endpoint(
         options.identity,
         options.consortium,
         job_hash,
-        Message,
+        message_type,
         report_refusal,
         fingerprint,
         worker_index,

@@ -4,9 +4,11 @@ from collections.abc import Callable, Iterable, Mapping, Sequence
 
 import numpy as np
 
+from duotrain.errors import RangeError
 from duotrain.mpc.engine import Owner, Shape
 from duotrain.mpc.plain import PlainEngine
 from duotrain.nn.sub_bins import count_sub_bins
+from duotrain.ring.prg import Seed, Stream
 from duotrain.ring.types import Words
 from duotrain.training.model import SILO_TERM_SUMS, SplitModel, Sum
 from duotrain.training.programs import (
@@ -22,12 +24,15 @@ from duotrain.training.programs import (
 
 SumRows = Callable[[Sequence[Words]], Iterable[Mapping[Sum, Words]]]
 """Maps the published weights to the terms of each chunk of rows."""
+RemoteSum = Callable[[str, Words], Words]
+"""Maps a sum's name and this process's term to the total of all banks of a verification run."""
 
 
 class PlainPort:
     """The `ParameterPort` of every task of one pass. stored holds the newest step's values.
 
-    key_arrays must hold all rows' keys once sum_rows has ended.
+    key_arrays must hold all rows' keys once sum_rows has ended. With remote_sum, sum_rows and
+    key_arrays cover only this process's rows.
     """
 
     def __init__(
@@ -37,6 +42,7 @@ class PlainPort:
         stored: Mapping[str, Words],
         sum_rows: SumRows = lambda weights: (),
         key_arrays: Sequence[Words] = (),
+        remote_sum: RemoteSum | None = None,
     ) -> None:
         sizes = model.get_sum_sizes(kind)
         self._sums = {name: np.zeros(sizes.get(name, 0), np.int64) for name in Sum}
@@ -44,6 +50,7 @@ class PlainPort:
         self._kind = kind
         self._stored = stored
         self._key_arrays = key_arrays
+        self._remote_sum = remote_sum
         self._sum_rows: SumRows | None = sum_rows
         self._weights: list[Words] = []
         self._outputs: dict[str, Words] = {"state": stored["state"]}
@@ -74,7 +81,8 @@ class PlainPort:
         if name in SILO_TERM_SUMS:
             self._add_rows()
         if name is Sum.SUB_BINS:
-            return count_sub_bins(self._model.job, self._sums[Sum.SILO], self._key_arrays)
+            counts = count_sub_bins(self._model.job, self._sums[Sum.SILO], self._key_arrays)
+            return counts if self._remote_sum is None else self._remote_sum("sub-bins", counts)
         return self._sums[name]
 
     def add_term(self, name: Sum, term: Words, indexes: Words | None = None) -> None:
@@ -94,9 +102,34 @@ class PlainPort:
 
     def _add_rows(self) -> None:
         sum_rows, self._sum_rows = self._sum_rows, None
-        for terms in sum_rows(self._weights) if sum_rows else ():
+        if sum_rows is None:
+            return
+        if self._remote_sum is None:
+            self._add_local_rows(sum_rows)
+            return
+        error = None
+        try:
+            self._add_local_rows(sum_rows)
+        except RangeError as local_error:
+            error = local_error
+        self._add_remote_rows(self._remote_sum, error)
+
+    def _add_local_rows(self, sum_rows: SumRows) -> None:
+        for terms in sum_rows(self._weights):
             for name, term in terms.items():
                 self._sums[name] += term
+
+    def _add_remote_rows(self, remote_sum: RemoteSum, error: RangeError | None) -> None:
+        """The last word counts the banks with an error, so that all of them raise RangeError."""
+        sums = [self._sums[name] for name in SILO_TERM_SUMS]
+        term = np.concatenate([*sums, [int(error is not None)]])
+        if error is not None:  # A sum without some rows would isolate them.
+            term[:-1] = Stream(Seed.generate()).draw_words(len(term) - 1)
+        total = remote_sum(self._kind, term)
+        if total[-1]:
+            raise error or RangeError("a row of another bank exceeds a fixed-point limit")
+        parts = np.split(total[:-1], np.cumsum(list(map(len, sums[:-1]))))
+        self._sums.update(zip(SILO_TERM_SUMS, parts, strict=True))
 
     def _own_silo_squares(self) -> Owner:
         self._add_rows()

@@ -58,12 +58,15 @@ class _SumTerms(msgspec.Struct, tag=True, array_like=True):
     kind: str
 
 
-def choose_process_count(model: SplitModel, step_count: int) -> int:
-    """Return 0 if the run should stay in this process, which alone has a `torch` layer's module."""
+def choose_process_count(model: SplitModel, step_count: int, batch_share: float = 1.0) -> int:
+    """Return 0 if the run should stay in this process, which alone has a `torch` layer's module.
+
+    batch_share is the fraction of each batch that this process computes.
+    """
     if list_factories(model.job) or sys.platform != "linux":
         return 0
     parameters = [*model.silo.layout.parameters, *model.server.layout.parameters]
-    batch_size = model.job.training.batch_size
+    batch_size = round(batch_share * model.job.training.batch_size)
     product_count = batch_size * sum(math.prod(p.shape) for p in parameters if p.is_transposed)
     core_count = get_core_count()
     count = min(

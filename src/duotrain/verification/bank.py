@@ -1,0 +1,234 @@
+"""A bank's process in a verification run. It trusts only its own files and the checked sums."""
+
+import asyncio
+import contextlib
+import functools
+import hashlib
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from duotrain.commit.files import translate_os_errors
+from duotrain.commit.record import get_setup_version, is_in_roster
+from duotrain.commit.silo_head import HeadSlot, read_current_slot
+from duotrain.concurrency import discard_futures, run_first, run_in_daemon_thread
+from duotrain.config.job_file import get_job_hash
+from duotrain.errors import ConfigError, DataError, HaltError, RangeError
+from duotrain.model_file import MODEL_FILE_NAME, compute_model_digest, resolve_run_rules
+from duotrain.monitoring.monitor import Monitor
+from duotrain.net.endpoint import Endpoint, select_credential
+from duotrain.net.errors import ConnectionClosed
+from duotrain.protocol.release_policy import SHARING_OPTION
+from duotrain.runtime.links import open_endpoint
+from duotrain.runtime.options import CACHE_DIRECTORY_NAME, NodeOptions
+from duotrain.runtime.run_end import RunEndFile, wait_until_idle
+from duotrain.silo.table_digest import compute_table_digest
+from duotrain.training.plain_rows import create_central_model
+from duotrain.training.silo_data import SiloData
+from duotrain.training.silo_state import SiloState
+from duotrain.verification import messages
+from duotrain.verification.chain import Chain, fetch_chain
+from duotrain.verification.replay import Outputs, Replay, read_outputs
+from duotrain.verification.result import (
+    VERIFY_OPTION,
+    VerificationResult,
+    read_result,
+    write_result,
+)
+from duotrain.verification.session import RunEndedError, Session
+from duotrain.verification.snapshots import SnapshotStore
+from duotrain.verification.tags import AlteredSumError
+
+UNFINISHED_REASON = "the replay has not ended"
+
+
+class VerifyingBank:
+    """training_directory is the bank's state directory of the training run.
+
+    After its own result, the bank still sends its terms to any bank that repeats the last steps.
+    """
+
+    def __init__(
+        self,
+        options: NodeOptions,
+        training_directory: Path,
+        data_paths: tuple[Path, Path | None],
+        process_count: int | None,
+        monitor: Monitor,
+    ) -> None:
+        if not options.allows_gradient_sharing:
+            raise ConfigError(
+                "a verification run gives the other banks every weight and summed gradient, from "
+                f"which they can recover this bank's rare rows; pass {SHARING_OPTION} to accept this"
+            )
+        self._options = options
+        self._training_directory = training_directory
+        self._data_paths = data_paths
+        self._process_count = process_count
+        self._monitor = monitor
+        self._slot = _read_head(options, training_directory)
+        self._head = head = self._slot.head
+        run_hash = options.consortium.run.bind_job_hash(self._slot.job_hash)
+        end = RunEndFile(training_directory, run_hash).run_end
+        is_final = end is not None and end.record_hash == head.record_hash
+        has_stopped = is_final and head.step < options.job.training.steps
+        self._outputs = read_outputs(training_directory, has_stopped)
+        if (step := self._outputs.model.step) != head.step:
+            raise ConfigError(
+                f"the model in {training_directory} is of step {step}, and the run has reached "
+                f"step {head.step}; finish the run without {VERIFY_OPTION} first"
+            )
+        self._snapshots = SnapshotStore(options.state_directory, options.job, head.record_hash)
+        self._result = self._load_result()
+        self._session: Session | None = None
+
+    async def run(self) -> None:
+        """Raise HaltError unless the result is `passed`."""
+        message_type = messages.VerificationMessage
+        async with open_endpoint(self._options, self._monitor, None, message_type) as endpoint:
+            try:
+                await run_first(self._run_sessions(endpoint), self._wait_for_absent_servers())
+            except RunEndedError as error:
+                if self._result.state == "incomplete":
+                    self._store_result(reason=str(error))
+                elif error.is_complete:
+                    self._snapshots.remove_snapshots()
+            else:
+                self._snapshots.remove_snapshots()
+        if self._result.state != "passed":
+            raise HaltError(f"the verification's result is {self._result.state}: {self._result.reason}")
+
+    def _load_result(self) -> VerificationResult:
+        """A stored `passed` stands. After `failed`, which stays on disk, the replay runs again."""
+        path = self._training_directory / MODEL_FILE_NAME
+        with translate_os_errors(path):
+            file_hash = hashlib.sha256(path.read_bytes()).hexdigest()
+        self._result = result = VerificationResult(
+            "incomplete",
+            UNFINISHED_REASON,
+            self._options.identity.name,
+            tuple(silo.name for silo in self._options.consortium.silos),
+            self._slot.job_hash.hex(),
+            self._slot.run_id,
+            self._head.index,
+            self._head.record_hash.hex(),
+            self._head.step,
+            compute_model_digest(self._outputs.model.tensors),
+            file_hash,
+        )
+        stored = read_result(self._training_directory)
+        if stored is not None and stored.state == "passed" and stored.has_same_subject(result):
+            return stored
+        self._store_result()
+        return result
+
+    def _store_result(self, **fields: Any) -> None:
+        self._result = result = msgspec.structs.replace(self._result, **fields)
+        stored = read_result(self._training_directory)
+        has_failed = stored and stored.state == "failed" and stored.has_same_subject(result)
+        if result.state != "incomplete" or not has_failed:
+            credential = select_credential(self._options.identity, self._options.consortium)
+            write_result(self._training_directory, result, credential)
+
+    async def _wait_for_absent_servers(self) -> None:
+        """The servers exit once every bank has a result, possibly while this bank was down."""
+
+        def is_needed() -> bool:
+            session = self._session
+            return self._result.state == "incomplete" or bool(session and session.connections)
+
+        await wait_until_idle(is_needed, self._options.linger_seconds)
+
+    async def _run_sessions(self, endpoint: Endpoint) -> None:
+        consortium, name = self._options.consortium, self._options.identity.name
+        self._report_connecting()
+        chain = await fetch_chain(endpoint, consortium, self._head)
+        self._monitor.set_state("preparing")
+        replay = await run_in_daemon_thread(lambda: self._create_replay(chain))
+        while True:
+            self._report_connecting()
+            session = self._session = Session(consortium, name, self._head.record_hash)
+            steps = self._snapshots.list_steps()
+            has_result = self._result.state != "incomplete"
+            task = asyncio.create_task(session.serve_connections(endpoint, steps, has_result))
+            try:
+                with contextlib.suppress(ConnectionClosed):
+                    await self._run_attempt(replay, session, await session.wait_for_start(steps))
+            finally:
+                discard_futures([task])
+
+    def _report_connecting(self) -> None:
+        names = [server.name for server in self._options.consortium.servers]
+        self._monitor.set_state("connecting", names, f"every party must run with {VERIFY_OPTION}")
+
+    async def _run_attempt(self, replay: Replay, session: Session, snapshot_step: int) -> None:
+        self._monitor.set_state("training")
+        has_bad_tag = False
+        try:
+            replayed = await run_in_daemon_thread(lambda: replay.run_attempt(session, snapshot_step))
+        except AlteredSumError as error:
+            has_bad_tag = True
+            reason = f"{error} after step {session.completed_step}, so a server has altered it"
+            self._store_result(state="failed", reason=reason)
+        except RangeError:
+            reason = f"the replay exceeds a fixed-point limit after step {session.completed_step}"
+            self._store_result(state="failed", reason=reason)
+        else:
+            self._store_comparison(replayed)
+        session.broadcast(messages.ResultStored(has_bad_tag))
+        if has_bad_tag:
+            raise RunEndedError(self._options.identity.name, self._result.reason)
+        self._monitor.set_state("finishing")
+        await session.wait_for_end()
+
+    def _store_comparison(self, replayed: Outputs) -> None:
+        difference = self._outputs.describe_difference(replayed)
+        self._store_result(
+            state="failed" if difference else "passed",
+            reason=difference or "",
+            replay_digest=compute_model_digest(replayed.model.tensors),
+            validation=replayed.validation,
+        )
+
+    def _create_replay(self, chain: Chain) -> Replay:
+        """Refuse other inputs than the run's. Their sums would show the other banks the change."""
+        options, name = self._options, self._options.identity.name
+        if tuple(entry.name for entry in chain.setup.roster) != self._result.silo_names:
+            raise ConfigError("the consortium file has other banks than the run; use the run's file")
+        job = resolve_run_rules(options.job, get_setup_version(chain.setup))
+        data = SiloData(job, *self._data_paths, self._training_directory / CACHE_DIRECTORY_NAME)
+        state = SiloState(create_central_model(job))
+        if state.module_refusal:
+            raise ConfigError(state.module_refusal)
+        digests = data.scan_files().content_digest, state.warm_start_digest
+        table_digest = compute_table_digest(options.identity.storage_key, *digests)
+        if not is_in_roster(chain.setup, name, table_digest):
+            raise DataError(
+                f"the data of {name} differs from the data that the run began with; pass the "
+                "run's data files, warm-start file and identity"
+            )
+        return Replay(
+            job,
+            name,
+            data,
+            chain,
+            self._snapshots,
+            options.state_directory,
+            self._process_count,
+            functools.partial(self._loop.call_soon_threadsafe, self._monitor.record_commit),
+        )
+
+
+def _read_head(options: NodeOptions, training_directory: Path) -> HeadSlot:
+    slot = read_current_slot(training_directory)
+    if slot is None or not (training_directory / MODEL_FILE_NAME).exists():
+        raise ConfigError(
+            f"{training_directory} has no released model; pass this bank's --state-dir of the "
+            f"training run, or finish that run without {VERIFY_OPTION} first"
+        )
+    if slot.job_hash != get_job_hash(options.job):
+        raise ConfigError(
+            f"{training_directory} belongs to a different job; pass the job file that started it"
+        )
+    return slot

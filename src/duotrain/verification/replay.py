@@ -1,0 +1,106 @@
+"""A bank's part of the reference run, and its comparison with what the bank got from training."""
+
+import contextlib
+import tempfile
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any, NamedTuple
+
+from duotrain.commit.files import translate_os_errors
+from duotrain.config.job import Job
+from duotrain.inspection.formatting import format_names
+from duotrain.model_file import MODEL_FILE_NAME, Model, compute_model_digest, read_model, read_result
+from duotrain.mpc.plain import run_immediately
+from duotrain.reference import MAX_THREAD_COUNT, CentralRun, RemoteSilos, follow_schedule
+from duotrain.resources import get_core_count
+from duotrain.training.row_pool import RowPool, choose_process_count
+from duotrain.training.silo_data import SiloData
+from duotrain.verification.chain import Chain
+from duotrain.verification.comparison import find_differing_columns
+from duotrain.verification.session import Session
+from duotrain.verification.snapshots import SnapshotStore
+
+
+class Outputs(NamedTuple):
+    """What a run gives a bank. has_stopped is whether early stopping ended it."""
+
+    model: Model
+    validation: dict[str, Any]
+    has_stopped: bool
+
+    def describe_difference(self, replayed: "Outputs") -> str | None:
+        """A release may omit the final validation, or come just before an early stop."""
+        model, expected = self.model, replayed.model
+        if model.step != expected.step:
+            return f"the model is of step {model.step}, and the replay ends at step {expected.step}"
+        if compute_model_digest(model.tensors) != compute_model_digest(expected.tensors):
+            return f"the weights after step {model.step} differ from the replay's"
+        if columns := find_differing_columns(model, expected):
+            return f"the statistics of {format_names(columns)} differ from the replay's"
+        if model.statistics.row_fingerprint != expected.statistics.row_fingerprint:
+            return "the fingerprint of the banks' rows differs from the replay's"
+        if self.has_stopped and not replayed.has_stopped:
+            return f"the run stopped early at step {model.step}, and the replay does not"
+        metrics = replayed.validation
+        if names := [name for name, value in self.validation.items() if metrics.get(name) != value]:
+            return f"the validation's {format_names(names)} differ from the replay's"
+        return None
+
+
+@dataclass(frozen=True)
+class Replay:
+    """The inputs of all attempts. A process_count of None selects the default."""
+
+    job: Job
+    silo_name: str
+    data: SiloData
+    chain: Chain
+    snapshots: SnapshotStore
+    directory: Path
+    process_count: int | None
+    on_step: Callable[[int], None]
+
+    def run_attempt(self, session: Session, snapshot_step: int) -> Outputs:
+        """Replay the chain from the snapshot. This blocks, so call it in a thread."""
+        names = [entry.name for entry in self.chain.setup.roster if entry.name != self.silo_name]
+        with contextlib.ExitStack() as resources:
+            thread_count = min(self.process_count or MAX_THREAD_COUNT, get_core_count())
+            executor = resources.enter_context(ThreadPoolExecutor(thread_count))
+            remote_silos = RemoteSilos(names, session.add_terms)
+            run = CentralRun(self.job, {self.silo_name: self.data}, executor, remote_silos)
+            if process_count := self._choose_process_count(run):
+                run.row_pool = RowPool(run.model, process_count)
+                resources.callback(run.row_pool.close)
+            if snapshot_step:
+                run.load_snapshot(self.snapshots.read_snapshot(snapshot_step))
+            session.completed_step = snapshot_step
+
+            def complete_step(step: int) -> None:
+                session.completed_step = step
+                if self.snapshots.is_due(step):
+                    self.snapshots.write_snapshot(run.create_snapshot())
+                self.on_step(step)
+
+            plans = self.chain.plans
+            last_step = run_immediately(follow_schedule(run, len(plans), plans, complete_step))
+        with (
+            translate_os_errors(self.directory),
+            tempfile.TemporaryDirectory(prefix=".replay-", dir=self.directory) as name,
+        ):
+            run.write_outputs(Path(name), last_step)
+            return read_outputs(Path(name), run.silo_state.has_stopped)
+
+    def _choose_process_count(self, run: CentralRun) -> int:
+        names = [entry.name for entry in self.chain.setup.roster]
+        sizes = run.layout.table_sizes
+        share = sizes[names.index(self.silo_name)] / sum(sizes)
+        count = choose_process_count(run.model, len(self.chain.plans), share)
+        count = min(count, self.process_count or count)
+        return count if count > 1 else 0
+
+
+def read_outputs(directory: Path, has_stopped: bool) -> Outputs:
+    validation = read_result(directory).get("validation", {})
+    return Outputs(read_model(directory / MODEL_FILE_NAME), validation, has_stopped)

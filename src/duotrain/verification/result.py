@@ -1,0 +1,114 @@
+"""A bank's signed result of a verification run: STATE_DIR/verification/verification.json."""
+
+import contextlib
+from collections.abc import Iterable
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+
+from duotrain.commit.files import translate_os_errors
+from duotrain.net.identity import Credential
+from duotrain.net.signatures import sign_message, verify_signature
+from duotrain.output_file import replace_file
+
+VERIFY_OPTION = "--verify"
+DIRECTORY_NAME = "verification"
+RESULT_FILE_NAME = "verification.json"
+SIGNATURE_PURPOSE = "verification result 1"
+
+State = Literal["passed", "failed", "incomplete"]
+
+
+class VerificationResult(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """What one bank has found. Hashes are hexadecimal, and no field has a value of a row.
+
+    Attributes:
+        state: `passed` if the bank's model file equals the replay of the chain that ends in
+            head_hash. `failed` if it differs, or a server altered a sum. Otherwise `incomplete`.
+        reason: Why the state is not `passed`.
+        silo_names: All banks of the run. The run is verified only if each of them has passed.
+        model_digest: Of the weights in the bank's model file.
+        model_file_hash: The SHA-256 of that file, which also covers the column statistics.
+        replay_digest: Of the replay's weights. Empty unless the replay has ended.
+        validation: The replay's final metrics.
+    """
+
+    state: State
+    reason: str
+    silo_name: str
+    silo_names: tuple[str, ...]
+    job_hash: str
+    run_id: str | None
+    head_index: int
+    head_hash: str
+    step: int
+    model_digest: str
+    model_file_hash: str
+    replay_digest: str = ""
+    validation: dict[str, float | None] = {}
+
+    def has_same_subject(self, other: "VerificationResult") -> bool:
+        """Return whether both results are one bank's, for one head and one model file."""
+        names = "silo_name", "head_hash", "model_file_hash"
+        return all(getattr(self, name) == getattr(other, name) for name in names)
+
+
+class SignedResult(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """The file's content. `signature` covers the JSON of `result`, with sorted keys."""
+
+    result: VerificationResult
+    certificate: str
+    signature: bytes
+
+    def is_signed_by(self, certificates: Iterable[str]) -> bool:
+        """Return whether the key of one of these PEM certificates made the signature."""
+        content = _encode_result(self.result)
+        return any(
+            verify_signature(certificate, SIGNATURE_PURPOSE, content, self.signature)
+            for certificate in certificates
+        )
+
+
+def get_verification_directory(state_directory: Path) -> Path:
+    """Return where a node with VERIFY_OPTION writes. It has its own lock and status files."""
+    return state_directory / DIRECTORY_NAME
+
+
+def write_result(state_directory: Path, result: VerificationResult, credential: Credential) -> None:
+    signature = sign_message(credential, SIGNATURE_PURPOSE, _encode_result(result))
+    content = msgspec.json.encode(SignedResult(result, credential.certificate, signature))
+    replace_file(_get_result_path(state_directory), msgspec.json.format(content) + b"\n")
+
+
+def read_signed_result(state_directory: Path) -> SignedResult | None:
+    """Return None if the file is missing or damaged.
+
+    To trust another party's file, also call `is_signed_by` with the consortium's certificates.
+    """
+    with contextlib.suppress(OSError, msgspec.DecodeError, UnicodeDecodeError):
+        content = _get_result_path(state_directory).read_bytes()
+        signed = msgspec.json.decode(content, type=SignedResult)
+        if signed.is_signed_by([signed.certificate]):
+            return signed
+    return None
+
+
+def read_result(state_directory: Path) -> VerificationResult | None:
+    signed = read_signed_result(state_directory)
+    return None if signed is None else signed.result
+
+
+def remove_result(state_directory: Path) -> None:
+    """Make the bank's next verification run repeat the replay, even if the last one passed."""
+    path = _get_result_path(state_directory)
+    with translate_os_errors(path):
+        path.unlink(missing_ok=True)
+
+
+def _get_result_path(state_directory: Path) -> Path:
+    return get_verification_directory(state_directory) / RESULT_FILE_NAME
+
+
+def _encode_result(result: VerificationResult) -> bytes:
+    return msgspec.json.encode(result, order="sorted")

@@ -1,0 +1,75 @@
+"""A bank's own snapshots of the replay. They never leave the bank, so no server can alter one."""
+
+import contextlib
+from pathlib import Path
+
+import msgspec
+import numpy as np
+
+from duotrain.commit.errors import DiskFullError
+from duotrain.commit.files import add_checksum, remove_checksum, translate_os_errors
+from duotrain.config.job import Job
+from duotrain.errors import StorageError
+from duotrain.output_file import replace_file
+from duotrain.reference import RunSnapshot
+from duotrain.ring.types import Words
+from duotrain.training.schedule import ChainHead
+
+MAX_INTERVAL_STEPS = 25
+SLOT_COUNT = 2
+"""No bank is more than one sum ahead of another, so all have one of each other's last two."""
+
+
+class _Content(msgspec.Struct, array_like=True):
+    head_hash: bytes
+    position: ChainHead
+    silo_state: bytes
+    server_values: dict[str, bytes]
+
+
+class SnapshotStore:
+    """A missing or damaged snapshot, or one of another head, only costs time."""
+
+    def __init__(self, directory: Path, job: Job, head_hash: bytes) -> None:
+        self._paths = [directory / f"snapshot-{index}.v1" for index in range(SLOT_COUNT)]
+        self._head_hash = head_hash
+        self._interval = min(job.get_checkpoint_interval() or MAX_INTERVAL_STEPS, MAX_INTERVAL_STEPS)
+
+    def list_steps(self) -> list[int]:
+        return [item.position.step for item in map(self._read_content, self._paths) if item]
+
+    def is_due(self, step: int) -> bool:
+        return step % self._interval == 0
+
+    def write_snapshot(self, snapshot: RunSnapshot) -> None:
+        values = {name: words.tobytes() for name, words in snapshot.server_values.items()}
+        content = _Content(self._head_hash, snapshot.position, snapshot.silo_state.tobytes(), values)
+        with contextlib.suppress(DiskFullError):
+            path = self._get_path(snapshot.position.step)
+            replace_file(path, add_checksum(msgspec.msgpack.encode(content)))
+
+    def read_snapshot(self, step: int) -> RunSnapshot:
+        path = self._get_path(step)
+        if (content := self._read_content(path)) is None or content.position.step != step:
+            raise StorageError(f"{path} has changed; start this node again").mark_transient()
+        values = {name: _decode_words(data) for name, data in content.server_values.items()}
+        return RunSnapshot(content.position, _decode_words(content.silo_state), values)
+
+    def remove_snapshots(self) -> None:
+        for path in self._paths:
+            with translate_os_errors(path):
+                path.unlink(missing_ok=True)
+
+    def _get_path(self, step: int) -> Path:
+        return self._paths[step // self._interval % SLOT_COUNT]
+
+    def _read_content(self, path: Path) -> _Content | None:
+        with contextlib.suppress(OSError, msgspec.DecodeError):
+            content = msgspec.msgpack.decode(remove_checksum(path.read_bytes()), type=_Content)
+            if content.head_hash == self._head_hash:
+                return content
+        return None
+
+
+def _decode_words(data: bytes) -> Words:
+    return np.frombuffer(data, np.int64).copy()
