@@ -8,7 +8,6 @@ import os
 import tempfile
 from collections.abc import Callable, Collection, Iterator
 from dataclasses import dataclass
-from itertools import compress
 from pathlib import Path
 from typing import Any, Literal
 
@@ -23,7 +22,6 @@ from duotrain.config.run_rules import SETUP_VERSION
 from duotrain.data.batches import BatchStream
 from duotrain.data.files import find_silo_files
 from duotrain.data.holdout import concatenate_holdouts
-from duotrain.data.statistics import ALL_NULL_STD
 from duotrain.data.table import scan_table
 from duotrain.errors import ConfigError, StorageError
 from duotrain.inspection.status import RunStatus
@@ -31,6 +29,7 @@ from duotrain.inspection.step_log import read_plans, read_setup_version
 from duotrain.launcher.local import Launcher, LocalOptions
 from duotrain.launcher.run_directory import ORCHESTRATOR, RunDirectory
 from duotrain.launcher.status import get_run_status
+from duotrain.launcher.verification import VerificationLauncher
 from duotrain.model_file import (
     MODEL_FILE_NAME,
     compute_model_digest,
@@ -44,6 +43,8 @@ from duotrain.nn.pytorch.layer import isolate_module_state
 from duotrain.ring.types import Words
 from duotrain.training.schedule import get_stop_step
 from duotrain.training.warm_start import find_holdout_refusal
+from duotrain.verification.comparison import find_differing_columns
+from duotrain.verification.result import VerificationResult
 
 PathLike = str | os.PathLike[str]
 Arithmetic = Literal["fixed", "float64"]
@@ -57,7 +58,7 @@ class Verification:
     run_digest: str
     reference_digest: str
     differing_columns: tuple[str, ...] = ()
-    """The numeric columns whose mean or standard deviation differs, which no digest covers."""
+    """The columns whose statistics differ, which no digest covers."""
     differing_silos: tuple[str, ...] = ()
     """The silos whose training or validation rows are not those that the run began with."""
 
@@ -214,42 +215,70 @@ def verify_run(
     data_directory: PathLike,
     run_directory: PathLike,
     *,
+    model_path: PathLike | None = None,
     on_step: Callable[[int], None] | None = None,
 ) -> Verification:
-    """Replay a local run's log centrally, up to the step of its released model."""
+    """Replay a run's log centrally, up to the step of its released model.
+
+    `run_directory` is that of a local run, or a server's state directory. A server has no model,
+    so outside a local run `model_path` must name a bank's model file.
+    """
     from duotrain.launcher.run_inputs import check_model_categories, find_changed_silos
     from duotrain.reference import InputDigests, run_reference
 
     run_path, data_path, digests = Path(run_directory), Path(data_directory), InputDigests()
-    model = read_runnable_model(find_model_file(run_path), list_factories(load_job(Path(job_path))))
-    if not (log_path := run_path / ORCHESTRATOR / DATABASE_FILE_NAME).exists():
+    log_directory = find_log_directory(run_path)
+    run = RunDirectory(run_path.resolve().parent if log_directory == run_path else run_path)
+    if model_path is None and log_directory == run_path and not run.lock_path.exists():
+        raise ConfigError(
+            f"{run_path} is a server's state directory, which holds no model; "
+            f"name a bank's {MODEL_FILE_NAME} with --model"
+        )
+    model_file = find_model_file(model_path or run.path)
+    model = read_runnable_model(model_file, list_factories(load_job(Path(job_path))))
+    if not (log_path := log_directory / DATABASE_FILE_NAME).exists():
         raise StorageError(
-            f"{log_path} does not exist; name the directory of a local run, "
+            f"{log_path} does not exist; name the directory of a local run or of a server, "
             "or run `duotrain local` again, which copies the helper's log"
         )
-    job = _load_run_job(job_path, run_path / ORCHESTRATOR, None)
-    plans = _read_run_plans(run_path / ORCHESTRATOR, job, data_path, None)[: model.step]
+    job = _load_run_job(job_path, log_directory, None)
+    plans = _read_run_plans(log_directory, job, data_path, None)[: model.step]
     if len(plans) < model.step:
         raise ConfigError(
-            f"the model is of step {model.step}, but the log in {run_path / ORCHESTRATOR} ends at "
+            f"the model is of step {model.step}, but the log in {log_directory} ends at "
             f"step {len(plans)}; run `duotrain local` again, or restore a newer backup"
         )
     check_model_categories(model.job, job, data_path)
     with tempfile.TemporaryDirectory(prefix="duotrain-") as output_directory:
         paths = data_path, Path(output_directory)
         result = run_reference(job, *paths, model.step, plans, on_step, on_digests=digests.update)
-        expected = read_model(Path(output_directory, MODEL_FILE_NAME)).statistics
-    differs = model.statistics.std != expected.std
-    if model.job.setup_version == 1:  # Model format 1 stores 1 for an all-null column.
-        differs &= (model.statistics.std != 1) | (expected.std != ALL_NULL_STD)
-    differs |= model.statistics.mean != expected.mean
+        replayed = read_model(Path(output_directory, MODEL_FILE_NAME))
     return Verification(
         model.step,
         compute_model_digest(model.tensors),
         str(result["model_digest"]),
-        tuple(compress(model.job.data.numeric, differs)),
-        tuple(find_changed_silos(RunDirectory(run_path), digests)),
+        find_differing_columns(model, replayed),
+        tuple(find_changed_silos(run, log_directory, digests)),
     )
+
+
+def find_log_directory(run_directory: PathLike) -> Path:
+    """Return `run_directory` if it is a server's state directory, or else its orchestrator's."""
+    path = Path(run_directory)
+    return path if (path / DATABASE_FILE_NAME).is_file() else path / ORCHESTRATOR
+
+
+@isolate_module_state()
+def verify_distributed(
+    job_path: PathLike,
+    data_directory: PathLike,
+    run_directory: PathLike,
+    *,
+    on_step: Callable[[int], None] | None = None,
+) -> list[VerificationResult]:
+    """Run a local run's verification run, with a process per party. Return each bank's result."""
+    paths = Path(job_path), Path(data_directory), Path(run_directory)
+    return VerificationLauncher(*paths).run(on_step)
 
 
 def get_status(run_directory: PathLike) -> RunStatus:

@@ -88,6 +88,10 @@ RejoinTimeoutOption = Annotated[
         help="After the run has ended, how long to wait for a node that is known to be down.",
     ),
 ]
+VerifyOption = Annotated[
+    bool,
+    Option("--verify", help="Take part in the verification of the run in --state-dir."),
+]
 
 
 def start_orchestrator(
@@ -110,6 +114,7 @@ def start_orchestrator(
     rejoin_timeout: RejoinTimeoutOption = DEFAULT_REJOIN_TIMEOUT_SECONDS,
     bind: BindOption = None,
     metrics: MetricsOption = None,
+    verifies: VerifyOption = False,
 ) -> None:
     """Run the coordinator of the orchestrator, the server that sequences steps."""
     from duotrain.coordinator.process import run_coordinator
@@ -121,6 +126,9 @@ def start_orchestrator(
         options, absence_timeout_seconds=absence_timeout, rejoin_timeout_seconds=rejoin_timeout
     )
     _check_role(options, "orchestrator")
+    if verifies:
+        _run_verification(options, "orchestrator")
+        return
     _run_node(options, "orchestrator", lambda monitor: run_coordinator(options, 0, monitor))
 
 
@@ -138,6 +146,7 @@ def start_helper(
     rejoin_timeout: RejoinTimeoutOption = DEFAULT_REJOIN_TIMEOUT_SECONDS,
     bind: BindOption = None,
     metrics: MetricsOption = None,
+    verifies: VerifyOption = False,
 ) -> None:
     """Run the coordinator of the helper, the second server."""
     from duotrain.coordinator.process import run_coordinator
@@ -147,6 +156,9 @@ def start_helper(
     )
     options = dataclasses.replace(options, rejoin_timeout_seconds=rejoin_timeout)
     _check_role(options, "helper")
+    if verifies:
+        _run_verification(options, "helper")
+        return
     _run_node(options, "helper", lambda monitor: run_coordinator(options, 1, monitor))
 
 
@@ -207,6 +219,7 @@ def start_silo(
         ),
     ] = None,
     metrics: MetricsOption = None,
+    verifies: VerifyOption = False,
 ) -> None:
     """Run a data owner's node. It only makes outbound connections."""
     from duotrain.silo.process import run_silo
@@ -218,6 +231,9 @@ def start_silo(
         max_upload_mbit=max_upload_mbit or math.inf,
     )
     _check_role(options, "silo")
+    if verifies:
+        _run_verification(options, "silo", (data, validation), processes)
+        return
 
     async def run_checked_silo(monitor: Monitor) -> None:
         check_plaintext(options.job, allows_plaintext)
@@ -235,6 +251,29 @@ def start_silo(
         await run_silo(options, data, validation, replica, processes, monitor, refusal)
 
     _run_node(options, "silo", run_checked_silo)
+
+
+def _run_verification(
+    options: NodeOptions,
+    role: Role,
+    data_paths: tuple[Path, Path | None] | None = None,
+    process_count: int | None = None,
+) -> None:
+    """The node reads the training run's state directory, and writes to a subdirectory of it."""
+    from duotrain.verification.bank import VerifyingBank
+    from duotrain.verification.result import get_verification_directory
+    from duotrain.verification.server import run_verifying_server
+
+    directory = options.state_directory
+    check_state_owner(directory, options.identity.name, role)
+    options = dataclasses.replace(options, state_directory=get_verification_directory(directory))
+
+    def run_node(monitor: Monitor) -> Awaitable[None]:
+        if data_paths is None:
+            return run_verifying_server(options, SERVER_ROLES.index(role), directory, monitor)
+        return VerifyingBank(options, directory, data_paths, process_count, monitor).run()
+
+    _run_node(options, role, run_node)
 
 
 def _load_options(

@@ -20,17 +20,19 @@ from duotrain.cli.parameters import (
     RunDirectoryOption,
     StepsOption,
 )
+from duotrain.commit.history import read_history_ends
 from duotrain.config.consortium import MAX_REPLICA_COUNT
 from duotrain.config.job_file import load_job
-from duotrain.errors import HaltError, StorageError
+from duotrain.errors import ConfigError, HaltError, StorageError
 from duotrain.inspection.formatting import format_metrics, format_names
 from duotrain.inspection.status import RunStatus
 from duotrain.inspection.step_log import read_table_sizes
 from duotrain.launcher.local import MAX_WORKER_COUNT, Launcher, LocalOptions
 from duotrain.launcher.run_directory import ORCHESTRATOR
-from duotrain.model_file import MODEL_FILE_NAME
+from duotrain.model_file import MODEL_FILE_NAME, compute_model_digest, read_model
 from duotrain.monitoring.status_files import read_events
 from duotrain.queued_streams import drain_standard_error
+from duotrain.verification.comparison import find_differing_columns
 
 
 def train_locally(
@@ -99,13 +101,38 @@ def print_batches(
 
 
 def verify_run(
-    job: JobArgument, data_directory: DataDirectoryOption, run_directory: RunDirectoryOption
+    job: JobArgument,
+    data_directory: DataDirectoryOption,
+    run_directory: Annotated[
+        Path,
+        Option("--run-dir", help="The directory of a local run, or a server's state directory."),
+    ],
+    model: Annotated[
+        Path | None, Option("--model", help="A bank's model file. Default: the local run's.")
+    ] = None,
+    is_distributed: Annotated[
+        bool,
+        Option("--distributed", help="Let each bank of a local run replay only its own rows."),
+    ] = False,
 ) -> None:
-    """Replay a run's committed steps centrally, and fail unless the digests are equal."""
-    committed_step = api.get_status(run_directory).committed_step
+    """Replay a run's committed steps, and fail unless the digests are equal."""
+    if api.find_log_directory(run_directory) == run_directory:
+        entries = read_history_ends(run_directory).entries
+        committed_step = entries[-1].record.step if entries else 0
+    else:
+        committed_step = api.get_status(run_directory).committed_step
+    if is_distributed and model is not None:
+        raise ConfigError("with --distributed, each bank checks its own model file; omit --model")
+    if is_distributed:
+        _verify_distributed(job, data_directory, run_directory, committed_step)
+        return
     with _exit_on_sigterm(), show_progress("Reference", committed_step) as show_step:
         verification = api.verify_run(
-            job, data_directory, run_directory, on_step=lambda step: show_step(step, "")
+            job,
+            data_directory,
+            run_directory,
+            model_path=model,
+            on_step=lambda step: show_step(step, ""),
         )
     print(f"Run digest:       {verification.run_digest}")
     print(f"Reference digest: {verification.reference_digest}")
@@ -127,6 +154,35 @@ def verify_run(
             f"Steps {verification.step + 1} to {committed_step} have no released model yet. "
             "Finish the run to verify them."
         )
+
+
+def _verify_distributed(
+    job: Path, data_directory: Path, run_directory: Path, step_count: int
+) -> None:
+    with _exit_on_sigterm(), show_progress("Verifying", step_count) as show_step:
+        results = api.verify_distributed(
+            job, data_directory, run_directory, on_step=lambda step: show_step(step, "")
+        )
+    for result in results:
+        print(f"{result.silo_name}: {result.state}" + (result.reason and f" ({result.reason})"))
+    if failures := [result for result in results if result.state == "failed"]:
+        raise HaltError(
+            f"the verification failed at {format_names([item.silo_name for item in failures])}: "
+            f"{failures[0].reason}; do not use the model, and run `duotrain audit`"
+        )
+    replayed = results[0]
+    run_model = read_model(api.find_model_file(run_directory))
+    print(f"Run digest:       {compute_model_digest(run_model.tensors)}")
+    print(f"Reference digest: {replayed.replay_digest}")
+    bank_model = read_model(run_directory / replayed.silo_name / MODEL_FILE_NAME)
+    if compute_model_digest(run_model.tensors) != replayed.replay_digest or (
+        find_differing_columns(run_model, bank_model)
+    ):
+        raise HaltError(
+            f"{run_directory / MODEL_FILE_NAME} is not the model that the banks have verified; "
+            "run `duotrain local` again, which copies theirs"
+        )
+    print(f"The digests after step {replayed.step} are equal at all {len(results)} banks.")
 
 
 @contextlib.contextmanager

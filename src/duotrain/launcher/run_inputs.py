@@ -11,20 +11,20 @@ from duotrain.config.job import Job
 from duotrain.data.files import find_silo_files
 from duotrain.data.table import scan_table
 from duotrain.errors import DataError, HaltError
-from duotrain.launcher.run_directory import ORCHESTRATOR, RunDirectory
+from duotrain.launcher.run_directory import RunDirectory
 from duotrain.model_file import MODEL_FILE_NAME
 from duotrain.net.identity import has_identity, load_identity
 from duotrain.silo.table_digest import compute_table_digest
 
 
 def find_changed_silos(
-    run: RunDirectory, digests_by_name: Mapping[str, tuple[bytes, bytes]]
+    run: RunDirectory, log_directory: Path, digests_by_name: Mapping[str, tuple[bytes, bytes]]
 ) -> list[str]:
     """Return the silos whose content and warm-start digests are not those of the setup record.
 
     The record's digests are keyed, so a silo without an identity in `run` cannot be compared.
     """
-    entries, names = read_history_ends(run.path / ORCHESTRATOR).entries, []
+    entries, names = read_history_ends(log_directory).entries, []
     for name, digests in digests_by_name.items():
         if entries and has_identity(directory := run.get_identity_directory(name)):
             table_digest = compute_table_digest(load_identity(directory).storage_key, *digests)

@@ -8,7 +8,13 @@ from pathlib import Path
 from duotrain.atomic_file import PRIVATE_DIRECTORY_MODE, create_directory
 from duotrain.commit.history import read_history_ends
 from duotrain.commit.record import SERVER_NAMES
-from duotrain.config.consortium import Address, Consortium, Server, load_consortium, write_consortium
+from duotrain.config.consortium import (
+    Address,
+    Consortium,
+    Server,
+    load_consortium,
+    write_consortium,
+)
 from duotrain.config.job_file import load_job
 from duotrain.data.files import find_silo_files, find_validation_file
 from duotrain.errors import ConfigError

@@ -22,11 +22,8 @@ class RunEndFile:
         self.run_end: RunEnded | None = None
         self._path = state_directory / RUN_END_FILE_NAME
         self._job_hash = job_hash
-        with contextlib.suppress(OSError, msgspec.DecodeError):
-            encoded = read_checked_file(self._path)
-            content = msgspec.msgpack.decode(encoded, type=tuple[bytes, RunEnded])
-            if content[0] == job_hash:
-                self.run_end = content[1]
+        if (content := _read_content(self._path)) and content[0] == job_hash:
+            self.run_end = content[1]
 
     def store(self, run_end: RunEnded) -> None:
         if run_end != self.run_end:
@@ -43,6 +40,18 @@ class RunEndFile:
             with contextlib.suppress(OSError):
                 self._path.unlink()
                 sync_path(self._path.parent)
+
+
+def has_ended_at(state_directory: Path, record_hash: bytes) -> bool:
+    """Return whether the node has stored that no step can follow this record."""
+    content = _read_content(state_directory / RUN_END_FILE_NAME)
+    return content is not None and content[1].is_final and content[1].record_hash == record_hash
+
+
+def _read_content(path: Path) -> tuple[bytes, RunEnded] | None:
+    with contextlib.suppress(OSError, msgspec.DecodeError):
+        return msgspec.msgpack.decode(read_checked_file(path), type=tuple[bytes, RunEnded])
+    return None
 
 
 async def wait_until_idle(is_active: Callable[[], object], timeout_seconds: float) -> None:

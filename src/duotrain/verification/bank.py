@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import functools
 import hashlib
 from pathlib import Path
 from typing import Any
@@ -17,12 +16,14 @@ from duotrain.config.job_file import get_job_hash
 from duotrain.errors import ConfigError, DataError, HaltError, RangeError
 from duotrain.model_file import MODEL_FILE_NAME, compute_model_digest, resolve_run_rules
 from duotrain.monitoring.monitor import Monitor
-from duotrain.net.endpoint import Endpoint, select_credential
+from duotrain.net.endpoint import Endpoint
 from duotrain.net.errors import ConnectionClosed
+from duotrain.net.pinned_certificates import select_credential
 from duotrain.protocol.release_policy import SHARING_OPTION
+from duotrain.runtime.certificate_reload import refresh_certificates
 from duotrain.runtime.links import open_endpoint
 from duotrain.runtime.options import CACHE_DIRECTORY_NAME, NodeOptions
-from duotrain.runtime.run_end import RunEndFile, wait_until_idle
+from duotrain.runtime.run_end import has_ended_at, wait_until_idle
 from duotrain.silo.table_digest import compute_table_digest
 from duotrain.training.plain_rows import create_central_model
 from duotrain.training.silo_data import SiloData
@@ -60,7 +61,7 @@ class VerifyingBank:
         if not options.allows_gradient_sharing:
             raise ConfigError(
                 "a verification run gives the other banks every weight and summed gradient, from "
-                f"which they can recover this bank's rare rows; pass {SHARING_OPTION} to accept this"
+                f"which they can recover this bank's rare rows; pass {SHARING_OPTION} to accept it"
             )
         self._options = options
         self._training_directory = training_directory
@@ -69,9 +70,7 @@ class VerifyingBank:
         self._monitor = monitor
         self._slot = _read_head(options, training_directory)
         self._head = head = self._slot.head
-        run_hash = options.consortium.run.bind_job_hash(self._slot.job_hash)
-        end = RunEndFile(training_directory, run_hash).run_end
-        is_final = end is not None and end.record_hash == head.record_hash
+        is_final = has_ended_at(training_directory, head.record_hash)
         has_stopped = is_final and head.step < options.job.training.steps
         self._outputs = read_outputs(training_directory, has_stopped)
         if (step := self._outputs.model.step) != head.step:
@@ -82,6 +81,8 @@ class VerifyingBank:
         self._snapshots = SnapshotStore(options.state_directory, options.job, head.record_hash)
         self._result = self._load_result()
         self._session: Session | None = None
+        self._is_preparing = False
+        self._loop = asyncio.get_running_loop()
 
     async def run(self) -> None:
         """Raise HaltError unless the result is `passed`."""
@@ -97,7 +98,9 @@ class VerifyingBank:
             else:
                 self._snapshots.remove_snapshots()
         if self._result.state != "passed":
-            raise HaltError(f"the verification's result is {self._result.state}: {self._result.reason}")
+            raise HaltError(
+                f"the verification's result is {self._result.state}: {self._result.reason}"
+            )
 
     def _load_result(self) -> VerificationResult:
         """A stored `passed` stands. After `failed`, which stays on disk, the replay runs again."""
@@ -128,15 +131,16 @@ class VerifyingBank:
         stored = read_result(self._training_directory)
         has_failed = stored and stored.state == "failed" and stored.has_same_subject(result)
         if result.state != "incomplete" or not has_failed:
-            credential = select_credential(self._options.identity, self._options.consortium)
+            options = refresh_certificates(self._options)
+            credential = select_credential(options.identity, options.consortium)
             write_result(self._training_directory, result, credential)
 
     async def _wait_for_absent_servers(self) -> None:
         """The servers exit once every bank has a result, possibly while this bank was down."""
 
         def is_needed() -> bool:
-            session = self._session
-            return self._result.state == "incomplete" or bool(session and session.connections)
+            has_server = self._is_preparing or bool(self._session and self._session.connections)
+            return has_server or self._result.state == "incomplete"
 
         await wait_until_idle(is_needed, self._options.linger_seconds)
 
@@ -145,7 +149,9 @@ class VerifyingBank:
         self._report_connecting()
         chain = await fetch_chain(endpoint, consortium, self._head)
         self._monitor.set_state("preparing")
+        self._is_preparing = True
         replay = await run_in_daemon_thread(lambda: self._create_replay(chain))
+        self._is_preparing = False
         while True:
             self._report_connecting()
             session = self._session = Session(consortium, name, self._head.record_hash)
@@ -166,7 +172,9 @@ class VerifyingBank:
         self._monitor.set_state("training")
         has_bad_tag = False
         try:
-            replayed = await run_in_daemon_thread(lambda: replay.run_attempt(session, snapshot_step))
+            replayed = await run_in_daemon_thread(
+                lambda: replay.run_attempt(session, snapshot_step)
+            )
         except AlteredSumError as error:
             has_bad_tag = True
             reason = f"{error} after step {session.completed_step}, so a server has altered it"
@@ -195,7 +203,9 @@ class VerifyingBank:
         """Refuse other inputs than the run's. Their sums would show the other banks the change."""
         options, name = self._options, self._options.identity.name
         if tuple(entry.name for entry in chain.setup.roster) != self._result.silo_names:
-            raise ConfigError("the consortium file has other banks than the run; use the run's file")
+            raise ConfigError(
+                "the consortium file has other banks than the run; use the run's file"
+            )
         job = resolve_run_rules(options.job, get_setup_version(chain.setup))
         data = SiloData(job, *self._data_paths, self._training_directory / CACHE_DIRECTORY_NAME)
         state = SiloState(create_central_model(job))
@@ -216,8 +226,11 @@ class VerifyingBank:
             self._snapshots,
             options.state_directory,
             self._process_count,
-            functools.partial(self._loop.call_soon_threadsafe, self._monitor.record_commit),
+            self._report_step,
         )
+
+    def _report_step(self, step: int) -> None:
+        self._loop.call_soon_threadsafe(self._monitor.record_commit, step)
 
 
 def _read_head(options: NodeOptions, training_directory: Path) -> HeadSlot:

@@ -1,17 +1,21 @@
 """A bank's part of the reference run, and its comparison with what the bank got from training."""
 
 import contextlib
-import tempfile
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, NamedTuple
 
-from duotrain.commit.files import translate_os_errors
 from duotrain.config.job import Job
 from duotrain.inspection.formatting import format_names
-from duotrain.model_file import MODEL_FILE_NAME, Model, compute_model_digest, read_model, read_result
+from duotrain.model_file import (
+    MODEL_FILE_NAME,
+    Model,
+    compute_model_digest,
+    read_model,
+    read_result,
+)
 from duotrain.mpc.plain import run_immediately
 from duotrain.reference import MAX_THREAD_COUNT, CentralRun, RemoteSilos, follow_schedule
 from duotrain.resources import get_core_count
@@ -51,7 +55,10 @@ class Outputs(NamedTuple):
 
 @dataclass(frozen=True)
 class Replay:
-    """The inputs of all attempts. A process_count of None selects the default."""
+    """The inputs of all attempts. The replay's model goes to `directory`.
+
+    A process_count of None selects the default.
+    """
 
     job: Job
     silo_name: str
@@ -85,12 +92,8 @@ class Replay:
 
             plans = self.chain.plans
             last_step = run_immediately(follow_schedule(run, len(plans), plans, complete_step))
-        with (
-            translate_os_errors(self.directory),
-            tempfile.TemporaryDirectory(prefix=".replay-", dir=self.directory) as name,
-        ):
-            run.write_outputs(Path(name), last_step)
-            return read_outputs(Path(name), run.silo_state.has_stopped)
+        run.write_outputs(self.directory, last_step)
+        return read_outputs(self.directory, run.silo_state.has_stopped)
 
     def _choose_process_count(self, run: CentralRun) -> int:
         names = [entry.name for entry in self.chain.setup.roster]

@@ -1,7 +1,6 @@
 """A server's process in a verification run. It stores nothing, and only reads its training log."""
 
 import asyncio
-
 import functools
 import statistics
 from pathlib import Path
@@ -123,8 +122,10 @@ class VerifyingServer:
             self._names_with_result.discard(connection.peer_name)
         self._update_attempt()
         link.set_handler(connection, functools.partial(self._handle_message, connection))
-        await connection.wait_closed()
-        self._update_attempt()
+        try:
+            await connection.wait_closed()
+        finally:
+            self._update_attempt()
 
     def _handle_message(self, connection: Connection, message: Any, payload: Words) -> None:
         attempt, name = self._attempt, connection.peer_name

@@ -22,7 +22,9 @@ class _OpenSum:
 class ServerAttempt:
     """Every sum has a term of every bank, so the sum of the pads isolates no bank."""
 
-    def __init__(self, attempt_id: bytes, banks: Mapping[str, Connection], peer: Connection) -> None:
+    def __init__(
+        self, attempt_id: bytes, banks: Mapping[str, Connection], peer: Connection
+    ) -> None:
         self.id = attempt_id
         self.banks = banks
         self.peer = peer

@@ -99,8 +99,12 @@ class Session:
         index, self._sum_index = self._sum_index, self._sum_index + 1
         seed = self._attempt_key.derive(index, name, self.completed_step, len(term))
         tagged_sum = TaggedSum(seed, len(term), self._silo_index, self._silo_count)
-        exchange = self._exchange_halves(index, tagged_sum.encode_term(term, self._pad_seeds, index))
-        return tagged_sum.decode_total(asyncio.run_coroutine_threadsafe(exchange, self._loop).result())
+        exchange = self._exchange_halves(
+            index, tagged_sum.encode_term(term, self._pad_seeds, index)
+        )
+        return tagged_sum.decode_total(
+            asyncio.run_coroutine_threadsafe(exchange, self._loop).result()
+        )
 
     async def _exchange_halves(self, sum_index: int, halves: Sequence[Words]) -> list[Words]:
         for server, half, other_half in zip(self._servers, halves, halves[::-1], strict=True):

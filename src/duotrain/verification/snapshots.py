@@ -33,7 +33,9 @@ class SnapshotStore:
     def __init__(self, directory: Path, job: Job, head_hash: bytes) -> None:
         self._paths = [directory / f"snapshot-{index}.v1" for index in range(SLOT_COUNT)]
         self._head_hash = head_hash
-        self._interval = min(job.get_checkpoint_interval() or MAX_INTERVAL_STEPS, MAX_INTERVAL_STEPS)
+        self._interval = min(
+            job.get_checkpoint_interval() or MAX_INTERVAL_STEPS, MAX_INTERVAL_STEPS
+        )
 
     def list_steps(self) -> list[int]:
         return [item.position.step for item in map(self._read_content, self._paths) if item]
@@ -43,7 +45,9 @@ class SnapshotStore:
 
     def write_snapshot(self, snapshot: RunSnapshot) -> None:
         values = {name: words.tobytes() for name, words in snapshot.server_values.items()}
-        content = _Content(self._head_hash, snapshot.position, snapshot.silo_state.tobytes(), values)
+        content = _Content(
+            self._head_hash, snapshot.position, snapshot.silo_state.tobytes(), values
+        )
         with contextlib.suppress(DiskFullError):
             path = self._get_path(snapshot.position.step)
             replace_file(path, add_checksum(msgspec.msgpack.encode(content)))

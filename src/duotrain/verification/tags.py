@@ -76,4 +76,4 @@ class TaggedSum:
     def _compute_tag(self, words: Words) -> Words:
         matrix = np.zeros((self._row_keys.shape[1], self._column_count), np.int64)
         matrix.reshape(-1)[: self._size] = words
-        return matmul(matmul(self._row_keys, matrix).reshape(1, -1), self._column_keys)[0]
+        return matmul(matmul(self._row_keys, matrix).reshape(1, -1), self._column_keys).ravel()
