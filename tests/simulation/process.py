@@ -103,6 +103,10 @@ class Process(asyncio.AbstractEventLoop):
     def pause(self, duration_seconds):
         self.resume_time = max(self.resume_time, self.scheduler.now + duration_seconds)
 
+    def resume(self):
+        self.resume_time = 0.0
+        self.scheduler.call_later(0, self._run_ready)
+
     def terminate(self):
         """The current callback still ends and the tasks unwind, but none of that has an effect."""
         self.is_alive = False

@@ -50,7 +50,7 @@ class StandbyRun(scripted.ScriptedRun):
             return self.cut_links([name], [other for other in self.nodes if other != name])
         if fault == "pause":
             node.process.pause(1e9)
-            return lambda: node.process.resume()
+            return node.process.resume
         if fault == "full disk":
             node.full_until = math.inf
             return lambda: setattr(node, "full_until", 0.0)

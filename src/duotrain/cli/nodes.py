@@ -92,6 +92,10 @@ CoordinatorReplicaOption = Annotated[
     int,
     Option("--replica", min=0, max=1, help="1 runs the standby, in a state directory of its own."),
 ]
+VerifyOption = Annotated[
+    bool,
+    Option("--verify", help="Take part in the verification of the run in --state-dir."),
+]
 
 
 def start_orchestrator(
@@ -115,6 +119,7 @@ def start_orchestrator(
     rejoin_timeout: RejoinTimeoutOption = DEFAULT_REJOIN_TIMEOUT_SECONDS,
     bind: BindOption = None,
     metrics: MetricsOption = None,
+    verifies: VerifyOption = False,
 ) -> None:
     """Run the coordinator of the orchestrator, the server that sequences steps."""
     options = _load_options(
@@ -123,7 +128,7 @@ def start_orchestrator(
     options = dataclasses.replace(
         options, absence_timeout_seconds=absence_timeout, rejoin_timeout_seconds=rejoin_timeout
     )
-    _start_coordinator(options, 0, replica)
+    _start_coordinator(options, 0, replica, verifies)
 
 
 def start_helper(
@@ -141,19 +146,29 @@ def start_helper(
     rejoin_timeout: RejoinTimeoutOption = DEFAULT_REJOIN_TIMEOUT_SECONDS,
     bind: BindOption = None,
     metrics: MetricsOption = None,
+    verifies: VerifyOption = False,
 ) -> None:
     """Run the coordinator of the helper, the second server."""
     options = _load_options(
         job, consortium, identity, state_directory, bind, metrics, steps, linger
     )
     options = dataclasses.replace(options, rejoin_timeout_seconds=rejoin_timeout)
-    _start_coordinator(options, 1, replica)
+    _start_coordinator(options, 1, replica, verifies)
 
 
-def _start_coordinator(options: NodeOptions, server_index: int, replica_index: int) -> None:
+def _start_coordinator(
+    options: NodeOptions, server_index: int, replica_index: int, verifies: bool
+) -> None:
     from duotrain.coordinator.process import run_coordinator
 
     role = _check_role(options, SERVER_ROLES[server_index])
+    if verifies and replica_index:
+        raise ConfigError(
+            "a verification has no standby; omit --replica, and run it at the server's `address`"
+        )
+    if verifies:
+        _run_verification(options, role)
+        return
     if replica_index and options.consortium.servers[server_index].standby is None:
         raise ConfigError(
             f"--replica is 1, but the consortium file has no standby for the {role}; "
@@ -220,6 +235,7 @@ def start_silo(
         ),
     ] = None,
     metrics: MetricsOption = None,
+    verifies: VerifyOption = False,
 ) -> None:
     """Run a data owner's node. It only makes outbound connections."""
     from duotrain.silo.process import run_silo
@@ -231,6 +247,9 @@ def start_silo(
         max_upload_mbit=max_upload_mbit or math.inf,
     )
     _check_role(options, "silo")
+    if verifies:
+        _run_verification(options, "silo", (data, validation), processes)
+        return
 
     async def run_checked_silo(monitor: Monitor) -> None:
         check_plaintext(options.job, allows_plaintext)
@@ -248,6 +267,29 @@ def start_silo(
         await run_silo(options, data, validation, replica, processes, monitor, refusal)
 
     _run_node(options, "silo", run_checked_silo)
+
+
+def _run_verification(
+    options: NodeOptions,
+    role: Role,
+    data_paths: tuple[Path, Path | None] | None = None,
+    process_count: int | None = None,
+) -> None:
+    """The node reads the training run's state directory, and writes to a subdirectory of it."""
+    from duotrain.verification.bank import VerifyingBank
+    from duotrain.verification.result import get_verification_directory
+    from duotrain.verification.server import run_verifying_server
+
+    directory = options.state_directory
+    check_state_owner(directory, options.identity.name, role)
+    options = dataclasses.replace(options, state_directory=get_verification_directory(directory))
+
+    def run_node(monitor: Monitor) -> Awaitable[None]:
+        if data_paths is None:
+            return run_verifying_server(options, SERVER_ROLES.index(role), directory, monitor)
+        return VerifyingBank(options, directory, data_paths, process_count, monitor).run()
+
+    _run_node(options, role, run_node)
 
 
 def _load_options(

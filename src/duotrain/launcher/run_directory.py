@@ -82,10 +82,12 @@ class RunDirectory:
 
     def list_party_directories(self) -> list[Path]:
         """Return the state directory of each party that has an identity, even if it is missing."""
-        return sorted(
-            self.find_active_directory(name) if name in SERVER_NAMES else self.path / name
-            for name in (path.name for path in self.path.glob("identities/*/"))
-        )
+        return sorted(self.find_state_directory(x.name) for x in self.path.glob("identities/*/"))
+
+    def find_state_directory(self, party_name: str) -> Path:
+        """Return that of a server's active coordinator, or of a silo's replica 0."""
+        is_server = party_name in SERVER_NAMES
+        return self.find_active_directory(party_name) if is_server else self.path / party_name
 
     @contextlib.contextmanager
     def acquire_lock(self) -> Iterator[int]:

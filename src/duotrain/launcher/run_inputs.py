@@ -18,13 +18,13 @@ from duotrain.silo.table_digest import compute_table_digest
 
 
 def find_changed_silos(
-    run: RunDirectory, digests_by_name: Mapping[str, tuple[bytes, bytes]]
+    run: RunDirectory, log_directory: Path, digests_by_name: Mapping[str, tuple[bytes, bytes]]
 ) -> list[str]:
     """Return the silos whose content and warm-start digests are not those of the setup record.
 
     The record's digests are keyed, so a silo without an identity in `run` cannot be compared.
     """
-    entries, names = read_history_ends(run.find_active_directory()).entries, []
+    entries, names = read_history_ends(log_directory).entries, []
     for name, digests in digests_by_name.items():
         if entries and has_identity(directory := run.get_identity_directory(name)):
             table_digest = compute_table_digest(load_identity(directory).storage_key, *digests)
