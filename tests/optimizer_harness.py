@@ -50,6 +50,12 @@ class CheckedEngine(PlainEngine):
         assert int(np.abs(base + first * factor).max()) + abs(factor) < 2**62
         return first, second
 
+    async def multiply_saturated(self, value, shift, factor, limit, saturated):
+        assert 0 <= limit.min() <= limit.max() < 2**62
+        product = await self.truncate(value, shift) * factor.astype(float)
+        assert np.all(np.abs(product)[np.abs(value) <= limit] < 2**61)
+        return await super().multiply_saturated(value, shift, factor, limit, saturated)
+
     async def is_positive(self, value, bit_count):
         assert -(2**bit_count) < value.min() <= value.max() < 2**bit_count
         return await super().is_positive(value, bit_count)

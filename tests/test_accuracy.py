@@ -101,6 +101,7 @@ CASES = {
         "training": {"optimizer": ADAM},
     },
     "adamw": {"training": {"optimizer": ADAM | {"type": "adamw", "weight_decay": 0.1}}},
+    "adopt": {"training": {"optimizer": {"type": "adopt", "eps": 1e-3, "root_interval": 2}}},
     "warmup": {"training": {"schedule": {"warmup_steps": 8}}},
     "linear": {"training": {"schedule": {"type": "linear", "end_factor": 0.2}}},
     "cosine": {"training": {"schedule": {"type": "cosine", "warmup_steps": 5, "end_factor": 0.1}}},

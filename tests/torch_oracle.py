@@ -18,6 +18,7 @@ from torch.optim import lr_scheduler
 
 from duotrain.config.job import (
     AdamSpec,
+    AdoptSpec,
     BceSpec,
     CrossEntropySpec,
     DropoutSpec,
@@ -208,7 +209,42 @@ class OracleRun:
         return model.get_tensors()
 
 
+class Adopt(torch.optim.Optimizer):
+    """Algorithm 2 of arXiv 2411.02853, with the weighted mean square of docs/optimizers.md."""
+
+    def __init__(self, parameters, spec):
+        super().__init__(parameters, {"lr": spec.lr})
+        self._spec, self._step_count, self._total_weight = spec, 0, 0.0
+        self._next_root_step = 1
+
+    @torch.no_grad()
+    def step(self):
+        spec, (group,) = self._spec, self.param_groups
+        self._step_count += 1
+        self._total_weight += 1
+        takes_root = self._step_count == self._next_root_step
+        for parameter in group["params"]:
+            if (gradient := parameter.grad) is None:
+                continue
+            if state := self.state[parameter]:
+                normalized = (gradient / state["divisor"]).clamp(-state["clip"], state["clip"])
+                state["exp_avg"].lerp_(normalized, 1 - spec.betas[0])
+                parameter -= group["lr"] * (state["exp_avg"] + spec.weight_decay * parameter)
+            else:
+                state.update(exp_avg=torch.zeros_like(gradient), exp_avg_sq=gradient * 0)
+            state["exp_avg_sq"].lerp_(gradient * gradient, 1 / self._total_weight)
+            if takes_root:
+                state["divisor"] = state["exp_avg_sq"].sqrt().clamp(min=spec.eps)
+                state["clip"] = self._step_count**0.25
+        if takes_root:
+            interval = min(self._step_count // 4, spec.root_interval) or 1
+            self._next_root_step += interval
+            self._total_weight *= spec.betas[1] ** interval
+
+
 def _create_optimizer(spec, parameters):
+    if isinstance(spec, AdoptSpec):
+        return Adopt(parameters, spec)
     if isinstance(spec, SgdSpec):
         options = {"weight_decay": spec.weight_decay, "nesterov": spec.nesterov}
         return torch.optim.SGD(parameters, spec.lr, spec.momentum, **options)

@@ -195,3 +195,23 @@ def test_cancellation_closes_every_branch():
 
     assert asyncio.run(cancel_branches())
     assert closed_indexes == [0, 1]
+
+
+@sharings
+def test_products_select_by_exponent_and_by_its_parity_with_the_mantissa(sharing):
+    integers, generator = list_integers(96), np.random.default_rng(0)
+    table, columns = (generator.integers(-(2**63), 2**63, shape) for shape in ((96, 5), (8, 4)))
+    table[:, -1] &= 1
+
+    async def program(engine, views):
+        views, _ = await engine.decompose(views)
+        mantissa_table = MantissaTable((9, 10, MANTISSA_BITS), columns)
+        products, flags = await engine.look_up_products(views, table, mantissa_table)
+        return engine.concatenate([products, flags.reshape((1, -1))])
+
+    exponents = [x.bit_length() - 1 for x in integers]
+    indexes = [(x << 2 >> e) - 4 + 4 * (e % 2) for x, e in zip(integers, exponents, strict=True)]
+    expected = table[exponents]
+    expected[:, :-1] *= columns[indexes]
+    actual = check_program(program, [create_views(integers, 2)], sharing)
+    np.testing.assert_array_equal(actual, expected.T)

@@ -11,7 +11,8 @@ from duotrain.errors import ConfigError
 from duotrain.mpc.engine import MANTISSA_BITS
 from duotrain.mpc.plain import run_immediately
 from duotrain.nn.optimizers import inverse_root
-from duotrain.nn.optimizers.server import ServerOptimizer
+from duotrain.nn.optimizers.adopt import FixedAdopt
+from duotrain.nn.optimizers.server import Precision, ServerOptimizer
 from duotrain.nn.optimizers.silo import SiloOptimizer
 from optimizer_harness import (
     GRADIENT_UNIT,
@@ -113,7 +114,9 @@ def test_adam_step_is_within_its_bound(options, schedule, step_count):
         assert np.all(np.abs(actual - expected) <= spec.lr * bound), f"step {step}"
 
 
-@pytest.mark.parametrize("options", ['type = "sgd", lr = 0.05, momentum = 0.9', 'type = "adam"'])
+@pytest.mark.parametrize(
+    "options", ['type = "sgd", lr = 0.05, momentum = 0.9', 'type = "adam"', 'type = "adopt"']
+)
 def test_weights_of_a_dead_unit_stop_changing(options):
     optimizer = create_server_optimizer(create_job(options))
     state, sums = optimizer.create_state(np.zeros(2)), np.array([2**45, -(2**45)])
@@ -151,7 +154,7 @@ optimizer_options = st.one_of(
     ),
     st.builds(
         'type = "{}", betas = [{}, {}], eps = {}'.format,
-        st.sampled_from(["adam", "adamw"]),
+        st.sampled_from(["adam", "adamw", "adopt"]),
         st.sampled_from([0, 0.5, 0.9, 0.999]),
         st.sampled_from([0.3, 0.9, 0.999, 0.99999]),
         st.sampled_from([1e-12, 1e-8, 1]),
@@ -197,8 +200,47 @@ def test_accepted_job_never_overflows(options, lr, decay, batch_size, gradient_b
         ('type = "adam", betas = [0.9, 0.8]', 40, r"raise betas\[1\]"),
         ('type = "adam", betas = [0.9999, 0.999999]', 40, "betas of at most"),
         ('type = "adam", lr = 1e-12', 40, "raise lr"),
+        ('type = "adopt", eps = 1', 70, "lower eps"),
     ],
 )
 def test_job_beyond_the_bit_budget_is_refused(options, gradient_bits, message):
     with pytest.raises(ConfigError, match=message):
         ServerOptimizer(create_job(options), gradient_bits, WEIGHT_BITS, WEIGHT_LIMIT)
+
+
+@pytest.mark.parametrize(
+    ("options", "schedule", "step_count"),
+    [
+        ("lr = 1e-3", "", 3000),
+        ("root_interval = 1, lr = 0.01, betas = [0.9, 0.999], weight_decay = 0.2", COSINE, 2000),
+        ("root_interval = 16, lr = 1e-5, betas = [0.9, 0.95]", COSINE, 600),
+        ("root_interval = 3, betas = [0, 0]", "", 300),
+        ("betas = [0.99, 0.99999], eps = 1e-3", "", 600),
+        ("lr = 10, eps = 1e-9", "", 600),
+        ("betas = [0.5, 0.999], eps = 1", "", 300),
+    ],
+)
+def test_adopt_step_is_within_its_bound(options, schedule, step_count):
+    job = create_job(f'type = "adopt", {options}', schedule, steps=step_count)
+    spec, sums = job.training.optimizer, draw_extreme_sums(np.random.default_rng(0), step_count)
+    twin, optimizer = TorchTwin(job, np.zeros(sums.shape[1])), create_server_optimizer(job)
+    (beta1, beta2), resolution = spec.betas, optimizer.fixed_rule.resolution
+    floor_error, divisor, mean_error = 1 + math.sqrt(1 + 4096 * (1 - beta2)), np.inf, 0
+    for step, (actual, expected) in enumerate(iterate_changes(optimizer, twin, sums), 1):
+        ratio = np.minimum(np.abs(sums[step - 1]) * GRADIENT_UNIT / divisor, step**0.25)
+        error = 3e-3 * ratio + 2 * resolution * (1 + floor_error * ratio) / divisor
+        mean_error = beta1 * mean_error + (1 - beta1) * error
+        assert np.all(np.abs(actual - expected) <= spec.lr * (mean_error + 1e-6)), f"step {step}"
+        divisor = twin.get_state("divisor")
+
+
+@pytest.mark.parametrize("precision", Precision)
+@pytest.mark.parametrize(
+    ("options", "gradient_bits", "message"),
+    [("", 25, 'use type = "adamw"'), (", betas = [0.9, 0.9]", 40, "betas nearer to the default")],
+)
+def test_coarse_adopt_is_refused_at_every_precision(options, gradient_bits, message, precision):
+    job = create_job(f'type = "adopt"{options}')
+    optimizer = ServerOptimizer(job, gradient_bits, WEIGHT_BITS, WEIGHT_LIMIT, precision=precision)
+    assert isinstance(optimizer.fixed_rule, FixedAdopt)
+    assert message in optimizer.refusal

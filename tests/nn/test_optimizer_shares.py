@@ -19,6 +19,7 @@ from optimizer_harness import (
 
 SGD = 'type = "sgd", lr = 0.05, momentum = 0.9'
 ADAM = 'type = "adam"'
+ADOPT = 'type = "adopt"'
 
 
 def create_step_program(job, parameter_count):
@@ -45,6 +46,9 @@ def create_step_program(job, parameter_count):
         (ADAM, ""),
         (f"{ADAM}, betas = [0, 0], eps = 1e-12, weight_decay = 0.01", ""),
         ('type = "adamw", lr = 1e-5', "max_grad_norm = 100\nschedule.warmup_steps = 50"),
+        (ADOPT, ""),
+        (f"{ADOPT}, root_interval = 1, betas = [0, 0.9], eps = 1e-12", ""),
+        (f"{ADOPT}, lr = 1e-5, weight_decay = 0.1", "max_grad_norm = 1"),
     ],
 )
 def test_update_on_shares_equals_plain(options, extra, stream_type):
@@ -61,7 +65,7 @@ def test_update_on_shares_equals_plain(options, extra, stream_type):
         state = expected
 
 
-@pytest.mark.parametrize("options", [SGD, ADAM])
+@pytest.mark.parametrize("options", [SGD, ADAM, ADOPT])
 def test_update_of_a_slice_equals_the_slice_of_the_update(options):
     optimizer, run_step = create_step_program(create_job(options), 0)
     sums = draw_extreme_sums(np.random.default_rng(0), 1)[0]
@@ -160,3 +164,25 @@ def test_received_words_are_uniform_without_the_receivers_randomness(receiver_in
     assert 10 <= ones.min() <= ones.max() <= 54
     assert abs(ones.mean() - 32) < 0.1
     assert len(np.unique(words)) == len(words)
+
+
+@pytest.mark.parametrize(("step", "round_counts"), [(2, (9, 6, 3)), (100, (1, 6, 3))])
+def test_adopt_rounds_before_the_gradient_until_the_weights_and_after(step, round_counts):
+    optimizer, counts = create_server_optimizer(create_job(ADOPT)), [0]
+
+    async def run_update(engine, state, gradient):
+        def record_count():
+            if engine.is_primary:
+                counts.append(engine.round_count)
+
+        async def load_gradient():
+            record_count()
+            return gradient
+
+        update = await optimizer.start_update(engine, state, load_gradient, step)
+        record_count()
+        await update.compute_state()
+        record_count()
+
+    run_on_shares(run_update, optimizer.create_state(np.zeros(3)), np.zeros(3, np.int64))
+    assert tuple(np.diff(counts)) == round_counts

@@ -44,6 +44,9 @@ def test_schedule_equals_pytorch(schedule):
         'type = "adam"',
         'type = "adam", betas = [0, 0], eps = 1e-3, weight_decay = 0.01',
         'type = "adamw", lr = 0.01, betas = [0.8, 0.95], weight_decay = 0.1',
+        'type = "adopt"',
+        'type = "adopt", lr = 0.01, betas = [0.8, 0.95], weight_decay = 0.1, root_interval = 3',
+        'type = "adopt", betas = [0, 0.5], eps = 1e-3, root_interval = 1',
     ],
 )
 @pytest.mark.parametrize(("step_count", "size"), [(300, 40), (3, 2**17 + 5)])

@@ -43,6 +43,7 @@ JOBS: dict[str, dict[str, Any]] = {
         "model": {"server": list_layers(5, 3, 1), "loss": {"type": "bce", "pos_weight": 1000}},
         "training": {"optimizer": ADAM},
     },
+    "clipped_adopt": {"training": {"optimizer": {"type": "adopt"}, "max_grad_norm": 0.1}},
     "no_server_layers": {
         "model": {"silo": list_layers(8, 1), "server": []},
         "training": {"max_grad_norm": 0.1},

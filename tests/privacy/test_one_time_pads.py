@@ -22,7 +22,7 @@ import pytest
 import mpc_harness
 from duotrain.config.job_file import load_job
 from duotrain.data.rows import Rows
-from duotrain.mpc.engine import Rounding
+from duotrain.mpc.engine import MantissaTable, Rounding
 from duotrain.mpc.server import ServerEngine
 from duotrain.nn.optimizers.inverse_root import (
     evaluate_inverse_root,
@@ -233,6 +233,7 @@ def test_step_with_the_loss_on_shares_pads_every_word(tmp_path, indexes):
         ("no_silo_layers_adam", "wait"),
         ("clipped_sgd", "wait"),
         ("clipped_sgd", "defer"),
+        ("clipped_adopt", "wait"),
         ("two_hidden_layers_weighted_adam", "wait"),
     ],
 )
@@ -279,6 +280,13 @@ async def multiply_by_inverse_root(engine, value):
     return [await engine.multiply_signed(*operands, factor)]
 
 
+async def look_up_products(engine, value):
+    generator, (views, _) = np.random.default_rng(0), await engine.decompose(value)
+    columns = MantissaTable((10, 11), generator.integers(99, size=(4, 4)))
+    products, _ = await engine.look_up_products(views, generator.integers(2, size=(96, 5)), columns)
+    return [products]
+
+
 async def multiply_saturated(engine, value):
     return [await engine.multiply_saturated(value, 22, await engine.mask(value), value * 3, 7)]
 
@@ -303,6 +311,7 @@ OPERATIONS = {
     "twice, opened in turn": lambda engine, x: engine.truncate_twice(x, 22, x * 3, -1001, 48),
     "extension": multiply_by_extension,
     "saturated product": multiply_saturated,
+    "products of a lookup": look_up_products,
     "lookup": look_up_inverse_root,
     "signed lookup and parities": multiply_by_inverse_root,
 }

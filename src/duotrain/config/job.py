@@ -26,6 +26,7 @@ MAX_LAYER_COUNT = 64
 MAX_PARAMETER_COUNT = 2**24
 MAX_BATCH_SIZE = 65536
 MAX_STEP_COUNT = 10**8
+MAX_ROOT_INTERVAL = 16
 MAX_CLASS_WEIGHT = 10_000
 DEFAULT_MAX_ROW_WEIGHT, MAX_ROW_WEIGHT = 16.0, 256
 CHECKPOINT_RETAINED_WORD_COUNT = 2**21
@@ -331,7 +332,15 @@ class AdamWSpec(_Spec, frozen=True, tag="adamw"):
     weight_decay: UnitInterval = 0.01
 
 
-OptimizerSpec = SgdSpec | AdamSpec | AdamWSpec
+class AdoptSpec(_Spec, frozen=True, tag="adopt"):
+    lr: LearningRate = 1e-3
+    betas: tuple[Fraction, Fraction] = (0.9, 0.9999)
+    eps: Epsilon = 1e-6
+    weight_decay: UnitInterval = 0.0
+    root_interval: Annotated[int, Meta(ge=1, le=MAX_ROOT_INTERVAL)] = 16
+
+
+OptimizerSpec = SgdSpec | AdamSpec | AdamWSpec | AdoptSpec
 
 
 class ScheduleSpec(_Spec, frozen=True):

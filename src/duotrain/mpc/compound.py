@@ -8,6 +8,7 @@ class CompoundOperations:
 
     decompose = decomposition.decompose
     look_up = lookup.look_up
+    look_up_products = lookup.look_up_products
     multiply_saturated = rounding.multiply_saturated
     multiply_signed = lookup.multiply_signed
     mask_high_bits = extension.mask_high_bits

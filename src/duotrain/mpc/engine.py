@@ -31,7 +31,10 @@ MAX_POSITION = 2**63 - 2**KNOT_SHIFT - 1
 
 
 class MantissaTable(NamedTuple):
-    """Bit i of the index into `rows` is bit bit_indexes[i] of the mantissa."""
+    """Bit i of the index into `rows` is bit bit_indexes[i] of the mantissa.
+
+    Bit MANTISSA_BITS stands for the exponent's lowest bit.
+    """
 
     bit_indexes: tuple[int, ...]
     rows: Words
@@ -215,6 +218,11 @@ class Engine(Protocol[T]):
         exponent_table has VIEW_SHIFT * (len(views) + 1) rows and at most four columns. If
         is_signed, the function takes fewer bytes, but only `multiply_signed` accepts it.
         """
+
+    async def look_up_products(
+        self, views: T, exponent_table: Words, mantissa_table: MantissaTable
+    ) -> tuple[T, T]:
+        """Like `look_up` without the constant and the sum: each of up to four products is a row."""
 
     async def gather(self, *branches: Branch) -> list[Any]:
         """Run independent branches in the same rounds. They must not communicate with the owner."""

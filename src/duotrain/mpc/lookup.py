@@ -40,6 +40,18 @@ async def look_up(
     return add_offset(party, total), flag_bits
 
 
+async def look_up_products(
+    party: Party, views: Secret, exponent_table: Words, mantissa_table: MantissaTable
+) -> tuple[Secret, Secret]:
+    signed, signs, flag_plane = await _select_rows(
+        party, views, exponent_table, [mantissa_table], shares_signs=False
+    )
+    flag_bits, (rows, factors) = await _open_rows(party, signed, flag_plane)
+    sign = await party.share_words(signs[0] * signs[1] if party.is_dealer else rows[0])
+    multiply_rows = _deal_products if party.is_dealer else _multiply_rows
+    return add_offset(party, await multiply_rows(party, rows, [factors], [sign])), flag_bits
+
+
 async def multiply_signed(party: Party, value: Secret, factor: Secret) -> Secret:
     # The factor is sign * (opened - mask + offset), and the dealer shares its part without opened.
     if not isinstance(factor, Signed):
@@ -61,10 +73,11 @@ async def _select_rows(
     views: Secret,
     exponent_table: Words,
     mantissa_tables: Sequence[MantissaTable],
+    shares_signs: bool = True,
 ) -> tuple[list[Words], list[Words], Words]:
     """Return shares of each table's signed row and of its sign, and XOR shares of the flag.
 
-    The dealer gets zeros, and the signs themselves.
+    The dealer gets zeros, and always the signs themselves.
     """
     if not isinstance(views, Decomposed):
         views, _ = await decompose(party, views)
@@ -86,10 +99,11 @@ async def _select_rows(
         if not signed:
             flag_plane = np.bitwise_xor.reduce(one_hot[np.flatnonzero(exponent_table[:, -1])])
         # The signed sum of a column of ones is a share of the sign.
-        columns = np.column_stack([table, np.ones(len(table), np.int64)])
+        columns = np.ones((len(table), table.shape[1] + shares_signs), np.int64)
+        columns[:, : table.shape[1]] = table
         sums = kernels.sum_selected_rows(one_hot, -columns if party.is_primary else columns, count)
-        signed.append(sums[:-1])
-        signs.append(sums[-1])
+        signed.append(sums[: table.shape[1]])
+        signs.extend(sums[table.shape[1] :])
     return signed, signs, flag_plane
 
 

@@ -151,13 +151,19 @@ class PlainEngine:
         mantissa_tables: Sequence[MantissaTable],
         is_signed: bool = False,
     ) -> tuple[Words, Words]:
-        exponent, mantissa = _split_float(views)
-        result, *coefficients, flags = exponent_table.T.take(exponent, axis=1)
-        for bit_indexes, rows in mantissa_tables:
-            index = _list_table_indexes(bit_indexes).take(mantissa)
-            for column, coefficient in zip(rows.T, coefficients, strict=False):
-                result += column.take(index) * coefficient
+        fields = _split_float(views)
+        result, *coefficients, flags = exponent_table.T.take(fields >> MANTISSA_BITS, axis=1)
+        for table in mantissa_tables:
+            for factor, coefficient in zip(_take_rows(table, fields), coefficients, strict=False):
+                result += factor * coefficient
         return result, flags
+
+    async def look_up_products(
+        self, views: Words, exponent_table: Words, mantissa_table: MantissaTable
+    ) -> tuple[Words, Words]:
+        fields = _split_float(views)
+        rows = exponent_table.T.take(fields >> MANTISSA_BITS, axis=1)
+        return rows[:-1] * _take_rows(mantissa_table, fields), rows[-1]
 
     async def gather(self, *branches: Branch) -> list[Any]:
         return [await branch for branch in branches]
@@ -184,16 +190,22 @@ class PlainEngine:
         await self.reveal(self.matmul(left, right) + addend)
 
 
+def _take_rows(table: MantissaTable, fields: Words) -> Words:
+    """Return the table's row for each result of `_split_float`, as a column."""
+    indexes = _list_table_indexes(table.bit_indexes)
+    return table.rows.T.take(indexes.take(fields & (len(indexes) - 1)), axis=1)
+
+
 @functools.cache
 def _list_table_indexes(bit_indexes: tuple[int, ...]) -> Words:
-    """Return the row of a `MantissaTable` for each mantissa."""
-    bits = np.arange(2**MANTISSA_BITS)[:, None] >> bit_indexes & 1
+    """Return the row of a `MantissaTable` for each mantissa and lowest exponent bit."""
+    bits = np.arange(2 << MANTISSA_BITS)[:, None] >> bit_indexes & 1
     indexes: Words = bits @ 2 ** np.arange(len(bit_indexes))
     return indexes
 
 
-def _split_float(views: Words) -> tuple[Words, Words]:
-    """Return the exponent and the mantissa that `Engine.decompose` defines."""
+def _split_float(views: Words) -> Words:
+    """Return exponent * 2**MANTISSA_BITS + mantissa, as `Engine.decompose` defines them."""
     value, view_index = views[0], np.zeros_like(views[0])
     for index in range(1, len(views)):
         is_read = views[index] >> VIEW_SHIFT != 0
@@ -202,8 +214,9 @@ def _split_float(views: Words) -> tuple[Words, Words]:
     # Without its low bits, a large word converts to float64 exactly.
     value = np.where(value >> VIEW_SHIFT != 0, value & -(2**11), value)
     fields = value.view(np.uint64).astype(np.float64).view(np.int64)
-    mantissa = fields >> (52 - MANTISSA_BITS) & (2**MANTISSA_BITS - 1)
-    return (fields >> 52) - 1023 + VIEW_SHIFT * view_index, mantissa
+    result: Words = fields >> (52 - MANTISSA_BITS)
+    result += (VIEW_SHIFT * view_index - 1023) << MANTISSA_BITS
+    return result
 
 
 def sum_products(left: Words, right: Words, axis: int) -> Words:

@@ -154,12 +154,15 @@ def update_weights(
     next_state: Floats,
     weights: Words | None,
     weight_scale: float,
+    normalization: tuple[float, float, float] = ...,
     /,
 ) -> float:
     """Apply the rule of nn/optimizers/rule.py. `next_state` is `state` or does not overlap it.
 
     `coefficients` are the value of one unit of `gradient_sum`, `gradient_decay`, `momentum` and
     `square_momentum`; `rates` are the `StepRates`. Magnitudes below `flush_threshold` become 0.
+    `normalization` is all 0, or ADOPT's `eps`, 1 / `square_count` and `clip_value`. If only the
+    second is 0, the divisor is the state's fourth row.
     Returns the largest magnitude of `next_state[0] * weight_scale`, or NaN. If it is below 2**51,
     `weights` holds those values rounded as by `encode_scaled`.
     """

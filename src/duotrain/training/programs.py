@@ -148,14 +148,16 @@ async def _start_update(
     if not step:
         return PartialUpdate(state[0], functools.partial(engine.absorb_offset, state))
     cached_name = get_cached_name(model) if context.is_step_cached else None
-    if model.fused is None or cached_name == "expanded_gradient":
-        gradient = await port.load(cached_name or "gradient", (size,))
-    else:
+
+    async def load_gradient() -> T:
+        if model.fused is None or cached_name == "expanded_gradient":
+            return await port.load(cached_name or "gradient", (size,))
         weights = await (port.load(cached_name, (size,)) if cached_name else engine.mask(state[0]))
         terms = await port.load("gradient", (size,))
-        gradient = await model.fused.expand_terms(engine, weights, terms)
+        return await model.fused.expand_terms(engine, weights, terms)
+
     factor = None if model.clipper is None else functools.partial(port.load, "clip_factor", (1,))
-    return await optimizer.start_update(engine, state, gradient, step, factor)
+    return await optimizer.start_update(engine, state, load_gradient, step, factor)
 
 
 async def check_ranges(context: TaskContext, engine: Engine[T], port: ParameterPort[T]) -> None:

@@ -5,6 +5,7 @@ spans a wide range, so neither needs to be normalized. See journal/adam-on-share
 """
 
 import math
+from fractions import Fraction
 
 import numpy as np
 
@@ -23,7 +24,13 @@ from duotrain.nn.optimizers.inverse_root import (
     list_exponents,
 )
 from duotrain.nn.optimizers.rule import UpdateRule, sum_powers
-from duotrain.nn.optimizers.squares import DECAY_BITS, MARGIN, FixedSquares
+from duotrain.nn.optimizers.squares import (
+    DECAY_BITS,
+    MARGIN,
+    FixedSquares,
+    compute_decay_rate,
+    is_accurate_decay,
+)
 from duotrain.nn.optimizers.velocity import FixedVelocity
 
 DAMPING_BITS = 14
@@ -33,7 +40,6 @@ COARSE_BITS = 13
 """Where the velocity keeps COARSE_BITS without its COARSE_SHIFT low bits, the product takes that
 coarse copy. This leaves the inverse root enough bits also at the largest gradients."""
 
-MIN_ROUNDED_BETA = 0.25  # Below it, an error of 2**-DECAY_BITS in betas[1] exceeds the bound.
 MIN_FACTOR = 2**20  # The rounding of the inverse root's table adds an error of about 2**9.
 MIN_EPS_FACTOR = 2**14  # Where eps dominates, the table is nearly constant and has less error.
 
@@ -51,7 +57,7 @@ class FixedAdam:
         self._rule, self._gradient_bound = rule, gradient.bound
         min_shift = DAMPING_BITS + get_bit_count(1 / (1 - rule.momentum))
         self._squares = FixedSquares(rule, gradient.bound, min_shift)
-        self._shift = self._squares.shift
+        self._shift, self._decay = self._squares.shift, Fraction(rule.square_momentum)
         self._velocity = FixedVelocity(rule.momentum, self._shift, gradient.bound)
         self.resolution = math.ldexp(gradient.unit, self._shift)
         """The unit to which a mean gradient is rounded. A smaller eps is raised to it."""
@@ -61,7 +67,7 @@ class FixedAdam:
         ratio_bound = gain * bound_velocity_ratio(
             rule.momentum,
             2.0**-self._shift,
-            1 - math.ceil(self._squares.decay_rate) / 2**DECAY_BITS,
+            1 - math.ceil(compute_decay_rate(self._decay)) / 2**DECAY_BITS,
         )
         rounding_bound = (1 + ratio_bound / 2) / (rule.eps * self._epsilon_scale)
         self.change_bound = MARGIN * rule.spec.lr * (ratio_bound + rounding_bound)
@@ -71,7 +77,7 @@ class FixedAdam:
     def has_accurate_rates(self, fraction_bits: int) -> bool:
         """Return whether the coefficients meet the error bound, given the residual's scale."""
         rule = self._rule
-        if rule.square_momentum < MIN_ROUNDED_BETA and self._squares.decay_rate.denominator != 1:
+        if not is_accurate_decay(self._decay):
             return False
         # The factor is smallest at the largest fine or coarse velocity, or for a large eps.
         rate = math.ldexp(rule.spec.lr, fraction_bits)
@@ -100,7 +106,7 @@ class FixedAdam:
         updated, carry = await residual.subtract(engine, change)
 
         async def compute_slots() -> list[T]:
-            decayed = await self._squares.apply_decay(engine, squares, parities, step)
+            decayed = await self._squares.apply_decay(engine, squares, parities, self._decay, step)
             return [velocity, *decayed]
 
         return RuleUpdate(updated, carry, compute_slots)

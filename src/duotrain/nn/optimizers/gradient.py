@@ -46,6 +46,9 @@ class RuleUpdate(Generic[T]):
     carry: T
     slots: list[T] | Callable[[], Awaitable[list[T]]]
 
+    async def load_slots(self) -> list[T]:
+        return await self.slots() if callable(self.slots) else self.slots
+
 
 def get_bit_count(bound: float) -> int:
     """Return the least integer n with bound < 2**n, without the platform's `log2`."""
@@ -94,7 +97,15 @@ def create_budget_error(cause: str) -> ConfigError:
     )
 
 
-class GradientPlan:
+@dataclass
+class GradientScale:
+    """A gradient's words are at most `bound` in magnitude, and each is worth `unit`."""
+
+    unit: float
+    bound: float
+
+
+class GradientPlan(GradientScale):
     """`compute_gradient` returns words of at most `bound`, each worth `unit` of mean gradient.
 
     `bound` is at most GRADIENT_LIMIT. `weight_bound` is in units of the weights' rounded copy.

@@ -6,6 +6,7 @@ truncation moves its overflow to the rounded copy.
 """
 
 import enum
+import functools
 import math
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
@@ -16,11 +17,13 @@ import numpy as np
 from duotrain.config.job import Job
 from duotrain.mpc.engine import Engine, T
 from duotrain.nn.optimizers.adam import FixedAdam
+from duotrain.nn.optimizers.adopt import FixedAdopt
 from duotrain.nn.optimizers.gradient import (
     MAX_GRADIENT_SUM,
     TRUNCATION_BOUND,
     GradientPlan,
     Residual,
+    RuleUpdate,
     create_budget_error,
     get_bit_count,
     get_excess_bits,
@@ -81,8 +84,12 @@ class ServerOptimizer:
             weight_limit / weight_unit,
             precision is Precision.WIDE,
         )
-        self.fixed_rule: FixedSgd | FixedAdam | WideSgd | WideAdam
-        if precision is Precision.WIDE:
+        self.fixed_rule: FixedSgd | FixedAdam | WideSgd | WideAdam | FixedAdopt
+        max_rate_bits = RATE_BITS
+        if rule.root_interval:  # ADOPT has no wide form, so `refusal` holds at every precision.
+            self.fixed_rule = FixedAdopt(rule, self._gradient)
+            max_rate_bits = FixedAdopt.min_rate_bits
+        elif precision is Precision.WIDE:
             self.fixed_rule = (WideAdam if rule.is_adaptive else WideSgd)(rule, self._gradient)
         else:
             self.fixed_rule = (FixedAdam if rule.is_adaptive else FixedSgd)(rule, self._gradient)
@@ -96,7 +103,7 @@ class ServerOptimizer:
         if free_bits < MIN_RESIDUAL_BITS:
             raise create_budget_error("lower lr, momentum or precision.gradient_scale")
         rate_bits = get_bit_count(rule.spec.lr / weight_unit) - 1
-        self._residual_bits = min(free_bits, RATE_BITS - rate_bits)
+        self._residual_bits = min(free_bits, max_rate_bits - rate_bits)
         if precision is not Precision.NARROW and not rule.is_adaptive:
             self._residual_bits = free_bits
         if rate_bits + self._residual_bits < self.fixed_rule.min_rate_bits:
@@ -110,6 +117,8 @@ class ServerOptimizer:
         rule, resolution = self._rule, self.fixed_rule.resolution
         if resolution > max_resolution:
             setting = "raise eps" if rule.is_adaptive else "lower momentum"
+            if rule.root_interval:
+                setting = 'use type = "adamw"'
             return (
                 f"the server layers' optimizer would round gradients to {resolution:.2g}, and this "
                 f"job needs {max_resolution:.2g}; set max_grad_norm, {setting}, raise batch_size "
@@ -138,15 +147,23 @@ class ServerOptimizer:
         self,
         engine: Engine[T],
         state: T,
-        gradient_sum: T,
+        gradient_sum: T | Callable[[], Awaitable[T]],
         step: int,
         clip_factor: T | Callable[[], Awaitable[T]] | None = None,
     ) -> PartialUpdate[T]:
         """Run the rounds of a 1-based step that the weights need. Columns are independent.
 
-        A function that loads the clip factor is called after the rounds that do not need it.
+        A function that loads an input is called after the rounds that do not need it.
         """
         rates, weights = self._rule.compute_rates(step), state[0]
+        start_rule: Callable[[Engine[T], T, T, int, Residual[T]], Awaitable[RuleUpdate[T]]]
+        if isinstance(self.fixed_rule, FixedAdopt):
+            prepared = await self.fixed_rule.prepare_slots(engine, state[2:], step)
+            start_rule = functools.partial(self.fixed_rule.start_update, prepared)
+        else:
+            start_rule = self.fixed_rule.start_update
+        if callable(gradient_sum):
+            gradient_sum = await gradient_sum()
         gradient = await self._gradient.compute_gradient(engine, gradient_sum, weights, clip_factor)
         residual = state[1]
         if rates.weight_rate:
@@ -154,11 +171,11 @@ class ServerOptimizer:
                 math.ldexp(rates.weight_rate, self._residual_bits)
             )
         previous = Residual(residual, self._weight_bits + self._residual_bits, self._residual_bits)
-        update = await self.fixed_rule.start_update(engine, state[2:], gradient, step, previous)
+        update = await start_rule(engine, state[2:], gradient, step, previous)
         weights = await engine.absorb_offset(weights + update.carry)
 
         async def compute_state() -> T:
-            slots = await update.slots() if callable(update.slots) else update.slots
+            slots = await update.load_slots()
             rows = [weights, update.residual - update.carry * 2**self._residual_bits, *slots]
             result: T = await engine.absorb_offset(engine.concatenate(rows).reshape(state.shape))
             return result

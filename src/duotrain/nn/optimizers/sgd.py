@@ -4,7 +4,7 @@ import math
 
 from duotrain.mpc.engine import Engine, T
 from duotrain.nn.optimizers.gradient import (
-    GradientPlan,
+    GradientScale,
     Residual,
     RuleUpdate,
     create_budget_error,
@@ -26,7 +26,7 @@ class FixedSgd:
 
     min_rate_bits = 0
 
-    def __init__(self, rule: UpdateRule, gradient: GradientPlan) -> None:
+    def __init__(self, rule: UpdateRule, gradient: GradientScale) -> None:
         if rule.momentum > MAX_MOMENTUM:
             raise create_budget_error(f"use a momentum of at most {MAX_MOMENTUM}")
         self._rule = rule
@@ -73,7 +73,7 @@ class WideSgd:
 
     min_rate_bits = 0
 
-    def __init__(self, rule: UpdateRule, gradient: GradientPlan) -> None:
+    def __init__(self, rule: UpdateRule, gradient: GradientScale) -> None:
         self._rule, self._gradient_unit = rule, gradient.unit
         shift = get_bit_count(1 / (1 - rule.momentum))
         self._velocity = WideVelocity(rule.momentum, shift, gradient.bound)

@@ -9,19 +9,21 @@ from duotrain.nn.silo_limits import SAFE_WEIGHT_MAGNITUDE, WEIGHT_FRACTION_BITS
 from duotrain.ring.silo_kernels import update_weights
 from duotrain.ring.types import Floats, Words
 
+NO_NORMALIZATION = 0.0, 0.0, 0.0
 FLUSH_INTERVAL = 64
 FLUSH_THRESHOLD = 1e-100
 """A dead unit's state would decay to subnormal numbers, which are slow on some processors."""
 
 
 class SiloOptimizer:
-    """The state's rows are the weights, then `velocity` and `squares` if the rule has them."""
+    """The state's rows are the weights, then `velocity`, `squares` and `divisor` if needed."""
 
     def __init__(self, job: Job, gradient_fraction_bits: int) -> None:
         self._rule = rule = UpdateRule(job.training)
         self._gradient_unit = 2.0**-gradient_fraction_bits / job.training.batch_size
         self._factor_bits = get_clip_factor_bits(job.training.max_grad_norm or 1)
         self.slot_count = 3 if rule.is_adaptive else 2 if rule.momentum else 1
+        self.slot_count += rule.root_interval > 1
 
     def create_state(self, weights: Floats) -> Floats:
         state = np.zeros((self.slot_count, weights.size))
@@ -45,14 +47,21 @@ class SiloOptimizer:
         rule, unit = self._rule, self._gradient_unit
         if clip_factor is not None:
             unit *= int(clip_factor[0]) / 2**self._factor_bits
+        square_decay, normalization = rule.square_momentum, NO_NORMALIZATION
+        if rule.root_interval:
+            root = rule.find_root(step)
+            is_new = root.step == step - 1
+            square_decay = float(root.square_decay) if is_new else 1.0
+            normalization = rule.eps, 1 / root.square_count if is_new else 0.0, root.clip_value
         largest_weight = update_weights(
             state,
             gradient_sum,
-            (unit, rule.gradient_decay, rule.momentum, rule.square_momentum),
+            (unit, rule.gradient_decay, rule.momentum, square_decay),
             rule.compute_rates(step),
             0.0 if step % FLUSH_INTERVAL else FLUSH_THRESHOLD,
             state if next_state is None else next_state,
             weights,
             2.0**WEIGHT_FRACTION_BITS,
+            normalization,
         )
         return weights is not None and largest_weight <= SAFE_WEIGHT_MAGNITUDE

@@ -1,4 +1,4 @@
-"""The decaying sum of a gradient's squares in fixed point, for Adam.
+"""The decaying sum of a gradient's squares in fixed point, for Adam and ADOPT.
 
 The gradient is rounded to about 42 bits, so `squares` needs up to 94. It is kept exactly, as
 high * 2**VIEW_SHIFT + low, and both words may exceed VIEW_SHIFT bits. See journal/adam-on-shares.md
@@ -23,14 +23,23 @@ MAX_BETAS = (0.999, 0.99999)
 LIMB_BITS = VIEW_SHIFT // 2
 MAX_HIGH_LIMB = 2**28  # Its cross term in the square, times 2**VIEW_SHIFT, must fit `low`.
 DECAY_BITS = 12
+MIN_ROUNDED_DECAY = 0.25  # Below it, an error of 2**-DECAY_BITS in the factor exceeds the bound.
 MARGIN = 1.01  # Covers the rounding of the decay rates, and the inverse root's error.
 
 HIGH_VIEW_OFFSET = 2**17
 """More than one step's `low` adds to the high view, while that is below 2**VIEW_SHIFT."""
 LOW_VIEW_OFFSET = 1
-_VIEW_OFFSETS = np.array([[LOW_VIEW_OFFSET], [HIGH_VIEW_OFFSET]])
 
 _CARRY_ROUNDING, _HIGH_ROUNDING = round_to_nearest(VIEW_SHIFT), round_to_nearest(DECAY_BITS)
+
+
+def compute_decay_rate(factor: Fraction) -> Fraction:
+    return (1 - factor) * (1 << DECAY_BITS)
+
+
+def is_accurate_decay(factor: Fraction) -> bool:
+    """Return whether `apply_decay` meets the error bound for this factor."""
+    return factor >= MIN_ROUNDED_DECAY or compute_decay_rate(factor).denominator == 1
 
 
 class FixedSquares:
@@ -39,10 +48,12 @@ class FixedSquares:
     def __init__(self, rule: UpdateRule, gradient_bound: float, min_shift: int) -> None:
         if rule.momentum > MAX_BETAS[0] or rule.square_momentum > MAX_BETAS[1]:
             raise create_budget_error(f"use betas of at most {list(MAX_BETAS)}")
-        square_count = MARGIN / (1 - rule.square_momentum)
-        high_limit = min(math.sqrt(TRUNCATION_BOUND / square_count) - 1, MAX_HIGH_LIMB)
+        step_count = max(1, rule.root_interval)  # Between two decays.
+        square_count = MARGIN / (1 - rule.square_momentum) + (step_count - 1)
+        high_limit = min(math.sqrt(TRUNCATION_BOUND / square_count) - 1, MAX_HIGH_LIMB / step_count)
         self.shift = max(get_excess_bits(gradient_bound, high_limit) - LIMB_BITS, min_shift)
-        self.decay_rate = (1 - Fraction(rule.square_momentum)) * 2**DECAY_BITS
+        high_offset = HIGH_VIEW_OFFSET * math.ceil(math.sqrt(step_count))
+        self._view_offsets = np.array([[LOW_VIEW_OFFSET], [high_offset]])
 
     async def add_gradient(self, engine: Engine[T], squares: Sequence[T], gradient: T) -> list[T]:
         terms = await engine.square_truncations(gradient, [self.shift, self.shift + LIMB_BITS])
@@ -55,20 +66,26 @@ class FixedSquares:
         views = engine.concatenate([high * 2**VIEW_SHIFT + low, high]).reshape((2, -1))
         # With both roundings' offsets, the low view has the lowest bit of all three truncations.
         return await engine.decompose(
-            engine.add_constant(views, _VIEW_OFFSETS),
+            engine.add_constant(views, self._view_offsets),
             _CARRY_ROUNDING.offset + (_HIGH_ROUNDING.offset << VIEW_SHIFT) - LOW_VIEW_OFFSET,
             [DECAY_BITS, VIEW_SHIFT, VIEW_SHIFT + DECAY_BITS],
         )
 
     async def apply_decay(
-        self, engine: Engine[T], squares: Sequence[T], parities: Sequence[T], step: int
+        self,
+        engine: Engine[T],
+        squares: Sequence[T],
+        parities: Sequence[T],
+        factor: Fraction,
+        ordinal: int,
     ) -> list[T]:
         """Subtract count * floor(squares / 2**DECAY_BITS), and carry from `low` to `high`.
 
-        `count` alternates between two integers so that its sum over the steps follows the exact
-        rate. So the weight of every past gradient is right to 2**-DECAY_BITS, whatever its age.
+        `count` alternates between two integers so that its sum over the ordinals follows the exact
+        factor. So the weight of every past gradient is right to 2**-DECAY_BITS, whatever its age.
         """
-        count = math.floor(step * self.decay_rate) - math.floor((step - 1) * self.decay_rate)
+        rate = compute_decay_rate(factor)
+        count = math.floor(ordinal * rate) - math.floor((ordinal - 1) * rate)
         (high, low), (low_parity, sum_parity, high_parity) = squares, parities
         low_part, carry = await engine.truncate_each(
             low, [Rounding(DECAY_BITS, 0), _CARRY_ROUNDING], [low_parity, sum_parity - high]

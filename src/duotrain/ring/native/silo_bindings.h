@@ -120,15 +120,16 @@ static PyObject *decode_rows(PyObject *Py_UNUSED(module), PyObject *arguments) {
 
 static PyObject *update_weights(PyObject *Py_UNUSED(module), PyObject *arguments) {
     SCOPED_ARRAY *state = NULL, *gradient_sum = NULL, *next_state = NULL, *weights = NULL;
-    UpdateCoefficients rule;
-    if (!PyArg_ParseTuple(arguments, "O&O&(dddd)(dddd)dO&O&d:update_weights", convert_floats,
+    UpdateCoefficients rule = {0};
+    if (!PyArg_ParseTuple(arguments, "O&O&(dddd)(dddd)dO&O&d|(ddd):update_weights", convert_floats,
                           &state, convert_words_or_floats, &gradient_sum, &rule.gradient_unit,
                           &rule.gradient_decay, &rule.momentum, &rule.square_momentum,
                           &rule.velocity_rate, &rule.gradient_rate, &rule.weight_rate,
                           &rule.epsilon, &rule.flush_threshold, convert_float_output, &next_state,
-                          convert_optional_word_output, &weights, &rule.weight_scale) ||
+                          convert_optional_word_output, &weights, &rule.weight_scale,
+                          &rule.min_divisor, &rule.square_scale, &rule.clip_value) ||
         !check_matrix("state", state) ||
-        !check_range("the row count of state", PyArray_DIM(state, 0), 1, 3) ||
+        !check_range("the row count of state", PyArray_DIM(state, 0), 1, MAX_SLOT_COUNT) ||
         !check_element_count("gradient_sum", gradient_sum, PyArray_DIM(state, 1)) ||
         !check_element_count("next_state", next_state, PyArray_SIZE(state)) ||
         !check_element_count("weights", weights, PyArray_DIM(state, 1)))

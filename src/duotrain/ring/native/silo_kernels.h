@@ -4,12 +4,14 @@
  */
 
 #define MAX_LIMB_COUNT 6
+#define MAX_SLOT_COUNT 4
 
 /* One step of the rule in nn/optimizers/rule.py. A decay or a rate of 0 omits its term. */
 typedef struct {
     double gradient_unit, gradient_decay, momentum, square_momentum;
     double velocity_rate, gradient_rate, weight_rate, epsilon;
     double flush_threshold, weight_scale;
+    double min_divisor, square_scale, clip_value; /* All are 0 unless the rule is ADOPT. */
 } UpdateCoefficients;
 
 /* `state` and `next_state` have `slot_count` rows of `count` elements, and may be the same array.

@@ -10,29 +10,45 @@ INLINE FloatVector compute_roots(FloatVector values) {
     return values;
 }
 
+INLINE FloatVector get_maxima(FloatVector values, double lower_bound) {
+    Vector is_below = (Vector)(values < lower_bound);
+    Vector bounds = (Vector)((FloatVector){0} + lower_bound);
+    return (FloatVector)(((Vector)values & ~is_below) | (bounds & is_below));
+}
+
+/* Returns ADOPT's normalized gradient, and updates the slots of its squares and its divisor. */
+INLINE FloatVector normalize_gradient(FloatVector gradient, FloatVector *slots,
+                                      UpdateCoefficients rule) {
+    if (rule.square_scale)
+        slots[3] = get_maxima(compute_roots(slots[2] * rule.square_scale), rule.min_divisor);
+    slots[2] = slots[2] * rule.square_momentum + gradient * gradient;
+    return -get_maxima(-get_maxima(gradient / slots[3], -rule.clip_value), -rule.clip_value);
+}
+
 /* Updates LANE_COUNT elements from `index` on. Returns the bits of their scaled magnitudes. */
 INLINE SignedVector update_vector(UpdateArrays arrays, UpdateCoefficients rule, ptrdiff_t index) {
-    FloatVector slots[3] = {0}, gradient;
-    for (int slot = 0; slot < 3; slot++)
+    FloatVector slots[MAX_SLOT_COUNT] = {0}, gradient;
+    for (int slot = 0; slot < MAX_SLOT_COUNT; slot++)
         if (slot < arrays.slot_count)
             slots[slot] = *(const FloatVector *)(arrays.state + slot * arrays.count + index);
     SignedVector sums = *(const SignedVector *)((const word *)arrays.gradient_sum + index);
     gradient = arrays.has_float_gradient ? (FloatVector)sums : convert_to_floats(sums);
     gradient *= rule.gradient_unit;
     if (rule.gradient_decay) gradient += slots[0] * rule.gradient_decay;
+    if (rule.min_divisor) gradient = normalize_gradient(gradient, slots, rule);
     if (arrays.slot_count > 1)
         slots[1] = slots[1] * rule.momentum + gradient;
     else
         slots[1] = gradient;
     FloatVector change = slots[1] * rule.velocity_rate;
     if (rule.gradient_rate) change += gradient * rule.gradient_rate;
-    if (arrays.slot_count > 2) {
+    if (arrays.slot_count > 2 && !rule.min_divisor) {
         slots[2] = slots[2] * rule.square_momentum + gradient * gradient;
         change /= compute_roots(slots[2]) + rule.epsilon;
     }
     if (rule.weight_rate) slots[0] *= 1 - rule.weight_rate;
     slots[0] -= change;
-    for (int slot = 0; slot < 3; slot++) {
+    for (int slot = 0; slot < MAX_SLOT_COUNT; slot++) {
         Vector is_flushed = (Vector)(get_magnitudes(slots[slot]) < rule.flush_threshold);
         slots[slot] = (FloatVector)((Vector)slots[slot] & ~is_flushed);
         if (slot < arrays.slot_count)
@@ -45,7 +61,7 @@ INLINE SignedVector update_vector(UpdateArrays arrays, UpdateCoefficients rule, 
 
 /* Updates the last elements, fewer than LANE_COUNT, in a copy that zeros pad. */
 INLINE SignedVector update_tail(UpdateArrays arrays, UpdateCoefficients rule, ptrdiff_t start) {
-    double state[3][LANE_COUNT] = {0};
+    double state[MAX_SLOT_COUNT][LANE_COUNT] = {0};
     word sums[LANE_COUNT] = {0}, weights[LANE_COUNT];
     ptrdiff_t count = arrays.count - start, size = count * sizeof(word);
     for (int slot = 0; slot < arrays.slot_count; slot++)
