@@ -139,3 +139,7 @@ rounds and the fused layers; I did not time that. The table has a private 16-1 m
 | `bce` after a warm start from step 300, with equal ReLU signs | 2.4e-3 to 4.1e-2 | 1.2e-4 to 6.8e-4 |
 
 The first row is worse, probably because the truncating plan's coarser inputs switch more ReLUs. The distance hardly depends on the mean any more.
+
+Merging the integer loss on shares undid that gain: the `focal` and warm-start tests rose to 1.1e-2 and 2.3e-2. That loss keeps 30 bits below a row's
+gradient limit, and the truncating plan's limit is 32 times what any row of `bce` with Adam can reach. Jobs with row weights and without a cut gradient now
+lower the limit to twice the planner's least room. The table predates both changes.

@@ -161,6 +161,11 @@ def plan_server_layers(
     )
     input_bound = max(bounds[:-1], default=plan.input_norm)
     _plan_truncating_backward(job, plan, input_bound, input_width, widens_limits=is_coarse)
+    if job.data.weight and not needs_cut_gradient:
+        # The loss on shares keeps 30 bits below this limit, so spare range would cost resolution.
+        room = 2 * ROW_GRADIENT_MARGIN * job.get_gradient_scale() * 2 ** job.get_headroom_bits()
+        row_limit = math.ldexp(room / plan.input_norm, plan.loss_gradient_bits)
+        plan.row_gradient_limit = min(plan.row_gradient_limit, row_limit)
     _add_extra_gradient_bits(job, plan)
     if mean_gradient_limit is not None:
         limit = GUARD_MARGIN * mean_gradient_limit * job.training.batch_size

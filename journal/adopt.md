@@ -1,6 +1,6 @@
 # ADOPT: an adaptive optimizer whose root leaves the chain
 
-This entry describes commit 05ad4cc, which was never released. Its paths and links refer to that commit.
+The sections before "What the port changed" describe commit 05ad4cc, which was never released. Their paths refer to that commit.
 
 ## Problem
 
@@ -73,7 +73,7 @@ Speed on `regional` with add9874's schedule, in one run of 80 steps each:
 
 In three longer runs, the root's step and the two beside it took 70 to 115 ms more in total. So an interval of 8 costs 5% to 7%,
 and 16 would gain about 3%, with no worse accuracy on this data. So the default is 16. That gain rests on one direct comparison. Its cost is that
-a gradient that grows suddenly is clamped, and not normalized, for longer. The figures below are for 8; [the release's](release-measurements.md) are for 16.
+a gradient that grows suddenly is clamped, and not normalized, for longer. The figures below are for 8; [the release's](unreleased/release-measurements.md) are for 16.
 
 ## Against Adam: the target of 1.2 times is missed
 
@@ -98,9 +98,9 @@ in all of their runs but the first, so their ratios are uncertain.
 
 ## Measured and rejected: pacing the state
 
-At 61ad8cf, the coordinators' opening of the state took 85 ms, and [leaving the state out](../adam-chain.md#what-each-resource-costs) shortened
+At 61ad8cf, the coordinators' opening of the state took 85 ms, and [leaving the state out](adam-chain.md#what-each-resource-costs) shortened
 a step by 22 ms. So a prototype sent it in fragments of 56 KB over 80% of a step (`experiments/update-variants.patch`).
-By then the workers' pairs [avoided the coordinators' path](../fixed-chain.md), and the bound was gone too. These are least-squares effects
+By then the workers' pairs [avoided the coordinators' path](fixed-chain.md), and the bound was gone too. These are least-squares effects
 of variants drawn every 5 steps:
 
 | Variant | Change of a step, ms |
@@ -116,3 +116,15 @@ of variants drawn every 5 steps:
 1. Log `TCP_INFO` at the dealing banks during a stall.
 2. Deal a root's material over its whole interval. The dealing timer expects each step to upload as much as the previous one.
 3. Reuse the rounding of `multiply_saturated` for the squares, which repeat it.
+
+## What the port changed
+
+- **No wide update.** ADOPT is an adaptive rule, so the planner's wide precision would have run Adam on the servers and ADOPT in the silos.
+  `ServerOptimizer` now builds `FixedAdopt` at every precision, and the job is refused if that is too coarse.
+- **Resolution checks.** ADOPT has Adam's limit on the gradient's resolution. Where the ordinary plan misses it, the planner lowers the gradient's bound
+  with a norm check, as for a small `eps`. All 24 jobs that I tried were accepted: two depths, batches of 32 to 4,096 rows, class weights, row weights and clipping.
+- **Decay.** The squares' decay is rounded to 12 bits, so Adam refuses an inexact factor below 0.25. ADOPT decays once per interval, so that
+  check applies to `betas[1] ** n` for each interval length `n`.
+- The state's rescaling for continued runs is not part of this port.
+
+I did not repeat the measurements of speed and average precision. The throughput estimate counts a root in every step, so it is pessimistic.
