@@ -76,6 +76,15 @@ CASES = {
         "training": {"optimizer": ADAM},
     },
     "module": {"model": {"silo": [MODULE]}, "data": {"categorical": CATEGORICAL}},
+    "frozen_silo": {
+        "data": {"categorical": CATEGORICAL},
+        "model": {"freeze_silo": True},
+        "training": {"max_grad_norm": 0.2, "optimizer": ADAM | {"weight_decay": 0.01}},
+    },
+    "frozen_embeddings_only": {
+        "data": {"categorical": CATEGORICAL},
+        "model": {"silo": [], "freeze_silo": True},
+    },
     "not_standardized": {"data": {"standardize": False}},
     "pos_weight": {"model": {"loss": {"type": "bce", "pos_weight": 5.0}}},
     "focal": {"model": {"loss": {"type": "focal"}}},

@@ -84,6 +84,8 @@ class TorchModel(nn.Module):
         self.silo = _create_layers(job.model.silo, job.data.input_width)
         self.server = _create_layers(job.model.server, job.get_cut_width())
         self.to(dtype)
+        for part in (self.embeddings, self.silo):
+            part.requires_grad_(not job.model.freeze_silo)
         if tensors is None:
             layout = FloatModel(job).layout
             tensors = layout.to_tensors(layout.create_initial_weights(job.seed))

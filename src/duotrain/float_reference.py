@@ -20,7 +20,7 @@ from duotrain.nn.optimizers.clipping import NORM_EPSILON
 from duotrain.nn.optimizers.silo import SiloOptimizer
 from duotrain.nn.sub_bins import refine_summary
 from duotrain.reference import CentralRun
-from duotrain.ring.types import Words
+from duotrain.ring.types import Floats, Words
 from duotrain.training.silo_data import SiloData
 from duotrain.training.warm_start import read_warm_start
 
@@ -30,7 +30,7 @@ _VALIDATION_CHUNK_SIZE = 4096
 class FloatRun(CentralRun):
     """The `run_type` of `run_reference` that has no rounding and no range limits.
 
-    One optimizer updates all weights. `silo_state` keeps the statistics and the metrics.
+    One optimizer updates all trained weights. `silo_state` keeps the statistics and the metrics.
     """
 
     is_fixed_point = False
@@ -46,20 +46,25 @@ class FloatRun(CentralRun):
             layout.from_tensors(tensors) if tensors else layout.create_initial_weights(job.seed)
         )
         self._optimizer = SiloOptimizer(job, gradient_fraction_bits=0)
-        self._state = self._optimizer.create_state(weights)
+        self._frozen_size = self.model.silo.layout.size - self.model.trained_silo_size
+        self._frozen_weights, trained_weights = np.split(weights, [self._frozen_size])
+        self._state = self._optimizer.create_state(trained_weights)
+
+    def _get_weights(self) -> Floats:
+        return np.append(self._frozen_weights, self._state[0])
 
     async def train_step(self, step: int, debts: Sequence[int], counts: Sequence[int]) -> None:
         self.layout.check_counts(step, debts, counts, is_logged=True)
         chunk, training = self._read_batch(step, debts, counts), self._job.training
         with np.errstate(over="ignore", invalid="ignore"):
             gradient_sum = self._float_model.compute_gradient(
-                self._state[0],
+                self._get_weights(),
                 chunk.rows,
                 TrainingBatch(step, chunk.indexes),
                 functools.partial(
                     compute_loss_gradient, self._job.model.loss, row_weights=chunk.rows.weights
                 ),
-            )
+            )[self._frozen_size :]
             norm = np.linalg.norm(gradient_sum) / training.batch_size
         if not np.isfinite(norm):
             raise RangeError(f"the gradient of step {step} is not finite; lower lr")
@@ -71,18 +76,19 @@ class FloatRun(CentralRun):
     async def validate(self, step: int) -> None:
         summary = np.zeros(get_summary_size(self._job), dtype=np.int64)
         key_arrays: list[Words] | None = [] if self.model.refined_class_count else None
+        weights = self._get_weights()
         for silo_index, silo in enumerate(self._silos):
             indexes = silo.get_validation_indexes(self.layout.stream, silo_index)
             for start in range(0, len(indexes), _VALIDATION_CHUNK_SIZE):
                 rows = silo.read_chunk(indexes[start : start + _VALIDATION_CHUNK_SIZE], 0).rows
-                logits = self._float_model.compute_logits(self._state[0], rows)
+                logits = self._float_model.compute_logits(weights, rows)
                 summary += summarize_scores(
                     self._job, logits, rows.labels, key_arrays, rows.weights
                 )
         self.silo_state.apply_validation(refine_summary(self._job, summary, key_arrays or []), step)
 
     def write_outputs(self, directory: Path, step: int) -> dict[str, object]:
-        tensors, state = self._float_model.layout.to_tensors(self._state[0]), self.silo_state
+        tensors, state = self._float_model.layout.to_tensors(self._get_weights()), self.silo_state
         return write_outputs(
             directory,
             self._job,

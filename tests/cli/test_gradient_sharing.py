@@ -20,11 +20,11 @@ CROSS_ENTROPY = {
     [
         ({}, "summed gradient"),
         (NO_SILO_LAYERS | {"training": {"export_interval": 5}}, "every 5 step"),
-        (NO_SILO_LAYERS | {"validation": {"interval": 5}}, "logits"),
+        ({"model": {"freeze_silo": True} | CROSS_ENTROPY}, "logits"),
         ({"model": {"silo": []} | CROSS_ENTROPY}, "logits"),
         ({"model": {"silo": [{"type": "relu"}]} | CROSS_ENTROPY}, "logits"),
     ],
-    ids=["silo-weights", "export-interval", "validation-interval", "logits", "logits-after-relu"],
+    ids=["silo-weights", "export-interval", "frozen-logits", "logits", "logits-after-relu"],
 )
 def test_job_is_refused_before_any_connection(
     invoke, create_consortium, tmp_path, monkeypatch, command, job, disclosure
@@ -37,15 +37,21 @@ def test_job_is_refused_before_any_connection(
     outcome = invoke(command, *ARGUMENTS)
     text = outcome.stdout + outcome.get_error()
     assert disclosure in text
-    assert "model.silo = [] and without export_interval, validation.interval or" in text
+    assert "model.freeze_silo = true and without export_interval or cross_entropy" in text
     assert "pass --allow-gradient-sharing" in text
     assert calls == []
 
 
-@pytest.mark.parametrize("silo", [[], [{"type": "relu"}]], ids=["no-layers", "relu"])
+@pytest.mark.parametrize(
+    "layers",
+    [{"silo": []}, {"silo": [{"type": "relu"}]}, {"freeze_silo": True}],
+    ids=["no-layers", "relu", "frozen"],
+)
 @pytest.mark.parametrize("loss", ["bce", "focal", "mse"])
-def test_job_without_silo_weights_needs_no_option(invoke, create_consortium, tmp_path, silo, loss):
-    model = {"silo": silo, "loss": {"type": loss}}
+def test_job_without_silo_weights_needs_no_option(
+    invoke, create_consortium, tmp_path, layers, loss
+):
+    model = layers | {"loss": {"type": loss}}
     create_workspace(tmp_path, job={"model": model} | MINIMAL_TRAINING)
     create_consortium()
     assert invoke("check", *ARGUMENTS, "--offline").exit_status == 0
@@ -81,15 +87,52 @@ def test_check_applies_the_minimums_to_the_release_step_and_the_total_rows(
     assert ("below the minimum" in outcome.stdout) != is_accepted
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="these jobs give banks their logits")
+@pytest.mark.parametrize("command", ["silo", "check"])
 @pytest.mark.parametrize(
-    "job",
-    [{"model": {"silo": []} | CROSS_ENTROPY}, NO_SILO_LAYERS | {"validation": {"interval": 5}}],
-    ids=["cross-entropy", "validation-interval"],
+    ("validation", "options", "message"),
+    [
+        ({"interval": 5}, [], "pass --allow-intermediate-validation"),
+        (
+            {"interval": 333, "early_stopping": {"patience": 2}},
+            ["--allow-intermediate-validation"],
+            "early stopping could release the model of step 999",
+        ),
+    ],
+    ids=["no-consent", "early-stop-below-minimums"],
 )
-def test_every_job_without_silo_weights_or_exports_needs_no_option(
-    invoke, create_consortium, tmp_path, job
+def test_intermediate_validation_is_refused(
+    invoke, create_consortium, tmp_path, command, validation, options, message
 ):
-    create_workspace(tmp_path, job=job | MINIMAL_TRAINING)
+    create_workspace(tmp_path, job=NO_SILO_LAYERS | MINIMAL_TRAINING | {"validation": validation})
+    create_consortium()
+    outcome = invoke(command, *ARGUMENTS, *options)
+    assert message in outcome.stdout + outcome.get_error()
+    assert invoke("check", *ARGUMENTS, "--offline", "--allow-gradient-sharing").exit_status == 0
+
+
+@pytest.mark.parametrize(
+    ("job", "is_accepted"),
+    [
+        (NO_SILO_LAYERS, True),
+        ({}, False),
+        ({"model": {"silo": []} | CROSS_ENTROPY}, False),
+        (NO_SILO_LAYERS | {"training": {"steps": 999}}, False),
+    ],
+    ids=["private", "silo-weights", "logits", "below-minimums"],
+)
+def test_validation_option_allows_nothing_else(
+    invoke, create_consortium, tmp_path, job, is_accepted
+):
+    create_workspace(tmp_path, job=MINIMAL_TRAINING | job | {"validation": {"interval": 5}})
+    create_consortium()
+    outcome = invoke("check", *ARGUMENTS, "--offline", "--allow-intermediate-validation")
+    assert (outcome.exit_status == 0) == is_accepted
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="this job gives banks their logits")
+def test_every_job_without_silo_weights_or_exports_needs_no_option(
+    invoke, create_consortium, tmp_path
+):
+    create_workspace(tmp_path, job={"model": {"silo": []} | CROSS_ENTROPY} | MINIMAL_TRAINING)
     create_consortium()
     assert invoke("check", *ARGUMENTS, "--offline").exit_status == 0

@@ -5,8 +5,19 @@ import pyarrow as pa
 import pytest
 
 from cluster_harness import create_table, create_workspace
+from compatibility.archives import RUNS, extract_run
 from duotrain.errors import RangeError
+from duotrain.net.identity import load_identity
+from fault_injection import runner
 from fault_injection.runner import create_run
+from release_harness import (
+    CONSENT_FLAG,
+    REFUSING_NAME,
+    REFUSING_NODES,
+    expect_halt,
+    list_steps,
+    release_model,
+)
 from scale_harness import list_layers
 
 pytestmark = pytest.mark.cluster
@@ -30,8 +41,13 @@ def start_without_consent(run):
             {"straggler_policy": "defer", "min_contributing_silos": 1},
         ),
         ("plaintext", {}, {}),
+        (
+            "secure",
+            {"silo": list_layers(12, 8), "freeze_silo": True},
+            {"max_grad_norm": 0.1, "checkpoint_interval": 3},
+        ),
     ],
-    ids=["bce", "focal", "mse-defer", "plaintext"],
+    ids=["bce", "focal", "mse-defer", "plaintext", "frozen"],
 )
 def test_run_survives_restarts_and_equals_the_reference(tmp_path, mode, model, training):
     job = {"mode": mode, "model": {"silo": [], **model}, "training": {"steps": 8, **training}}
@@ -42,6 +58,45 @@ def test_run_survives_restarts_and_equals_the_reference(tmp_path, mode, model, t
             run.stop_nodes(name)
             run.start_nodes(name)
         assert run.finish_and_verify()["steps"] == 8
+
+
+def test_intermediate_validations_and_early_stopping_need_only_their_own_consent(tmp_path):
+    """The [run] table is not the default, and does not name the step of the early stop."""
+    job = {
+        "data": {"validation_fraction": 0.2},
+        "model": {"silo": []},
+        "training": {"steps": 20},
+        "validation": {"interval": 2, "early_stopping": {"patience": 2, "min_delta": 10}},
+    }
+    with create_run(create_workspace(tmp_path, (200, 100), job)) as run:
+        run.set_run_table(id="first")
+        for name in run.silo_names:
+            run.nodes[name].flags["allow-intermediate-validation"] = True
+        start_without_consent(run)
+        run.advance_to(3)
+        run.stop_nodes("bank-001", "helper")
+        run.start_nodes("bank-001", "helper")
+        assert run.finish_and_verify()["steps"] == 6
+        assert (list_steps(run, "validation"), list_steps(run, "export")) == ([2, 4, 6], [6])
+
+
+@pytest.mark.parametrize(("planted_bug", "node_name"), REFUSING_NODES)
+def test_further_steps_of_a_stored_private_run_need_consent(
+    tmp_path, monkeypatch, planted_bug, node_name
+):
+    name = "d26514a/server_only_interrupted"
+    workspace, expected = extract_run(name, tmp_path), RUNS[name]
+    monkeypatch.setattr(runner, "generate_identity", lambda _, path: load_identity(path))
+    with create_run(workspace, planted_bug=planted_bug) as run:
+        run.control.set_release_minimums()
+        run.nodes[REFUSING_NAME].flags[CONSENT_FLAG] = None
+        line = expect_halt(run, None, node_name)
+        assert "began before release 0.3.0" in line
+        assert REFUSING_NAME in line
+        assert list_steps(run, "step")[-1] == expected["stop_step"]
+        if not planted_bug:  # The run can still end at its committed step.
+            result = release_model(run, expected["stop_step"])
+            assert result["model_digest"] == workspace.compute_reference_digest(replay=True)
 
 
 def test_row_above_the_gradient_limit_ends_the_run_as_in_the_reference(tmp_path):

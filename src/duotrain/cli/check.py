@@ -13,6 +13,7 @@ from duotrain.cli.parameters import (
     ConsortiumOption,
     GradientSharingOption,
     IdentityOption,
+    IntermediateValidationOption,
     JobOption,
     JsonOption,
     PlaintextOption,
@@ -31,6 +32,7 @@ def check_party(
     data: Annotated[Path | None, Option(help="A silo's Parquet or CSV file.")] = None,
     validation: ValidationOption = None,
     allows_gradient_sharing: GradientSharingOption = False,
+    allows_intermediate_validation: IntermediateValidationOption = False,
     allows_plaintext: PlaintextOption = False,
     total_rows: Annotated[
         int | None,
@@ -66,6 +68,7 @@ def check_party(
         others or (),
         allows_gradient_sharing,
         allows_plaintext,
+        allows_intermediate_validation,
     )
     failed_names = []
     with preserve_ownership(state_directory):

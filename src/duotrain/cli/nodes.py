@@ -18,6 +18,7 @@ from duotrain.cli.parameters import (
     ConsortiumOption,
     GradientSharingOption,
     IdentityOption,
+    IntermediateValidationOption,
     JobOption,
     PlaintextOption,
     StateDirectoryOption,
@@ -189,6 +190,7 @@ def start_silo(
     data: Annotated[Path, Option("--data", help="This silo's Parquet or CSV file.")],
     validation: ValidationOption = None,
     allows_gradient_sharing: GradientSharingOption = False,
+    allows_intermediate_validation: IntermediateValidationOption = False,
     allows_plaintext: PlaintextOption = False,
     replica: Annotated[
         int, Option("--replica", min=0, help="This node's index among the silo's replicas.")
@@ -215,6 +217,7 @@ def start_silo(
     options = dataclasses.replace(
         options,
         allows_gradient_sharing=allows_gradient_sharing,
+        allows_intermediate_validation=allows_intermediate_validation,
         max_upload_mbit=max_upload_mbit or math.inf,
     )
     _check_role(options, "silo")

@@ -39,6 +39,13 @@ GradientSharingOption = Annotated[
         help="Accept a job that shows gradients, logits or intermediate models to other banks.",
     ),
 ]
+IntermediateValidationOption = Annotated[
+    bool,
+    Option(
+        "--allow-intermediate-validation",
+        help="Accept metrics before the end of a private job. --allow-gradient-sharing implies it.",
+    ),
+]
 PlaintextOption = Annotated[
     bool,
     Option(

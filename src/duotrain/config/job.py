@@ -250,8 +250,15 @@ class ModelSpec(_Spec, frozen=True):
     server: Layers = ()
     loss: LossSpec = BceSpec()
     warm_start: Annotated[str, Meta(min_length=1)] | None = None
+    freeze_silo: bool | msgspec.UnsetType = msgspec.UNSET
 
     def __post_init__(self) -> None:
+        if not self.freeze_silo:
+            msgspec.structs.force_setattr(self, "freeze_silo", msgspec.UNSET)
+        _require_true(
+            not self.freeze_silo or get_output_width(self.server, 0) > 0,
+            "freeze_silo leaves no weight to train; add a linear layer to server",
+        )
         for index, layer in enumerate(self.server):
             _require_true(
                 isinstance(layer, LinearSpec | ReluSpec),
@@ -412,10 +419,10 @@ class Job(_Spec, frozen=True, kw_only=True):
     def __post_init__(self) -> None:
         for name, spec in self.data.categorical.items():
             _require_true(
-                bool(self.model.silo) or spec.embedding_dim is None,
+                bool(self.model.silo or self.model.freeze_silo) or spec.embedding_dim is None,
                 f"data.categorical.{name} sets embedding_dim, but an embedding is a silo weight "
                 "and model.silo = [] keeps every weight on shares; remove embedding_dim "
-                "to make the column one-hot",
+                "to make the column one-hot, or set model.freeze_silo = true",
             )
         for name, layer, width in self.iterate_silo_layers():
             if isinstance(layer, ResidualSpec):
@@ -461,7 +468,8 @@ class Job(_Spec, frozen=True, kw_only=True):
 
     def get_checkpoint_interval(self) -> int:
         """The default bounds the summed silo gradients that an empty server has to copy."""
-        step_count = CHECKPOINT_RETAINED_WORD_COUNT // max(1, self._count_silo_parameters())
+        trained_count = 0 if self.model.freeze_silo else self._count_silo_parameters()
+        step_count = CHECKPOINT_RETAINED_WORD_COUNT // max(1, trained_count)
         default = min(
             max(step_count, MIN_DEFAULT_CHECKPOINT_INTERVAL), MAX_DEFAULT_CHECKPOINT_INTERVAL
         )

@@ -99,7 +99,7 @@ class Orchestrator:
         self._waits = PartyWaits(context, peer_link)
         self._stragglers = StragglerPolicy(context, self._waits.is_server_down)
         self._stragglers.silo_loads.configure_links(
-            WORD_BYTES * self._context.model.silo.layout.size, is_remote(options.consortium)
+            WORD_BYTES * self._context.model.trained_silo_size, is_remote(options.consortium)
         )
         self._undeferrable_names: list[str] = []  # The late silos of a plan that was just refused.
         self._attempts: list[OpenAttempt] = []  # The running attempt, then its successors.

@@ -387,7 +387,7 @@ class Coordinator:
             self._monitor.record_commit(head.step)
             self._monitor.record_head(head.index)
         storage_key = self._options.identity.storage_key
-        has_silo_weights = self._model.silo.layout.size > 0
+        has_silo_weights = self._model.trains_silo_weights
         source = ReleaseSource(
             self._ledger, storage_key, self._server_index, has_silo_weights, self._metrics
         )

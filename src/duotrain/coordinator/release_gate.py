@@ -15,15 +15,15 @@ from duotrain.protocol.attempts import get_chain_head
 from duotrain.protocol.failures import RunHalted
 from duotrain.protocol.messages import ModelRelease, SiloHello
 from duotrain.protocol.release_policy import (
-    RELEASE_KINDS,
     Ancestors,
+    check_logits,
     check_lost_release,
     check_minimums,
     check_release_step,
     check_rows_after_release,
     check_step_after_validation,
-    check_step_logits,
     describe_shortfall,
+    is_release,
     is_release_step,
     refuse_second_release,
     repeats_release,
@@ -69,18 +69,18 @@ class ReleaseGate:
         """Raise RunHalted if the attempt needs a consent that some bank has not given."""
         if parent.kind == "export":
             self._released_step = parent.step
-        step = parent.step + (kind == "step")
+        job, step = self._context.model.job, parent.step + (kind == "step")
         if not self._is_private or 0 < step == self._released_step:
             return
         if kind in ROW_KINDS and self._released_step:
             names = self._list_refusing_names()
             check_rows_after_release(self._released_step, self.get_head().step, names)
         if (kind, parent.kind) == ("step", "validation"):
-            check_step_after_validation(parent.step, self._list_refusing_names())
+            check_step_after_validation(job, parent.step, self._list_refusing_names())
         self._check_rewound_releases(kind, step, parent.record_index)
-        if kind == "step":
-            check_step_logits(self._context.model, self._list_refusing_names())
-        if kind in RELEASE_KINDS:
+        if kind in ROW_KINDS:
+            check_logits(self._context.model, kind, self._list_refusing_names())
+        if is_release(job, kind, step):
             self._check_new_model(step)
         elif kind == "setup":
             self._check_minimums(self._context.model.job.training.steps)

@@ -26,6 +26,7 @@ class Profile:
     has_raw_columns: bool = False
     merchant_bucket_count: int = 12288
     max_grad_norm: float | None = None
+    bin_count: int = 0
 
     @property
     def numeric_names(self) -> list[str]:
@@ -50,6 +51,7 @@ PROFILES = {
     "fraud-team": Profile(
         64, (256, 512), (128,), optimizer='{ type = "adam", lr = 0.001 }', has_raw_columns=True
     ),
+    "private": Profile(64, (), (128,), optimizer='{ type = "adam", lr = 0.001 }', bin_count=7),
 }
 PROFILES["wide"] = replace(PROFILES["fraud-team"], merchant_bucket_count=125_000, max_grad_norm=1.0)
 
@@ -71,6 +73,7 @@ def format_job(name: str, profile: Profile, seed: int, steps: int) -> str:
         ", ".join(map(json.dumps, profile.numeric_names)), 96, subsequent_indent="  "
     )
     clipping = "" if profile.max_grad_norm is None else f"max_grad_norm = {profile.max_grad_norm}\n"
+    bins = f"bins = {profile.bin_count}\n" if profile.bin_count else ""
     return f"""\
 name = "{name}"
 seed = {seed}
@@ -80,7 +83,7 @@ label = "is_fraud"
 numeric = [
   {numeric},
 ]
-validation_fraction = {profile.validation_fraction}
+{bins}validation_fraction = {profile.validation_fraction}
 {_format_raw_columns(profile) if profile.has_raw_columns else ""}
 [model]
 silo = [

@@ -111,6 +111,7 @@ class PreflightOptions:
     measurement_paths: Sequence[Path] = ()
     allows_gradient_sharing: bool = False
     allows_plaintext: bool = False
+    allows_intermediate_validation: bool = False
 
 
 class Preflight:
@@ -190,11 +191,17 @@ class Preflight:
         if self._role != "silo":
             return "only banks decide on gradient sharing"
         check_plaintext(self._job, self._options.allows_plaintext)
-        check_gradient_sharing(self._model, self._options.allows_gradient_sharing)
+        check_gradient_sharing(
+            self._model,
+            self._options.allows_gradient_sharing,
+            self._options.allows_intermediate_validation,
+        )
         if self._options.allows_gradient_sharing:
             return "this bank allows other banks to receive gradients, logits and early models"
         step = job.training.steps if run.release_step is None else run.release_step
         message = "other banks receive no gradient, and no model before the run ends"
+        if job.validation.interval:
+            message += f", but metrics every {job.validation.interval} step(s)"
         if (row_count := self._options.total_row_count) is not None:
             row_count = round(row_count * (1 - job.data.validation_fraction))
         elif step:
@@ -386,7 +393,7 @@ class Preflight:
         if self._role == "silo":
             return self._prepared_bytes + 100 * training.steps
         retained_steps = min(training.steps, 2 * self._job.get_checkpoint_interval())
-        payload_bytes = WORD_BYTES * self._model.silo.layout.size * retained_steps
+        payload_bytes = WORD_BYTES * self._model.trained_silo_size * retained_steps
         chain_bytes = training.steps * (500 + 4 * len(self._consortium.silos))
         return payload_bytes + 6 * self._largest_bytes + chain_bytes
 

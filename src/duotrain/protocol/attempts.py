@@ -109,7 +109,7 @@ class AttemptRules:
 def may_shorten_chunks(model: SplitModel, kind: str) -> bool:
     """Shorter chunks help only a silo that downloads a cut gradient."""
     has_choice = len(list_chunk_row_counts(model.job)) > 1
-    return kind == "step" and model.silo.layout.size > 0 and has_choice
+    return kind == "step" and model.trains_silo_weights and has_choice
 
 
 def admit_attempt(

@@ -3,7 +3,7 @@
 from collections.abc import Sequence
 from typing import NamedTuple, NoReturn
 
-from duotrain.config.job import Job
+from duotrain.config.job import CrossEntropySpec, Job
 from duotrain.config.run_table import RunTable
 from duotrain.errors import ConfigError
 from duotrain.protocol.failures import RunHalted
@@ -12,6 +12,7 @@ from duotrain.training.model import SplitModel
 from duotrain.training.schedule import ChainHead, Kind, get_next_kind
 
 SHARING_OPTION = "--allow-gradient-sharing"
+VALIDATION_OPTION = "--allow-intermediate-validation"
 PLAINTEXT_OPTION = "--allow-plaintext"
 
 MIN_PRIVATE_STEP_COUNT = 1_000
@@ -19,13 +20,18 @@ MIN_PRIVATE_ROW_COUNT = 100_000
 """With fewer steps or distinct training rows, a model minus its initial weights is close to one
 gradient, so its release needs every bank's consent. See journal/release-minimums.md."""
 
-RELEASE_KINDS = ("validation", "export")
-"""A bank that chooses its validation rows can compute the weights from the metrics."""
+
+def is_validation_due(job: Job, step: int) -> bool:
+    return job.validation.interval is not None and step % job.validation.interval == 0
 
 
-def sends_logits(model: SplitModel) -> bool:
-    """Return whether a bank gets its rows' logits, from which it can compute the updates."""
-    return model.has_server_layers and model.shared_loss is None
+def is_release(job: Job, kind: Kind, step: int) -> bool:
+    """Return whether a record counts as a release of the model of step.
+
+    A bank that chooses its validation rows can compute the weights from the metrics. Every bank
+    has accepted that for the validations at validation.interval.
+    """
+    return kind == "export" or (kind == "validation" and not is_validation_due(job, step))
 
 
 def check_plaintext(job: Job, is_allowed: bool) -> None:
@@ -40,23 +46,23 @@ def check_plaintext(job: Job, is_allowed: bool) -> None:
 
 def requires_consent(model: SplitModel) -> bool:
     """Return whether the job discloses values during training. Otherwise it is private."""
-    return bool(_list_disclosures(model))
+    return not model.is_private
 
 
 def _list_disclosures(model: SplitModel) -> list[str]:
     disclosures = []
     if model.trains_silo_weights:
         disclosures.append("the summed gradient of the silo layers in every step")
-    elif sends_logits(model) and not model.hides_logits:  # See check_step_logits.
+    elif isinstance(model.job.model.loss, CrossEntropySpec):
         disclosures.append("their rows' logits in every step")
     if (interval := model.job.training.export_interval) is not None:
         disclosures.append(f"the model every {interval} step(s)")
-    elif model.shared_loss is not None and not model.hides_logits:
-        disclosures.append("their rows' logits in every validation")
     return disclosures
 
 
-def check_gradient_sharing(model: SplitModel, is_allowed: bool) -> None:
+def check_gradient_sharing(
+    model: SplitModel, is_allowed: bool, allows_intermediate_validation: bool = False
+) -> None:
     """Raise ConfigError if the job needs a consent that this bank has not given."""
     if is_allowed:
         return
@@ -64,10 +70,32 @@ def check_gradient_sharing(model: SplitModel, is_allowed: bool) -> None:
         raise ConfigError(
             f"this job gives the other banks {' and '.join(disclosures)}, from which they can "
             "recover this bank's rare rows, such as its fraud rows; use a job with model.silo = [] "
-            "and without export_interval, validation.interval or cross_entropy, or pass "
+            "or model.freeze_silo = true and without export_interval or cross_entropy, or pass "
             f"{SHARING_OPTION} if this bank accepts it"
         )
+    if model.job.validation.interval:
+        _check_intermediate_validation(model.job, allows_intermediate_validation)
     check_job_size(model.job, model.job.training.steps)
+
+
+def _check_intermediate_validation(job: Job, is_allowed: bool) -> None:
+    interval, stopping = job.validation.interval or 0, job.validation.early_stopping
+    if not is_allowed:
+        raise ConfigError(
+            f"this job gives the banks metrics every {interval} step(s), from which a bank that "
+            "chooses its validation rows can compute the intermediate weights; remove "
+            f"validation.interval, or pass {VALIDATION_OPTION} if this bank accepts it"
+        )
+    # The first validation is always an improvement.
+    first_stop_step = (stopping.patience + 1) * interval if stopping else job.training.steps
+    if first_stop_step < job.training.steps and (
+        shortfall := describe_shortfall(job, first_stop_step, None)
+    ):
+        raise ConfigError(
+            f"early stopping could release the model of step {first_stop_step}, but {shortfall}; "
+            "raise validation.interval or validation.early_stopping.patience, or pass "
+            f"{SHARING_OPTION} if this bank accepts it"
+        )
 
 
 def describe_shortfall(job: Job, step: int, training_row_count: int | None) -> str | None:
@@ -126,7 +154,8 @@ def is_release_step(job: Job, run: RunTable, step: int) -> bool:
     """Return whether the table approves the model of step. Without a table, the servers decide."""
     if run.release_step is not None:
         return step == run.release_step
-    return run == RunTable() or step in (0, job.training.steps)
+    may_stop_early = job.validation.early_stopping is not None and is_validation_due(job, step)
+    return run == RunTable() or step in (0, job.training.steps) or may_stop_early
 
 
 def check_release_step(job: Job, run: RunTable, step: int, refusing_names: Sequence[str]) -> None:
@@ -186,26 +215,27 @@ def check_rows_after_release(
         )
 
 
-def check_step_logits(model: SplitModel, refusing_names: Sequence[str]) -> None:
-    """Raise RunHalted if a step sends logits to the banks, and some do not allow gradient sharing.
+def check_logits(model: SplitModel, kind: Kind, refusing_names: Sequence[str]) -> None:
+    """Raise RunHalted if a private job sends logits, and some banks do not allow gradient sharing.
 
-    A stored private run does so. Its validation and its release need no consent.
+    Only a stored run does so. From its rows' logits, a bank can compute the updates.
     """
-    if sends_logits(model) and refusing_names:
+    sends_logits = {"step": model.shared_loss is None, "validation": not model.hides_logits}
+    if sends_logits.get(kind) and refusing_names:
         raise RunHalted(
-            "this run began before release 0.3.0, so its further steps give each bank its rows' "
+            f"this run began before release 0.3.0, so its next {kind} gives each bank its rows' "
             f"logits, which would expose rows of {', '.join(refusing_names[:5])} to the other "
-            f"banks; start a new run, or have every bank pass {SHARING_OPTION}"
+            f"banks; end the run at its committed step with --steps, or have every bank pass "
+            f"{SHARING_OPTION}"
         )
 
 
-def check_step_after_validation(step: int, refusing_names: Sequence[str]) -> None:
+def check_step_after_validation(job: Job, step: int, refusing_names: Sequence[str]) -> None:
     """Raise RunHalted if some banks do not allow gradient sharing, and step is not 0.
 
-    Their job validates only before a release. A bank that chooses its validation rows can compute
-    the weights from the metrics, so no other model may follow, even if the release was interrupted.
+    No other model may follow the validation of a release, even if that release was interrupted.
     """
-    if step and refusing_names:
+    if step and refusing_names and is_release(job, "validation", step):
         raise RunHalted(
             f"the validation for a release at step {step} has committed, so further rows of "
             f"{', '.join(refusing_names[:5])} would be exposed to the other banks; end the run "
@@ -242,6 +272,7 @@ def check_lost_release(
         is_repetition = job.training.straggler_policy == "wait" and step <= lost_step
     else:
         is_repetition = kind == "checkpoint" or step in (0, lost_step)
+        is_repetition |= not is_release(job, kind, step) and step < lost_step
     if not is_repetition:
         raise RunHalted(
             f"run.lost_release_step is {lost_step}, and a second model would expose rows of "
@@ -275,8 +306,7 @@ def repeats_release(
     has_same_setup = bool(setup_attempt) and setup_attempt == release.setup_attempt
     if job.training.straggler_policy != "wait" or not has_same_setup or step > release.step:
         return False
-    interval = job.validation.interval
-    is_scheduled = kind == "validation" and interval is not None and step % interval == 0
+    is_scheduled = kind == "validation" and is_validation_due(job, step)
     return kind == "step" or is_scheduled or step == release.step
 
 

@@ -169,7 +169,8 @@ def _get_record_bytes(model: SplitModel) -> int:
 
 
 def _get_silo_state_bytes(model: SplitModel) -> int:
-    return WORD_BYTES * (model.silo_optimizer.slot_count + 1) * model.silo.layout.size
+    slot_words = model.silo_optimizer.slot_count * model.trained_silo_size
+    return WORD_BYTES * (slot_words + model.silo.layout.size)
 
 
 def _check_memory(needed_bytes: int, subject: str, remedy: str) -> str:

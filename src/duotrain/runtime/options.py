@@ -44,6 +44,8 @@ class NodeOptions:
     """How long an orchestrator that starts at its stop_step waits for a further silo."""
     allows_gradient_sharing: bool = False
     """Whether this silo accepts that other banks receive gradients or intermediate models."""
+    allows_intermediate_validation: bool = False
+    """Whether this silo accepts metrics before the end of a private job."""
     max_upload_mbit: float = math.inf
     """The most Mbit/s of bulk data that all processes of this silo send together."""
     consortium_path: Path | None = None

@@ -25,12 +25,12 @@ from duotrain.protocol.attempts import (
     refuse_attempt,
 )
 from duotrain.protocol.release_policy import (
-    RELEASE_KINDS,
+    check_logits,
     check_lost_release,
     check_minimums,
     check_release_step,
     check_rows_after_release,
-    check_step_logits,
+    is_release,
     refuse_second_release,
     repeats_release,
 )
@@ -234,7 +234,7 @@ class SiloAttempt:
             return False
         if not all(other.has_sent_terms for other in self._earlier):
             return False
-        if not context.model.silo.layout.size:
+        if not context.model.trains_silo_weights:
             return any((o.attempt.id, o.attempt.kind) == (parent_id, "step") for o in self._earlier)
         masked = context.sums.find_sum(parent_id)
         return masked is not None and masked.step == attempt.step - 1 and masked.can_unmask()
@@ -244,7 +244,7 @@ class SiloAttempt:
         context, attempt_id = self._context, self.attempt.id
         while not (masked := context.sums.find_sum(attempt_id)) or not masked.can_unmask(False):
             await context.changes.wait_for_change()
-        words = masked.words[: context.model.silo.layout.size]
+        words = masked.words[: context.model.trained_silo_size]
         silo_sum = context.follower.unmask_payload(words, masked.get_seeds())
         command = TaskInput(attempt_id, compute_silo_squares(context.model, silo_sum).tolist())
         context.executors.executors[executor_index].send_command(command)
@@ -337,8 +337,9 @@ class SiloAttempt:
         if options.allows_gradient_sharing:
             return
         job, release, names = options.job, follower.releases.release, [options.identity.name]
-        if attempt.kind == "step" and self._row_executors:
-            check_step_logits(self._context.model, names)
+        is_model_release = is_release(job, attempt.kind, attempt.step)
+        if self._row_executors:
+            check_logits(self._context.model, attempt.kind, names)
         if release and release.record_hash == follower.logged_export_hash:
             # Any later step of this chain had every bank's consent.
             if self._row_executors and attempt.step > release.step:
@@ -348,10 +349,10 @@ class SiloAttempt:
             ancestors = follower.get_ancestors()
             if not repeats_release(job, release, attempt.kind, attempt.step, ancestors):
                 refuse_second_release(job, release, ancestors, names)
-        elif attempt.kind in RELEASE_KINDS:
+        elif is_model_release:
             check_release_step(job, options.consortium.run, attempt.step, names)
         check_lost_release(job, options.consortium.run, attempt.kind, attempt.step, names)
-        step = attempt.step if attempt.kind in RELEASE_KINDS else job.training.steps
+        step = attempt.step if is_model_release else job.training.steps
         check_minimums(job, step, self._context.layout.stream.training_row_count, names)
 
     def _get_term(self, name: Sum) -> Words:

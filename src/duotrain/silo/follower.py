@@ -23,7 +23,7 @@ from duotrain.errors import HaltError
 from duotrain.nn.metrics import compute_metrics
 from duotrain.protocol import messages
 from duotrain.protocol.failures import ProtocolViolation
-from duotrain.protocol.release_policy import Ancestors
+from duotrain.protocol.release_policy import Ancestors, is_release
 from duotrain.protocol.sharing import draw_released_mask
 from duotrain.ring.prg import Seed
 from duotrain.ring.types import WORD_BYTES, Words
@@ -231,7 +231,7 @@ class SiloFollower:
                 self.state.load_checkpoint(released, record.step)
             case "validation":
                 if self._is_next_record(record):
-                    if self._model.hides_logits:
+                    if self._model.hides_logits and is_release(self._job, record.kind, record.step):
                         self.releases.store_validation(record, self.get_ancestors())
                     self.state.apply_validation(released, record.step)
                 # A replayed one must not displace that of the current record, which is not resent.

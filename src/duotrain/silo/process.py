@@ -139,7 +139,9 @@ class Silo:
         self._monitor = monitor
         self._process_count = process_count
         self._model = options.create_model()
-        check_gradient_sharing(self._model, options.allows_gradient_sharing)
+        check_gradient_sharing(
+            self._model, options.allows_gradient_sharing, options.allows_intermediate_validation
+        )
         self._data = open_silo_data(settings)
         self._follower = SiloFollower(self._model, heads, options)
         self._plans = PlanHistory(options.state_directory, is_durable=False)
@@ -406,7 +408,7 @@ class Silo:
             self._handle_executor_event,
             self._handle_sum,
         )
-        timer = DealingTimer(self._endpoint.link, WORD_BYTES * self._model.silo.layout.size)
+        timer = DealingTimer(self._endpoint.link, WORD_BYTES * self._model.trained_silo_size)
         return SiloContext(
             silo_index,
             self._model,

@@ -90,7 +90,7 @@ class ReleasedSums:
 
     def handle_message(self, server_index: int, message: Any, payload: Words) -> None:
         """Accept a ReleasedPart or a ReleaseSeed."""
-        if not self._model.silo.layout.size:
+        if not self._model.trains_silo_weights:
             raise ProtocolViolation("a worker sent a step's sum, but this job gives silos none")
         if isinstance(message, ReleasedPart):
             parts = self._model.list_released_parts("step")[message.part_index :]

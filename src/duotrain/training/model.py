@@ -83,7 +83,7 @@ class SplitModel:
         self.job = job
         self.silo = create_silo_model(job)
         self.silo_optimizer = SiloOptimizer(job, self.silo.gradient_fraction_bits)
-        self.trained_silo_size = self.silo.layout.size
+        self.trained_silo_size = 0 if job.model.freeze_silo else self.silo.layout.size
         """The number of silo weights that a step updates, which is the size of its silo sum."""
         self.trains_silo_weights = self.trained_silo_size > 0
         """If false, no silo gets a cut gradient, a summed gradient or a clip factor."""
@@ -91,16 +91,15 @@ class SplitModel:
         self.has_server_layers = bool(job.model.server)
         self.shared_loss = None
         """If set, the loss of a step runs on shares, so that no silo receives a logit."""
-        self.hides_logits = False
-        """Whether a validation runs on shares. Exported models would give the silos its logits."""
-        loss = job.model.loss
+        self.is_private = False
+        """Whether a new run of the job gives the silos no gradient, logit or intermediate model."""
+        loss, has_integer_loss = job.model.loss, job.get_rules().has_integer_loss
         can_hide = self.has_server_layers and not self.trains_silo_weights
         if can_hide and isinstance(loss, SharedLossSpec):
-            if job.get_rules().has_integer_loss:
-                self.shared_loss = create_shared_loss(self.server, loss)
-            self.hides_logits = (
-                job.training.export_interval is None and job.validation.interval is None
-            )
+            self.shared_loss = create_shared_loss(self.server, loss) if has_integer_loss else None
+            self.is_private = job.training.export_interval is None
+        self.hides_logits = self.is_private and (has_integer_loss or not job.validation.interval)
+        """Whether a validation runs on shares."""
         self.refined_class_count = 0 if self.hides_logits else count_refined_classes(job)
         self.server_state_shape = (self.server.optimizer.slot_count, self.server.layout.size)
         can_fuse = job.mode == "secure" and (self.trains_silo_weights or self.shared_loss)

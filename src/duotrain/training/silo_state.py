@@ -1,5 +1,6 @@
 """The state that every silo derives from the log, and the model's initial and released weights."""
 
+import functools
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 
@@ -68,7 +69,8 @@ class SiloState:
         if job.model.warm_start is not None and is_fixed_point and not self.model_refusal:
             self.model_refusal = model.server.find_warm_start_refusal(server_weights)
         self._initial_server_weights = server_weights
-        self._optimizer_state = model.silo_optimizer.create_state(silo_weights)
+        trained_weights, self._frozen_weights = np.split(silo_weights, [model.trained_silo_size])
+        self._optimizer_state = model.silo_optimizer.create_state(trained_weights)
         self.step = 0
         """The last step that the weights include."""
         self._next_state = np.empty_like(self._optimizer_state)
@@ -103,7 +105,13 @@ class SiloState:
             raise RuntimeError(f"the weights have step {self.step}, expected {expected_step}")
 
     def encode_weights(self) -> Words:
+        if not self._model.trains_silo_weights:
+            return self._encoded_frozen_weights
         return self._model.silo.encode_weights(self._optimizer_state[0])
+
+    @functools.cached_property
+    def _encoded_frozen_weights(self) -> Words:
+        return self._model.silo.encode_weights(self._frozen_weights)
 
     def prepare_step(self, released: Words, step: int, weights: Words) -> None:
         """Set weights to the encoded weights after a step that has not committed.
@@ -132,7 +140,7 @@ class SiloState:
     def _update_state(
         self, released: Words, step: int, next_state: Floats, weights: Words | None
     ) -> bool:
-        size = self._model.silo.layout.size
+        size = self._model.trained_silo_size
         clip_factor = released[size:] if self._model.releases_clip_factor else None
         return self._model.silo_optimizer.update(
             self._optimizer_state, released[:size], step, clip_factor, next_state, weights
@@ -160,8 +168,7 @@ class SiloState:
 
     def export_weights(self) -> Words:
         """Return the silo weights, with which an export's payload begins."""
-        weights: Words = self._optimizer_state[0].view(np.int64)
-        return weights.copy()
+        return np.append(self._optimizer_state[0], self._frozen_weights).view(np.int64)
 
     def write_outputs(self, directory: Path, exported: Words, step: int) -> dict[str, object]:
         """Write the current silo weights and metrics, with the exported server weights."""
