@@ -5,6 +5,7 @@ from typing import NamedTuple, NoReturn
 
 from duotrain.config.job import CrossEntropySpec, Job
 from duotrain.config.run_table import RunTable
+from duotrain.data.weight_totals import WeightTotals, get_min_weight
 from duotrain.errors import ConfigError
 from duotrain.protocol.failures import RunHalted
 from duotrain.protocol.messages import ModelRelease, SiloHello
@@ -23,6 +24,14 @@ gradient, so its release needs every bank's consent. See journal/release-minimum
 
 def is_validation_due(job: Job, step: int) -> bool:
     return job.validation.interval is not None and step % job.validation.interval == 0
+
+
+def get_earliest_end_step(job: Job) -> int:
+    """Return the first step at which the job itself may end, by early stopping or by its steps."""
+    interval, stopping = job.validation.interval, job.validation.early_stopping
+    if interval is None or stopping is None:
+        return job.training.steps
+    return min((stopping.patience + 1) * interval, job.training.steps)  # The first one improves.
 
 
 def is_release(job: Job, kind: Kind, step: int) -> bool:
@@ -79,21 +88,17 @@ def check_gradient_sharing(
 
 
 def _check_intermediate_validation(job: Job, is_allowed: bool) -> None:
-    interval, stopping = job.validation.interval or 0, job.validation.early_stopping
     if not is_allowed:
         raise ConfigError(
-            f"this job gives the banks metrics every {interval} step(s), from which a bank that "
-            "chooses its validation rows can compute the intermediate weights; remove "
+            f"this job gives the banks metrics every {job.validation.interval} step(s), from which "
+            "a bank that chooses its validation rows can compute the intermediate weights; remove "
             f"validation.interval, or pass {VALIDATION_OPTION} if this bank accepts it"
         )
-    # The first validation is always an improvement.
-    first_stop_step = (stopping.patience + 1) * interval if stopping else job.training.steps
-    if first_stop_step < job.training.steps and (
-        shortfall := describe_shortfall(job, first_stop_step, None)
-    ):
+    step = get_earliest_end_step(job)
+    if step < job.training.steps and (shortfall := describe_shortfall(job, step, None)):
         raise ConfigError(
-            f"early stopping could release the model of step {first_stop_step}, but {shortfall}; "
-            "raise validation.interval or validation.early_stopping.patience, or pass "
+            f"early stopping could release the model of step {step}, but {shortfall}; raise "
+            "validation.interval or validation.early_stopping.patience, or pass "
             f"{SHARING_OPTION} if this bank accepts it"
         )
 
@@ -134,6 +139,19 @@ def check_minimums(
         )
 
 
+def check_weighted_minimum(
+    job: Job, step: int, totals: WeightTotals, refusing_names: Sequence[str]
+) -> None:
+    """Like `check_minimums`, without the rows whose weight is too small to hide other rows."""
+    row_count = totals.count_significant_rows(step * job.training.batch_size)
+    try:
+        check_minimums(job, step, row_count, refusing_names)
+    except RunHalted as error:
+        raise RunHalted(
+            f"without the rows whose data.weight is below {get_min_weight(job):g}, {error}"
+        ) from None
+
+
 def check_steps_option(job: Job, run: RunTable, stop_step: int | None) -> None:
     """Raise ConfigError if run.release_step contradicts the job or a server's --steps."""
     if run.release_step is None:
@@ -151,11 +169,15 @@ def check_steps_option(job: Job, run: RunTable, stop_step: int | None) -> None:
 
 
 def is_release_step(job: Job, run: RunTable, step: int) -> bool:
-    """Return whether the table approves the model of step. Without a table, the servers decide."""
+    """Return whether the table approves the model of step. Without a table, the servers decide.
+
+    With row weights they do not, because only the banks can check the minimum of rows.
+    """
     if run.release_step is not None:
         return step == run.release_step
-    may_stop_early = job.validation.early_stopping is not None and is_validation_due(job, step)
-    return run == RunTable() or step in (0, job.training.steps) or may_stop_early
+    if step >= get_earliest_end_step(job) and is_validation_due(job, step):
+        return True  # Early stopping may end the run here.
+    return (run == RunTable() and not job.data.weight) or step in (0, job.training.steps)
 
 
 def check_release_step(job: Job, run: RunTable, step: int, refusing_names: Sequence[str]) -> None:

@@ -30,6 +30,8 @@ from duotrain.protocol.release_policy import (
     check_minimums,
     check_release_step,
     check_rows_after_release,
+    check_weighted_minimum,
+    get_earliest_end_step,
     is_release,
     refuse_second_release,
     repeats_release,
@@ -354,6 +356,10 @@ class SiloAttempt:
         check_lost_release(job, options.consortium.run, attempt.kind, attempt.step, names)
         step = attempt.step if is_model_release else job.training.steps
         check_minimums(job, step, self._context.layout.stream.training_row_count, names)
+        if (totals := follower.state.weight_totals) is not None:
+            if not is_model_release:  # This bank may be absent at the release.
+                step = options.consortium.run.release_step or get_earliest_end_step(job)
+            check_weighted_minimum(job, step, totals, names)
 
     def _get_term(self, name: Sum) -> Words:
         context, kind = self._context, self.attempt.kind
