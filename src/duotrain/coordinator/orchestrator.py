@@ -102,7 +102,7 @@ class Orchestrator:
         is_streamed = context.model.is_streamed
         self._stragglers = StragglerPolicy(context, self._waits.is_server_down, is_streamed)
         self._stragglers.silo_loads.configure_links(
-            WORD_BYTES * self._context.model.silo.layout.size, is_remote(options.consortium)
+            WORD_BYTES * self._context.model.trained_silo_size, is_remote(options.consortium)
         )
         self._stream: StreamPlanner | None = None
         if is_streamed:
