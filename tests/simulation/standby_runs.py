@@ -1,6 +1,7 @@
 """Scripted runs with standby coordinators, lasting faults, and the invariants of terms.py."""
 
 import contextlib
+import itertools
 import math
 from unittest import mock
 
@@ -33,6 +34,11 @@ class StandbyRun(scripted.ScriptedRun):
             has_records = ledger.record_count + ledger.has_pending_record()
             is_current = has_records >= counts[node.server_index]
             checker.require(is_current, f"{node.name} takes over without a confirmed record")
+        for active, other in itertools.permutations(replicas, 2):
+            terms = active._terms
+            if terms.is_active and not terms.is_alone and other._terms.term == terms.term:
+                is_current = other._ledger.record_count >= active._ledger.record_count
+                checker.require(is_current, f"a candidate of {node.party_name} lacks a record")
         active_counts = [item._ledger.record_count for item in replicas if item._terms.is_active]
         counts[node.server_index] = max([counts[node.server_index], *active_counts])
 
@@ -75,7 +81,7 @@ class StandbyRun(scripted.ScriptedRun):
         return heal_links
 
     def replace_disk(self, name, image):
-        self.lose_node(name)
+        self.lose_node(name, "kill")
         self.nodes[name].image = image.copy()
         self.restart_node(name)
 

@@ -65,19 +65,15 @@ def test_run_ends_after_one_coordinator_of_each_server_is_lost_at_once(names, fa
         run.check_models()
 
 
-def lose_both_active_coordinators_at_a_confirmation(name="orchestrator"):
-    with start_run(step_count=12) as run:
+@each_server
+def test_no_step_commits_between_the_loss_of_a_link_and_of_both_active_coordinators(name):
+    with start_run(step_count=20) as run:
         begin_training(run)
-        node, step = run.nodes[name], run.step + 1
-        run.wait_until(lambda: node.monitor.committed_step > step)
+        run.cut_links([name], [f"{name}.1"])
+        run.run_for(0.4)
         for lost_name in SERVER_NAMES:
             run.lose_node(lost_name)
         run.check_models()
-
-
-@each_server
-def test_confirmed_step_survives_the_loss_of_both_active_coordinators(name):
-    lose_both_active_coordinators_at_a_confirmation(name)
 
 
 @each_server
@@ -86,7 +82,8 @@ def test_takeover_at_the_end_repeats_no_export(name, moment):
     with start_run(step_count=6) as run:
         records, nodes = run.world.checker.reported_records, run.nodes.values()
         run.advance_by(6)
-        run.wait_until(lambda: records[-1].kind == moment or any(n.has_finished for n in nodes))
+        silos = run.world.silos
+        run.wait_until(lambda: records[-1].kind == moment or any(n.has_finished for n in silos))
         run.lose_node(name)
         run.check_models()
         run.wait_until(lambda: all(node.has_finished for node in nodes), 90)
@@ -273,7 +270,7 @@ def run_random_faults(seed):
             for _ in range(random.randint(1, 3)):
                 injector.inject_fault()
                 run.run_for(random.expovariate(5))
-            run.advance_by(1, timeout_seconds=60)
+            run.advance_by(run.step < 14, timeout_seconds=60)
         injector.stop_faults()
         run.check_models()
 
@@ -293,8 +290,10 @@ FENCING_MUTANTS = {
                 "_ = lambda: self.",
             )
         ],
-        lose_both_active_coordinators_at_a_confirmation,
-        "without a confirmed record|The servers lack record|was replaced",
+        lambda: test_no_step_commits_between_the_loss_of_a_link_and_of_both_active_coordinators(
+            "helper"
+        ),
+        "lacks a record",
     ),
     "a minority elects": (
         [Edit(f"{_TERMS}._has_majority", "> self._silo_count", "> 0")],

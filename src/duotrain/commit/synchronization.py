@@ -187,6 +187,10 @@ class Synchronization:
 
         head_record = spool.head.encoded if spool.head else None
         if spool.next_index <= confirmed_count or spool.entry_count > 1:
+            # Only a server that has lost records copies several. It serves no silo meanwhile.
+            if self._mirror is not None and spool.entry_count == 1:
+                await host.call_store(store.write_entries, spool, False, store.prune_index)
+                await self._replicate_chain()
             await self._write_chain(spool, True, prune_index)
             await self._replicate_chain()
             return

@@ -87,7 +87,6 @@ class Failover:
         self._link: ReplicaLink | None = None
         self._next_connection: Connection | None = None
         self._has_new_votes = asyncio.Event()
-        self._result: asyncio.Future[None] = asyncio.get_running_loop().create_future()
         self._apply_terms()
 
     async def run(self) -> None:
@@ -95,7 +94,7 @@ class Failover:
         await listen_as_coordinator(self._options, self._endpoint, self._accept_connection)
         loops = self._run_roles(), self._run_links(), self._poll_link(), self._count_votes()
         try:
-            await run_first(self._result, *loops)
+            await run_first(*loops)
         finally:
             self._ledger.close_session()
 
@@ -177,6 +176,9 @@ class Failover:
             await self._has_new_votes.wait()
             self._has_new_votes.clear()
             if self._link is None:
+                is_final = isinstance(self._role, LogFollower) and self._role.has_final_record
+                if is_final and self._timer.may_ask_for_votes():
+                    self._terms.announce_end(self._ledger.head_hash)
                 try:
                     self._terms.count_votes()
                 except DiskFullError as error:
@@ -231,6 +233,7 @@ class Failover:
         self._changes.notify()
 
     async def _run_links(self) -> None:
+        """Return once the other coordinator has finished the run."""
         while True:
             connection, term = await self._get_replica_connection(), self._terms.term
             self._link = link = ReplicaLink(connection)
@@ -243,19 +246,16 @@ class Failover:
             finally:
                 connection.close()
                 self._link = None
-            self._handle_last_message(link)
+            match link.last_message:
+                case standby.ChainDiverged() if not self._terms.is_active:
+                    raise ObsoleteChainError("the standby has records that its server discarded")
+                case Finish(str(reason)):
+                    raise HaltError(reason)
+                case Finish():
+                    return
             if self._terms.term != term:
                 self._record_lost_link()
             self._has_new_votes.set()
-
-    def _handle_last_message(self, link: ReplicaLink) -> None:
-        match link.last_message:
-            case standby.ChainDiverged() if not self._terms.is_active:
-                raise ObsoleteChainError("the standby has records that its server has discarded")
-            case Finish(str(reason)):
-                raise HaltError(reason)
-            case Finish() if not self._result.done():
-                self._result.set_result(None)
 
     def _record_lost_link(self) -> None:
         terms = self._terms

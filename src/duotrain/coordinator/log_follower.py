@@ -51,6 +51,10 @@ class LogFollower:
     def has_ended(self) -> bool:
         return self._run_end is not None and self._run_end.record_hash == self._ledger.head_hash
 
+    @property
+    def has_final_record(self) -> bool:
+        return self.has_ended and self._run_end is not None and self._run_end.is_final
+
     async def follow_log(self, link: ReplicaLink, on_admission: Callable[[], None]) -> None:
         """Run until cancelled."""
         writer = self._ledger.create_writer()

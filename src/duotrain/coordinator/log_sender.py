@@ -76,8 +76,8 @@ class LogSender:
         def is_replicated() -> bool:
             if self._terms.is_alone and not self._is_synchronous:
                 return True
-            stored = self._stored
-            return stored is not None and get_head_hash(stored.entry) == get_head_hash(entry)
+            stored_hash = None if self._stored is None else get_head_hash(self._stored.entry)
+            return get_head_hash(entry) in (stored_hash, self._terms.end_hash)
 
         self._confirmable = entry
         self._changes.notify()

@@ -33,6 +33,8 @@ from duotrain.runtime.run_end import POLL_SECONDS, RunEndFile, wait_until_idle
 from duotrain.training.schedule import get_stop_step
 
 MIN_REPORTED_SECONDS = 0.5
+TAKEOVER_TIMEOUT_SECONDS = 5.0
+"""How long the silos stay after the end, in case the helper's standby needs their votes."""
 
 
 class Shutdown:
@@ -71,6 +73,7 @@ class Shutdown:
         self._initial_head_hash: bytes | None = None
         self._has_peer_message = False
         self._has_progressed = False
+        self._may_need_votes = self._is_orchestrator and bool(options.consortium.helper.standby)
         self._pending = PendingNodes(options.state_directory)
         self._expired_names: set[str] = set()
         self._silo_names = {silo.name for silo in options.consortium.silos}
@@ -116,7 +119,7 @@ class Shutdown:
                 raise ProtocolViolation("the helper ended the run before the job's last step")
             self.record_end(message)
         if self._is_orchestrator or isinstance(message, messages.Finish):
-            self._has_peer_message = True
+            self._has_peer_message, self._may_need_votes = True, False
             self._changes.notify()
 
     def add_replica(self, connection: Connection) -> None:
@@ -139,6 +142,7 @@ class Shutdown:
         return (
             self._is_orchestrator
             and self.has_ended
+            and not self._may_need_votes
             and hello.export_hash == self._ledger.head_hash
             and (setup := self._ledger.get_latest("setup")) is not None  # It may await a repair.
             and is_in_roster(setup, silo.peer_name, hello.table_digest)
@@ -163,7 +167,8 @@ class Shutdown:
 
         def handle_message(link: SiloLink, message: Any) -> None:
             self._record_progress(link.connection)
-            if self._is_orchestrator and link.applied.index == self._ledger.record_count - 1:
+            is_current = link.applied.index == self._ledger.record_count - 1
+            if self._is_orchestrator and is_current and not self._may_need_votes:
                 self.finish_replica(link.connection)
 
         if self._ledger.mirror is not None:  # A successor must not wait for silos that have exited.
@@ -171,6 +176,7 @@ class Shutdown:
         self._peer.send(self._run_end)
         silos.on_message = handle_message
         silos.allow_early_welcome()
+        await self._changes.wait_until(lambda: not self._may_need_votes)
         for link in silos.iterate_links():
             handle_message(link, None)
         await asyncio.Event().wait()
@@ -184,6 +190,12 @@ class Shutdown:
 
         has_ended = self._changes.wait_until(lambda: self.has_ended)
         await run_first(has_ended, self._track_nodes(), self._restore_suspended_end())
+        if self._may_need_votes:
+            await self._changes.wait_with_timeout(
+                lambda: not self._may_need_votes, TAKEOVER_TIMEOUT_SECONDS
+            )
+            self._may_need_votes = False
+            self._changes.notify()
         await run_first(
             self._track_nodes(self._options.rejoin_timeout_seconds),
             self._changes.wait_until(is_complete),

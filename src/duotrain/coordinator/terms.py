@@ -47,6 +47,8 @@ class TermMachine:
         self.votes: dict[int, Vote] = {}
         """The newest of each silo index."""
         self.is_active = self.is_alone = self.is_elected = False
+        self.end_hash: bytes | None = None
+        """The run's final record, once this coordinator is active only to announce the end."""
         self._replica_index = replica_index
         self._silo_count = silo_count
         self._store_term = store_term
@@ -84,6 +86,10 @@ class TermMachine:
     def join_term(self) -> None:
         self._set_term(StoredTerm(self.term.number, is_candidate=True))
 
+    def announce_end(self, end_hash: bytes) -> None:
+        """The banks exit at the end, so this needs no votes. It allows no further record."""
+        self.is_active, self.end_hash = True, end_hash
+
     def count_votes(self) -> None:
         """Call only while the two coordinators are not connected.
 
@@ -96,6 +102,8 @@ class TermMachine:
                 self._set_term(StoredTerm(vote.term_number, is_candidate=True))
                 self.is_active = self.is_alone = self.is_elected = True
                 return
+        if self.end_hash is not None:
+            return
         number, other_vote = self.term.number, Vote(self.term.number, 1 - self._replica_index)
         if self._has_majority(lambda vote: vote.term_number > number or vote == other_vote):
             self.is_active = self.is_alone = self.is_elected = False

@@ -42,6 +42,7 @@ class CoordinatorFinder:
         self._changes = Notifier()
         self._roles: dict[Address, CoordinatorRole] = {}
         self._sent_votes: dict[Connection, Vote | None] = {}
+        self._redial_events: dict[Address, asyncio.Event] = {}
         self._connection: Connection | None = None
         self._rank = -math.inf, False
 
@@ -86,28 +87,43 @@ class CoordinatorFinder:
             self._connection.close()
 
     async def _watch_role(self, address: Address) -> None:
+        self._redial_events[address] = should_redial = asyncio.Event()
+        while True:
+            await run_first(self._receive_roles(address), should_redial.wait())
+            should_redial.clear()
+            await asyncio.sleep(RECONNECTION_DELAY_SECONDS)
+
+    async def _receive_roles(self, address: Address) -> None:
         def handle_message(message: Any, payload: Words) -> None:
-            if not isinstance(message, CoordinatorRole):
+            if isinstance(message, CoordinatorRole):
+                self._handle_role(address, message)
+            else:
                 refuse_message(connection, message)
-                return
-            self._roles[address] = message
-            if self._update_vote is not None:
-                self._send_vote(self._update_vote(message))
-            self._close_if_replaced()
+
+        connection = await self._endpoint.connect(address, self._server.name, RoleHello())
+        self._sent_votes[connection] = None
+        try:
+            connection.set_handler(handle_message)
+            await connection.wait_closed()
+        finally:
+            connection.close()
+            del self._sent_votes[connection]
+            self._roles.pop(address, None)
             self._changes.notify()
 
-        while True:
-            connection = await self._endpoint.connect(address, self._server.name, RoleHello())
-            self._sent_votes[connection] = None
-            try:
-                connection.set_handler(handle_message)
-                await connection.wait_closed()
-            finally:
-                connection.close()
-                del self._sent_votes[connection]
-                self._roles.pop(address, None)
-            self._changes.notify()
-            await asyncio.sleep(RECONNECTION_DELAY_SECONDS)
+    def _handle_role(self, address: Address, role: CoordinatorRole) -> None:
+        """A new term shows that the other coordinator is back, and its connection may be half-open.
+
+        Waiting for that connection's timeout would delay a second takeover.
+        """
+        previous, self._roles[address] = self._roles.get(address), role
+        if previous is not None and role.is_active and role.term_number != previous.term_number:
+            for other_address in self._redial_events.keys() - {address}:
+                self._redial_events[other_address].set()
+        if self._update_vote is not None:
+            self._send_vote(self._update_vote(role))
+        self._close_if_replaced()
+        self._changes.notify()
 
     def _send_vote(self, vote: Vote) -> None:
         for connection, sent_vote in self._sent_votes.items():
