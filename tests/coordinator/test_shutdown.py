@@ -108,8 +108,6 @@ def test_closed_session_reports_no_state(tmp_path, role, is_closed):
     context = ServerContext(*(mock.MagicMock() for _ in ServerContext._fields))
     context = context._replace(model=options.create_model())
     context.peer.is_closed = is_closed
-    context.workers.get_missing_names.return_value = []
-    context.workers.get_down_names.return_value = []
     context.silos.get_unseen_names.return_value = ["bank"]
 
     async def report_once():

@@ -95,7 +95,7 @@ def test_error_of_an_attempt_that_closes_before_its_record_is_logged(tmp_path, r
 
 def test_error_in_the_opening_of_a_dropped_successor_is_logged(tmp_path, read_logged_types):
     options, context = create_context(tmp_path)
-    context.workers.get_missing_names = raise_secret
+    context.range_checks.file.allows_opening = raise_secret
 
     async def drop_successor():
         orchestrator = Orchestrator(context, asyncio.Queue(), options, mock.MagicMock())

@@ -35,6 +35,7 @@ from duotrain.ring.types import Words
 from duotrain.runtime.mailbox import Mailboxes
 from duotrain.training.model import SplitModel, Sum
 from duotrain.training.programs import UPDATE_KINDS, Input, find_failed_check
+from duotrain.training.topology import Pair
 
 OPENING_WORD_COUNT = 2**21
 """A longer payload is masked and exchanged in parts, so that no whole copy of it is made."""
@@ -114,8 +115,9 @@ class CoordinatorAttempt:
             weight_seed = derive_weight_seed(context.silos.silo_key, attempt.id)
             seeds = weight_seed.key, self._release_seed.key
             table_sizes = context.silos.layout.table_sizes
-            context.workers.broadcast(
-                data_messages.Assignment(attempt, table_sizes, *seeds, model.job.setup_version)
+            context.workers.send_assignment(
+                data_messages.Assignment(attempt, table_sizes, *seeds, model.job.setup_version),
+                self._get_owners(),
             )
             if attempt.kind in UPDATE_KINDS and model.shards and not attempt.cache_id:
                 parts.append(self._send_stored_shares)
@@ -173,6 +175,11 @@ class CoordinatorAttempt:
         self._context.monitor.record_head(record.index)
         self._mark_time("commit")
 
+    def _get_owners(self) -> list[Pair]:
+        attempt, table_sizes = self.attempt, self._context.silos.layout.table_sizes
+        placement = attempt.worker_weights, attempt.worker_machines
+        return self._context.model.get_topology(table_sizes, *placement).owners
+
     async def _send_stored_shares(self) -> None:
         """Give each shard's owner its share of the newest step or setup record."""
         context, model = self._context, self._context.model
@@ -180,15 +187,9 @@ class CoordinatorAttempt:
         if record is None:
             raise ValueError("an update needs the setup record")
 
-        topology = model.get_topology(
-            context.silos.layout.table_sizes,
-            self.attempt.worker_weights,
-            self.attempt.worker_machines,
-        )
-
         async def send_share(name: Input, shard_index: int, share: Words) -> None:
             header = data_messages.StoredShare(self.attempt.id, name, shard_index)
-            owner = topology.owners[model.get_owner_index(shard_index)]
+            owner = self._get_owners()[model.get_owner_index(shard_index)]
             link = context.workers.links[owner[context.server_index]]
             if link.connection is not None:
                 await link.connection.wait_for_capacity()

@@ -35,8 +35,6 @@ from duotrain.training.topology import MAX_WORKER_WEIGHT
 MAX_OPEN_PROPOSAL_COUNT = 8
 APPROVAL_GRACE_SECONDS = 1.0
 """The silos' report of early stopping may arrive after the proposal that follows from it."""
-UNPAIRED_GRACE_SECONDS = 2.0
-"""A worker also lacks another while that one is down or reconnects, and is not named for that."""
 
 
 @dataclasses.dataclass
@@ -76,9 +74,9 @@ class Helper:
         self._cache_id = b""
         self._newest_step_id: bytes | None = None
         self._awaited_by_orchestrator: list[str] = []
-        self._unpaired_seconds = 0.0
         self._failures = failures or AttemptFailures()
         context.workers.on_failure = context.peer.send
+        context.workers.subscribe(context.peer.send)
         context.silos.on_message = self._handle_silo_message
 
     async def run(self) -> messages.RunEnded:
@@ -110,21 +108,19 @@ class Helper:
         self._gate.require_deferred_silos(parent, attempt.kind)
         if not self._context.range_checks.file.allows_opening(attempt.kind):
             return False
-        has_silos = not silos.get_unseen_names() or (
+        return not silos.get_unseen_names() or (
             attempt.kind == "export"
             and any(index in silos.hellos for index in attempt.participants)
             and not self._gate.list_required_names(attempt.step)
             and not self._gate.needs_every_consent(attempt.step)
         )
-        return has_silos and not self._context.workers.get_missing_names()
 
     async def _report_status(self) -> None:
         """The orchestrator decides who is named. Only its own silence is reported from here."""
         context = self._context
         orchestrator_forwarder, silo_forwarder = WaitForwarder(), WaitForwarder()
         while True:
-            missing_names = context.workers.get_down_names() + context.silos.get_unseen_names()
-            missing_names += self._poll_unpaired_names(missing_names)
+            missing_names = context.silos.get_unseen_names()
             own_names = [self._options.identity.name] if self._approval_request else []
             self._failures.set_parent_index(context.ledger.record_count - 1)
             is_failing = self._failures.is_repeating(self._get_running_seconds())
@@ -148,15 +144,6 @@ class Helper:
                 )
             await asyncio.sleep(SERVER_POLL_SECONDS)
 
-    def _poll_unpaired_names(self, missing_names: list[str]) -> list[str]:
-        """Return the workers that keep lacking a link, although no other party is awaited."""
-        names = self._context.workers.get_missing_names()
-        if names and not missing_names and set(self._awaited_by_orchestrator) <= set(names):
-            self._unpaired_seconds += SERVER_POLL_SECONDS
-        else:
-            self._unpaired_seconds = 0.0
-        return names if self._unpaired_seconds >= UNPAIRED_GRACE_SECONDS else []
-
     async def _follow_orchestrator(self) -> messages.RunEnded:
         while True:
             match await self._inbox.get():
@@ -164,6 +151,8 @@ class Helper:
                     self._open_proposal(attempt)
                 case messages.Waiting(names, cause):
                     self._awaited_by_orchestrator, self._cause = names, cause
+                case messages.ProbeLinks() as probe:
+                    self._context.workers.broadcast(probe)
                 case messages.Begin() as begin:
                     self._begin_attempt(begin)
                 case ChainCommit(attempt_id):

@@ -41,6 +41,8 @@ class WorkerBalancer:
     """
 
     def __init__(self, hosts: Sequence[str]) -> None:
+        self.absent_indexes: set[int] = set()
+        """The workers from which no sample is expected."""
         self._hosts = hosts
         self._samples: defaultdict[str, list[float]] = defaultdict(list)
         self._round_trips: dict[str, float] = {}
@@ -54,14 +56,16 @@ class WorkerBalancer:
         self._samples[self._hosts[worker_index]].append(round_trip_seconds)
 
     def update_weights(self) -> None:
-        """Call once per step. Nothing changes until every machine has a new sample."""
-        if len(self._samples) < len(self._weights):
+        """Call once per step. Nothing changes until every live machine has a new sample."""
+        hosts = {host for i, host in enumerate(self._hosts) if i not in self.absent_indexes}
+        if not hosts or not hosts <= self._samples.keys():
             return
         for host, samples in self._samples.items():
             mean = statistics.fmean(samples)
             previous = self._round_trips.get(host, mean)
             self._round_trips[host] = previous + SMOOTHING * (mean - previous)
         self._samples.clear()
+        self._round_trips = {host: self._round_trips[host] for host in sorted(hosts)}
         fastest_seconds = min(self._round_trips.values())
         for host, seconds in self._round_trips.items():
             step_count = max(
@@ -69,7 +73,7 @@ class WorkerBalancer:
             )
             self._levels[host] = max(0.0, self._levels[host] + WEIGHT_STEP * step_count)
         # Only ratios matter, so the highest level is always the maximum.
-        shift = max(0.0, MAX_WORKER_WEIGHT - max(self._levels.values()))
+        shift = max(0.0, MAX_WORKER_WEIGHT - max(map(self._levels.__getitem__, hosts)))
         for host, level in self._levels.items():
             self._levels[host] = level = min(float(MAX_WORKER_WEIGHT), level + shift)
             if abs(level - self._weights[host]) >= HYSTERESIS:

@@ -17,6 +17,7 @@ from duotrain.concurrency import discard_futures, run_all, run_first
 from duotrain.coordinator.attempt import CoordinatorAttempt, ServerContext
 from duotrain.coordinator.attempt_failures import AttemptFailures
 from duotrain.coordinator.failure_detector import TICK_SECONDS
+from duotrain.coordinator.membership import Membership
 from duotrain.coordinator.party_waits import PartyWaits
 from duotrain.coordinator.planner import Plan, StragglerPolicy
 from duotrain.coordinator.progress_watchdog import ProgressWatchdog
@@ -96,8 +97,13 @@ class Orchestrator:
         self._options = options
         self._gate = ReleaseGate(context)
         self._skips_to_export = False
-        self._waits = PartyWaits(context, peer_link)
-        self._stragglers = StragglerPolicy(context, self._waits.is_server_down)
+        self._waits = PartyWaits(context)
+        self._peer_link = peer_link
+        self._stragglers = StragglerPolicy(context, self._is_server_down)
+        self._membership = Membership(
+            context, options.consortium, self._stragglers.clock, lambda: peer_link.is_silent
+        )
+        self._membership.on_loss = self._handle_worker_loss
         self._stragglers.silo_loads.configure_links(
             WORD_BYTES * self._context.model.silo.layout.size, is_remote(options.consortium)
         )
@@ -109,6 +115,7 @@ class Orchestrator:
         self._worker_machines = list_worker_machines(options.consortium)
         self._helper_weights = [MAX_WORKER_WEIGHT] * context.model.worker_count
         self._cache_id = b""
+        self._is_cache_lost = False
         self._newest_step_id: bytes | None = None
         self._chunk_row_count = choose_chunk_row_count(
             options.job, options.consortium, context.model.fused is not None
@@ -127,16 +134,19 @@ class Orchestrator:
 
     async def run(self) -> messages.RunEnded:
         """Return once every silo has the export of the stop step."""
+        self._context.workers.subscribe(lambda report: self._membership.handle_report(report, 0))
         try:
             await run_first(
                 self._run_attempts(),
                 self._follow_helper(),
                 self._report_status(),
                 self._stragglers.run(),
+                self._membership.run(self._stragglers.probe_every_replica),
                 self._abort_stalled_attempts(),
                 self._omit_absent_silos(),
             )
         finally:
+            self._context.workers.subscribe(lambda report: None)
             reason = f"the session with {self._context.peer.peer_name} ended"
             self._failures.last_reason = reason  # A silo that loses the helper may close first.
             if seconds := self._get_running_seconds():
@@ -199,11 +209,14 @@ class Orchestrator:
     async def _wait_for_hellos(self, position: ChainHead) -> None:
         await self._context.changes.wait_until(lambda: self._has_hellos(position))
 
+    def _is_server_down(self) -> bool:
+        return self._membership.has_outage or self._peer_link.is_silent
+
     def _get_progress(self) -> object:
         """Return None while a known party is awaited, because a retry would not help."""
         if not self._attempts or (attempt := self._attempts[0]).plan is None:
             return None
-        if self._waits.is_server_down() or self._waits.missing_at_helper:
+        if self._is_server_down() or self._waits.missing_at_helper:
             return None
         if self._stragglers.has_unready_link(attempt.plan):
             return None
@@ -284,7 +297,9 @@ class Orchestrator:
 
         def find_plan() -> Plan | None:
             is_allowed = context.range_checks.file.allows_opening(kind)
-            if is_allowed and not context.workers.get_missing_names():
+            if self._is_cache_lost and attempt is self._attempts[0]:  # The log is current.
+                self._cache_id, self._is_cache_lost = b"", False
+            if is_allowed and self._membership.can_plan and not self._is_cache_lost:
                 attempt.plan = self._stragglers.find_plan(kind, position)
             return attempt.plan
 
@@ -299,7 +314,7 @@ class Orchestrator:
         row_counts = {link.silo_index: counts[link.silo_index] for link in plan.links}
         silo_loads = self._stragglers.silo_loads
         slow_candidates = row_counts if may_shorten_chunks(context.model, kind) else {}
-        can_use_weights = context.workers.can_use_weights()
+        requested_weights = context.workers.balancer.get_weights(), self._helper_weights
         proposal = messages.Attempt(
             attempt.proposal_id,
             kind,
@@ -313,8 +328,8 @@ class Orchestrator:
                 row_counts, count_term_bytes(context.model, kind), task_costs
             ),
             self._cache_id if kind in UPDATE_KINDS else b"",
-            [context.workers.balancer.get_weights(), self._helper_weights] * can_use_weights,
-            self._worker_machines * can_use_weights,
+            self._membership.choose_weights(requested_weights),
+            self._worker_machines,
             kind in UPDATE_KINDS and self._cache_id == self._newest_step_id,
             chunk_row_count=self._chunk_row_count,
             slow_silos=[*filter(silo_loads.is_limited_by_link, slow_candidates)],
@@ -376,6 +391,7 @@ class Orchestrator:
         await execution.commit_record(record)
         self._stragglers.failures.remove_links(cast("Plan", attempt.plan).links)
         self._attempts.remove(attempt)
+        self._membership.record_commit()
         execution.close()
         self._timing.write_steps()
         self._context.workers.balancer.update_weights()
@@ -449,13 +465,23 @@ class Orchestrator:
         for attempt in self._find_attempts(failure.attempt_id):
             attempt.fail(failure, link)
 
+    def _handle_worker_loss(self, reason: str) -> None:
+        self._is_cache_lost = True
+        self._handle_failure(messages.Failure(b"", reason))
+
     def _handle_disconnection(self, link: SiloLink) -> None:
+        self._membership.remove_link(link)
         self._stragglers.remove_link(link)
         for attempt in self._attempts:
             if attempt.plan is not None and link in attempt.plan.links:
                 attempt.fail(messages.Failure(b"", f"{link.name} is disconnected"))
 
     def _handle_silo_message(self, link: SiloLink, message: Any) -> None:
+        if isinstance(message, messages.Pong):
+            plan = self._attempts[0].plan if self._attempts else None
+            message = self._membership.filter_pong(link, message, bool(plan and link in plan.links))
+        elif isinstance(message, messages.Subscribe):
+            self._membership.add_link(link)
         self._stragglers.handle_message(link, message)
         if isinstance(message, messages.Pong) and self._attempts:
             self._attempts[0].progress_counts[link] = message.progress_count
@@ -485,6 +511,8 @@ class Orchestrator:
                     if not self._context.silos.rules.are_valid_weights(weights):
                         raise ProtocolViolation("the helper's worker weights are not valid")
                     self._helper_weights = weights
+                case messages.LinkReport():
+                    self._membership.handle_report(message, 1)
                 case messages.Waiting():
                     self._waits.handle_helper_report(message, self._stop_step)
                 case messages.Failure():
@@ -494,10 +522,8 @@ class Orchestrator:
 
     def _get_awaited_names(self) -> list[str]:
         context = self._context
-        unpaired_names = context.workers.get_missing_names()
-        twin_names = [f"{context.peer.peer_name}/{name.split('/')[1]}" for name in unpaired_names]
         unseen_names = context.silos.get_unseen_names() + self._waits.missing_at_helper
-        if names := unpaired_names + twin_names + unseen_names:
+        if names := self._membership.get_unlinked_names() + unseen_names:
             return names
         if self._waits.get_overdue_names is not None:
             return self._waits.get_overdue_names()
@@ -521,8 +547,9 @@ class Orchestrator:
         context = self._context
         wait_filter, forwarder = WaitFilter(), WaitForwarder()
         while True:
-            down_names, other_names = self._waits.get_down_server_names(), self._get_awaited_names()
-            state, names = wait_filter.choose_names(down_names, other_names)
+            down_names = self._membership.get_down_names()
+            down_names += [context.peer.peer_name] * self._peer_link.is_silent
+            state, names = wait_filter.choose_names(down_names, self._get_awaited_names())
             cause = self._get_wait_cause(names)
             reason = self._failures.last_reason or "the helper reports restarts of the orchestrator"
             detail = f"attempts keep failing: {reason}" * (cause == "failures")

@@ -5,21 +5,19 @@ from collections.abc import Callable
 
 from duotrain.coordinator.attempt import ServerContext
 from duotrain.protocol import messages
-from duotrain.runtime.links import ExclusiveLink
 
 SUBSCRIPTION_GRACE_SECONDS = 1.2
 REPORT_GRACE_SECONDS = 1.0
 
 
 class PartyWaits:
-    def __init__(self, context: ServerContext, peer_link: ExclusiveLink) -> None:
+    def __init__(self, context: ServerContext) -> None:
         self.absent_names: list[str] = []
         """The silos without which the model is released."""
         self.missing_at_helper: list[str] = []
         self.helper_cause: messages.WaitCause = ""
         self.get_overdue_names: Callable[[], list[str]] | None = None
         self._context = context
-        self._peer_link = peer_link
 
     def handle_helper_report(self, report: messages.Waiting, stop_step: int) -> None:
         names, self.helper_cause = report.names, report.cause
@@ -36,16 +34,6 @@ class PartyWaits:
             for name, links in zip(silos.names, silos.links, strict=True)
             if all(link.applied.index < index for link in links) and name not in self.absent_names
         ]
-
-    def get_down_server_names(self) -> list[str]:
-        """A silent helper's last report may be out of date."""
-        names = self._context.workers.get_down_names()
-        if self._peer_link.is_silent:
-            return [*names, self._context.peer.peer_name]
-        return names + [name for name in self.missing_at_helper if "/" in name]
-
-    def is_server_down(self) -> bool:
-        return bool(self._context.workers.get_missing_names() or self.get_down_server_names())
 
     async def wait_for_subscriptions(self, is_at_stop_step: bool) -> None:
         """A plan treats a silo as late until it subscribes, a round trip after its SessionConfig.

@@ -13,6 +13,7 @@ from duotrain.coordinator.failure_detector import (
     TICK_SECONDS,
     LatenessDetector,
 )
+from duotrain.coordinator.link_faults import StepClock
 from duotrain.coordinator.load_balancer import SiloBalancer
 from duotrain.coordinator.progress_watchdog import MIN_ATTEMPT_TIMEOUT_SECONDS
 from duotrain.coordinator.record_stream import SiloLink
@@ -87,6 +88,14 @@ class StragglerPolicy:
     def awaited_seconds(self) -> dict[str, float]:
         """The late or failing silos that block training, and for how long they have done so."""
         return self._late_seconds | self.failures.get_failing_seconds(self._running_links)
+
+    @property
+    def clock(self) -> StepClock:
+        return self._detector
+
+    def probe_every_replica(self) -> None:
+        links = self._silos.iterate_links()
+        self._detector.probe_links(link for link in links if link.is_subscribed)
 
     def get_late_names(self) -> list[str]:
         return list(self._late_seconds)

@@ -113,7 +113,7 @@ class Coordinator:
         )
         hosts = [address.host for address in self._server.workers]
         self._workers = WorkerPool(
-            self._server.name, len(hosts), self._mailboxes, self._changes, hosts
+            self._server.name, len(hosts), self._mailboxes, self._changes, hosts, server_index
         )
         self._shutdown = Shutdown(
             options, server_index, ledger, self._peer, self._workers, self._changes, monitor
@@ -150,8 +150,8 @@ class Coordinator:
     async def _check_links(self) -> None:
         while True:
             await asyncio.sleep(SERVER_POLL_SECONDS)
-            for link in self._peer, *self._workers.links:
-                link.check_silence()
+            self._peer.check_silence()
+            self._workers.check_links()
 
     async def _report_progress(self) -> None:
         while True:

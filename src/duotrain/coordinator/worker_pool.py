@@ -3,19 +3,22 @@
 from collections.abc import Callable, Sequence
 from typing import Any
 
+import msgspec
+
 from duotrain.concurrency import Notifier
 from duotrain.coordinator.load_balancer import WorkerBalancer
 from duotrain.monitoring.wait_report import WaitForwarder
 from duotrain.net.connection import Connection
 from duotrain.protocol import data_messages, messages
+from duotrain.protocol.nodes import COORDINATORS, list_workers
 from duotrain.ring.types import Words
 from duotrain.runtime.links import ExclusiveLink, refuse_message
 from duotrain.runtime.mailbox import Mailboxes
+from duotrain.training.programs import UPDATE_KINDS
+from duotrain.training.topology import Pair
 
 
 class WorkerPool:
-    """on_failure gets an attempt's Failure; one with an empty attempt ID concerns all attempts."""
-
     def __init__(
         self,
         server_name: str,
@@ -23,6 +26,7 @@ class WorkerPool:
         mailboxes: Mailboxes,
         changes: Notifier,
         hosts: Sequence[str] = (),
+        server_index: int = 0,
     ) -> None:
         self.links = [ExclusiveLink(f"worker {index}") for index in range(worker_count)]
         self.on_failure: Callable[[messages.Failure], None] = lambda failure: None
@@ -32,32 +36,44 @@ class WorkerPool:
         self._server_name = server_name
         self._mailboxes = mailboxes
         self._changes = changes
-        self._is_ready = [False] * worker_count
-        self._states = [messages.WorkerState(False)] * worker_count
+        self._nodes = list_workers(worker_count, [server_index])
+        self._report = messages.LinkReport(COORDINATORS[server_index], self._nodes, [])
+        self._worker_reports: dict[int, messages.LinkReport] = {}
+        self._on_report: Callable[[messages.LinkReport], None] = lambda report: None
+        self._cached_owner_workers: tuple[int, ...] = ()
         self._acknowledged_ends: list[messages.RunEnded | None] = [None] * worker_count
         self._forwarder = WaitForwarder()
         self._reported_steps: list[messages.Progress | None] = [None] * worker_count
         self._run_end: messages.RunEnded | None = None
         self._message_count = 0
 
+    @property
+    def has_worker(self) -> bool:
+        return bool(self._worker_reports)
+
     def get_progress_count(self) -> int:
         """Return a number that changes whenever a worker sends or receives an attempt's message."""
         return self._message_count + sum(link.peer_progress_count for link in self.links)
 
-    def can_use_weights(self) -> bool:
-        """Return whether every worker connects to all of the other server's workers."""
-        return all(link.connection and link.connection.hello.is_balanced for link in self.links)
+    def subscribe(self, on_report: Callable[[messages.LinkReport], None]) -> None:
+        """Replace the previous subscriber, starting with the current reports."""
+        self._on_report = on_report
+        for report in *self._worker_reports.values(), self._report:
+            on_report(report)
 
-    def get_missing_names(self) -> list[str]:
-        return [self.get_name(index) for index, ready in enumerate(self._is_ready) if not ready]
+    def check_links(self) -> None:
+        """Call this every SERVER_POLL_SECONDS."""
+        for link in self.links:
+            link.check_silence()
+        self._update_report()
 
-    def get_down_names(self) -> list[str]:
-        """Unlike get_missing_names, this omits a worker that only lacks another worker."""
-        return [
-            self.get_name(index)
-            for index, link in enumerate(self.links)
-            if link.is_silent or not link.is_connected
-        ]
+    def send_assignment(self, assignment: data_messages.Assignment, owners: list[Pair]) -> None:
+        """A cache_id always names the newest attempt with an update."""
+        cached_workers = self._cached_owner_workers if assignment.attempt.cache_id else ()
+        self.broadcast(msgspec.structs.replace(assignment, cached_owner_workers=cached_workers))
+        if assignment.attempt.kind in UPDATE_KINDS:
+            server_index = self._report.node.server_index
+            self._cached_owner_workers = tuple(pair[server_index] for pair in owners)
 
     def get_unfinished_names(self) -> list[str]:
         return [
@@ -98,7 +114,7 @@ class WorkerPool:
         link = self.links[index]
         if not await link.claim(connection):
             return
-        self._set_state(index, messages.WorkerState(False))
+        self._remove_worker(index)
         link.set_handler(connection, lambda *arguments: self._handle(connection, index, *arguments))
         self._reported_steps[index] = None
         if self._run_end is not None:
@@ -107,7 +123,7 @@ class WorkerPool:
             await connection.wait_closed()
         finally:
             if link.connection is connection:
-                self._set_state(index, messages.WorkerState(False))
+                self._remove_worker(index)
 
     def _handle(self, connection: Connection, index: int, message: Any, payload: Words) -> None:
         self._message_count += 1
@@ -122,8 +138,10 @@ class WorkerPool:
                 self.balancer.add_sample(index, seconds)
             case messages.Traffic():
                 self.on_traffic(message)
-            case messages.WorkerState():
-                self._set_state(index, message)
+            case messages.LinkReport(node) if node == self._nodes[index]:
+                self._worker_reports[index] = message
+                self._on_report(message)
+                self._update_report()
             case messages.RunEnded():
                 self._acknowledged_ends[index] = message
                 connection.send(messages.Finish())
@@ -133,12 +151,15 @@ class WorkerPool:
             case _:
                 refuse_message(connection, message)
 
-    def _set_state(self, index: int, state: messages.WorkerState) -> None:
-        self._states[index], was_ready = state, self._is_ready[index]
-        is_unbalanced = any(other.has_unbalanced_peer for other in self._states)
-        self._is_ready = [
-            other.is_paired and (other.has_every_peer or is_unbalanced) for other in self._states
-        ]
-        if was_ready and not self._is_ready[index]:
-            self.on_failure(messages.Failure(b"", f"{self.get_name(index)} is disconnected"))
-        self._changes.notify()
+    def _remove_worker(self, index: int) -> None:
+        self._worker_reports.pop(index, None)
+        self._update_report()
+
+    def _update_report(self) -> None:
+        """The link to a worker counts as closed until the worker has reported its own."""
+        closed = [node for node in self._nodes if node.index not in self._worker_reports]
+        silent = [self._nodes[i] for i in sorted(self._worker_reports) if self.links[i].is_silent]
+        if (report := messages.LinkReport(self._report.node, closed, silent)) != self._report:
+            self._report = report
+            self.balancer.absent_indexes = {node.index for node in closed + silent}
+            self._on_report(report)

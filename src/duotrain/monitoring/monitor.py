@@ -55,6 +55,7 @@ EventName = Literal[
     "failed_check",
     "abort",
     "caught_up",
+    "membership",
     "waiting",
     "stall",
     "refusal",

@@ -25,7 +25,6 @@ from duotrain.training.run_layout import RunLayout
 from duotrain.training.schedule import ChainHead
 from duotrain.training.topology import (
     MAX_WORKER_WEIGHT,
-    allows_worker_weights,
     list_chunk_row_counts,
 )
 
@@ -36,7 +35,6 @@ class AttemptRules:
     """What a party can derive about attempts from its own job file and the silos' table sizes."""
 
     def __init__(self, model: SplitModel, layout: RunLayout) -> None:
-        self._allows_weights = allows_worker_weights(len(layout.table_sizes), model.worker_count)
         self._model = model
         self._layout = layout
         self._chunk_row_counts = list_chunk_row_counts(model.job)
@@ -84,12 +82,13 @@ class AttemptRules:
         may_be_slow = attempt.participants if may_shorten_chunks(self._model, attempt.kind) else []
         if attempt.slow_silos != sorted({*attempt.slow_silos}.intersection(may_be_slow)):
             refuse_attempt(attempt, "its slow_silos are not participants whose chunks may change")
-        weights = attempt.worker_weights
-        has_valid_weights = len(weights) == 2 and all(map(self.are_valid_weights, weights))
-        if weights and not (self._allows_weights and has_valid_weights):
+        if not self.is_valid_weight_table(weights := attempt.worker_weights):
             refuse_attempt(attempt, "its worker_weights do not fit the consortium file")
         if [*map(len, attempt.worker_machines)] not in ([], [*map(len, weights)]):
             refuse_attempt(attempt, "its worker_machines do not fit its worker_weights")
+
+    def is_valid_weight_table(self, weights: Sequence[Sequence[int]]) -> bool:
+        return len(weights) in (0, 2) and all(map(self.are_valid_weights, weights))
 
     def are_valid_weights(self, weights: Sequence[int]) -> bool:
         """Return whether these can be the weights of one server's workers."""

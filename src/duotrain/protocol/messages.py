@@ -13,6 +13,7 @@ from duotrain.commit.record import Record
 from duotrain.commit.silo_head import SiloHead
 from duotrain.compatibility.positional_split import SplitHistory
 from duotrain.config.run_rules import SETUP_VERSION, SetupVersionNumber
+from duotrain.protocol.nodes import NodeId
 from duotrain.ring.prg import SEED_BYTES
 from duotrain.training.plan_history import PlanReport
 from duotrain.training.schedule import Kind
@@ -118,13 +119,9 @@ class CopyHello(BaseMessage, frozen=True):
 
 
 class WorkerHello(BaseMessage, frozen=True):
-    """A worker to its coordinator, to each sibling with a lower index, and to its peers.
-
-    At the orchestrator, is_balanced is whether the worker connects to all of the helper's workers.
-    """
+    """A worker to its coordinator, to each sibling with a lower index, and to its peers."""
 
     worker_index: int
-    is_balanced: bool = False
 
 
 class SiloHello(BaseMessage, frozen=True):
@@ -177,15 +174,17 @@ class Ping(BaseMessage, frozen=True):
 
 class Pong(BaseMessage, frozen=True):
     """Shows that the sender's event loop runs. A silo answers once all of its processes have, and
-    is ready if they have their tables and their connections to the workers, and no plan write is
-    overdue. It is stalled if it lacks a connection to a worker, or a worker or the helper has not
-    answered its own Ping.
+    is ready if they have their tables and no plan write is overdue. It is stalled if the helper has
+    not answered its own Ping. closed holds its usual workers to which it has no connection, and
+    silent any others that it awaits. The orchestrator adds the members among them to the flags.
     A silo's or a worker's progress_count changes whenever its attempts advance."""
 
     is_ready: bool = True
     has_tables: bool = True
     is_stalled: bool = False
     progress_count: int = 0
+    closed: list[NodeId] = []
+    silent: list[NodeId] = []
 
 
 class Announce(BaseMessage, frozen=True):
@@ -280,7 +279,7 @@ class Opening(BaseMessage, frozen=True):
 
 
 class Waiting(BaseMessage, frozen=True):
-    """Helper to orchestrator: its workers that are down, and the silos that have not connected.
+    """Helper to orchestrator: the silos that have not connected.
     Orchestrator to helper, and either to silos and workers: the parties that training waits for."""
 
     names: list[PrintableText]
@@ -319,15 +318,17 @@ class RoundTrip(BaseMessage, frozen=True):
     seconds: float
 
 
-class WorkerState(BaseMessage, frozen=True):
-    """Worker to coordinator: whether it is connected to its peer and its siblings.
+class ProbeLinks(BaseMessage, frozen=True):
+    """Orchestrator to its workers, and through the helper to the others: Ping each idle link."""
 
-    The helper's workers need every peer only if all of the orchestrator's are balanced.
-    """
 
-    is_paired: bool
-    has_every_peer: bool = True
-    has_unbalanced_peer: bool = False
+class LinkReport(BaseMessage, frozen=True):
+    """Toward the orchestrator, on each change: the workers to which node has no connection, and
+    those that leave its Ping unanswered."""
+
+    node: NodeId
+    closed: list[NodeId]
+    silent: list[NodeId]
 
 
 class Progress(BaseMessage, frozen=True):
@@ -367,6 +368,13 @@ class SessionConfig(BaseMessage, frozen=True):
     has_release: bool = False
     """The record of the release in the silo's hello is in the chain."""
     held_out_counts: list[int] = []
+
+
+class Members(BaseMessage, frozen=True):
+    """Orchestrator to every silo, on each change of the membership. worker_weights is as in an
+    Attempt, with one weight for all members."""
+
+    worker_weights: list[list[int]]
 
 
 class Applied(BaseMessage, frozen=True):
@@ -455,7 +463,7 @@ ControlMessage = (
     PeerHello | CopyHello | WorkerHello | SiloHello | RouteHello
     | Ping | Pong | Announce | Close | Failure | Finish | Finished | RunEnded
     | KnownReplicas | Propose | Accept | Begin | Opening | Waiting | DiskFault | LedgerMessage
-    | WorkerWeights | Echo | RoundTrip | WorkerState | Progress | Traffic
+    | WorkerWeights | Echo | RoundTrip | ProbeLinks | LinkReport | Members | Progress | Traffic
     | SessionConfig | Subscribe | Release | PayloadRequest | ReleasedHalf | Applied | Done
     | SetupVersion | OwnMetrics
     | CheckShare | ChecksPassed | FailedCheck

@@ -1,4 +1,4 @@
-"""Tells a silo's congested uplink from a faulty link.
+"""Tells a congested uplink from a faulty link.
 
 A Ping waits behind the uploads that are already in the kernel, and overload can also stop one TCP
 connection for seconds while the others advance. A retry would repeat the uploads and add to the
@@ -32,15 +32,15 @@ class CongestionDetector:
         self._link = link
         self._pings: dict[PingDetector, _PingProgress] = {}
 
-    def poll_peers(self, detectors: Collection[PingDetector]) -> bool:
-        """Return whether any peer is unresponsive for another reason than congestion."""
+    def poll_peers(self, detectors: Collection[PingDetector]) -> list[PingDetector]:
+        """Return those whose peer is unresponsive for another reason than congestion."""
         answered = {detector for detector in self._pings if not detector.has_unanswered_ping}
         unresponsive = [detector for detector in detectors if detector.poll_peer()]
         self._record_progress(answered | (self._pings.keys() - detectors))
         for detector in detectors:
             if detector.has_unanswered_ping and detector not in self._pings:
                 self._pings[detector] = _PingProgress(detector.connection.bytes_sent)
-        return not all(map(self._explains_silence, unresponsive))
+        return [detector for detector in unresponsive if not self._explains_silence(detector)]
 
     def _record_progress(self, finished: Collection[PingDetector]) -> None:
         for detector, ping in list(self._pings.items()):

@@ -295,6 +295,7 @@ class SiloAttempt:
                 cached_seeds if attempt.is_step_cached else [],
                 attempt.index,
                 chunk_plan,
+                attempt.worker_weights,
             )
             for _ in executors.executors
         ]

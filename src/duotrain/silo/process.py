@@ -461,6 +461,10 @@ class Silo:
                 self._context.executors.ping_executors(
                     functools.partial(self._send_pong, connection)
                 )
+            case messages.Members(weights) if (
+                self._context and connection.peer_role == "orchestrator"
+            ):
+                self._follow_members(self._context, weights)
             case messages.Waiting(names, cause):
                 names = replace_unknown_names(names, connection, self._options.consortium)
                 self._status.record_names(connection.peer_name, names, cause)
@@ -485,11 +489,21 @@ class Silo:
         has_tables = self._has_open_tables
         is_ready = has_tables and all(pong.is_ready for pong in executor_pongs)
         is_ready &= not self._plan_writer.is_blocked()
-        is_stalled = self._congestion.poll_peers([self._helper_detector]) or any(
-            pong.is_stalled for pong in executor_pongs
-        )
+        is_stalled = bool(self._congestion.poll_peers([self._helper_detector]))
         progress_count = sum(pong.progress_count for pong in executor_pongs)
-        orchestrator.send(messages.Pong(is_ready, has_tables, is_stalled, progress_count))
+        closed = sorted({node for pong in executor_pongs for node in pong.closed})
+        silent = sorted({node for pong in executor_pongs for node in pong.silent})
+        pong = messages.Pong(is_ready, has_tables, is_stalled, progress_count, closed, silent)
+        orchestrator.send(pong)
+
+    def _follow_members(self, context: SiloContext, weights: list[list[int]]) -> None:
+        """Only the collectors send the sums, which a replica without rows needs too."""
+        if not context.rules.is_valid_weight_table(weights):
+            raise ProtocolViolation("the orchestrator's worker weights are not valid")
+        topology = self._model.get_topology(context.layout.table_sizes, weights)
+        for pair in topology.get_collectors(context.silo_index):
+            context.executors.first.add_workers(pair)
+        self._sums.abandon_sums()
 
     def _finish(self, error: Exception | None) -> None:
         """Exit, but not before both servers know of a failed check, or one could hide it."""

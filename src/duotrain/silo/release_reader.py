@@ -60,6 +60,7 @@ class ReleaseReader:
 
         def has_ended() -> bool:
             is_arriving = record.step - 1 <= self._sums.newest_step <= record.step + 1
+            is_arriving &= record.step > self._sums.abandoned_step
             return find_payload() is not None or not is_arriving
 
         if not has_ended():

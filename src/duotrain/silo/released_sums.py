@@ -83,6 +83,8 @@ class ReleasedSums:
     ) -> None:
         self.newest_step = -1
         """The step of the last message, or of the last attempt in which this silo had rows."""
+        self.abandoned_step = -1
+        """No sum up to this step is awaited."""
         self._model = model
         self._changes = changes
         self._open_attempt_ids = open_attempt_ids
@@ -122,6 +124,11 @@ class ReleasedSums:
 
     def find_sum(self, attempt_id: bytes) -> MaskedSum | None:
         return self._sums.get(attempt_id)
+
+    def abandon_sums(self) -> None:
+        """Call when the members change. A lost worker may have sent a part only to its server."""
+        self.abandoned_step = self.newest_step + 1
+        self._changes.notify()
 
     def discard_sums(self, last_step: int) -> None:
         self._sums = {key: item for key, item in self._sums.items() if item.step > last_step}

@@ -38,20 +38,14 @@ _Partner = tuple[Literal["silo", "orchestrator"], int]
 """The other end of a path: a silo by its index, or one of the orchestrator's machines."""
 
 
-def allows_worker_weights(silo_count: int, worker_count: int) -> bool:
-    """Return whether an attempt may have worker weights. All parties get the same result."""
-    return worker_count > 1 and silo_count <= MAX_UNGROUPED_SILO_COUNT
-
-
 def is_balanced(consortium: Consortium) -> bool:
-    """Return whether this node opens the links with which any two workers may form a pair.
+    """Return whether the workers' weights follow their machines' speeds.
 
-    Otherwise a worker's only peer has the same index. Each node's file may have other addresses,
-    so no node may expect the same result from another.
+    With many silos, each change would make most of them open new connections. Each node's file may
+    have other addresses, so no node may expect the same result from another.
     """
     host_counts = [len({worker.host for worker in server.workers}) for server in consortium.servers]
-    worker_count = len(consortium.helper.workers)
-    return max(host_counts) > 1 and allows_worker_weights(len(consortium.silos), worker_count)
+    return max(host_counts) > 1 and len(consortium.silos) <= MAX_UNGROUPED_SILO_COUNT
 
 
 def is_remote(consortium: Consortium) -> bool:
@@ -170,11 +164,15 @@ class Topology:
         self.groups = [self.owners]
         """For each group, the collector of each owner's parts."""
         if len(table_sizes) > MAX_UNGROUPED_SILO_COUNT:
-            for start in range(owner_count, worker_count - owner_count + 1, owner_count):
-                self.groups.append([(index, index) for index in range(start, start + owner_count)])
-        self.group_indexes = [
-            pairs[0][0] // owner_count % len(self.groups) for pairs in self.routes
-        ]
+            spare_workers = [
+                [index for index, weight in enumerate(item) if weight and index not in owners]
+                for item, owners in zip(weights, zip(*self.owners, strict=True), strict=True)
+            ]
+            pairs = list(zip(*spare_workers, strict=False))
+            for start in range(0, len(pairs) - owner_count + 1, owner_count):
+                self.groups.append(pairs[start : start + owner_count])
+        groups = {pair[0]: index for index, group in enumerate(self.groups) for pair in group}
+        self.group_indexes = [groups.get(pairs[0][0], 0) for pairs in self.routes]
 
     def get_collectors(self, silo_index: int) -> list[Pair]:
         return self.groups[self.group_indexes[silo_index]]

@@ -1,7 +1,7 @@
 """A worker's part of one attempt: its row tasks, its parameter tasks and its sums."""
 
 from duotrain.concurrency import run_all
-from duotrain.training.programs import UPDATE_KINDS, list_parameter_tasks
+from duotrain.training.programs import list_parameter_tasks
 from duotrain.worker.parameter_tasks import ParameterTaskRunner
 from duotrain.worker.row_tasks import RowTasks
 from duotrain.worker.shard_moves import ShardMoves
@@ -18,12 +18,10 @@ class WorkerAttempt:
         self.spec = work.attempt
         self.inputs = inputs
         self.results = ShardValues() if work.attempt.kind == "step" else inputs
-        self._work = work
+        self.work = work
         self._sums = sums = Sums(work, self.results)
         self._rows = RowTasks(work, sums)
         self._moves = ShardMoves(work, inputs)
-        if work.attempt.kind in UPDATE_KINDS:
-            self.results.owner_workers = work.owner_workers
         windows = [(TaskWindow(), TaskWindow()) for _ in work.owner_workers]
         self._parameter_tasks = [
             ParameterTaskRunner(work, sums, inputs, self.results, index, windows[task.owner_index])

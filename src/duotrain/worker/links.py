@@ -2,7 +2,7 @@
 
 import math
 from collections import deque
-from collections.abc import Iterable
+from collections.abc import Container, Iterable
 from typing import Any, NamedTuple
 
 from duotrain.net.connection import Connection
@@ -28,10 +28,7 @@ class ConnectedSilo(NamedTuple):
 
 
 class WorkerLinks:
-    def __init__(self, worker_index: int, worker_count: int, is_balanced: bool = False) -> None:
-        self._worker_index = worker_index
-        self.is_balanced = is_balanced
-        """Whether the orchestrator's worker of this index connects to every peer."""
+    def __init__(self, worker_index: int, worker_count: int) -> None:
         self.peers = {
             index: ExclusiveLink(f"the orchestrator's worker {index}")
             for index in range(worker_count)
@@ -44,12 +41,10 @@ class WorkerLinks:
         }
         self.silos: dict[Connection, ConnectedSilo] = {}
         self.table_sizes: list[int] = []
+        self.other_group_silos: Container[int] = ()
+        """The silos for which the newest assignment has other collectors than this worker."""
         self.sum_part_count = 1
         """The parts of a step's sum per owner, which leave in one burst."""
-
-    def get_required_peers(self) -> dict[int, ExclusiveLink]:
-        index = self._worker_index
-        return self.peers if self.is_balanced else {index: self.peers[index]}
 
     def add_silo(self, connection: Connection, silo_index: int) -> ConnectedSilo:
         self.silos[connection] = silo = ConnectedSilo(silo_index, deque(maxlen=MAX_OPEN_MAILBOXES))
@@ -84,10 +79,9 @@ class WorkerLinks:
             items.sort(key=lambda item: -self.table_sizes[item[1].silo_index])
         limit_bytes = MAX_SUM_BACKLOG_BYTES * self.sum_part_count
         for connection, silo in items:
+            is_due = silo.silo_index not in self.other_group_silos and not message.is_validation
             has_capacity = connection.queued_bytes < limit_bytes
-            if (
-                has_capacity and not message.is_validation
-            ) or message.attempt_id in silo.attempt_ids:
+            if (is_due and has_capacity) or message.attempt_id in silo.attempt_ids:
                 send_to_silo(connection, message, *arrays)
 
 

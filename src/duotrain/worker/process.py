@@ -1,7 +1,7 @@
 """A server's worker process: its connections, and the routing of messages to attempts.
 
-A worker keeps nothing that the log cannot restore. Losing any of its links to the servers fails
-its attempts.
+A worker keeps nothing that the log cannot restore. Losing a link fails the attempts that use both
+of its ends, and the orchestrator then plans around it.
 """
 
 import asyncio
@@ -19,9 +19,12 @@ from duotrain.net.connection import Connection
 from duotrain.net.endpoint import Endpoint
 from duotrain.protocol import data_messages, messages
 from duotrain.protocol.failures import describe_failure
+from duotrain.protocol.nodes import NodeId, get_node_name, has_weight, list_workers
 from duotrain.ring.types import Words
+from duotrain.runtime.congestion_detector import CongestionDetector
 from duotrain.runtime.key_limit import KeyLimitCounter
-from duotrain.runtime.links import ExclusiveLink, open_endpoint, refuse_message
+from duotrain.runtime.link_prober import LinkProber
+from duotrain.runtime.links import open_endpoint, refuse_message
 from duotrain.runtime.mailbox import Mailboxes
 from duotrain.runtime.options import NodeOptions
 from duotrain.runtime.run_end import RunEndFile, wait_until_idle
@@ -61,8 +64,7 @@ class Worker:
         self._monitor = monitor
         self._endpoint = endpoint
         worker_count = len(options.consortium.helper.workers)
-        self._is_balanced = is_balanced(options.consortium)
-        self._links = links = WorkerLinks(worker_index, worker_count, self._is_balanced)
+        self._links = links = WorkerLinks(worker_index, worker_count)
         self._round_trips = RoundTripMeter(links)
         self._coordinator = links.coordinator
         self._context = WorkerContext(options.create_model(), server_index, worker_index, links)
@@ -74,7 +76,11 @@ class Worker:
         self._traffic = TrafficMeter()
         self._key_limit = KeyLimitCounter()
         self._coordinator.get_progress_count = lambda: self._traffic.message_count
-        self._connected_links: set[ExclusiveLink] = set()
+        self._node = node = NodeId("worker", server_index, worker_index)
+        others = [other for other in list_workers(worker_count) if other != node]
+        congestion = CongestionDetector(endpoint.link)
+        self._prober = LinkProber(node, others, congestion, self._report_links)
+        self._newest_weights: list[list[int]] = []
         end_key = options.consortium.run.bind_job_hash(get_job_hash(options.job))
         self._end_file = RunEndFile(options.state_directory, end_key)
         self._waiting = messages.Waiting([])
@@ -90,11 +96,11 @@ class Worker:
         await self._endpoint.listen(bind_address, roles, self._accept_connection)
         loops = [self._follow_coordinator(), report_upload_progress(self._list_validating_silos)]
         loops += [self._connect_to_worker(server, index) for index in range(self._index)]
+        loops.append(self._prober.run())
         if not is_helper:
             helper = self._options.consortium.helper
-            peers = self._links.get_required_peers()
-            loops += [self._connect_to_worker(helper, index) for index in peers]
-        if self._is_balanced or is_remote(self._options.consortium):
+            loops += [self._connect_to_worker(helper, index) for index in self._links.peers]
+        if is_balanced(self._options.consortium) or is_remote(self._options.consortium):
             loops.append(self._round_trips.run(lambda: self._attempts))
         try:
             await run_first(self._result, self._linger_after_end(), *loops)
@@ -117,7 +123,7 @@ class Worker:
         server = self._server
         while True:
             self._monitor.set_state("connecting", [server.name])
-            hello = messages.WorkerHello(self._index, self._is_balanced)
+            hello = messages.WorkerHello(self._index)
             connection = await self._endpoint.connect(server.address, server.name, hello)
             connection.on_transfer = self._traffic.count_inside
             self._coordinator.connection, self._waiting = connection, messages.Waiting([])
@@ -127,7 +133,7 @@ class Worker:
             self._fail_attempts("a worker lost its coordinator")
 
     async def _connect_to_worker(self, server: Server, index: int) -> None:
-        hello = messages.WorkerHello(self._index, self._is_balanced)
+        hello = messages.WorkerHello(self._index)
         while True:
             connection = await self._endpoint.connect(server.workers[index], server.name, hello)
             await self._serve_worker(connection, index)
@@ -155,18 +161,25 @@ class Worker:
             handle = functools.partial(self._handle_sibling_message, index)
         if not await link.claim(connection):
             return
-        if self._context.server_index and not is_sibling and index == self._index:
-            self._links.is_balanced = connection.hello.is_balanced
-        self._fail_attempts(f"a worker reconnected to {name}")
+        node = NodeId("worker", self._node.server_index ^ (not is_sibling), index)
+        self._remove_link(node)  # A half-open connection may have lost messages.
         link.set_handler(connection, functools.partial(handle, connection))
-        self._connected_links.add(link)
-        self._report_links()
+        self._prober.set_connection(node, connection)
         await connection.wait_closed()
         self._check_key_limit(connection, name)
         if link.connection is connection:
-            self._connected_links.discard(link)
-            self._report_links()
+            self._remove_link(node)
+
+    def _remove_link(self, other: NodeId) -> None:
+        """The report precedes the Failure, so the retry omits one of the link's ends."""
+        self._prober.set_connection(other, None)
+        if any(self._lacks_link(attempt.work) for attempt, _ in self._attempts.values()):
+            name = get_node_name(self._options.consortium, other)
             self._fail_attempts(f"a worker lost its connection to {name}")
+
+    def _lacks_link(self, work: Work) -> bool:
+        closed = self._prober.report.closed
+        return work.uses_worker(self._node) and any(map(work.uses_worker, closed))
 
     def _check_key_limit(self, connection: Connection, peer_name: str) -> None:
         if self._attempts and not self._result.done():
@@ -254,6 +267,8 @@ class Worker:
                 self._attempts[attempt_id][0].inputs.put(name, index, payload)
             case messages.Close(attempt_id):
                 self._close_attempt(attempt_id)
+            case messages.ProbeLinks():
+                self._prober.probe_links()
             case messages.Progress(committed_step, head_index):
                 self._monitor.record_commit(committed_step)
                 self._monitor.record_head(head_index)
@@ -282,8 +297,13 @@ class Worker:
             options = self._options.replace_setup_version(assignment.setup_version)
             self._context = self._context._replace(model=options.create_model())
         spec = assignment.attempt
-        inputs = self._cache.find_entry(spec.cache_id) if spec.cache_id else ShardValues()
-        if inputs is None or self._get_missing_names(bool(spec.worker_weights)):
+        work = Work(self._context, assignment, self._mailboxes.open(spec.id))
+        inputs = self._cache.find_entry(spec.cache_id)
+        lacks_state = inputs is None and self._index in assignment.cached_owner_workers
+        if spec.worker_weights != self._newest_weights:
+            self._newest_weights = spec.worker_weights
+            self._publish_state()
+        if lacks_state or self._lacks_link(work):
             reason = "a worker lost a connection to another worker, or its cached state"
             self._coordinator.send(messages.Failure(spec.id, reason))
             self._mailboxes.close(spec.id)
@@ -297,36 +317,23 @@ class Worker:
         self._links.table_sizes = assignment.table_sizes
         silo_parts = self._context.model.list_parts("step", Sum.SILO)
         self._links.sum_part_count = sum(part.owner_index == 0 for part in silo_parts)
-        work = Work(self._context, assignment, self._mailboxes.open(spec.id))
-        attempt = WorkerAttempt(work, inputs)
+        self._links.other_group_silos = work.list_other_group_silos()
+        attempt = WorkerAttempt(work, inputs or ShardValues())
         if spec.kind in UPDATE_KINDS:
             self._cache.add_entry(spec.id, attempt.results)
         self._attempts[spec.id] = attempt, (task := asyncio.create_task(attempt.run()))
         task.add_done_callback(report_failure)
 
-    def _get_missing_names(self, needs_every_peer: bool = False) -> list[str]:
-        """A helper's worker cannot know whether its other peers will connect."""
-        server_index, peers = self._context.server_index, self._links.peers
-        other_server = self._options.consortium.servers[1 - server_index]
-        if not needs_every_peer and (server_index or not self._is_balanced):
-            peers = {self._index: peers[self._index]}
-        links = {f"{other_server.name}/worker-{i}": link for i, link in peers.items()}
-        links |= {
-            f"{self._server.name}/worker-{i}": link for i, link in self._links.siblings.items()
-        }
-        return [name for name, link in links.items() if link not in self._connected_links]
-
     def _report_links(self) -> None:
-        is_paired, is_balanced = not self._get_missing_names(), self._links.is_balanced
-        has_every_peer = not self._get_missing_names(is_balanced)
-        has_unbalanced_peer = is_paired and not is_balanced
-        self._coordinator.send(messages.WorkerState(is_paired, has_every_peer, has_unbalanced_peer))
+        self._coordinator.send(self._prober.report)
         if self._coordinator.is_connected:
             self._publish_state()
 
     def _publish_state(self) -> None:
-        if missing_names := self._get_missing_names():
-            self._monitor.set_state("connecting", missing_names)
+        """A worker does not wait for those that the attempts omit."""
+        nodes = [n for n in self._prober.report.closed if has_weight(self._newest_weights, n)]
+        if names := [get_node_name(self._options.consortium, node) for node in nodes]:
+            self._monitor.set_state("connecting", names)
         else:
             publish_wait(self._monitor, self._waiting)
 

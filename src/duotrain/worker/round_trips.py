@@ -32,7 +32,7 @@ class RoundTripMeter:
                 self._has_work.clear()
                 await self._has_work.wait()
                 due_time = self._get_time()
-            peers = list(self._links.get_required_peers().values())
+            peers = list(self._links.peers.values())
             # A probe counts from when it was due, or a stall of this process would go unseen.
             peers[probe_index % len(peers)].send(Echo(due_time))
             due_time = max(

@@ -22,10 +22,11 @@ class ShardMoves:
             self._names.append(cached_name)
         self._targets: dict[int, int] = {}
         self._incoming_count = 0
-        is_moving = inputs.owner_workers not in ([], work.owner_workers)
+        cached_workers = list(work.assignment.cached_owner_workers)
+        is_moving = cached_workers not in ([], work.owner_workers)
         for shard_index in range(len(work.model.shards) if is_moving else 0):
             owner_index = work.model.get_owner_index(shard_index)
-            source, target = inputs.owner_workers[owner_index], work.owner_workers[owner_index]
+            source, target = cached_workers[owner_index], work.owner_workers[owner_index]
             if source == work.worker_index != target:
                 self._targets[shard_index] = target
             self._incoming_count += source != work.worker_index == target

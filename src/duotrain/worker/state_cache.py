@@ -17,8 +17,6 @@ class ShardValues:
     """One step's values of each `Input`. Readers must not modify them."""
 
     def __init__(self) -> None:
-        self.owner_workers: list[int] = []
-        """The worker that holds each owner's values. Empty while they are loaded from the log."""
         create_future = asyncio.get_running_loop().create_future
         self._futures: dict[tuple[Input, int], asyncio.Future[Words]] = defaultdict(create_future)
 

@@ -6,6 +6,7 @@ from typing import Any, NamedTuple
 from duotrain.mpc.lazy_array import evaluate_part
 from duotrain.mpc.tensors import Secret
 from duotrain.protocol.data_messages import Assignment
+from duotrain.protocol.nodes import NodeId, has_weight
 from duotrain.protocol.sharing import list_contributors
 from duotrain.ring.types import Words
 from duotrain.runtime.links import ExclusiveLink
@@ -59,14 +60,25 @@ class Work:
             for name in list_task_sums(self.model, attempt.kind, task):
                 self._term_workers[name].add(self.owner_workers[task.owner_index])
                 self.term_counts[name] += self.is_owner(task.owner_index)
+        self._group_index = 0
         self.collected_owners: set[int] = set()
         self.collected_silos: set[int] = set()
         """The participants whose parts of collected_owners this worker collects."""
         for group_index, collectors in enumerate(self.topology.groups):
             if owners := {i for i, pair in enumerate(collectors) if self._is_member(pair)}:
                 groups = self.topology.group_indexes
-                self.collected_owners = owners
+                self._group_index, self.collected_owners = group_index, owners
                 self.collected_silos = {i for i in attempt.participants if groups[i] == group_index}
+
+    def uses_worker(self, worker: NodeId) -> bool:
+        """Return whether the worker may have work, or shards to send to its siblings."""
+        is_sibling = worker.server_index == self.server_index
+        has_shards = is_sibling and worker.index in self.assignment.cached_owner_workers
+        return has_shards or has_weight(self.attempt.worker_weights, worker)
+
+    def list_other_group_silos(self) -> set[int]:
+        indexes = self.topology.group_indexes if self.topology.groups[1:] else []
+        return {i for i, group_index in enumerate(indexes) if group_index != self._group_index}
 
     def split_route(self, silo_index: int, row_count: int) -> list[slice]:
         plan = self._chunk_plan

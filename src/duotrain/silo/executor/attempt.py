@@ -69,6 +69,7 @@ class ExecutorContext(NamedTuple):
 class ExecutorAttempt:
     def __init__(self, context: ExecutorContext, command: Prepare) -> None:
         self.id, self.step = command.attempt_id, command.step
+        self.worker_weights = command.worker_weights
         self.mailbox = Mailbox()
         self.progress_count = 0
         """The computations that have begun. Their number depends only on the public plan."""

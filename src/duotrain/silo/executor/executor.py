@@ -2,7 +2,8 @@
 
 import asyncio
 import contextlib
-from collections.abc import Callable
+import itertools
+from collections.abc import Callable, Collection
 from pathlib import Path
 from typing import Any
 
@@ -19,6 +20,7 @@ from duotrain.net.liveness import SILO_PING_LIMITS
 from duotrain.protocol import messages
 from duotrain.protocol.data_messages import ReleasedPart, ReleaseSeed, TaskWords
 from duotrain.protocol.failures import describe_failure
+from duotrain.protocol.nodes import NodeId, has_weight
 from duotrain.protocol.sharing import get_computing_servers
 from duotrain.ring.types import Words
 from duotrain.runtime.congestion_detector import CongestionDetector
@@ -41,7 +43,7 @@ from duotrain.silo.executor.messages import (
 )
 from duotrain.training.model import SplitModel
 from duotrain.training.silo_data import SiloData
-from duotrain.training.topology import Pair, allows_worker_weights
+from duotrain.training.topology import Pair
 
 SumHandler = Callable[[int, Any, Words], None]
 """Gets a server index, and a message about a step's sum with its payload."""
@@ -65,7 +67,7 @@ class Executor:
         handle_sum: SumHandler | None = None,
     ) -> None:
         self._handle_sum = handle_sum
-        self._own_workers = {*settings.worker_indexes, *settings.sum_worker_indexes}
+        self._own_workers = set(settings.worker_indexes)
         self._workers = set(self._own_workers)  # Also those that it has dealt for.
         self._settings = settings
         self._endpoint = endpoint
@@ -106,24 +108,32 @@ class Executor:
 
     def probe_connections(self) -> messages.Pong:
         """A dealer connects to a further worker on demand, so that gets a stall's timeout."""
-        has_silent_peer = self._congestion.poll_peers(self._detectors.values())
-        is_ready = all(map(self._is_connected, self._own_workers))
-        is_stalled = has_silent_peer or not all(map(self._is_connected, self._workers))
+        stalled = self._congestion.poll_peers(self._detectors.values())
+        silent = [
+            NodeId("worker", *key) for key, item in self._detectors.items() if item in stalled
+        ]
+        silent += self._list_unconnected(self._workers - self._own_workers)
+        closed = self._list_unconnected(self._own_workers)
         progress_count = sum(attempt.progress_count for attempt, _ in self._attempts.values())
         progress_count += sum(each.progress_report_count for each in self._detectors.values())
-        return messages.Pong(is_ready, is_stalled=is_stalled, progress_count=progress_count)
+        return messages.Pong(progress_count=progress_count, closed=closed, silent=silent)
+
+    def add_workers(self, worker_indexes: Collection[int]) -> None:
+        """Connect to these workers of both servers, and stay connected."""
+        if not self._workers.issuperset(worker_indexes):
+            self._workers.update(worker_indexes)
+            self._changes.notify()
 
     async def get_connections(self, pair: Pair) -> list[Connection]:
         """Wait for the connection to the pair's worker at each server."""
-        if not self._workers.issuperset(pair):
-            self._workers.update(pair)
-            self._changes.notify()
+        self.add_workers(pair)
         keys = [(index, pair[index]) for index in self._servers]
         await self._changes.wait_until(lambda: all(key in self._detectors for key in keys))
         return [self._detectors[key].connection for key in keys]
 
-    def _is_connected(self, worker_index: int) -> bool:
-        return all((index, worker_index) in self._detectors for index in self._servers)
+    def _list_unconnected(self, worker_indexes: set[int]) -> list[NodeId]:
+        keys = itertools.product(self._servers, sorted(worker_indexes))
+        return [NodeId("worker", *key) for key in keys if key not in self._detectors]
 
     async def _connect_pair(self, worker_index: int) -> None:
         await run_all(self._connect(index, worker_index) for index in self._servers)
@@ -183,10 +193,7 @@ class Executor:
             else:
                 refuse_message(connection, message)
 
-        may_collect = worker_index in self._settings.sum_worker_indexes or allows_worker_weights(
-            len(self._settings.consortium.silos), len(server.workers)
-        )
-        hello = messages.RouteHello(may_collect and self._handle_sum is not None)
+        hello = messages.RouteHello(receives_sums=self._handle_sum is not None)
         while True:
             connection = await self._endpoint.connect(address, server.name, hello)
             self._detectors[key] = PingDetector(connection, SILO_PING_LIMITS)
@@ -201,6 +208,7 @@ class Executor:
                 self._key_limit.record_loss(connection, worker_name, oldest.step)
             # Even a finished attempt fails, because its last bytes may not have arrived.
             reason = f"a silo lost its connection to {server.name}/worker-{worker_index}"
-            for attempt_id in list(self._attempts):
-                self._close_attempt(attempt_id)
-                self._send_event(messages.Failure(attempt_id, reason))
+            for attempt_id, (attempt, _) in list(self._attempts.items()):
+                if has_weight(attempt.worker_weights, NodeId("worker", *key)):
+                    self._close_attempt(attempt_id)
+                    self._send_event(messages.Failure(attempt_id, reason))

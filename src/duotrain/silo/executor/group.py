@@ -64,12 +64,14 @@ class ExecutorGroup:
         os.ftruncate(descriptor, get_memory_bytes(model, self.count))
         self.memory = ExecutorMemory(model, self.count, descriptor)
 
+        collectors = [pair[0] for pair in topology.get_collectors(settings.silo_index)]
+
         def get_settings(executor_index: int) -> ExecutorSettings:
             own_workers = any_indexes or worker_indexes[executor_index :: self.count]
             return msgspec.structs.replace(
                 settings,
                 global_offset=offset,
-                worker_indexes=own_workers,
+                worker_indexes=own_workers + collectors * (not executor_index),
             )
 
         def publish_process_ids() -> None:
@@ -77,12 +79,8 @@ class ExecutorGroup:
                 executor.process_id for executor in children if executor.process_id
             )
 
-        collectors = any_indexes or [
-            pair[0] for pair in topology.get_collectors(settings.silo_index)
-        ]
-        first_settings = msgspec.structs.replace(get_settings(0), sum_worker_indexes=collectors)
         self.first = Executor(
-            first_settings, 0, model, self.memory, endpoint, send_event, handle_sum
+            get_settings(0), 0, model, self.memory, endpoint, send_event, handle_sum
         )
         self._on_pong: Callable[[list[Pong]], None] | None = None
         self._children = children = [

@@ -21,10 +21,7 @@ from duotrain.training.topology import Pair
 
 
 class ExecutorSettings(msgspec.Struct, frozen=True):
-    """The executor stays connected to worker_indexes at both servers.
-
-    Only executor 0 has sum_worker_indexes: those of them that may be this silo's collectors.
-    """
+    """The executor stays connected to worker_indexes at both servers."""
 
     job: Job
     consortium: Consortium
@@ -35,7 +32,6 @@ class ExecutorSettings(msgspec.Struct, frozen=True):
     silo_index: int
     global_offset: int = 0
     worker_indexes: list[int] = []
-    sum_worker_indexes: list[int] = []
     module_cache: bytes = b""
     """The silo's captured PyTorch modules, from `serialize_cache`."""
     consortium_path: str | None = None
@@ -63,6 +59,7 @@ class Prepare(msgspec.Struct, frozen=True, tag=True):
     """The weight_seeds of the step that the workers have cached, or empty."""
     record_index: int
     chunk_plan: ChunkPlan
+    worker_weights: list[list[int]] = []
 
 
 class Start(msgspec.Struct, frozen=True, tag=True):

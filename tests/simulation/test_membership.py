@@ -1,0 +1,197 @@
+"""Training continues without a lost worker or link, and a returning worker rejoins.
+
+The checker compares every record with the reference, and finds any reuse of a seed.
+"""
+
+import ast
+
+import pytest
+
+from duotrain.protocol import data_messages
+from mutation import Edit
+from simulation.mutants import Mutant, apply_mutant
+from simulation.scripted import ViolationError, start_run
+from simulation.test_failover import (
+    get_node_names,
+    has_deferred_rows,
+    intercept_messages,
+    remove_delay_outliers,  # noqa: F401
+)
+
+MAX_GAP_SECONDS = 1.5
+WORKER, SIBLING, PEER = "helper/worker-0", "helper/worker-1", "orchestrator/worker-1"
+SHARDED = {"worker_count": 3, "has_small_limits": True}
+DEPLOYMENTS = {
+    "one host": SHARDED,
+    "several hosts": SHARDED | {"has_several_hosts": True, "model": "fused", "has_clipping": True},
+    "groups": {"worker_count": 3, "has_collector_groups": True, "replica_counts": (2, 1, 1)},
+    "defer": {"worker_count": 2, "straggler_policy": "defer"},
+}
+
+
+def list_exclusions(run):
+    """Return the excluded workers of each version."""
+    lines = (line.partition(" membership: orchestrator ")[2] for line in run.world.trace)
+    return [ast.literal_eval(line)["excluded"] for line in lines if line]
+
+
+def isolate_nodes(run, names):
+    for name in names:
+        for other_name in sorted(run.nodes.keys() - names):
+            run.cut_link(name, other_name)
+
+
+def lose_workers(run, names, fault):
+    if fault == "partition":
+        isolate_nodes(run, names)
+    else:
+        for name in names:
+            run.stop_node(name)
+
+
+def measure_longest_gap(run, step_count):
+    longest_seconds = 0.0
+    for _ in range(step_count):
+        start_time = run.world.scheduler.now
+        run.advance_by(1, 20)
+        longest_seconds = max(longest_seconds, run.world.scheduler.now - start_time)
+    return longest_seconds
+
+
+def wait_for_every_worker(run):
+    run.wait_until(lambda: list_exclusions(run)[-1] == [], 10)
+    run.advance_by(5)
+
+
+@pytest.mark.parametrize(
+    ("deployment", "fault", "names"),
+    [
+        ("one host", "reset", [WORKER]),
+        ("one host", "partition", ["orchestrator/worker-0", PEER]),
+        ("several hosts", "partition", [WORKER, SIBLING]),
+        ("groups", "reset", ["orchestrator/worker-0"]),
+        ("defer", "reset", [WORKER]),
+        ("defer", "partition", [WORKER]),
+    ],
+)
+def test_lost_workers_cost_one_short_gap_and_rejoin_without_an_abort(deployment, fault, names):
+    with start_run(**DEPLOYMENTS[deployment]) as run:
+        run.advance_by(6)
+        lose_workers(run, names, fault)
+        assert measure_longest_gap(run, 6) <= MAX_GAP_SECONDS
+        assert list_exclusions(run) == [names]
+        assert len(run.list_aborts()) <= 1 + (fault == "reset")
+        for name in "orchestrator", "helper", "bank-000.0":
+            assert (run.get_status(name).state, run.get_awaited_names(name)) == ("training", [])
+        aborts = run.list_aborts()
+        run.world.network.blocked_until.clear()
+        for name in names if fault == "reset" else ():
+            run.restart_node(name)
+        wait_for_every_worker(run)
+        assert run.list_aborts() == aborts
+        assert not has_deferred_rows(run)
+        spare = run.nodes.get("bank-000.1", run.nodes["bank-000.0"])
+        assert spare.monitor.committed_step >= run.step - 2
+
+
+def test_returning_worker_gets_work():
+    with start_run(**SHARDED) as run:
+        run.advance_by(3)
+        run.stop_node(WORKER)
+        run.advance_by(3)
+        run.restart_node(WORKER)
+        wait_for_every_worker(run)
+        points = set()
+        run.world.on_point = lambda process, point: points.add((process.node.name, point))
+        run.advance_by(2)
+        assert (WORKER, f"send {data_messages.ResultShare.__name__}") in points
+
+
+@pytest.mark.parametrize("other_name", [SIBLING, PEER])
+def test_silent_link_between_workers_costs_one_of_its_ends(other_name):
+    with start_run(**SHARDED) as run:
+        run.advance_by(6)
+        run.cut_link(WORKER, other_name)
+        run.cut_link(WORKER, "orchestrator/worker-0")
+        assert measure_longest_gap(run, 6) <= MAX_GAP_SECONDS
+        assert list_exclusions(run)[-1] == [WORKER]
+
+
+def test_bank_without_a_link_to_one_worker_continues_with_the_others():
+    with start_run(**SHARDED) as run:
+        run.advance_by(6)
+        run.cut_link("bank-000.0", WORKER)
+        assert measure_longest_gap(run, 4) <= 6
+        run.run_for(2.5)
+        assert list_exclusions(run) == [[WORKER]]
+        run.world.network.blocked_until.clear()
+        wait_for_every_worker(run)
+
+
+def test_link_that_resets_on_every_payload_causes_ever_fewer_aborts(monkeypatch):
+    def is_delivered(connection, name, payload):
+        if payload and get_node_names(connection) == (WORKER, "orchestrator/worker-0"):
+            connection.abort(is_silent=False)
+            return False
+        return True
+
+    with start_run(worker_count=2) as run:
+        run.advance_by(3)
+        intercept_messages(monkeypatch, is_delivered)
+        run.run_for(5)
+        assert 1 <= len(run.list_aborts()) <= 4
+        run.advance_by(2, 1)
+
+
+def test_pause_below_the_timeout_and_pause_of_every_worker_change_nothing():
+    with start_run(worker_count=2) as run:
+        run.advance_by(6)
+        for names, seconds in ([WORKER], 0.7), ([WORKER, SIBLING], 2), (["orchestrator"], 2):
+            for name in names:
+                run.nodes[name].process.pause(seconds)
+            run.run_for(seconds)
+            run.advance_by(3)
+        assert (list_exclusions(run), run.list_aborts()) == ([], [])
+
+
+def test_session_starts_and_run_ends_without_a_lost_worker():
+    with start_run(worker_count=2, step_count=12) as run:
+        run.advance_by(3)
+        run.stop_node(WORKER)
+        run.restart_node("orchestrator")
+        run.advance_by(1, 2)
+        run.wait_until(lambda: run.nodes["bank-000.0"].has_finished)
+        assert run.step == 12
+
+
+def test_status_names_the_workers_only_once_their_server_has_none():
+    with start_run(worker_count=2) as run:
+        run.advance_by(3)
+        lose_workers(run, [WORKER, SIBLING], "reset")
+        run.run_for(2)
+        assert run.get_awaited_names() == run.get_awaited_names("helper") == [WORKER, SIBLING]
+        run.restart_node(WORKER)
+        run.advance_by(2, 1)
+
+
+_MEMBERSHIP = "coordinator.membership:Membership"
+MUTANT_EDITS = {
+    "plan_with_every_worker": Edit(f"{_MEMBERSHIP}.choose_weights", "w in self.members", "True"),
+    "never_add_a_worker": Edit(f"{_MEMBERSHIP}._add_members", "members.add(worker)", "pass"),
+    "omit_the_cached_owners": Edit(
+        "coordinator.worker_pool:WorkerPool.send_assignment",
+        "if assignment.attempt.cache_id",
+        "if 0",
+    ),
+}
+
+
+@pytest.mark.parametrize("name", MUTANT_EDITS)
+def test_mutant_is_detected(name):
+    with (
+        apply_mutant(Mutant("", [MUTANT_EDITS[name]])),
+        pytest.raises((AssertionError, ViolationError), match=r"^(?!.*update the mutant)"),
+    ):
+        test_lost_workers_cost_one_short_gap_and_rejoin_without_an_abort(
+            "one host", "reset", [WORKER]
+        )
