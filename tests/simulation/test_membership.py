@@ -10,6 +10,7 @@ import pytest
 from duotrain.protocol import data_messages
 from mutation import Edit
 from simulation.mutants import Mutant, apply_mutant
+from simulation.network import Network
 from simulation.scripted import ViolationError, start_run
 from simulation.test_failover import (
     get_node_names,
@@ -17,8 +18,10 @@ from simulation.test_failover import (
     intercept_messages,
     remove_delay_outliers,  # noqa: F401
 )
+from simulation.test_server_faults import block_link
 
 MAX_GAP_SECONDS = 1.5
+PARTITION_SECONDS = 1.8
 WORKER, SIBLING, PEER = "helper/worker-0", "helper/worker-1", "orchestrator/worker-1"
 SHARDED = {"worker_count": 3, "has_small_limits": True}
 DEPLOYMENTS = {
@@ -27,6 +30,12 @@ DEPLOYMENTS = {
     "groups": {"worker_count": 3, "has_collector_groups": True, "replica_counts": (2, 1, 1)},
     "defer": {"worker_count": 2, "straggler_policy": "defer"},
 }
+
+
+@pytest.fixture(autouse=True)
+def lengthen_round_trips(monkeypatch, remove_delay_outliers):  # noqa: F811
+    """Steps then take about as long as the main job's, and a simulated second costs less."""
+    monkeypatch.setattr(Network, "draw_latency", lambda self: self.random.uniform(0, 0.012))
 
 
 def list_exclusions(run):
@@ -38,7 +47,7 @@ def list_exclusions(run):
 def isolate_nodes(run, names):
     for name in names:
         for other_name in sorted(run.nodes.keys() - names):
-            run.cut_link(name, other_name)
+            block_link(run, name, other_name, PARTITION_SECONDS)
 
 
 def lose_workers(run, names, fault):
@@ -59,7 +68,7 @@ def measure_longest_gap(run, step_count):
 
 
 def wait_for_every_worker(run):
-    run.wait_until(lambda: list_exclusions(run)[-1] == [], 10)
+    run.wait_until(lambda: list_exclusions(run)[-1] == [], 3)
     run.advance_by(5)
 
 
@@ -84,7 +93,6 @@ def test_lost_workers_cost_one_short_gap_and_rejoin_without_an_abort(deployment,
         for name in "orchestrator", "helper", "bank-000.0":
             assert (run.get_status(name).state, run.get_awaited_names(name)) == ("training", [])
         aborts = run.list_aborts()
-        run.world.network.blocked_until.clear()
         for name in names if fault == "reset" else ():
             run.restart_node(name)
         wait_for_every_worker(run)
@@ -120,11 +128,10 @@ def test_silent_link_between_workers_costs_one_of_its_ends(other_name):
 def test_bank_without_a_link_to_one_worker_continues_with_the_others():
     with start_run(**SHARDED) as run:
         run.advance_by(6)
-        run.cut_link("bank-000.0", WORKER)
+        block_link(run, "bank-000.0", WORKER, 7)
         assert measure_longest_gap(run, 4) <= 6
-        run.run_for(2.5)
+        run.run_for(1.5)
         assert list_exclusions(run) == [[WORKER]]
-        run.world.network.blocked_until.clear()
         wait_for_every_worker(run)
 
 
