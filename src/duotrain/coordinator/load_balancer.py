@@ -48,6 +48,7 @@ class WorkerBalancer:
         self._round_trips: dict[str, float] = {}
         self._levels = dict.fromkeys(hosts, float(MAX_WORKER_WEIGHT))
         self._weights = dict.fromkeys(hosts, MAX_WORKER_WEIGHT)
+        self._queued_weights: deque[dict[str, int]] = deque()
 
     def get_weights(self) -> list[int]:
         return [self._weights[host] for host in self._hosts]
@@ -55,8 +56,15 @@ class WorkerBalancer:
     def add_sample(self, worker_index: int, round_trip_seconds: float) -> None:
         self._samples[self._hosts[worker_index]].append(round_trip_seconds)
 
-    def update_weights(self) -> None:
-        """Call once per step. Nothing changes until every live machine has a new sample."""
+    def update_weights(self, queued_count: int = 0) -> None:
+        """Call once per step. Nothing changes until every live machine has a new sample.
+
+        The samples show a change only after queued_count attempts. Until then, a weight stays
+        between half of the sampled one and one more than it.
+        """
+        self._queued_weights.append(dict(self._weights))
+        while len(self._queued_weights) > queued_count + 1:
+            self._queued_weights.popleft()
         hosts = {host for i, host in enumerate(self._hosts) if i not in self.absent_indexes}
         if not hosts or not hosts <= self._samples.keys():
             return
@@ -75,7 +83,11 @@ class WorkerBalancer:
         # Only ratios matter, so the highest level is always the maximum.
         shift = max(0.0, MAX_WORKER_WEIGHT - max(map(self._levels.__getitem__, hosts)))
         for host, level in self._levels.items():
-            self._levels[host] = level = min(float(MAX_WORKER_WEIGHT), level + shift)
+            level += shift
+            if queued_count:
+                sampled_weight = self._queued_weights[0][host]
+                level = min(max(level, sampled_weight // 2), sampled_weight + 1)
+            self._levels[host] = level = min(float(MAX_WORKER_WEIGHT), level)
             if abs(level - self._weights[host]) >= HYSTERESIS:
                 self._weights[host] = round(level)
 

@@ -1,6 +1,7 @@
 """A silo's part of one attempt: it selects rows, directs its executors and shares their sums."""
 
 import asyncio
+import itertools
 import math
 from collections.abc import Callable, Sequence
 from concurrent.futures import Executor
@@ -30,6 +31,8 @@ from duotrain.protocol.release_policy import (
     check_minimums,
     check_release_step,
     check_rows_after_release,
+    check_step_logits,
+    check_weighted_minimum,
     refuse_second_release,
     repeats_release,
 )
@@ -95,6 +98,7 @@ class SiloAttempt:
         self._earlier = [other for other in earlier if other.attempt.kind != "checkpoint"]
         self._sum_sizes = context.model.get_sum_sizes(attempt.kind)
         self._row_executors: list[int] = []
+        self._busy_executor_count = 0
         self._clip_executor: int | None = None
         self._parent_index = attempt.index - len(attempt.parent_attempts)
         self._parent_step = attempt.step - (attempt.kind == "step")
@@ -166,7 +170,7 @@ class SiloAttempt:
         context.changes.notify()
         if self._clip_executor is not None:
             await self._send_silo_squares(self._clip_executor)
-        await self._verify_weights(state_digest)
+        await self._finish_upload(state_digest, [*itertools.chain(*collectors)])
         rate = context.executors.link.rates.upload / BYTES_PER_MBIT
         upload_mbit = math.ceil(rate) if rate < math.inf else 0
         orchestrator.send(messages.Done(attempt.id, state_digest, upload_mbit))
@@ -186,6 +190,10 @@ class SiloAttempt:
         if attempt.kind == "step" and len(parts) > 1 and link.rates.download < math.inf:
             self._window = SumWindow(link, attempt.step, parts, [*map(sharing.get_primary, parts)])
             context.sums.attach_window(attempt.id, attempt.step, self._window)
+
+    async def _finish_upload(self, state_digest: bytes, collectors: Sequence[Connection]) -> None:
+        """Return once Done may be sent."""
+        await self._verify_weights(state_digest)
 
     async def _verify_weights(self, state_digest: bytes) -> None:
         """Wait for the parent's commit, and compare its weights with those that the rows used.
@@ -317,6 +325,7 @@ class SiloAttempt:
         ):
             if index == 0 or command.row_indexes or command.task_pairs:
                 executor.send_command(command)
+                self._busy_executor_count += 1
 
     def _check_parent(self) -> None:
         """The newest applied record is the attempt's parent, or the step before that checkpoint."""
@@ -337,6 +346,8 @@ class SiloAttempt:
         if options.allows_gradient_sharing:
             return
         job, release, names = options.job, follower.releases.release, [options.identity.name]
+        if attempt.kind == "step" and self._row_executors:
+            check_step_logits(self._context.model, names)
         if release and release.record_hash == follower.logged_export_hash:
             # Any later step of this chain had every bank's consent.
             if self._row_executors and attempt.step > release.step:
@@ -351,6 +362,10 @@ class SiloAttempt:
         check_lost_release(job, options.consortium.run, attempt.kind, attempt.step, names)
         step = attempt.step if attempt.kind in RELEASE_KINDS else job.training.steps
         check_minimums(job, step, self._context.layout.stream.training_row_count, names)
+        if (totals := follower.state.weight_totals) is not None:
+            if attempt.kind not in RELEASE_KINDS:  # This bank may be absent at the release.
+                step = options.consortium.run.release_step or step
+            check_weighted_minimum(job, step, totals, names)
 
     def _get_term(self, name: Sum) -> Words:
         context, kind = self._context, self.attempt.kind

@@ -114,7 +114,9 @@ class Executor:
         ]
         silent += self._list_unconnected(self._workers - self._own_workers)
         closed = self._list_unconnected(self._own_workers)
-        progress_count = sum(attempt.progress_count for attempt, _ in self._attempts.values())
+        counts = [attempt.progress_count for attempt, _ in self._attempts.values()]
+        # Later attempts of a streamed job advance although the oldest one has stalled.
+        progress_count = sum(counts[:1] if self._context.model.is_streamed else counts)
         progress_count += sum(each.progress_report_count for each in self._detectors.values())
         return messages.Pong(progress_count=progress_count, closed=closed, silent=silent)
 
@@ -130,6 +132,11 @@ class Executor:
         keys = [(index, pair[index]) for index in self._servers]
         await self._changes.wait_until(lambda: all(key in self._detectors for key in keys))
         return [self._detectors[key].connection for key in keys]
+
+    def list_connections(self, attempt_id: bytes) -> list[Connection]:
+        """Return the connections that the attempt's tasks have used."""
+        entry = self._attempts.get(attempt_id)
+        return list(entry[0].connections) if entry else []
 
     def _list_unconnected(self, worker_indexes: set[int]) -> list[NodeId]:
         keys = itertools.product(self._servers, sorted(worker_indexes))
