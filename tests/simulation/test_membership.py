@@ -128,7 +128,7 @@ def test_silent_link_between_workers_costs_one_of_its_ends(other_name):
 def test_bank_without_a_link_to_one_worker_continues_with_the_others():
     with start_run(**SHARDED) as run:
         run.advance_by(6)
-        block_link(run, "bank-000.0", WORKER, 7)
+        block_link(run, "bank-000.0", WORKER, 8.5)
         assert measure_longest_gap(run, 4) <= 6
         run.run_for(1.5)
         assert list_exclusions(run) == [[WORKER]]

@@ -25,8 +25,8 @@ from duotrain.protocol.nodes import COORDINATORS, Link, NodeId, get_node_name, l
 from duotrain.training.topology import MAX_WORKER_WEIGHT, is_balanced
 
 TICK_SECONDS = 0.025
-START_GRACE_SECONDS = 0.5
-"""Once a session has a pair of workers, it waits this long for the others."""
+RETURN_GRACE_SECONDS = 0.5
+"""Once a pair of workers is available after a time without one, the others get this long."""
 CHANGE_GRACE_SECONDS = 0.1
 """After a worker's removal, the silos' reports of that loss are still arriving."""
 PROBE_INTERVAL_SECONDS = 0.25
@@ -103,7 +103,7 @@ class Membership:
         self._unreported_coordinators = set(COORDINATORS)
         self._histories = {worker: _WorkerHistory() for worker in self._workers}
         self._silo_fault_times: dict[SiloLink, dict[NodeId, float]] = {}
-        self._start_end_time = math.inf
+        self._grace_end_time = math.inf
         self._commit_time = 0.0
         self._removal_time = -math.inf
 
@@ -206,18 +206,18 @@ class Membership:
 
     def _remove_members(self) -> None:
         """Every faulty link counts once one is down, so a machine's workers cost one abort."""
-        if self._unreported_coordinators or self._is_helper_silent():
-            return  # The helper's reports may be out of date.
-        now = self._clock.clock_seconds
+        now, members = self._clock.clock_seconds, set()
         down_links = [*filter(self._faults.is_down, self._list_member_faults())]
-        if not down_links:
-            self._start_end_time = min(self._start_end_time, now)
+        has_reports = not (self._unreported_coordinators or self._is_helper_silent())
+        if has_reports and not down_links:
+            self._grace_end_time = min(self._grace_end_time, now)
             return
-        faulty_links = self._faults.list_faulty_links({*COORDINATORS, *self._workers})
-        if not (members := choose_workers(self._workers, faulty_links, self.members)):
-            return
-        self._start_end_time = min(self._start_end_time, now + START_GRACE_SECONDS)
-        if now >= self._start_end_time:
+        if has_reports:
+            faulty_links = self._faults.list_faulty_links({*COORDINATORS, *self._workers})
+            members = choose_workers(self._workers, faulty_links, self.members)
+        grace_end_time = min(self._grace_end_time, now + RETURN_GRACE_SECONDS)
+        self._grace_end_time = grace_end_time if members else math.inf
+        if now >= self._grace_end_time:
             if self._faults.closed_links.isdisjoint(down_links):
                 self._faults.record_timeout()
             self._set_members(members, self._describe_fault(down_links[0]))
