@@ -77,6 +77,15 @@ CASES = {
         "training": {"optimizer": ADAM},
     },
     "module": {"model": {"silo": [MODULE]}, "data": {"categorical": CATEGORICAL}},
+    "frozen_silo": {
+        "data": {"categorical": CATEGORICAL},
+        "model": {"freeze_silo": True},
+        "training": {"max_grad_norm": 0.2, "optimizer": ADAM | {"weight_decay": 0.01}},
+    },
+    "frozen_embeddings_only": {
+        "data": {"categorical": CATEGORICAL},
+        "model": {"silo": [], "freeze_silo": True},
+    },
     "not_standardized": {"data": {"standardize": False}},
     "pos_weight": {"model": {"loss": {"type": "bce", "pos_weight": 5.0}}},
     "focal": {"model": {"loss": {"type": "focal"}}},
@@ -101,6 +110,7 @@ CASES = {
         "training": {"optimizer": ADAM},
     },
     "adamw": {"training": {"optimizer": ADAM | {"type": "adamw", "weight_decay": 0.1}}},
+    "adopt": {"training": {"optimizer": {"type": "adopt", "eps": 1e-3, "root_interval": 2}}},
     "warmup": {"training": {"schedule": {"warmup_steps": 8}}},
     "linear": {"training": {"schedule": {"type": "linear", "end_factor": 0.2}}},
     "cosine": {"training": {"schedule": {"type": "cosine", "warmup_steps": 5, "end_factor": 0.1}}},
