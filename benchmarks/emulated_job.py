@@ -9,6 +9,7 @@ and loss_percent. The default job is the benchmark job, with fewer banks and row
 """
 
 import argparse
+import contextlib
 import dataclasses
 import fnmatch
 import itertools
@@ -33,6 +34,7 @@ from source_tree import (
 from duotrain.launcher.results import summarize_commit_times
 
 POLL_SECONDS = 0.1
+PUBLIC_PORT = 443
 STALL_TIMEOUT_SECONDS = 90
 SERVER_LINK = LinkSettings(1.25)
 BANK_LINKS = {
@@ -92,7 +94,13 @@ def wait_until(deployment, condition):
 def measure_run(arguments, deployment, network):
     """Return the run's figures as one line."""
     changes = sorted((int(step), *change) for step, *change in arguments.change)
-    with network.connect_parties(arguments.mtu, arguments.congestion_control, arguments.machines):
+    with (
+        network.connect_parties(arguments.mtu, arguments.congestion_control, arguments.machines),
+        contextlib.ExitStack() as proxies,
+    ):
+        for name in SERVER_NAMES if deployment.public_port else ():
+            prefix = network.parties[name].command_prefix
+            proxies.enter_context(deployment.run_haproxy(name, prefix))
         try:
             for node in deployment.nodes:
                 deployment.start_node(node, network.parties[node.party_name].command_prefix)
@@ -126,7 +134,9 @@ def run_trees(arguments):
     run_directory = arguments.work_directory / "run"
     identity_directory = arguments.work_directory / "identities"
     expected_digests = {}
-    for text in (arguments.tree or [str(Path(__file__).parents[1])]) * arguments.runs:
+    trees = arguments.tree or [str(Path(__file__).parents[1])]
+    public_ports = [None, PUBLIC_PORT] if arguments.haproxy else [None]
+    for _, text, public_port in itertools.product(range(arguments.runs), trees, public_ports):
         directory, _, assignments = text.partition(",")
         tree = SourceTree(directory, parse_assignments(assignments))
         tree.generate_identities(identity_directory, silo_names)
@@ -134,6 +144,7 @@ def run_trees(arguments):
         shutil.rmtree(run_directory, ignore_errors=True)
         nodes = list_nodes(arguments, network)
         deployment = Deployment(tree, nodes, run_directory, data_directory, identity_directory)
+        deployment.public_port = public_port
         deployment.write_files(job_text)
         if directory not in expected_digests:
             expected_digests[directory] = tree.compute_reference_digest(
@@ -142,7 +153,7 @@ def run_trees(arguments):
         line = measure_run(arguments, deployment, network)
         for digest in deployment.list_digests():
             check_digest(digest, expected_digests[directory])
-        print(f"{text}: {line}, digest correct", flush=True)
+        print(f"{text}{' with HAProxy' * bool(public_port)}: {line}, digest correct", flush=True)
 
 
 def main():
@@ -152,6 +163,7 @@ def main():
     parser.add_argument("work_directory", type=Path, help="holds data and node state")
     parser.add_argument("--links", choices=BANK_LINKS, default="regional")
     parser.add_argument("--congestion-control", choices=["bbr", "cubic"], default="bbr")
+    parser.add_argument("--haproxy", action="store_true", help="repeat each run behind HAProxy")
     parser.add_argument("--profile", default="benchmark", help="a profile of `duotrain synth`")
     parser.add_argument(
         "--tree",

@@ -91,6 +91,8 @@ class Deployment:
     data_directory: Path
     identity_directory: Path
     first_port: int = 7000
+    public_port: int | None = None
+    """With one, each coordinator's host is also its server's public address."""
     processes: dict[Node, subprocess.Popen] = field(default_factory=dict)
 
     def write_files(self, job_text):
@@ -105,6 +107,8 @@ class Deployment:
                 party.setdefault("workers", []).append(f"{node.host}:{next(ports)}")
             elif node.role != "silo":
                 party["address"] = f"{node.host}:{next(ports)}"
+                if self.public_port is not None:
+                    party["public_address"] = f"{node.host}:{self.public_port}"
         content = {"version": 1} | {name: parties.pop(name) for name in SERVER_NAMES}
         content["silos"] = list(parties.values())
         (self.directory / "consortium.toml").write_text(tomli_w.dumps(content))
@@ -123,6 +127,18 @@ class Deployment:
             self.processes[node] = self.tree.start_command(
                 *arguments, prefix=prefix, stdout=log, stderr=log
             )
+
+    @contextlib.contextmanager
+    def run_haproxy(self, server_name, prefix):
+        arguments = server_name, "--consortium", self.directory / "consortium.toml", "--user="
+        config_path = self.directory / f"haproxy-{server_name}.cfg"
+        config_path.write_text(self.tree.run_command("proxy-config", *arguments))
+        command = [*prefix, "haproxy", "-db", "-n", "2000", "-f", config_path]
+        with subprocess.Popen(command, stdout=subprocess.DEVNULL) as process:
+            try:
+                yield
+            finally:
+                process.kill()
 
     def get_log_path(self, node):
         return self.directory / f"{node.name}.log"

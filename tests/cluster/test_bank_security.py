@@ -80,8 +80,8 @@ def test_bank_rotates_its_certificate_without_any_restart(run):
     install_certificates(run, old.certificate, new.certificate)
     run.advance_to(7)
     install_certificates(run, new.certificate)
-    # After the first coordinator's refusal, the bank itself closes its connection to the other.
-    events = run.read_events("orchestrator", "refusal") + run.read_events("helper", "refusal")
+    # After the first refusal, the bank itself may close its connections to the other nodes.
+    events = [event for name in run.nodes for event in run.read_events(name, "refusal")]
     assert any("the certificate was removed" in event["reason"] for event in events)
     run.advance_to(9)
     for credential in old.credentials:

@@ -39,6 +39,7 @@ from duotrain.runtime.certificate_expiry import schedule_expiry_warnings
 from duotrain.runtime.memory import check_process_memory
 from duotrain.runtime.open_files import check_file_limit
 from duotrain.runtime.options import (
+    CACHE_DIRECTORY_NAME,
     DEFAULT_ABSENCE_TIMEOUT_SECONDS,
     DEFAULT_LINGER_SECONDS,
     DEFAULT_REJOIN_TIMEOUT_SECONDS,
@@ -186,7 +187,7 @@ def start_silo(
     consortium: ConsortiumOption = DEFAULT_CONSORTIUM,
     identity: IdentityOption,
     state_directory: StateDirectoryOption,
-    data: Annotated[Path, Option("--data", help="This silo's Parquet or CSV file.")],
+    data: Annotated[Path, Option("--data", help="This silo's Parquet or CSV file or s3:// URL.")],
     validation: ValidationOption = None,
     allows_gradient_sharing: GradientSharingOption = False,
     allows_plaintext: PlaintextOption = False,
@@ -209,6 +210,8 @@ def start_silo(
     metrics: MetricsOption = None,
 ) -> None:
     """Run a data owner's node. It only makes outbound connections."""
+    from duotrain.commit.silo_head import SiloDisk
+    from duotrain.data.object_store import fetch_tables, is_s3_path
     from duotrain.silo.process import run_silo
 
     options = _load_options(job, consortium, identity, state_directory, None, metrics)
@@ -221,18 +224,23 @@ def start_silo(
 
     async def run_checked_silo(monitor: Monitor) -> None:
         check_plaintext(options.job, allows_plaintext)
-        refusal = None
-        if isinstance(options.job.model.loss, MseSpec):
-            from duotrain.commit.silo_head import SiloDisk
-            from duotrain.target_trial import find_target_refusal
-
-            # The silo may end during the trial, and `audit` fails a directory without a head file.
+        is_mse = isinstance(options.job.model.loss, MseSpec)
+        if is_mse or is_s3_path(data) or (validation and is_s3_path(validation)):
+            # The silo may end before it runs, and `audit` fails a directory without a head file.
             SiloDisk(options.state_directory, is_locked=True).close()
             monitor.set_state("preparing")
+        cache_directory = options.state_directory / CACHE_DIRECTORY_NAME
+        data_path, validation_path = await run_in_daemon_thread(
+            lambda: fetch_tables(data, validation, cache_directory)
+        )
+        refusal = None
+        if is_mse:
+            from duotrain.target_trial import find_target_refusal
+
             refusal = await run_in_daemon_thread(
-                lambda: find_target_refusal(options.job, data, options.state_directory)
+                lambda: find_target_refusal(options.job, data_path, options.state_directory)
             )
-        await run_silo(options, data, validation, replica, processes, monitor, refusal)
+        await run_silo(options, data_path, validation_path, replica, processes, monitor, refusal)
 
     _run_node(options, "silo", run_checked_silo)
 

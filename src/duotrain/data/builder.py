@@ -1,18 +1,16 @@
 """Builds a table's cache files. Run as a module, it serves one BuildRequest from stdin."""
 
 import os
-import sys
-import threading
 from pathlib import Path
 from typing import BinaryIO
 
-import msgspec
 import numpy as np
 from blake3 import blake3
 
 from duotrain.config.job import Job
 from duotrain.data.build_request import BuildRequest
 from duotrain.data.cache import RowFormat, Scan, replace_cache_file, write_scan
+from duotrain.data.child_process import serve_request
 from duotrain.data.features import ValueBatch, prepare_rows
 from duotrain.data.files import create_change_error, get_file_signature, list_table_files
 from duotrain.data.holdout_selector import HoldoutSelector
@@ -23,8 +21,6 @@ from duotrain.data.repeated_rows import RepeatedRowFinder
 from duotrain.data.row_samples import RowSampler
 from duotrain.data.silo_names import find_holdout_entry
 from duotrain.data.statistics import Statistics, encode_moments
-from duotrain.errors import DataError, StorageError
-from duotrain.exit_status import is_transient_error
 from duotrain.ring.allocator import tune_allocator
 
 # A table with at most this many values is prepared from its scan, in the silo's own memory.
@@ -130,28 +126,6 @@ def _write_records(
         raise create_change_error(path)
 
 
-def _exit_with_parent() -> None:
-    """The parent holds stdin open, so it ends when the parent does, even after SIGKILL."""
-    os.read(sys.stdin.fileno(), 1)
-    os._exit(1)
-
-
-def _serve_request() -> None:
-    line = sys.stdin.buffer.readline()
-    if not line.endswith(b"\n"):  # The parent exited before it had sent the request.
-        sys.exit(1)
-    request = msgspec.json.decode(line, type=BuildRequest)
-    threading.Thread(target=_exit_with_parent, daemon=True).start()
-    tune_allocator()
-    failure = None
-    try:
-        build_cache_file(request)
-    except (DataError, StorageError) as error:
-        failure = (type(error).__name__, str(error), is_transient_error(error))
-    os.write(sys.stdout.fileno(), msgspec.json.encode(failure))
-    # Unloading Arrow takes longer than reading a small file, and nothing is left to flush.
-    os._exit(0)
-
-
 if __name__ == "__main__":
-    _serve_request()
+    tune_allocator()
+    serve_request(BuildRequest, build_cache_file)

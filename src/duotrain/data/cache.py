@@ -136,7 +136,7 @@ class RowFormat:
 @contextmanager
 def lock_cache_file(path: Path) -> Iterator[None]:
     """Let one process at a time build `path`. The others wait, and then find it built."""
-    with _report_write_errors(path):
+    with report_write_errors(path):
         path.parent.mkdir(parents=True, exist_ok=True, mode=0o700)
         lock_file = path.with_name(f"{path.name}.lock").open("a")
     with lock_file:
@@ -153,7 +153,7 @@ def replace_cache_file(path: Path) -> Iterator[BinaryIO]:
     briefly outlive its lock.
     """
     temporary_path = path.with_name(f"{path.name}.{os.getpid()}.tmp")
-    with _report_write_errors(path):
+    with report_write_errors(path):
         for abandoned_path in path.parent.glob(f"{path.name}.*.tmp"):
             abandoned_path.unlink(missing_ok=True)
         path.unlink(missing_ok=True)
@@ -162,7 +162,7 @@ def replace_cache_file(path: Path) -> Iterator[BinaryIO]:
 
 
 @contextmanager
-def _report_write_errors(path: Path) -> Iterator[None]:
+def report_write_errors(path: Path) -> Iterator[None]:
     try:
         yield
     except OSError as error:

@@ -5,9 +5,6 @@ child process does it. A program that loads many tables passes `isolate=False` t
 start-up of one process per table.
 """
 
-import os
-import subprocess
-import sys
 from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
@@ -27,6 +24,7 @@ from duotrain.data.cache import (
     lock_cache_file,
     read_scan,
 )
+from duotrain.data.child_process import run_in_child
 from duotrain.data.date_formats import read_date_formats
 from duotrain.data.features import ValueBatch, prepare_rows
 from duotrain.data.files import TableSignature, get_file_signature
@@ -37,8 +35,6 @@ from duotrain.data.rows import Rows
 from duotrain.data.statistics import Statistics, clear_untrained_categories
 from duotrain.errors import DataError, StorageError
 from duotrain.ring.types import Words
-
-_CHILD_ATTEMPT_COUNT = 3
 
 
 @dataclass(frozen=True, slots=True, repr=False, eq=False)
@@ -179,37 +175,4 @@ def _run_builder(request: BuildRequest, isolate: bool) -> None:
 
         build_cache_file(request)
         return
-    for _ in range(_CHILD_ATTEMPT_COUNT):
-        reply, exit_status = _run_child(request)
-        if exit_status == 0:
-            failure = msgspec.json.decode(reply, type=tuple[str, str, bool] | None)
-            if failure is None:
-                return
-            error_name, message, is_transient = failure
-            error_type = DataError if error_name == DataError.__name__ else StorageError
-            raise error_type(message).mark_transient(is_transient)
-    raise DataError(
-        f"{request.data_path}: the process that reads the file ended with status {exit_status} "
-        f"{_CHILD_ATTEMPT_COUNT} times; check the file and the free memory"
-    ).mark_transient()
-
-
-def _run_child(request: BuildRequest) -> tuple[bytes, int]:
-    """Return the child's reply and exit status. Its stdin stays open for as long as it runs."""
-    read_descriptor, write_descriptor = os.pipe()
-    with os.fdopen(write_descriptor, "wb", buffering=0) as request_pipe:
-        with os.fdopen(read_descriptor, "rb") as child_input:
-            child = subprocess.Popen(
-                [sys.executable, "-P", "-m", "duotrain.data.builder"],
-                stdin=child_input,
-                stdout=subprocess.PIPE,
-                env={**os.environ, "OPENBLAS_NUM_THREADS": "1"},
-                # Ctrl-C then reaches only the parent, which decides how to stop.
-                process_group=0,
-            )
-        unsent = msgspec.json.encode(request) + b"\n"
-        with suppress(BrokenPipeError):
-            while unsent:
-                unsent = unsent[request_pipe.write(unsent) :]
-        reply, _ = child.communicate()
-    return reply, child.returncode
+    run_in_child("duotrain.data.builder", request, request.data_path)

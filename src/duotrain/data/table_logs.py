@@ -2,7 +2,7 @@
 
 import os
 import re
-from collections.abc import Sequence
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 
 import msgspec
@@ -53,6 +53,17 @@ def check_ancestors(path: Path) -> None:
         if is_partition:
             _check_writer_state(directory)
             is_partition = "=" in directory.name
+
+
+def find_log_markers(list_names: Callable[[str], list[str]]) -> Iterator[str]:
+    """Yield the relative paths in one directory for which `check_ancestors` can refuse a table.
+
+    `list_names` returns the entries of a subdirectory, or none if it is absent.
+    """
+    yield from filter(list_names, (*_FORMAT_BY_LOG_NAME, *_WRITER_STATE_NAMES))
+    for name, pattern in _FORMAT_BY_LOG_FILE:
+        if entries := [entry for entry in list_names(name) if re.fullmatch(pattern, entry)]:
+            yield f"{name}/{min(entries)}"
 
 
 def _check_table_root(directory: Path, table_path: Path) -> None:

@@ -27,6 +27,7 @@ from duotrain.config.job import Job
 from duotrain.config.job_file import get_job_hash, load_job
 from duotrain.config.run_rules import SETUP_VERSION
 from duotrain.data.cache import get_record_width
+from duotrain.data.object_store import fetch_tables
 from duotrain.errors import ConfigError, DataError, DuotrainError, StorageError, quote_claim
 from duotrain.exit_status import is_transient_error
 from duotrain.file_locks import check_lock_support
@@ -245,9 +246,11 @@ class Preflight:
         has_begun = slot is not None and (
             slot.head.rewind_count == run.rewind_count or run.get_rewind_hash() != EMPTY_CHAIN_HASH
         )
-        summary, results = self._scan_files(options.data_path, has_begun)
+        cache_directory = options.state_directory / CACHE_DIRECTORY_NAME
+        paths = fetch_tables(options.data_path, options.validation_path, cache_directory)
+        summary, results = self._scan_files((*paths, cache_directory), has_begun)
         yield from results
-        if refusal := find_target_refusal(self._job, options.data_path, options.state_directory):
+        if refusal := find_target_refusal(self._job, paths[0], options.state_directory):
             raise ConfigError(f"{refusal}. {REJOIN_REMEDY}")
         self._row_count = summary.row_count
         row_bytes = 4 * get_record_width(self._job)
@@ -267,11 +270,10 @@ class Preflight:
             yield CheckResult("profile", "warning", warning)
 
     def _scan_files(
-        self, data_path: Path, has_begun: bool
+        self, paths: tuple[Path, Path | None, Path], has_begun: bool
     ) -> tuple[DataSummary, list[CheckResult]]:
         """Try each setup version that the run may have. Also return a warning or failure."""
         options, errors, summaries = self._options, list[DataError](), list[DataSummary]()
-        paths = data_path, options.validation_path, options.state_directory / CACHE_DIRECTORY_NAME
         run_version = read_stored_setup_version(options.state_directory)
         for version in range(SETUP_VERSION, 0, -1) if has_begun else [SETUP_VERSION, 1]:
             try:
