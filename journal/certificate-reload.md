@@ -20,6 +20,24 @@ Connections with a removed certificate end at once. Otherwise a stolen key would
 At first, a silo's restarted child process read the file itself. While the file was half-written, it would have fallen back to the
 certificates of the silo's start. The silo now passes its current ones.
 
-## Limits
+## Addresses
 
-Addresses are not reloaded: they also determine the listening socket, the placement and the data path.
+The first version left them out, because they also determine the listening socket, the placement and the data path.
+
+| Option | Assessment |
+|---|---|
+| Replace the node's consortium | Not built. A silo and its children, which poll at different times, could derive different data paths |
+| Map each initial address to the process's current one in `net/routing.py` | Chosen. No caller changes, and only the next connection attempt differs |
+
+Open connections stay, because their certificate authenticates them and their address does not. Placement may be stale until a restart, which costs only speed.
+
+## The independent test
+
+The feature was tested separately on real processes, on a busy machine.
+
+- **One hang was the test's.** It waited for the helper to refuse the removed certificate. If the orchestrator refused first, the bank closed
+  both connections, and the helper had nothing to refuse. The version that accepted either coordinator's refusal passed 23 of 23 runs, and the test now accepts any node's.
+  A first guess, that the polling thread could miss a write, found no such interleaving.
+- **42 rotations under load** in three runs, with two CAs and encrypted keys: both servers and both banks, new keys and renewals, files installed in random order, with
+  and without an overlap, and killed child processes. No node exited, and the history checker found no violation.
+- It found [four faults](bugs/certificate-installation.md), which are fixed.

@@ -40,11 +40,11 @@ class CertificateAuthority:
         self._chain = self.issue_chain(key.public_key(), f"CN={name} intermediate", is_ca=True)
         self._key = key
 
-    def issue_chain(self, public_key, subject, is_ca=False, day_count=90):
+    def issue_chain(self, public_key, subject, is_ca=False, day_count=90, age_days=9):
         """Return a new certificate, whose only usage is serverAuth, and its issuers."""
         name, now = x509.Name.from_rfc4514_string(subject), datetime.now(UTC)
         issuer = self._chain[0].subject if self._chain else name
-        validity = now - timedelta(days=9), now + timedelta(days=day_count)
+        validity = now - timedelta(days=age_days), now + timedelta(days=day_count)
         builder = x509.CertificateBuilder().issuer_name(issuer).subject_name(name)
         builder = builder.public_key(public_key).serial_number(x509.random_serial_number())
         builder = builder.not_valid_before(validity[0]).not_valid_after(validity[1])

@@ -1,4 +1,4 @@
-"""Real nodes with certificates from two CAs and encrypted keys."""
+"""Real nodes with certificates from two CAs, encrypted keys, data in S3 and changing addresses."""
 
 import resource
 import shutil
@@ -7,11 +7,14 @@ import msgspec
 import pytest
 
 from certificate_authority import CertificateAuthority, create_key, run_keygen
-from cluster_harness import create_workspace
+from cluster_harness import create_workspace, run_cli
 from duotrain.config.consortium import Silo, write_consortium
+from duotrain.exit_status import EXIT_TRANSIENT_FAILURE
+from duotrain.launcher.ports import reserve_addresses
 from duotrain.net.identity import load_identity
 from duotrain.net.passphrase import PASSPHRASE_VARIABLE
 from fault_injection import runner
+from s3_server import put_object, run_s3_server
 
 pytestmark = pytest.mark.cluster
 
@@ -51,6 +54,44 @@ def test_training_with_two_authorities_and_encrypted_keys(run, tmp_path):
         (tmp_path / "passphrase").write_text("secret\n")
     assert run.kill_children("bank-000") == 1
     run.finish_and_verify()
+
+
+def test_silo_resumes_with_its_data_in_s3(run, monkeypatch):
+    flags = run.nodes["bank-001"].flags
+    with run_s3_server() as client, reserve_addresses(1) as (closed_address,):
+        client.create_dir("bank")
+        put_object(client, "bank/rows/part-0.parquet", flags["data"].read_bytes())
+        flags["data"] = "s3://bank/rows/"
+        with run.take_offline("bank-001"), monkeypatch.context() as patch:
+            patch.setenv("AWS_ENDPOINT_URL", f"http://{closed_address}")
+            run.start_nodes("bank-001")
+            error = run.wait_for_failure("bank-001", EXIT_TRANSIENT_FAILURE)
+            assert error.startswith("error: s3://bank/rows: the bucket is unreachable")
+        run.advance_to(5)
+        names = "job", "consortium", "identity", "state-dir", "data"
+        options = [f"--{name}={flags[name]}" for name in names]
+        check = run_cli("check", *options, "--offline", "--allow-gradient-sharing")
+        assert check.returncode == 0, check.stdout
+        run.finish_and_verify()
+
+
+def test_helper_moves_while_the_other_nodes_keep_running(run):
+    moved_names = "helper", "helper/worker-0"
+    processes = [node.process for name, node in run.nodes.items() if name not in moved_names]
+    with reserve_addresses(2) as (address, worker_address):
+        with run.take_offline(*moved_names):
+            helper = msgspec.structs.replace(
+                run.consortium.helper, address=address, workers=(worker_address,)
+            )
+            for path in {node.flags["consortium"] for node in run.nodes.values()}:
+                write_consortium(path, msgspec.structs.replace(run.consortium, helper=helper))
+            for name, bind_address in zip(moved_names, (address, worker_address), strict=True):
+                run.nodes[name].flags["bind"] = bind_address
+        run.advance_to(5)
+        assert run.kill_children("bank-000") == 1
+        run.advance_to(7)
+        assert all(process.poll() is None for process in processes)
+        run.finish_and_verify()
 
 
 def install_certificates(run, *certificates):

@@ -13,6 +13,7 @@ from certificate_authority import (
 )
 from duotrain.cli.main import run_command
 from duotrain.config.consortium import Silo, load_consortium
+from duotrain.net import certificates
 from duotrain.net.certificates import parse_leaf_certificate
 from duotrain.net.errors import NetworkError
 from duotrain.net.identity import load_identity
@@ -21,7 +22,8 @@ from net.harness import create_consortium, run_on_network, wait_until
 
 @pytest.mark.parametrize("key_type", ["rsa", "ec"])
 @run_on_network
-async def test_only_pinned_and_valid_certificates_of_a_ca_connect(network, key_type):
+async def test_only_pinned_and_valid_certificates_of_a_ca_connect(network, key_type, monkeypatch):
+    monkeypatch.setattr(certificates, "check_validity_period", lambda *_: None)
     CertificateAuthority("north", key_type).certify_request(network.directory / "orchestrator")
     network.identities["orchestrator"] = load_identity(network.directory / "orchestrator")
     authority, directory, identities = CertificateAuthority("bank"), network.directory / "bank", []
@@ -79,3 +81,31 @@ def test_consortium_takes_a_name_for_a_replaced_subject(tmp_path, monkeypatch, c
     assert run_command(command.split()) == 0
     expected = Silo("c", (load_identity(tmp_path / "c").certificate,))
     assert load_consortium(tmp_path / "consortium.toml").silos == (expected,)
+
+
+def test_unusable_certificate_is_not_installed(tmp_path, capsys):
+    directory, path, key_path = tmp_path / "bank", tmp_path / "issued", tmp_path / "key"
+    assert run_keygen(directory) == 0
+    authority, key = CertificateAuthority("bank"), create_key("rsa")
+    original = load_identity(directory)
+    key_path.write_bytes(encode_key(key))
+
+    def issue_certificate(**validity):
+        return authority.issue_chain(key.public_key(), "O=bank", **validity)[0]
+
+    # A pin needs no valid signature. The key's algorithm changes from rsaEncryption to RSASSA-PSS.
+    algorithms = (bytes.fromhex(f"2a864886f70d0101{end}") for end in ("010500", "0a3000"))
+    pss_certificate = issue_certificate().public_bytes(Encoding.DER).replace(*algorithms)
+    for content, expected in (
+        (encode_chain([issue_certificate(day_count=-1)]), "expired on"),
+        (encode_chain([issue_certificate(age_days=-1)]), "is valid only from"),
+        (pss_certificate, "TLS cannot use"),
+    ):
+        path.write_bytes(content)
+        assert run_keygen(directory, "--certificate", path, "--key", key_path) == 2
+        assert expected in capsys.readouterr().err
+        assert load_identity(directory) == original
+    pem = encode_chain([issue_certificate()]).decode()
+    path.write_text(pem, encoding="utf-16", newline="\r\n")
+    assert run_keygen(directory, "--certificate", path, "--key", key_path) == 0
+    assert load_identity(directory).certificate == pem

@@ -1,5 +1,6 @@
 """Creates and inspects certificates and signing requests. Nodes do not import this module."""
 
+import codecs
 import contextlib
 import secrets
 from dataclasses import dataclass
@@ -22,7 +23,8 @@ MIN_RSA_BITS = 2048
 _TLS_CURVES = (ec.SECP256R1, ec.SECP384R1, ec.SECP521R1)
 _USAGES = x509.ExtendedKeyUsage([ExtendedKeyUsageOID.CLIENT_AUTH, ExtendedKeyUsageOID.SERVER_AUTH])
 _NOT_A_CERTIFICATE = (
-    "not a duotrain certificate; use the certificate.pem that `duotrain keygen` made"
+    "not a duotrain certificate; use the certificate.pem that `duotrain keygen` made, or a "
+    "CA's certificate in PEM, DER or PKCS #7 format"
 )
 
 PrivateKey: TypeAlias = ec.EllipticCurvePrivateKey | rsa.RSAPrivateKey
@@ -109,6 +111,18 @@ def parse_leaf_certificate(content: bytes, path: Path) -> str:
     return _encode_certificate(leaves[0])
 
 
+def check_validity_period(pem: str, path: Path) -> None:
+    """A node presents its newest pinned certificate, so an invalid one would disconnect it."""
+    info, now = inspect_certificate(pem), datetime.now(UTC)
+    if info.not_after < now:
+        raise ConfigError(f"{path} expired on {info.not_after:%F}; have the CA issue a new one")
+    if info.not_before > now:
+        raise ConfigError(
+            f"{path} is valid only from {info.not_before:%F %T} UTC; install it after that time, "
+            "or check the clock"
+        )
+
+
 def matches_private_key(pem: str, key: PrivateKey) -> bool:
     """Return whether the certificate `pem` holds the public key of `key`."""
     return x509.load_pem_x509_certificate(pem.encode()).public_key() == key.public_key()
@@ -144,6 +158,8 @@ def _encode_certificate(certificate: x509.Certificate) -> str:
 
 
 def _parse_chain(content: bytes) -> list[x509.Certificate]:
+    if content.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE)):  # From PowerShell's `>`.
+        content = content.decode("utf-16", "replace").encode()
     for parse in (
         x509.load_pem_x509_certificates,
         pkcs7.load_pem_pkcs7_certificates,

@@ -12,6 +12,7 @@ import hmac
 import os
 import re
 import secrets
+import tempfile
 from dataclasses import dataclass, field, replace
 from datetime import timedelta
 from pathlib import Path
@@ -30,7 +31,7 @@ from duotrain.net.passphrase import (
     find_passphrase_file,
     read_passphrase,
 )
-from duotrain.net.tls import can_decrypt_key
+from duotrain.net.tls import TlsContext, can_decrypt_key
 
 if TYPE_CHECKING:
     from duotrain.net.certificates import PrivateKey
@@ -174,6 +175,7 @@ def install_certificate(
     certificate = certificates.parse_leaf_certificate(
         certificate_path.read_bytes(), certificate_path
     )
+    certificates.check_validity_period(certificate, certificate_path)
     passwords = {item.key_path: item.password for item in identity.credentials}
     if key_path:
         passwords = {key_path: _find_password(identity, key_path, key_path.read_bytes())}
@@ -184,12 +186,25 @@ def install_certificate(
                 raise ConfigError(
                     f"{path} is encrypted, but {identity.directory} is not; add --encrypt-with FILE"
                 )
+            _check_tls_support(identity, key, certificate, certificate_path)
             _write_credential(identity, key, certificate)
             return reload_credentials(identity)
     raise ConfigError(
         f"{certificate_path} matches no private key in {key_path or identity.directory}; "
         "have the CA sign the request from `keygen --csr`, or pass the certificate's key as --key"
     )
+
+
+def _check_tls_support(identity: Identity, key: "PrivateKey", certificate: str, path: Path) -> None:
+    with tempfile.TemporaryDirectory(dir=identity.directory) as directory_name:
+        _write_key_file(identity, key_path := Path(directory_name, "key.pem"), key, certificate)
+        try:
+            TlsContext(key_path, _derive_password(identity), is_server=False)
+        except ConfigError:
+            raise ConfigError(
+                f"TLS cannot use {path}; have the CA issue a certificate for an RSA (not RSA-PSS) "
+                "or EC key, with a SHA-256 or stronger signature"
+            ) from None
 
 
 def _add_credential(identity: Identity, validity: timedelta) -> None:
