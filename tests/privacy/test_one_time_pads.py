@@ -22,7 +22,7 @@ import pytest
 import mpc_harness
 from duotrain.config.job_file import load_job
 from duotrain.data.rows import Rows
-from duotrain.mpc.engine import Rounding
+from duotrain.mpc.engine import MantissaTable, Rounding
 from duotrain.mpc.server import ServerEngine
 from duotrain.nn.optimizers.inverse_root import (
     evaluate_inverse_root,
@@ -233,6 +233,7 @@ def test_step_with_the_loss_on_shares_pads_every_word(tmp_path, indexes):
         ("no_silo_layers_adam", "wait"),
         ("clipped_sgd", "wait"),
         ("clipped_sgd", "defer"),
+        ("clipped_adopt", "wait"),
         ("two_hidden_layers_weighted_adam", "wait"),
     ],
 )
@@ -279,6 +280,13 @@ async def multiply_by_inverse_root(engine, value):
     return [await engine.multiply_signed(*operands, factor)]
 
 
+async def look_up_products(engine, value):
+    generator, (views, _) = np.random.default_rng(0), await engine.decompose(value)
+    columns = MantissaTable((10, 11), generator.integers(99, size=(4, 4)))
+    products, _ = await engine.look_up_products(views, generator.integers(2, size=(96, 5)), columns)
+    return [products]
+
+
 async def multiply_saturated(engine, value):
     return [await engine.multiply_saturated(value, 22, await engine.mask(value), value * 3, 7)]
 
@@ -292,11 +300,6 @@ async def compare_product(engine, value):
     return [await engine.is_positive(engine.multiply(masked, masked), 36)]
 
 
-async def estimate_shift(engine, value):
-    masked = await engine.mask(value)
-    return [await engine.estimate_shift(engine.multiply(masked, masked), 29)]
-
-
 OPERATIONS = {
     "sign of a product": compare_product,
     "with sign": lambda engine, x: engine.truncate_with_sign(x, 16, 19),
@@ -306,9 +309,9 @@ OPERATIONS = {
     "squares": lambda engine, x: engine.square_truncations(x, [18, 34]),
     "twice, opened at once": lambda engine, x: engine.truncate_twice(x, 22, x * 3, -1001, 38),
     "twice, opened in turn": lambda engine, x: engine.truncate_twice(x, 22, x * 3, -1001, 48),
-    "estimate": estimate_shift,
     "extension": multiply_by_extension,
     "saturated product": multiply_saturated,
+    "products of a lookup": look_up_products,
     "lookup": look_up_inverse_root,
     "signed lookup and parities": multiply_by_inverse_root,
 }

@@ -1,6 +1,7 @@
 """A silo's part of one attempt: it selects rows, directs its executors and shares their sums."""
 
 import asyncio
+import itertools
 import math
 from collections.abc import Callable, Sequence
 from concurrent.futures import Executor
@@ -25,11 +26,14 @@ from duotrain.protocol.attempts import (
     refuse_attempt,
 )
 from duotrain.protocol.release_policy import (
-    RELEASE_KINDS,
+    check_logits,
     check_lost_release,
     check_minimums,
     check_release_step,
     check_rows_after_release,
+    check_weighted_minimum,
+    get_earliest_end_step,
+    is_release,
     refuse_second_release,
     repeats_release,
 )
@@ -95,6 +99,7 @@ class SiloAttempt:
         self._earlier = [other for other in earlier if other.attempt.kind != "checkpoint"]
         self._sum_sizes = context.model.get_sum_sizes(attempt.kind)
         self._row_executors: list[int] = []
+        self._busy_executor_count = 0
         self._clip_executor: int | None = None
         self._parent_index = attempt.index - len(attempt.parent_attempts)
         self._parent_step = attempt.step - (attempt.kind == "step")
@@ -166,7 +171,7 @@ class SiloAttempt:
         context.changes.notify()
         if self._clip_executor is not None:
             await self._send_silo_squares(self._clip_executor)
-        await self._verify_weights(state_digest)
+        await self._finish_upload(state_digest, [*itertools.chain(*collectors)])
         rate = context.executors.link.rates.upload / BYTES_PER_MBIT
         upload_mbit = math.ceil(rate) if rate < math.inf else 0
         orchestrator.send(messages.Done(attempt.id, state_digest, upload_mbit))
@@ -186,6 +191,10 @@ class SiloAttempt:
         if attempt.kind == "step" and len(parts) > 1 and link.rates.download < math.inf:
             self._window = SumWindow(link, attempt.step, parts, [*map(sharing.get_primary, parts)])
             context.sums.attach_window(attempt.id, attempt.step, self._window)
+
+    async def _finish_upload(self, state_digest: bytes, collectors: Sequence[Connection]) -> None:
+        """Return once Done may be sent."""
+        await self._verify_weights(state_digest)
 
     async def _verify_weights(self, state_digest: bytes) -> None:
         """Wait for the parent's commit, and compare its weights with those that the rows used.
@@ -233,7 +242,7 @@ class SiloAttempt:
             return False
         if not all(other.has_sent_terms for other in self._earlier):
             return False
-        if not context.model.silo.layout.size:
+        if not context.model.trains_silo_weights:
             return any((o.attempt.id, o.attempt.kind) == (parent_id, "step") for o in self._earlier)
         masked = context.sums.find_sum(parent_id)
         return masked is not None and masked.step == attempt.step - 1 and masked.can_unmask()
@@ -243,7 +252,7 @@ class SiloAttempt:
         context, attempt_id = self._context, self.attempt.id
         while not (masked := context.sums.find_sum(attempt_id)) or not masked.can_unmask(False):
             await context.changes.wait_for_change()
-        words = masked.words[: context.model.silo.layout.size]
+        words = masked.words[: context.model.trained_silo_size]
         silo_sum = context.follower.unmask_payload(words, masked.get_seeds())
         command = TaskInput(attempt_id, compute_silo_squares(context.model, silo_sum).tolist())
         context.executors.executors[executor_index].send_command(command)
@@ -316,6 +325,7 @@ class SiloAttempt:
         ):
             if index == 0 or command.row_indexes or command.task_pairs:
                 executor.send_command(command)
+                self._busy_executor_count += 1
 
     def _check_parent(self) -> None:
         """The newest applied record is the attempt's parent, or the step before that checkpoint."""
@@ -336,6 +346,9 @@ class SiloAttempt:
         if options.allows_gradient_sharing:
             return
         job, release, names = options.job, follower.releases.release, [options.identity.name]
+        is_model_release = is_release(job, attempt.kind, attempt.step)
+        if self._row_executors:
+            check_logits(self._context.model, attempt.kind, names)
         if release and release.record_hash == follower.logged_export_hash:
             # Any later step of this chain had every bank's consent.
             if self._row_executors and attempt.step > release.step:
@@ -345,11 +358,15 @@ class SiloAttempt:
             ancestors = follower.get_ancestors()
             if not repeats_release(job, release, attempt.kind, attempt.step, ancestors):
                 refuse_second_release(job, release, ancestors, names)
-        elif attempt.kind in RELEASE_KINDS:
+        elif is_model_release:
             check_release_step(job, options.consortium.run, attempt.step, names)
         check_lost_release(job, options.consortium.run, attempt.kind, attempt.step, names)
-        step = attempt.step if attempt.kind in RELEASE_KINDS else job.training.steps
+        step = attempt.step if is_model_release else job.training.steps
         check_minimums(job, step, self._context.layout.stream.training_row_count, names)
+        if (totals := follower.state.weight_totals) is not None:
+            if not is_model_release:  # This bank may be absent at the release.
+                step = options.consortium.run.release_step or get_earliest_end_step(job)
+            check_weighted_minimum(job, step, totals, names)
 
     def _get_term(self, name: Sum) -> Words:
         context, kind = self._context, self.attempt.kind

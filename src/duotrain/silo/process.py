@@ -59,6 +59,7 @@ from duotrain.silo.executor.messages import (
     OpenTables,
     RangeExceeded,
     SumReady,
+    UploadSent,
 )
 from duotrain.silo.final_metrics import needs_final_metrics, store_final_metrics
 from duotrain.silo.follower import SiloFollower
@@ -74,6 +75,7 @@ from duotrain.silo.setup_version import (
     run_with_setup_version,
     select_previous_version,
 )
+from duotrain.silo.streamed_attempt import StreamedAttempt
 from duotrain.silo.table_digest import TableDigestFile, compute_table_digest
 from duotrain.silo.validation_sums import SUMMARY_KEY
 from duotrain.training.plan_history import PlanHistory
@@ -139,7 +141,9 @@ class Silo:
         self._monitor = monitor
         self._process_count = process_count
         self._model = options.create_model()
-        check_gradient_sharing(self._model, options.allows_gradient_sharing)
+        check_gradient_sharing(
+            self._model, options.allows_gradient_sharing, options.allows_intermediate_validation
+        )
         self._data = open_silo_data(settings)
         self._follower = SiloFollower(self._model, heads, options)
         self._plans = PlanHistory(options.state_directory, is_durable=False)
@@ -406,7 +410,7 @@ class Silo:
             self._handle_executor_event,
             self._handle_sum,
         )
-        timer = DealingTimer(self._endpoint.link, WORD_BYTES * self._model.silo.layout.size)
+        timer = DealingTimer(self._endpoint.link, WORD_BYTES * self._model.trained_silo_size)
         return SiloContext(
             silo_index,
             self._model,
@@ -425,7 +429,7 @@ class Silo:
             self._plan_writer,
             self._metrics_pool,
             self._broadcast,
-            timer if is_remote(options.consortium) else None,
+            timer if is_remote(options.consortium) and not self._model.is_streamed else None,
         )
 
     def _broadcast(self, message: messages.BaseMessage) -> None:
@@ -449,7 +453,8 @@ class Silo:
                 if not self._checks.file.allows_opening(spec.kind):
                     connection.send(messages.Failure(spec.id, "a range check has failed"))
                     return
-                attempt = SiloAttempt(self._context, spec, earlier)
+                attempt_type = StreamedAttempt if self._model.is_streamed else SiloAttempt
+                attempt = attempt_type(self._context, spec, earlier)
                 task = asyncio.create_task(self._run_attempt(attempt, connection))
                 self._attempts[spec.id] = attempt, task
             case messages.Close(attempt_id) if connection.peer_role == "orchestrator":
@@ -543,6 +548,12 @@ class Silo:
     def _handle_executor_event(self, event: Event) -> None:
         if isinstance(event, DataUnavailable):
             self._finish(DataError(event.reason).mark_transient(event.is_transient))
+            return
+        if isinstance(event, UploadSent) or (
+            isinstance(event, RangeExceeded) and self._model.is_streamed
+        ):
+            if entry := self._attempts.get(event.attempt_id):
+                entry[0].executor_events.put(type(event), event)
             return
         if isinstance(event, RangeExceeded):  # A worker can see this even if the attempt is closed.
             index = self._announced_indexes.get(event.attempt_id, 0)

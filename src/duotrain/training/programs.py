@@ -123,7 +123,7 @@ async def _publish_update(context: TaskContext, engine: Engine[T], port: Paramet
     update = await _start_update(context, engine, port)
     weights = await port.publish_weights(0, update.weights)
     if kind == "step":
-        if fused is not None:
+        if fused is not None and model.trains_silo_weights:
             folded_weights = await fused.fold_weights(engine, weights)
             await port.publish_weights(
                 1, await engine.absorb_offset(folded_weights, fused.ring_bits)
@@ -148,14 +148,16 @@ async def _start_update(
     if not step:
         return PartialUpdate(state[0], functools.partial(engine.absorb_offset, state))
     cached_name = get_cached_name(model) if context.is_step_cached else None
-    if model.fused is None or cached_name == "expanded_gradient":
-        gradient = await port.load(cached_name or "gradient", (size,))
-    else:
+
+    async def load_gradient() -> T:
+        if model.fused is None or cached_name == "expanded_gradient":
+            return await port.load(cached_name or "gradient", (size,))
         weights = await (port.load(cached_name, (size,)) if cached_name else engine.mask(state[0]))
         terms = await port.load("gradient", (size,))
-        gradient = await model.fused.expand_terms(engine, weights, terms)
+        return await model.fused.expand_terms(engine, weights, terms)
+
     factor = None if model.clipper is None else functools.partial(port.load, "clip_factor", (1,))
-    return await optimizer.start_update(engine, state, gradient, step, factor)
+    return await optimizer.start_update(engine, state, load_gradient, step, factor)
 
 
 async def check_ranges(context: TaskContext, engine: Engine[T], port: ParameterPort[T]) -> None:
@@ -211,7 +213,7 @@ async def compute_clip_factor(
 
 
 def takes_silo_squares(model: SplitModel) -> bool:
-    return model.has_final_plans and model.silo.layout.size > 0
+    return model.has_final_plans and model.trains_silo_weights
 
 
 def takes_dealer_input(model: SplitModel, task: ParameterTask) -> bool:
