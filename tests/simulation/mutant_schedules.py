@@ -52,3 +52,22 @@ def announce_step_during_a_skipping_replay():
         for name in primary_names:
             run.restart_node(name)
         run.check_end()
+
+
+def _drop_queued_material(node_names):
+    """Restart the nodes of a streamed job once the silos have uploaded all of its steps."""
+    with start_run(model="private", step_count=10) as run:
+        run.advance_by(4)
+        for name in node_names:
+            run.restart_node(name)
+        run.check_end()
+        assert run.world.counters["abort"]
+
+
+def abort_with_queued_material():
+    _drop_queued_material(["helper/worker-0"])
+
+
+def restart_with_queued_material():
+    """Each silo's new process prepares every record once, so only stored seeds can repeat."""
+    _drop_queued_material(f"{name}.0" for name in SILO_NAMES)

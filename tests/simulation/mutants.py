@@ -40,6 +40,8 @@ _REPLAY_A_STEP = Edit(
     "subscription.applied.index + 1",
     "max(0, subscription.applied.index)",
 )
+_ROOT_SEED = "context.fingerprints.generate_seed()"
+_STREAMED = "silo.streamed_attempt:StreamedAttempt"
 _FOLLOWER = "silo.follower:SiloFollower"
 _TRUST_THE_LOG_POSITION = [
     Edit(f"{_FOLLOWER}._is_next_record", "return ", 'return record.kind == "validation" or '),
@@ -247,6 +249,45 @@ MUTANTS = {
     ),
     "reuse_a_silo_seed": Mutant(
         "P4", [Edit("ring.prg:Seed.generate", "secrets.token_bytes(", "bytes(")]
+    ),
+    "reuse_queued_material_after_an_abort": Mutant(
+        "P4: a silo's key has a second stream",
+        [
+            Edit(
+                "silo.executor.attempt:ExecutorAttempt.__init__",
+                _ROOT_SEED + ".derive(self.id)",
+                f"vars(context.fingerprints).setdefault(str(command.record_index), {_ROOT_SEED})",
+            )
+        ],
+        run_script=schedules.abort_with_queued_material,
+    ),
+    "reuse_queued_terms_after_an_abort": Mutant(
+        "P4: a silo's key has a second stream",
+        [
+            Edit(
+                "silo.attempt:SiloAttempt.run",
+                _ROOT_SEED + ".derive(attempt.id)",
+                f"vars(context.fingerprints).setdefault(str(attempt.index), {_ROOT_SEED})",
+            )
+        ],
+        run_script=schedules.abort_with_queued_material,
+    ),
+    "reuse_queued_material_after_a_restart": Mutant(
+        "P4: a silo's key has a second stream",
+        [
+            Edit(  # Like a file, the simulated node outlives its process.
+                "silo.executor.attempt:ExecutorAttempt.__init__",
+                _ROOT_SEED + ".derive(self.id)",
+                "vars(asyncio.get_running_loop().node).setdefault("
+                f"str(command.record_index), {_ROOT_SEED})",
+            )
+        ],
+        run_script=schedules.restart_with_queued_material,
+    ),
+    "upload_queued_steps_concurrently": Mutant(
+        "RangeError",  # The attempts overwrite each other's terms, so the sums are random.
+        [Edit(f"{_STREAMED}._wait_for_uplink", "while self._earlier_upload_ends", "while False")],
+        run_script=schedules.abort_with_queued_material,
     ),
     "store_a_payload_without_mask": Mutant(
         "P3",

@@ -38,6 +38,7 @@ _MODELS = {
     "fused": ([_create_linear(3), _RELU], [_create_linear(2), _RELU, _create_linear(1)]),
     "deep": ([_create_linear(2)], [_create_linear(2), _RELU] * 2 + [_create_linear(1)]),
     "server-only": ([], [_create_linear(1)]),
+    "private": ([], [_create_linear(2), _RELU, _create_linear(1)]),
     "silo-only": ([_create_linear(1)], []),
 }
 

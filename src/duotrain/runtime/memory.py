@@ -9,6 +9,7 @@ from collections.abc import Sequence
 from duotrain.config.job import get_output_width
 from duotrain.errors import ConfigError
 from duotrain.nn.module_fingerprint import list_factories
+from duotrain.protocol.streaming import MAX_BUFFER_BYTES, MAX_OPEN_ATTEMPT_COUNT
 from duotrain.resources import read_memory_limits
 from duotrain.ring.types import WORD_BYTES
 from duotrain.training.model import SplitModel
@@ -51,7 +52,7 @@ def estimate_process_bytes(model: SplitModel, role: str, silo_count: int = 1) ->
     if role == "worker":  # Row tasks need the whole weights, and only a shard's owner its state.
         byte_count = 6 * WORD_BYTES * model.server.layout.size + _estimate_shard_bytes(model)
         byte_count += (2 * record_bytes + silo_bytes) // model.owner_count
-        byte_count += _estimate_worker_row_bytes(model, silo_count)
+        byte_count += _estimate_worker_row_bytes(model, silo_count) + _estimate_queued_bytes(model)
     else:
         buffer_bytes = min(5 * record_bytes + 2**25, 2**27)
         byte_count = 5 * record_bytes // 2 + 2 * silo_bytes + buffer_bytes
@@ -135,6 +136,15 @@ def _estimate_worker_row_bytes(model: SplitModel, silo_count: int) -> int:
         _estimate_peak_bytes(model, kind, min(limit, max(get_row_budget(model, kind), min_count)))
         for kind, limit in (("step", batch_size), ("validation", window_row_count))
     )
+
+
+def _estimate_queued_bytes(model: SplitModel) -> int:
+    """Return a worker's material for queued steps. It is the primary of half of its tasks."""
+    if not model.is_streamed:
+        return 0
+    step_bytes = model.job.training.batch_size * estimate_row_bytes(model, "step")
+    step_bytes += SHARD_TASK_WORDS * _get_record_bytes(model)
+    return min(MAX_BUFFER_BYTES, MAX_OPEN_ATTEMPT_COUNT * step_bytes // model.worker_count) // 2
 
 
 def _estimate_peak_bytes(model: SplitModel, kind: str, row_count: int) -> int:

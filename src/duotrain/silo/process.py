@@ -550,7 +550,7 @@ class Silo:
             self._finish(DataError(event.reason).mark_transient(event.is_transient))
             return
         if isinstance(event, UploadSent) or (
-            isinstance(event, RangeExceeded) and self._model.is_streamed
+            isinstance(event, RangeExceeded) and event.is_streamed_step
         ):
             if entry := self._attempts.get(event.attempt_id):
                 entry[0].executor_events.put(type(event), event)

@@ -46,7 +46,7 @@ class StreamedAttempt(SiloAttempt):
     async def _raise_range_error(self) -> NoReturn:
         """A failed check is final and forbids every retry, so all earlier records commit first.
 
-        The error depends on no message of a server, so a server gains nothing by an abort.
+        A step's error depends on no message of a server, so a server gains nothing by an abort.
         """
         event, context = await self.executor_events.get(RangeExceeded), self._context
         await context.changes.wait_until(lambda: context.follower.index >= self.attempt.index - 1)
@@ -79,8 +79,15 @@ class StreamedAttempt(SiloAttempt):
 
 async def _wait_for_arrival(connections: Sequence[Connection]) -> None:
     """The time of Done gives the uplink's rate, and the kernel can buffer a whole upload."""
-    end_counts = {connection: connection.bytes_sent for connection in connections}
+    end_counts = {connection: _count_accepted_bytes(connection) for connection in connections}
     for connection, end_bytes in end_counts.items():
-        min_bytes = end_bytes - MAX_UNACKNOWLEDGED_BYTES
-        while connection.bytes_acknowledged < min_bytes and not connection.is_closed:
+        while not connection.is_closed and (
+            min(end_bytes, _count_accepted_bytes(connection)) - connection.bytes_acknowledged
+            > MAX_UNACKNOWLEDGED_BYTES
+        ):
             await asyncio.sleep(ARRIVAL_POLL_SECONDS)
+
+
+def _count_accepted_bytes(connection: Connection) -> int:
+    """Return an upper bound, which is exact once nothing is queued."""
+    return connection.bytes_sent + connection.queued_bytes

@@ -75,7 +75,7 @@ class ExecutorAttempt:
         """The computations that have begun. Their number depends only on the public plan."""
         self.connections: dict[Connection, None] = {}
         self._context = context
-        self._is_streamed_step = context.model.is_streamed and command.kind == "step"
+        self.is_streamed_step = context.model.is_streamed and command.kind == "step"
         self._command = command
         self._is_plaintext = context.model.job.mode == "plaintext"
         self._root_seed = context.fingerprints.generate_seed().derive(self.id)
@@ -179,7 +179,7 @@ class ExecutorAttempt:
         window_size = command.chunk_plan.window_size
 
         async def run_chunk(index: int) -> None:
-            if self._is_streamed_step and index >= window_size:  # This bounds a worker's memory.
+            if self.is_streamed_step and index >= window_size:  # This bounds a worker's memory.
                 task = TaskId(context.settings.silo_index, route_index, index - window_size)
                 await self.mailbox.get((task, 0 if self._is_plaintext else task.primary_index))
             chunk = context.data.read_chunk(
@@ -203,7 +203,7 @@ class ExecutorAttempt:
             try:
                 await run_chunk(index)
             except RangeError as error:
-                context.send_event(RangeExceeded(self.id, str(error)))
+                context.send_event(RangeExceeded(self.id, str(error), self.is_streamed_step))
                 raise
 
         await run_window(run_checked_chunk, len(spans), window_size)
@@ -235,7 +235,7 @@ class ExecutorAttempt:
                 port.add_offsets(self._terms)
                 self._count_chunk(Sum.SERVER)
             revealed: Words = np.empty(0, np.int64)
-            if phase <= row_pass.reveal_count and not self._is_streamed_step:
+            if phase <= row_pass.reveal_count and not self.is_streamed_step:
                 revealed = (await self._receive_output(task, dealer)).reshape(row_count, -1)
                 await self._wait_for_own_iteration()
             await primary.wait_for_capacity(TASK_CAPACITY_BYTES)

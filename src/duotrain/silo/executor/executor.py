@@ -165,7 +165,7 @@ class Executor:
         except (DataError, StorageError) as error:
             self._send_event(DataUnavailable(str(error), is_transient_error(error)))
         except RangeError as error:
-            self._send_event(RangeExceeded(attempt.id, str(error)))
+            self._send_event(RangeExceeded(attempt.id, str(error), attempt.is_streamed_step))
         except Exception as error:
             self._send_event(describe_failure(attempt.id, error))
 

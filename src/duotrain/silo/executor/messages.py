@@ -98,6 +98,7 @@ class RangeExceeded(msgspec.Struct, frozen=True, tag=True):
 
     attempt_id: bytes
     reason: str
+    is_streamed_step: bool = False
 
 
 class DataUnavailable(msgspec.Struct, frozen=True, tag=True):
