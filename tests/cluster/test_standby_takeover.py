@@ -6,8 +6,10 @@ import pytest
 
 from cluster_harness import create_workspace, run_cli, wait_until
 from duotrain.commit.record import SERVER_NAMES
+from duotrain.config.consortium import load_consortium
 from duotrain.launcher.local import RunStoppedError
 from duotrain.monitoring.status_files import read_node_status
+from duotrain.net.identity import generate_identity
 
 pytestmark = pytest.mark.cluster
 
@@ -50,3 +52,21 @@ def test_local_run_loses_both_active_coordinators_twice_and_passes_every_command
     ):
         output = run_cli(*arguments)
         assert output.returncode == 0, output.stdout + output.stderr
+
+
+def test_commands_add_a_standby_and_refuse_one_that_the_file_lacks(tmp_path):
+    workspace, names = create_workspace(tmp_path, (30, 10)), ("north", "south", "bank")
+    certificates = []
+    for name in names:
+        generate_identity(name, tmp_path / name)
+        certificates.append(f"{name}/certificate.pem")
+    servers = "--orchestrator", "north=127.0.0.1:1,127.0.0.1:2"
+    servers += "--helper", "south=127.0.0.1:3,127.0.0.1:4"
+    command = "consortium", *certificates, *servers, "--orchestrator-standby"
+    assert "listed twice" in run_cli(*command, "127.0.0.1:2", cwd=tmp_path).stderr
+    assert run_cli(*command, "127.0.0.1:5", cwd=tmp_path).returncode == 0
+    consortium = load_consortium(tmp_path / "consortium.toml")
+    assert [server.standby for server in consortium.servers] == [("127.0.0.1", 5), None]
+    options = "--job", workspace.job_path, "--identity", "south", "--state-dir", "state"
+    output = run_cli("helper", *options, "--replica", "1", cwd=tmp_path)
+    assert "`duotrain consortium --helper-standby HOST:PORT`" in output.stderr

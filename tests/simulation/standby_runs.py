@@ -35,8 +35,9 @@ class StandbyRun(scripted.ScriptedRun):
             is_current = has_records >= counts[node.server_index]
             checker.require(is_current, f"{node.name} takes over without a confirmed record")
         for active, other in itertools.permutations(replicas, 2):
-            terms = active._terms
-            if terms.is_active and not terms.is_alone and other._terms.term == terms.term:
+            terms, session = active._terms, active._ledger._session
+            is_serving = terms.is_active and session is not None and session.machine.is_synchronized
+            if is_serving and not terms.is_alone and other._terms.term == terms.term:
                 is_current = other._ledger.record_count >= active._ledger.record_count
                 checker.require(is_current, f"a candidate of {node.party_name} lacks a record")
         active_counts = [item._ledger.record_count for item in replicas if item._terms.is_active]

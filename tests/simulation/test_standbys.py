@@ -1,10 +1,15 @@
 """Takeovers by standby coordinators. The checker finds any fork, lost step and reused seed."""
 
+from unittest import mock
+
 import msgspec
 import pytest
 
 from duotrain.commit.record import compute_record_hash
+from duotrain.protocol.messages import FailedCheck, SiloHello
 from duotrain.protocol.standby_messages import CoordinatorRole, ReplicaHello
+from duotrain.runtime.failed_checks import FAILED_CHECK_FILE_NAME
+from duotrain.training.plan_history import PlanHistory
 from mutation import Edit, apply_edits
 from simulation.disk_image import DiskImage
 from simulation.faults import FaultInjector
@@ -255,6 +260,85 @@ def test_rewind_does_not_halt_the_standbys_that_have_the_lost_records():
         run.check_models()
         hashes = [*map(compute_record_hash, world.checker.reported_records)]
         assert read_chain(run.nodes["helper.1"].get_image(), is_durable=True).hashes == hashes
+
+
+def test_server_continues_once_its_own_consortium_file_has_no_standby():
+    """This is the remedy if the survivor lags, or if most banks cannot vote."""
+    with start_run() as run:
+        begin_training(run)
+        world, survivor = run.world, run.nodes["helper.1"]
+        run.lose_node("helper.1")
+        run.advance_by(3)
+        run.lose_node("helper")
+        original = world.consortium
+        helper = msgspec.structs.replace(
+            original.helper, address=original.helper.standby, standby=None
+        )
+        world.consortium = msgspec.structs.replace(original, helper=helper)
+        survivor.replica_index = 0
+        run.restart_node("helper.1")
+        run.advance_by(3)
+
+
+def test_coordinator_without_a_majority_says_so_and_confirms_nothing():
+    with start_run(replica_counts=(2, 2, 2)) as run:
+        begin_training(run)
+        end_fault = run.lose_node("bank-000.0", "kill")
+        for name in "bank-001.0", "helper.1":
+            run.lose_node(name, "kill")
+        run.expect_stall(8)
+        assert "awaits the banks' votes" in run.get_status("helper").detail
+        end_fault()
+        run.advance_by(3)
+
+
+def test_takeover_keeps_the_deferred_plans_of_the_open_step():
+    """The standby never gets them. It has to take them from the banks' hellos."""
+    admit_plan, calls = PlanHistory.admit_plan, []
+
+    def record_call(plans, layout, step, debts, counts, reports=None):
+        if plans._is_durable and plans._path is not None:
+            calls.append((step, list(counts), reports))
+        return admit_plan(plans, layout, step, debts, counts, reports)
+
+    with (
+        start_run(straggler_policy="defer") as run,
+        mock.patch.object(PlanHistory, "admit_plan", record_call),
+    ):
+        begin_training(run)
+        run.lose_node("bank-002.0", "kill")
+        run.advance_by(3)
+        run.cut_links(["orchestrator"], ["helper"])
+        run.cut_links(["helper"], ["helper.1", *(node.name for node in run.world.silos)])
+        earlier_plans, calls[:] = calls.copy(), []
+        run.wait_until(lambda: calls)
+        step, _, reports = calls[0]
+        plans = [counts for other_step, counts, _ in earlier_plans if other_step == step]
+        reported = [e.counts for _, report in reports for e in report if e.step == step]
+        assert plans
+        assert plans[-1] in reported
+
+
+def test_failed_range_check_ends_the_standbys_and_stays_in_their_directories():
+    with start_run() as run:
+        begin_training(run)
+        errors, silo = {}, run.world.silos[0].process
+
+        def record_exit(node, error):
+            errors[node.name] = str(error)
+            run.stop_node(node.name)
+
+        def report_failure():
+            for connection in list(silo.connections):
+                if isinstance(connection.peer.hello, SiloHello):
+                    connection.send(FailedCheck(0, "a weight is too large"))
+
+        run.world._handle_exit = record_exit
+        silo.call_soon(report_failure)
+        run.wait_until(lambda: errors.keys() == run.nodes.keys())
+        for node in run.world.coordinators:
+            assert "clear-failure" in errors[node.name]
+            assert node.image.read_durable_file(FAILED_CHECK_FILE_NAME), node.name
 
 
 def run_random_faults(seed):

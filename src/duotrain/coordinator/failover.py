@@ -87,6 +87,8 @@ class Failover:
         self._link: ReplicaLink | None = None
         self._next_connection: Connection | None = None
         self._has_new_votes = asyncio.Event()
+        if not ledger.record_count:
+            set_standby_marker(options.state_directory, True)
         self._apply_terms()
 
     async def run(self) -> None:
@@ -230,6 +232,8 @@ class Failover:
             is_stale = not terms.term.is_candidate or terms.is_term_obsolete()
             detail = STALE_DETAIL if is_stale else VOTE_DETAIL
             self._monitor.set_state("connecting", [self._server.name], detail)
+        elif is_asking and terms.end_hash is None:
+            self._monitor.record_cause(self._server.name, VOTE_DETAIL)
         self._changes.notify()
 
     async def _run_links(self) -> None:

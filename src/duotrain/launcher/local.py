@@ -166,6 +166,7 @@ class Launcher:
                     step = result["steps"]  # Only early stopping ends before the stop step.
                     if step == self.job.training.steps or step < self.stop_step:
                         store_run_end(self._run, consortium.run, step)
+                    self._run.mark_replaced_coordinators()
                     return result
             # The status file lags behind the log, and steps commit until the nodes have stopped.
             names = [*self.silo_files, *absent_names]

@@ -12,7 +12,7 @@ from duotrain.atomic_file import create_directory
 from duotrain.commit.files import LOCK_FILE_NAME, translate_os_errors
 from duotrain.commit.fingerprints import FINGERPRINT_FILE_NAME
 from duotrain.commit.record import SERVER_NAMES
-from duotrain.commit.standby_marker import is_standby_directory
+from duotrain.commit.standby_marker import is_standby_directory, set_standby_marker
 from duotrain.errors import ConfigError, StorageError
 from duotrain.file_locks import check_lock_support
 from duotrain.launcher.fork_safety import close_after_fork
@@ -72,6 +72,13 @@ class RunDirectory:
 
         paths = self.list_coordinator_directories(server_name)
         return max(paths, key=get_rank) if paths[1:] else paths[0]
+
+    def mark_replaced_coordinators(self) -> None:
+        """Call at the run's end, so that the audit accepts the shorter chain of a lost one."""
+        for name in SERVER_NAMES:
+            active_path = self.find_active_directory(name)
+            for path in {*self.list_coordinator_directories(name)} - {active_path}:
+                set_standby_marker(path, True)
 
     def find_state_directories(self, includes_workers: bool) -> list[Path]:
         """Return the directories of coordinators and silos, and of workers that created seeds."""
