@@ -30,6 +30,7 @@ from duotrain.ring.types import Floats
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests"))
 
+from scale_harness import list_layers
 from torch_oracle import OracleData, OracleRun, TorchModel, compute_distance
 
 SILO_COUNT = 14
@@ -54,6 +55,11 @@ SETTINGS = {
     "rare-weighted": Setting(fraud_rate=0.0002, overrides=WEIGHTED_LOSS),
     "rare-weighted-low-lr": Setting(fraud_rate=0.0002, overrides=WEIGHTED_LOSS | LOW_RATE),
     "outliers": Setting(has_outliers=True),
+}
+PRIVATE_WIDTHS = {"private": (128, 1), "private-deep": (128, 64, 32, 1)}
+SETTINGS |= {
+    name: Setting(overrides={"data": {"bins": 7}, "model": {"silo": [], "server": list_layers(*x)}})
+    for name, x in PRIVATE_WIDTHS.items()
 }
 
 

@@ -1,4 +1,6 @@
-# The loss on shares
+# The float64 loss on shares
+
+This entry describes release 0.2.0. The [integer loss](integer-loss.md) has replaced this design.
 
 ## Problem
 
@@ -14,7 +16,7 @@ gradient, and get the integers of the bank's float64 loss, so that digests stay 
 | Material per row | 3.1 KB | 1.4 KB | 24 KB |
 | Opened | Whether a row needs the fallback | Nothing | Nothing |
 
-The first two were [measured earlier](unreleased/loss-on-shares.md). The series is exact only outside an error margin, which
+The first two were [measured earlier](integer-loss.md). The series is exact only outside an error margin, which
 is tested and not proved. A row inside it needs an exact fallback that hides the logit, and that fallback is the third option.
 The series would only have made it rare, and with three drawbacks:
 
@@ -52,6 +54,6 @@ histogram per class.
 
 ## Cost
 
-[Performance](../docs/performance.md#the-loss-on-shares) has the rates. At first `local` ran 65 steps per minute with `bce`, 23 with
+At first `local` ran 65 steps per minute with `bce`, 23 with
 `focal` and 149 with `mse`, because the default numbers of workers and executors counted only the layers. Counting the loss
 gave 165, 69 and 251.

@@ -22,6 +22,10 @@ JOBS = {
     "sgd": {"training": {"steps": 200}},
     "private": {"model": {"silo": [], "server": list_layers(16, 1)}, "training": ADAM},
     "deep": {"model": {"silo": list_layers(16), "server": list_layers(8, 8, 1)}, "training": ADAM},
+    "deep_private": {
+        "model": {"silo": [], "server": list_layers(32, 32, 32, 32, 16, 1)},
+        "training": ADAM,
+    },
     "coarse": {"training": ADAM, "precision": {"weight_limit": 512}},
     "regression": {
         "model": {"silo": list_layers(512), "server": list_layers(32, 1), "loss": {"type": "mse"}},
@@ -95,7 +99,7 @@ def test_validation_logits_are_within_the_bound_from_the_weight_norms(tmp_path, 
     assert scores.compute_metrics()["max_logit_error"] == pytest.approx(errors.max())
 
 
-@pytest.mark.parametrize("job_name", ["sgd", "private", "deep", "coarse"])
+@pytest.mark.parametrize("job_name", ["sgd", "private", "deep", "deep_private", "coarse"])
 def test_bounds_enclose_the_metrics_of_predict(tmp_path, job_name):
     run = TrainedRun(tmp_path, job_name)
     check_ranking_bounds(run.metrics, run.scores[:, None], run.labels)

@@ -18,4 +18,4 @@ sends logits needs the option. The independent `secrecy` test found that a bank'
 bank consents. A run that an earlier release began has already given the banks the logits of its earlier steps.
 
 **Test.** `tests/cli/test_gradient_sharing.py::test_job_without_silo_weights_needs_no_option`, `tests/privacy/test_silo_view.py`,
-`tests/cluster/test_private_jobs.py`, `tests/nn/test_shared_loss.py` and `tests/mpc/test_floats.py`
+`tests/cluster/test_private_jobs.py` and `tests/nn/test_shared_loss.py`

@@ -2,7 +2,7 @@
 
 **Status.** Fixed for jobs that hide their logits. The others need every bank's consent.
 
-**Found by.** The inference measurements in [private-validation.md](../unreleased/private-validation.md). It is the
+**Found by.** The inference measurements in [private-validation.md](../private-validation.md). It is the
 validation half of [logits-without-consent.md](logits-without-consent.md).
 
 **Symptom.** With `model.silo = []`, a bank's validation logits of two consecutive steps gave the update between them, and so

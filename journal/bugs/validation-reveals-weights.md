@@ -9,7 +9,7 @@ scales. From the curve in its `validation.jsonl` it computed each step's weights
 differences another bank's fraud row (cosine 0.999, control 0.4).
 
 **Cause.** Every pooled metric is a function of the weights and of rows that a bank may choose. The
-[earlier measurements](../unreleased/private-validation.md) assumed ordinary validation rows.
+[earlier measurements](../private-validation.md) assumed ordinary validation rows.
 
 **Fix.** A job with `validation.interval` needs every bank's consent, and like one with `export_interval` it keeps the loss at the
 banks. The remaining validation precedes a release of the same weights. If that release is interrupted, each coordinator refuses a
@@ -20,9 +20,10 @@ depends on the chosen rows.
 The first fix missed a rewind of both servers past that validation, which the independent `hidden` test showed: training went on to a
 second model. Each silo now stores the validation in `release.v1` like a release, so the rules for a rewound release apply.
 
-**Cost.** Early stopping and learning curves need consent.
+**Cost.** Early stopping and learning curves need consent. Since the [integer loss](../integer-loss.md), that is the narrower
+`--allow-intermediate-validation`, and the loss stays on shares.
 
-**Test.** `tests/cli/test_gradient_sharing.py::test_job_is_refused_before_any_connection[validation-interval-silo]` and
+**Test.** `tests/cli/test_gradient_sharing.py::test_intermediate_validation_is_refused` and
 `tests/cluster/test_release.py::test_no_step_follows_the_validation_of_an_interrupted_release`.
 `tests/cluster/test_second_release.py::test_rewind_past_the_validation_of_an_interrupted_release` covers the rewind.
 `test_every_job_without_silo_weights_or_exports_needs_no_option` is expected to fail.

@@ -56,7 +56,7 @@ These are from reading, and were not reproduced. The first two are in the threat
   withheld from the banks. The replaced coordinator halts when it finds that it has more records.
 - **A streaming bank's range error** can precede the failing step by seconds. If an earlier step then aborts, it is not retried, so the run ends
   before the reference's last step.
-- **The coarse validation histogram** still gives an AUC of 0.57 to 0.66 for [membership in the validation rows](private-validation.md). Only the report's curve needs it.
+- **The coarse validation histogram** still gives an AUC of 0.57 to 0.66 for [membership in the validation rows](../private-validation.md). Only the report's curve needs it.
 
 ## Found sound
 

@@ -44,11 +44,11 @@ def test_estimate_covers_a_silo_with_child_processes(tmp_path):
     assert memory.estimate_silo_bytes(SplitModel(run.job), len(usages)) >= used_bytes
 
 
-def test_estimate_of_a_silo_includes_the_material_of_a_loss_on_shares(monkeypatch):
-    """A silo with 5,000 rows of such a batch was measured at 360 MB in one process."""
+def test_estimate_of_a_silo_includes_the_material_of_its_rows(monkeypatch):
+    """A silo with 5,000 rows of 77 KB each was measured at 360 MB in one process."""
     monkeypatch.setattr(memory, "read_memory_limits", lambda: MemoryLimits(*[300 * 10**6] * 2))
     options = {"has_silo_layers": False, "loss": {"type": "focal"}, "batch_size": 16384}
-    model = SplitModel(create_job(8, list_layers(1), **options))
+    model = SplitModel(create_job(8, list_layers(1350, 1), **options))
     with pytest.raises(ConfigError, match=r"silo process needs about 0\.\d+ GB"):
         memory.check_process_memory(model, "silo", silo_count=4)
     memory.check_process_memory(model, "silo", silo_count=14)
@@ -57,7 +57,7 @@ def test_estimate_of_a_silo_includes_the_material_of_a_loss_on_shares(monkeypatc
 def test_silo_checks_its_memory_again_with_its_share_of_the_batch(monkeypatch):
     monkeypatch.setattr(memory, "read_memory_limits", lambda: MemoryLimits(*[300 * 10**6] * 2))
     options = {"has_silo_layers": False, "loss": {"type": "focal"}, "batch_size": 16384}
-    model = SplitModel(create_job(8, list_layers(1), **options), worker_count=2)
+    model = SplitModel(create_job(8, list_layers(1350, 1), **options), worker_count=2)
 
     def count_processes(row_count):
         row_bytes = memory.estimate_silo_row_bytes(model, [row_count, 16384 - row_count], 0)

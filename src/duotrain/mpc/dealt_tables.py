@@ -3,7 +3,7 @@
 Once the servers have opened a few masked bits, any function of them is a table that the dealer can
 share, and each server reads its share at the opened index. A comparison has one such table per
 byte, and one round that merges all bytes. Each dealer function precedes the servers' counterpart.
-Clipping and the loss use them; see journal/compiled-circuits.md and journal/loss-on-shares.md.
+Clipping and the loss use them; see journal/compiled-circuits.md and journal/integer-loss.md.
 """
 
 from itertools import pairwise

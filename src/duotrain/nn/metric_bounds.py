@@ -11,7 +11,7 @@ from typing import Generic, NamedTuple
 
 import numpy as np
 
-from duotrain.config.job import Job, get_output_width
+from duotrain.config.job import Job, LinearSpec, get_output_width
 from duotrain.mpc.engine import Engine, T
 from duotrain.mpc.plain import PlainEngine
 from duotrain.nn.histograms import POSITION_BITS, encode_keys, sum_in_order
@@ -86,8 +86,12 @@ def compute_bounds(job: Job, histogram: Words) -> list[float]:
 
 
 def _count_margin_bins(job: Job) -> int:
-    """Without a silo matrix, `data.bins` enlarges the norm of the cut. See journal/bins.md."""
-    count = max(1, job.get_weight_limit() // _MAX_WEIGHT_LIMIT_PER_BIN)
+    """Each hidden server layer rounds its outputs; see journal/integer-loss.md.
+
+    Without a silo matrix, `data.bins` enlarges the norm of the cut. See journal/bins.md.
+    """
+    hidden_count = sum(isinstance(spec, LinearSpec) for spec in job.model.server) - 1
+    count = max(1, hidden_count, job.get_weight_limit() // _MAX_WEIGHT_LIMIT_PER_BIN)
     if get_output_width(job.model.silo, 0):
         return count
     added_norm = math.sqrt(len(job.data.numeric) * job.data.bin_count) / 2

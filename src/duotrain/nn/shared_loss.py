@@ -2,7 +2,7 @@
 
 The owner folds a row's label, weights, `unit` and dither into a few constants, none of which
 depends on the model. So it needs no logit. docs/numerics.md gives the distance from the gradient
-of losses.py, and journal/loss-on-shares.md the alternatives.
+of losses.py, and journal/integer-loss.md the alternatives.
 """
 
 import math

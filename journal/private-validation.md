@@ -1,6 +1,6 @@
 # Validation of a private job
 
-This entry describes commit 05ad4cc, which was never released. Its paths and links refer to that commit.
+The sections before "What the port changed" were measured at commit 05ad4cc, which was never released. Their paths refer to that commit.
 
 ## Problem
 
@@ -48,3 +48,23 @@ so they list nearly every fraud row's logit. With the released model, a bank sco
 Each row task turns a logit into a one-hot bin on shares. One parameter task then takes cumulative sums and divides by a table and two
 Goldschmidt iterations, which gives the earlier metrics to 7 decimals. It also propagates the sums' carries, because
 separate limbs would reveal more than their total.
+
+## What the port changed
+
+The conclusion above, that frequent validations are harmless, holds only for ordinary validation rows. A bank that
+[chooses its rows](bugs/validation-reveals-weights.md) computes the weights. Release 0.2.0 therefore treated `validation.interval` like a
+silo gradient: it needed `--allow-gradient-sharing`, and the banks got their logits in every step.
+
+| Option | Result |
+|---|---|
+| No consent, as in 05ad4cc | Reopens that leak |
+| Keep 0.2.0's rule | A bank that wants a learning curve must also accept logits in every step, any number of models and every other job |
+| A narrower option, and no release rules for such a job | The bank would also accept a second model and one below the minimums |
+| A narrower option, and the job stays private | Chosen |
+
+- `is_release` is the one place that says which records count as a release: every export, and a validation outside the interval.
+- The option is not in the silo's hello. A silo without it does not connect, and no validation opens without every bank's hello.
+- Early stopping ends a run at a step that no `[run]` table names, so the job's own stopping steps count as approved. A stop below
+  the minimums would leave a run that can neither continue nor be released, so a bank refuses such a job at its start.
+- The metrics on shares are those of 0.2.0, with their bounds. Those of 05ad4cc were not ported.
+- A job with `export_interval` has its steps' loss on shares, but validates at the banks. They get the models anyway, and so keep the sub-bins.

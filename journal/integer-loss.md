@@ -1,6 +1,6 @@
-# The loss on shares
+# The integer loss on shares
 
-This entry describes commit 05ad4cc, which was never released. Its paths and links refer to that commit.
+The sections before "What the port changed" were measured at commit 05ad4cc, which was never released. Their paths refer to that commit.
 
 ## Problem
 
