@@ -36,13 +36,14 @@ JOBS: dict[str, dict[str, Any]] = {
     },
     "no_silo_layers_adam": {
         "model": {"silo": []},
-        "validation": None,  # With an interval, the job would not hide its logits.
+        "validation": None,  # A validation on shares is slow.
         "training": {"optimizer": ADAM, "max_grad_norm": 0.1},
     },
     "two_hidden_layers_weighted_adam": {
         "model": {"server": list_layers(5, 3, 1), "loss": {"type": "bce", "pos_weight": 1000}},
         "training": {"optimizer": ADAM},
     },
+    "clipped_adopt": {"training": {"optimizer": {"type": "adopt"}, "max_grad_norm": 0.1}},
     "no_server_layers": {
         "model": {"silo": list_layers(8, 1), "server": []},
         "training": {"max_grad_norm": 0.1},

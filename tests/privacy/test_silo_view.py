@@ -99,6 +99,6 @@ def test_no_header_is_a_fingerprint_of_the_weights(tmp_path):
 
 
 def test_recording_shows_the_logits_of_a_job_that_reveals_them(tmp_path):
-    training = {"export_interval": 3}
-    workspace = create_job_workspace(tmp_path, "no_silo_layers_adam", training=training)
-    assert count_words(record_silo_messages(workspace))["TaskWords"] >= 3 * 192 + 200
+    model = {"server": list_layers(4, 2), "loss": {"type": "cross_entropy"}}
+    workspace = create_job_workspace(tmp_path, "no_silo_layers_adam", model=model)
+    assert count_words(record_silo_messages(workspace))["TaskWords"] >= 2 * (3 * 192 + 200)

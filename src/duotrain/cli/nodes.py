@@ -40,6 +40,7 @@ from duotrain.runtime.certificate_expiry import schedule_expiry_warnings
 from duotrain.runtime.memory import check_process_memory
 from duotrain.runtime.open_files import check_file_limit
 from duotrain.runtime.options import (
+    CACHE_DIRECTORY_NAME,
     DEFAULT_ABSENCE_TIMEOUT_SECONDS,
     DEFAULT_LINGER_SECONDS,
     DEFAULT_REJOIN_TIMEOUT_SECONDS,
@@ -89,6 +90,10 @@ RejoinTimeoutOption = Annotated[
         help="After the run has ended, how long to wait for a node that is known to be down.",
     ),
 ]
+CoordinatorReplicaOption = Annotated[
+    int,
+    Option("--replica", min=0, max=1, help="1 runs the standby, in a state directory of its own."),
+]
 VerifyOption = Annotated[
     bool,
     Option("--verify", help="Take part in the verification of the run in --state-dir."),
@@ -101,6 +106,7 @@ def start_orchestrator(
     consortium: ConsortiumOption = DEFAULT_CONSORTIUM,
     identity: IdentityOption,
     state_directory: StateDirectoryOption,
+    replica: CoordinatorReplicaOption = 0,
     steps: StepsOption = None,
     absence_timeout: Annotated[
         float,
@@ -118,19 +124,13 @@ def start_orchestrator(
     verifies: VerifyOption = False,
 ) -> None:
     """Run the coordinator of the orchestrator, the server that sequences steps."""
-    from duotrain.coordinator.process import run_coordinator
-
     options = _load_options(
         job, consortium, identity, state_directory, bind, metrics, steps, linger
     )
     options = dataclasses.replace(
         options, absence_timeout_seconds=absence_timeout, rejoin_timeout_seconds=rejoin_timeout
     )
-    _check_role(options, "orchestrator")
-    if verifies:
-        _run_verification(options, "orchestrator")
-        return
-    _run_node(options, "orchestrator", lambda monitor: run_coordinator(options, 0, monitor))
+    _start_coordinator(options, 0, replica, verifies)
 
 
 def start_helper(
@@ -139,6 +139,7 @@ def start_helper(
     consortium: ConsortiumOption = DEFAULT_CONSORTIUM,
     identity: IdentityOption,
     state_directory: StateDirectoryOption,
+    replica: CoordinatorReplicaOption = 0,
     steps: Annotated[
         int | None,
         Option("--steps", min=0, help="Approve an early end, with a release, at this step."),
@@ -150,17 +151,33 @@ def start_helper(
     verifies: VerifyOption = False,
 ) -> None:
     """Run the coordinator of the helper, the second server."""
-    from duotrain.coordinator.process import run_coordinator
-
     options = _load_options(
         job, consortium, identity, state_directory, bind, metrics, steps, linger
     )
     options = dataclasses.replace(options, rejoin_timeout_seconds=rejoin_timeout)
-    _check_role(options, "helper")
+    _start_coordinator(options, 1, replica, verifies)
+
+
+def _start_coordinator(
+    options: NodeOptions, server_index: int, replica_index: int, verifies: bool
+) -> None:
+    from duotrain.coordinator.process import run_coordinator
+
+    role = _check_role(options, SERVER_ROLES[server_index])
+    if verifies and replica_index:
+        raise ConfigError(
+            "a verification has no standby; omit --replica, and run it at the server's `address`"
+        )
     if verifies:
-        _run_verification(options, "helper")
+        _run_verification(options, role)
         return
-    _run_node(options, "helper", lambda monitor: run_coordinator(options, 1, monitor))
+    if replica_index and options.consortium.servers[server_index].standby is None:
+        raise ConfigError(
+            f"--replica is 1, but the consortium file has no standby for the {role}; "
+            f"add one with `duotrain consortium --{role}-standby HOST:PORT`"
+        )
+    options = dataclasses.replace(options, replica_index=replica_index)
+    _run_node(options, role, lambda monitor: run_coordinator(options, server_index, monitor))
 
 
 def start_worker(
@@ -199,7 +216,7 @@ def start_silo(
     consortium: ConsortiumOption = DEFAULT_CONSORTIUM,
     identity: IdentityOption,
     state_directory: StateDirectoryOption,
-    data: Annotated[Path, Option("--data", help="This silo's Parquet or CSV file.")],
+    data: Annotated[Path, Option("--data", help="This silo's Parquet or CSV file or s3:// URL.")],
     validation: ValidationOption = None,
     allows_gradient_sharing: GradientSharingOption = False,
     allows_intermediate_validation: IntermediateValidationOption = False,
@@ -224,6 +241,8 @@ def start_silo(
     verifies: VerifyOption = False,
 ) -> None:
     """Run a data owner's node. It only makes outbound connections."""
+    from duotrain.commit.silo_head import SiloDisk
+    from duotrain.data.object_store import fetch_tables, is_s3_path
     from duotrain.silo.process import run_silo
 
     options = _load_options(job, consortium, identity, state_directory, None, metrics)
@@ -240,18 +259,23 @@ def start_silo(
 
     async def run_checked_silo(monitor: Monitor) -> None:
         check_plaintext(options.job, allows_plaintext)
-        refusal = None
-        if isinstance(options.job.model.loss, MseSpec):
-            from duotrain.commit.silo_head import SiloDisk
-            from duotrain.target_trial import find_target_refusal
-
-            # The silo may end during the trial, and `audit` fails a directory without a head file.
+        is_mse = isinstance(options.job.model.loss, MseSpec)
+        if is_mse or is_s3_path(data) or (validation and is_s3_path(validation)):
+            # The silo may end before it runs, and `audit` fails a directory without a head file.
             SiloDisk(options.state_directory, is_locked=True).close()
             monitor.set_state("preparing")
+        cache_directory = options.state_directory / CACHE_DIRECTORY_NAME
+        data_path, validation_path = await run_in_daemon_thread(
+            lambda: fetch_tables(data, validation, cache_directory)
+        )
+        refusal = None
+        if is_mse:
+            from duotrain.target_trial import find_target_refusal
+
             refusal = await run_in_daemon_thread(
-                lambda: find_target_refusal(options.job, data, options.state_directory)
+                lambda: find_target_refusal(options.job, data_path, options.state_directory)
             )
-        await run_silo(options, data, validation, replica, processes, monitor, refusal)
+        await run_silo(options, data_path, validation_path, replica, processes, monitor, refusal)
 
     _run_node(options, "silo", run_checked_silo)
 
@@ -349,7 +373,9 @@ def _run_node(options: NodeOptions, role: str, run: Callable[[Monitor], Awaitabl
                     compile_circuits(model)
                 if role != "silo":
                     consortium = options.consortium
-                    check_file_limit(len(consortium.silos), len(consortium.helper.workers))
+                    has_standby = any(server.standby for server in consortium.servers)
+                    silo_count = len(consortium.silos) * (1 + has_standby)  # For the roles.
+                    check_file_limit(silo_count, len(consortium.helper.workers))
                 schedule_expiry_warnings(options, monitor)
                 await run(monitor)
             except ExceptionGroup as group:

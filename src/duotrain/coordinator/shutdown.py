@@ -33,6 +33,8 @@ from duotrain.runtime.run_end import POLL_SECONDS, RunEndFile, wait_until_idle
 from duotrain.training.schedule import get_stop_step
 
 MIN_REPORTED_SECONDS = 0.5
+TAKEOVER_TIMEOUT_SECONDS = 5.0
+"""How long the silos stay after the end, in case the helper's standby needs their votes."""
 
 
 class Shutdown:
@@ -71,6 +73,7 @@ class Shutdown:
         self._initial_head_hash: bytes | None = None
         self._has_peer_message = False
         self._has_progressed = False
+        self._may_need_votes = self._is_orchestrator and bool(options.consortium.helper.standby)
         self._pending = PendingNodes(options.state_directory)
         self._expired_names: set[str] = set()
         self._silo_names = {silo.name for silo in options.consortium.silos}
@@ -83,6 +86,9 @@ class Shutdown:
             return False
         head = self._ledger.head
         return head is not None and (head.kind, head.step) == ("export", self._run_end.step)
+
+    def find_run_end(self) -> messages.RunEnded | None:
+        return self._run_end if self.has_ended else None
 
     def record_end(self, run_end: messages.RunEnded) -> None:
         """Only the orchestrator can tell from its arguments whether a stopped run resumes."""
@@ -113,7 +119,7 @@ class Shutdown:
                 raise ProtocolViolation("the helper ended the run before the job's last step")
             self.record_end(message)
         if self._is_orchestrator or isinstance(message, messages.Finish):
-            self._has_peer_message = True
+            self._has_peer_message, self._may_need_votes = True, False
             self._changes.notify()
 
     def add_replica(self, connection: Connection) -> None:
@@ -136,6 +142,7 @@ class Shutdown:
         return (
             self._is_orchestrator
             and self.has_ended
+            and not self._may_need_votes
             and hello.export_hash == self._ledger.head_hash
             and (setup := self._ledger.get_latest("setup")) is not None  # It may await a repair.
             and is_in_roster(setup, silo.peer_name, hello.table_digest)
@@ -160,12 +167,16 @@ class Shutdown:
 
         def handle_message(link: SiloLink, message: Any) -> None:
             self._record_progress(link.connection)
-            if self._is_orchestrator and link.applied.index == self._ledger.record_count - 1:
+            is_current = link.applied.index == self._ledger.record_count - 1
+            if self._is_orchestrator and is_current and not self._may_need_votes:
                 self.finish_replica(link.connection)
 
+        if self._ledger.mirror is not None:  # A successor must not wait for silos that have exited.
+            await self._ledger.mirror.flush_state()
         self._peer.send(self._run_end)
         silos.on_message = handle_message
         silos.allow_early_welcome()
+        await self._changes.wait_until(lambda: not self._may_need_votes)
         for link in silos.iterate_links():
             handle_message(link, None)
         await asyncio.Event().wait()
@@ -174,11 +185,17 @@ class Shutdown:
         """Return when the coordinator may exit."""
 
         def is_complete() -> bool:
-            self._workers.set_run_end(self._run_end if self.has_ended else None)
+            self._workers.set_run_end(self.find_run_end())
             return self.has_ended and not self._get_awaited_names()
 
         has_ended = self._changes.wait_until(lambda: self.has_ended)
         await run_first(has_ended, self._track_nodes(), self._restore_suspended_end())
+        if self._may_need_votes:
+            await self._changes.wait_with_timeout(
+                lambda: not self._may_need_votes, TAKEOVER_TIMEOUT_SECONDS
+            )
+            self._may_need_votes = False
+            self._changes.notify()
         await run_first(
             self._track_nodes(self._options.rejoin_timeout_seconds),
             self._changes.wait_until(is_complete),
@@ -204,7 +221,7 @@ class Shutdown:
             nonlocal replica_count
             previous_count, replica_count = replica_count, len(self._seen_replicas)
             has_silos = self.silos is not None and all(self.silos.links)
-            has_every_party = has_silos and not self._workers.get_missing_names()
+            has_every_party = has_silos and self._workers.has_worker
             has_arrival = replica_count > previous_count
             return has_every_party or has_arrival or self._ledger.has_pending_record()
 

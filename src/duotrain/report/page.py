@@ -61,7 +61,7 @@ def write_report_page(
     if other_directories is None:
         run = RunDirectory(state_directory.resolve().parent)
         is_local_run = run.lock_path.exists()
-        other_directories = [run.path / name for name in SERVER_NAMES] if is_local_run else []
+        other_directories = [*map(run.find_active_directory, SERVER_NAMES)] if is_local_run else []
     directories = list(dict.fromkeys(p.resolve() for p in [state_directory, *other_directories]))
     events = _read_node_events([path for path in directories if not path.is_file()])
     validations = _read_validations(state_directory)  # A chain that is read later has them all.
