@@ -68,3 +68,61 @@ Relative L2 distance from float64 at seed 7, from `benchmarks/accuracy.py`. The 
 
 The deep model misses the first tolerance. The new loss was the first suspect, but the float64 loss gives the same
 distance, so the cause is the plan with truncations.
+
+## What the port changed
+
+Release 0.2.0 [emulated float64 on shares](loss-on-shares.md), in 377 rounds. That code is deleted. Other jobs kept the machine busy during all of these measurements.
+
+- **Stored runs.** The integer loss starts with setup version 6. A stored private run has the float64 integers, which the banks compute
+  from their logits. The first plan was to treat it as a job that needs consent. But then a bank could not restart to fetch a finished run's model, and a
+  data error, which makes a silo try the earlier versions, would have surfaced as a demand for consent. So `is_private` depends only on the job,
+  and `check_logits` refuses the steps of such a run, at both coordinators and at the bank.
+- **Stored private runs are not fused**, because a fused step stores other terms than the gradient.
+- **Row weights** enter the factor that the bank already supplies. The slope of `mse` is now rounded with dither, so a small weight has no bias.
+- **Each chunk is still answered** with an empty message, so jobs that are not streamed keep their bound on a worker's memory.
+- **Validation** stays that of 0.2.0; see [private-validation.md](private-validation.md).
+
+@@RATES@@
+### The deep model's distance
+
+The cause is the rounding of the hidden activations to 2^-14 of the input's norm, which switches ReLUs. The table has the distance from float64 at step 100,
+for 128-64-32-1 on 420,000 rows. The control is float64 with its initial weights rounded once.
+
+| Change | No bins, seeds 7, 8, 9 | 7 bins, seeds 7, 8 |
+|---|---|---|
+| None | 1.7e-4, 2.2e-4, 1.7e-4 | 5.0e-4, 6.7e-4 |
+| Dithered hidden gradients, which was the first guess | 1.7e-4, 2.2e-4, 1.7e-4 | |
+| Two more bits in the weights | 1.7e-4, 2.2e-4, 1.7e-4 | |
+| Two more bits in the activations | | 1.5e-4, 1.9e-4 |
+| Control | 7.3e-5, 7.2e-5, 7.6e-5 | 1.5e-4, 1.4e-4 |
+
+The two bits would meet the benchmark job's tolerance of 2e-4, barely. They were not taken, because they come out of the hidden activations' limit, which would fall from 512 to 128 times
+the input's norm. On the card transactions, a model with five hidden layers reached 23 times after 3,000 steps, and each of its last layers multiplied that by 2 to 3.
+A refused run is worse than a distance that costs no accuracy. Raising the limit as well needs a rounded norm check with more rounds, which was not tried.
+
+### The margin of the metrics' bounds
+
+The same rounding moved validation rows beyond the [margin](metric-bounds.md), and only their own bank saw it. The table has the largest logit error among 87,388 card
+transactions, in units of the margin of a shallow job without bins, after 3,000 AdamW steps (8,000 with 48 bins).
+
+| Server layers | Bins | Largest error | Old factor | Rows outside | New factor |
+|---|---|---|---|---|---|
+| 128-1 | 0 | 0.23 | 1 | 0 | 1 |
+| 64-32-1 | 0 | 1.05 | 1 | 1 | 2 |
+| 64-64-32-1 | 0 | 1.79 | 1 | 154 | 3 |
+| 64-64-64-64-32-1 | 0 | 3.76 | 1 | 3,097 | 5 |
+| 64-64-32-1 | 8 | 1.64 | 3 | 0 | 3 |
+| 64-64-32-1, two seeds | 48 | 1.89, 2.00 | 6 | 0 | 6 |
+
+The factor is now at least the number of hidden server layers. That also covers the 2.39 of [bins.md](bins.md). It is fitted, not proved, so each bank still checks its rows.
+
+### The recommended job
+
+It is that of [bins.md](bins.md), whose settings were chosen on the validation rows, without `validation.interval`. So it needs no consent. `duotrain reference` on 14 banks gave:
+
+| Seed | Average precision, validation rows | Test rows |
+|---|---|---|
+| 1 | 0.9659 | 0.9688 |
+| 2 | 0.9624 | 0.9685 |
+
+No setting was changed after these runs, and the test rows were scored once.

@@ -55,8 +55,9 @@ def test_servers_see_only_uniform_words(tmp_path, job_name):
     assert checks.find_misrouted_messages(capture) == []
     if job_name != "no_server_layers":
         branch_names = capture.get_branch_names()
-        assert branch_names >= {"second chunk of a route", "shard moved"}
-        has_loss_on_shares = job_name == "no_silo_layers_adam"
+        assert "shard moved" in branch_names
+        has_loss_on_shares = job_name == "no_silo_layers_adam"  # Its chunks hold a whole route.
+        assert ("second chunk of a route" in branch_names) != has_loss_on_shares
         assert ("narrow upload" in branch_names) != has_loss_on_shares
     if job_name == "clipped_sgd":
         for messages in capture.messages.values():

@@ -37,7 +37,7 @@ class _CountingEngine(ServerEngine):
     """Is its own `ServerLink`, whose peer returns each message. The others are for the owner."""
 
     def __init__(self, ring: Ring, unit_count: int) -> None:
-        super().__init__(1, 0, Stream(Seed.generate()), self, ring)
+        super().__init__(1, 0, Stream(Seed.generate().derive("dry run")), self, ring)
         self.cost = Cost()
         self._bytes_per_word = WORD_BYTES / unit_count
         self._last_words: Words = np.empty(0, np.int64)
