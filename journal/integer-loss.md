@@ -50,7 +50,7 @@ one-hot vector of 256 bytes. An additive one would take 16 KB. The comparisons w
 The hidden layer stays in the fused layers' narrow ring, and only the output is lifted to 64 bits. The narrow ring saves
 bytes, not much time: a product at 43 bits took 0.50 ms against 0.56 ms with AVX-512, and 1.38 against 1.69 ms with AVX2.
 The first version opened each hidden unit twice, for its sign and for its product. Opening the low bits once (324470a) cut
-the bytes between the servers from 9,117 to 7,933 per row, and [selecting by the signs](streaming.md#each-change-by-itself) to 6,557.
+the bytes between the servers from 9,117 to 7,933 per row, and selecting by the signs to 6,557.
 
 A deep model, 270-128-64-32-1, takes 38 rounds and 26.6 KB per row. Its last rounds are range checks, which the next step does not await.
 
@@ -82,7 +82,6 @@ Release 0.2.0 [emulated float64 on shares](loss-on-shares.md), in 377 rounds. Th
 - **Each chunk is still answered** with an empty message, so jobs that are not streamed keep their bound on a worker's memory.
 - **Validation** stays that of 0.2.0; see [private-validation.md](private-validation.md).
 
-@@RATES@@
 ### The deep model's distance
 
 The cause is the rounding of the hidden activations to 2^-14 of the input's norm, which switches ReLUs. The table has the distance from float64 at step 100,
