@@ -40,7 +40,8 @@ def wait_for_early_start(run, held_step):
 @each_policy
 def test_each_worker_dies_while_it_holds_a_shard(tmp_path, policy):
     """The job clips, which a silo measures under "wait" and the servers under "defer"."""
-    with start_run(create_divided_workspace(tmp_path, policy), worker_count=2) as run:
+    workspace = create_divided_workspace(tmp_path, policy)
+    with start_run(workspace, worker_count=2, has_fixed_members=True) as run:
         assert len(SplitModel(run.job, 2).shards) == 2
         for index, name in enumerate(name for name in run.nodes if "/" in name):
             run.advance_to(3 * index + 2)
@@ -64,7 +65,9 @@ def test_workers_on_separate_hosts_die_while_shards_move(tmp_path, policy):
 
 @pytest.mark.parametrize("server_name", SERVER_NAMES)
 def test_lost_link_between_sibling_workers(tmp_path, server_name):
-    with start_run(create_divided_workspace(tmp_path), worker_count=2, has_proxy=True) as run:
+    """The heartbeat timeout ends the link. With a spare worker, training would not wait for it."""
+    options = {"worker_count": 2, "has_proxy": True, "has_fixed_members": True}
+    with start_run(create_divided_workspace(tmp_path), **options) as run:
         target = getattr(run.consortium, server_name).workers[0]
         run.advance_to(3)
         run.proxy.block_direction(server_name, server_name, target)
@@ -149,7 +152,7 @@ def test_collector_groups_survive_the_loss_of_a_collector(tmp_path, policy):
     row_counts = [20] * (MAX_UNGROUPED_SILO_COUNT + 1)
     training = {"steps": 12, "batch_size": 66, "max_grad_norm": 0.1, "straggler_policy": policy}
     workspace = create_workspace(tmp_path, row_counts, {"training": training})
-    with start_run(workspace, worker_count=2) as run:
+    with start_run(workspace, worker_count=2, has_fixed_members=True) as run:
         run.advance_to(4)
         run.control.add_kill("helper/worker-1", "before receive ReleasedPart")
         run.control.add_kill("helper/worker-1", "after send PartialSum silo")

@@ -132,7 +132,8 @@ def test_kill_of_a_shards_owner_around_each_sibling_message(
 ):
     names = [*EXPECTED_SIBLING_MESSAGES[worker_index, verb]]
     names.append("StoredShare clip_factor" if verb == "receive" else "ResultShare gradient")
-    with start_run(create_workspace(tmp_path, (200, 200), DIVIDED_JOB), worker_count=2) as run:
+    workspace = create_workspace(tmp_path, (200, 200), DIVIDED_JOB)
+    with start_run(workspace, worker_count=2, has_fixed_members=True) as run:
         run.advance_to(1)
         for name in names:
             run.control.add_kill(f"{server_name}/worker-{worker_index}", f"* {verb} {name}")

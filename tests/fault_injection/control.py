@@ -28,6 +28,8 @@ class Control:
         self.preload_path = directory / "preload.so"
         self.checkpoint_hold_path = directory / "hold_checkpoints"
         """While this file exists, the orchestrator does not begin to commit a checkpoint."""
+        self.fixed_members_path = directory / "fixed_members"
+        """While this file exists, the orchestrator waits for every worker."""
         self.straggler_flag_path = directory / "straggler_hooks"
         self.minimums_path = directory / "release_minimums"
         """A node that starts while this file exists installs the hooks of stragglers.py."""

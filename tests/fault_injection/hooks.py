@@ -84,6 +84,7 @@ class Hooks:
             self._hook_server_disk()
         if role == "orchestrator":
             self._hook_step_limit()
+            self._hook_membership()
 
     def _record_event(self, event: str, **fields: object) -> None:
         header = {"node": self._node_name, "process_id": os.getpid(), "time": time.time()}
@@ -204,6 +205,14 @@ class Hooks:
             while record.kind == "checkpoint" and self._control.checkpoint_hold_path.exists():
                 await asyncio.sleep(0.005)
             await original(ledger, record)
+
+    def _hook_membership(self) -> None:
+        from duotrain.coordinator.membership import Membership
+
+        @wrap_function(Membership, "_set_members")
+        def set_members(original, *arguments):
+            if not self._control.fixed_members_path.exists():
+                original(*arguments)
 
     def _hook_silo(self) -> None:
         from duotrain import model_file

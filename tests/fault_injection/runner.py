@@ -334,14 +334,20 @@ def create_run(
     has_proxy: bool = False,
     planted_bug: str = "",
     has_separate_hosts: bool = False,
+    has_fixed_members: bool = False,
 ) -> Iterator[FaultRun]:
-    """Yield a run with no node started and a step limit of 0. No node outlives the context."""
+    """Yield a run with no node started and a step limit of 0. No node outlives the context.
+
+    has_fixed_members is for a test that needs each worker to have work in every step.
+    """
     with contextlib.ExitStack() as cleanup:
         addresses = cleanup.enter_context(reserve_addresses(2 + 2 * worker_count))
         if has_separate_hosts:
             addresses = assign_separate_hosts(addresses)
         proxy = cleanup.enter_context(contextlib.closing(Proxy())) if has_proxy else None
         run = FaultRun(workspace, addresses, proxy, planted_bug)
+        if has_fixed_members:
+            run.control.fixed_members_path.touch()
         cleanup.callback(lambda: run.stop_nodes(*run.nodes))
         yield run
 

@@ -27,6 +27,8 @@ from duotrain.training.topology import MAX_WORKER_WEIGHT, is_balanced
 TICK_SECONDS = 0.025
 RETURN_GRACE_SECONDS = 0.5
 """Once a pair of workers is available after a time without one, the others get this long."""
+NEW_RUN_GRACE_SECONDS = 15.0
+"""The same before the setup, when the operators are still starting their processes."""
 CHANGE_GRACE_SECONDS = 0.1
 """After a worker's removal, the silos' reports of that loss are still arriving."""
 PROBE_INTERVAL_SECONDS = 0.25
@@ -215,8 +217,10 @@ class Membership:
         if has_reports:
             faulty_links = self._faults.list_faulty_links({*COORDINATORS, *self._workers})
             members = choose_workers(self._workers, faulty_links, self.members)
-        grace_end_time = min(self._grace_end_time, now + RETURN_GRACE_SECONDS)
-        self._grace_end_time = grace_end_time if members else math.inf
+        seconds = (
+            RETURN_GRACE_SECONDS if self._context.ledger.record_count else NEW_RUN_GRACE_SECONDS
+        )
+        self._grace_end_time = min(self._grace_end_time, now + seconds) if members else math.inf
         if now >= self._grace_end_time:
             if self._faults.closed_links.isdisjoint(down_links):
                 self._faults.record_timeout()

@@ -41,7 +41,7 @@ MAX_BUSY_SECONDS = 600.0
 """A computation that blocks the event loop for longer counts as an infinite loop."""
 
 SERVER_POLL_SECONDS = 0.1
-SERVER_PING_LIMITS = PingLimits(0.2, 0.35, SERVER_POLL_SECONDS)
+SERVER_PING_LIMITS = PingLimits(0.1, 0.35, SERVER_POLL_SECONDS)
 """For a coordinator's connections to its workers and to the other coordinator."""
 SILO_PING_LIMITS = PingLimits(0.5, 0.5)
 """For a silo's connections to the workers and the helper. It polls when it answers a Ping."""
