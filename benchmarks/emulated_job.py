@@ -3,19 +3,24 @@
     python benchmarks/emulated_job.py WORK --links mixed --tree . --tree ../release --runs 3
     python benchmarks/emulated_job.py WORK --link 'bank-0[45]' up_mbit=20,loss_percent=0.1
     python benchmarks/emulated_job.py WORK --change 20 bank-05 up_mbit=50 --congestion-control cubic
+    python benchmarks/emulated_job.py WORK --fault 20 'helper-worker-[13]' stop
 
 The settings of a link are delay_ms (one way, to the network's centre), up_mbit, down_mbit, queue_ms
-and loss_percent. The default job is the benchmark job, with fewer banks and rows per batch.
+and loss_percent. The faults are kill, stop (a silent loss) and slow (stopped for two thirds of the
+time). The default job is the benchmark job, with fewer banks and rows per batch.
 """
 
 import argparse
 import dataclasses
 import fnmatch
 import itertools
+import resource
 import shutil
 import signal
 import sys
+import threading
 import time
+from functools import partial
 from pathlib import Path
 
 import numpy as np
@@ -42,6 +47,8 @@ BANK_LINKS = {
 }
 SLOW_BANK_LINK = LinkSettings(8.75, 100, 100)
 SLOW_BANK_FRACTION = 4 / 14
+FAULT_SIGNALS = {"kill": signal.SIGKILL, "stop": signal.SIGSTOP}
+RUNNING_SECONDS = 0.005
 
 
 def parse_assignments(text):
@@ -54,6 +61,33 @@ def change_links(network, pattern, assignments):
     values = {key: float(value) for key, value in parse_assignments(assignments).items()}
     for party in map(network.parties.get, names):
         party.settings = dataclasses.replace(party.settings, **values)
+
+
+def inject_fault(deployment, pattern, fault):
+    """The fault lasts until the end of the run."""
+    nodes = [node for node in deployment.processes if fnmatch.fnmatch(node.name, pattern)]
+    if not nodes or fault not in (*FAULT_SIGNALS, "slow"):
+        sys.exit(f"{pattern!r} must match a node, and {fault!r} must be kill, stop or slow")
+    processes = [deployment.processes[node] for node in nodes]
+    deployment.faulty_nodes.update(nodes)
+
+    def throttle_processes():
+        while any(process.poll() is None for process in processes):
+            for number, factor in (signal.SIGSTOP, 2), (signal.SIGCONT, 1):
+                for process in processes:
+                    process.send_signal(number)
+                time.sleep(factor * RUNNING_SECONDS)
+
+    if fault == "slow":
+        threading.Thread(target=throttle_processes, daemon=True).start()
+    else:
+        for process in processes:
+            process.send_signal(FAULT_SIGNALS[fault])
+
+
+def read_child_cpu_seconds():
+    usage = resource.getrusage(resource.RUSAGE_CHILDREN)
+    return usage.ru_utime + usage.ru_stime
 
 
 def create_network(arguments, silo_names):
@@ -91,24 +125,28 @@ def wait_until(deployment, condition):
 
 def measure_run(arguments, deployment, network):
     """Return the run's figures as one line."""
-    changes = sorted((int(step), *change) for step, *change in arguments.change)
+    actions = [(partial(change_links, network), item) for item in arguments.change]
+    actions += [(partial(inject_fault, deployment), item) for item in arguments.fault]
+    changes = [(int(step), partial(action, *values)) for action, (step, *values) in actions]
+    start_cpu_seconds = read_child_cpu_seconds()
     with network.connect_parties(arguments.mtu, arguments.congestion_control, arguments.machines):
         try:
             for node in deployment.nodes:
                 deployment.start_node(node, network.parties[node.party_name].command_prefix)
-            for change_step, *change in changes:
+            for change_step, apply_change in sorted(changes, key=lambda change: change[0]):
                 wait_until(deployment, lambda step, limit=change_step: step >= limit)
-                change_links(network, *change)
+                apply_change()
             wait_until(deployment, lambda _: all(deployment.list_digests()))
             counts = {n: party.read_retransmission_count() for n, party in network.parties.items()}
         finally:
             deployment.stop_nodes()
+    cpu_seconds = read_child_cpu_seconds() - start_cpu_seconds
     times = deployment.tree.read_commit_times(deployment.directory / "orchestrator")
     drop_count = sum(p.uplink.drop_count + p.downlink.drop_count for p in network.parties.values())
     top_name = max(counts, key=counts.get)
     line = (
         f"{deployment.describe_commits(times)}, retransmissions {sum(counts.values())} "
-        f"({top_name}: {counts[top_name]}), drops {drop_count}, "
+        f"({top_name}: {counts[top_name]}), drops {drop_count}, CPU {cpu_seconds:.1f} s, "
         f"emulator lateness p99 {1e3 * np.percentile(network.lateness_samples, 99):.1f} ms"
     )
     edges = sorted({0, *(change[0] for change in changes), len(times)})
@@ -162,6 +200,7 @@ def main():
     for name, metavar, help_text in (
         ("link", ("PARTIES", "KEY=VALUE,..."), "set the links of the parties that match a glob"),
         ("change", ("STEP", "PARTIES", "KEY=VALUE,..."), "the same, once STEP has committed"),
+        ("fault", ("STEP", "NODES", "FAULT"), "inject FAULT into the nodes that match a glob"),
         ("replace", ("OLD", "NEW"), "edit the job file's text"),
     ):
         parser.add_argument(

@@ -92,6 +92,7 @@ class Deployment:
     identity_directory: Path
     first_port: int = 7000
     processes: dict[Node, subprocess.Popen] = field(default_factory=dict)
+    faulty_nodes: set[Node] = field(default_factory=set)
 
     def write_files(self, job_text):
         self.directory.mkdir(parents=True, exist_ok=True)
@@ -131,7 +132,7 @@ class Deployment:
         return [
             f"{node.name} exited with {status}: {self.get_log_path(node).read_text()[-300:]}"
             for node, process in self.processes.items()
-            if (status := process.poll())
+            if (status := process.poll()) and node not in self.faulty_nodes
         ]
 
     def list_digests(self):

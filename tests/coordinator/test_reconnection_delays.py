@@ -59,7 +59,7 @@ def test_backoff_is_long_only_for_many_silos_or_a_refusal(
 
 @pytest.mark.parametrize(
     ("tick_count", "has_new_bytes", "expected_seconds"),
-    [(0, False, REPLACEMENT_TIMEOUT_SECONDS), (8, False, 0.5), (20, False, 0), (20, True, 1)],
+    [(0, False, REPLACEMENT_TIMEOUT_SECONDS), (8, False, 0.4), (20, False, 0), (20, True, 1)],
 )
 def test_earlier_silence_counts_toward_the_replacement_of_a_connection(
     tick_count, has_new_bytes, expected_seconds
