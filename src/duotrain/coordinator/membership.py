@@ -172,7 +172,7 @@ class Membership:
         return msgspec.structs.replace(
             pong,
             is_ready=pong.is_ready and self.members.isdisjoint(pong.closed),
-            is_stalled=pong.is_stalled or not self.members.isdisjoint(pong.silent),
+            is_stalled=pong.is_stalled or not self.members.isdisjoint(nodes),
         )
 
     def add_link(self, link: SiloLink) -> None:
