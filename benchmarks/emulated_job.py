@@ -127,14 +127,10 @@ def wait_until(deployment, condition):
 
 def measure_run(arguments, deployment, network):
     """Return the run's figures as one line."""
-<<<<<<< HEAD
     actions = [(partial(change_links, network), item) for item in arguments.change]
     actions += [(partial(inject_fault, deployment), item) for item in arguments.fault]
     changes = [(int(step), partial(action, *values)) for action, (step, *values) in actions]
     start_cpu_seconds = read_child_cpu_seconds()
-    with network.connect_parties(arguments.mtu, arguments.congestion_control, arguments.machines):
-=======
-    changes = sorted((int(step), *change) for step, *change in arguments.change)
     with (
         network.connect_parties(arguments.mtu, arguments.congestion_control, arguments.machines),
         contextlib.ExitStack() as proxies,
@@ -142,7 +138,6 @@ def measure_run(arguments, deployment, network):
         for name in SERVER_NAMES if deployment.public_port else ():
             prefix = network.parties[name].command_prefix
             proxies.enter_context(deployment.run_haproxy(name, prefix))
->>>>>>> main
         try:
             for node in deployment.nodes:
                 deployment.start_node(node, network.parties[node.party_name].command_prefix)

@@ -348,8 +348,9 @@ class Worker:
 
     def _publish_state(self) -> None:
         """A worker does not wait for those that the attempts omit."""
-        nodes = [n for n in self._prober.report.closed if has_weight(self._newest_weights, n)]
-        if names := [get_node_name(self._options.consortium, node) for node in nodes]:
+        closed = self._prober.report.closed
+        if any(has_weight(self._newest_weights, node) for node in closed):
+            names = [get_node_name(self._options.consortium, node) for node in closed]
             self._monitor.set_state("connecting", names)
         else:
             publish_wait(self._monitor, self._waiting)
