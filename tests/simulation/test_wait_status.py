@@ -64,14 +64,17 @@ def test_workers_name_a_bank_that_is_down(step_count):
 @pytest.mark.parametrize("worker_count", [1, 2])
 @pytest.mark.parametrize("server_name", SERVER_NAMES)
 def test_lost_worker_is_named_by_every_node(server_name, worker_count):
-    lost_name = f"{server_name}/worker-{worker_count - 1}"
+    """Training waits only once the server has no worker left."""
+    lost_names = [f"{server_name}/worker-{index}" for index in range(worker_count)]
     with start_run(worker_count=worker_count) as run:
         run.advance_by(6)
-        run.stop_node(lost_name)
-        expect_status(run, [lost_name], [name for name in run.nodes if "/" not in name])
-        for name in run.nodes.keys() - {lost_name}:
-            assert run.get_awaited_names(name) == [lost_name], name
-        run.restart_node(lost_name)
+        for name in lost_names:
+            run.stop_node(name)
+        expect_status(run, lost_names, [name for name in run.nodes if "/" not in name])
+        for name in run.nodes.keys() - lost_names:
+            assert run.get_awaited_names(name) == lost_names, name
+        for name in lost_names:
+            run.restart_node(name)
         expect_training(run)
 
 
