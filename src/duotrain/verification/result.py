@@ -3,7 +3,7 @@
 import contextlib
 from collections.abc import Iterable
 from pathlib import Path
-from typing import Literal
+from typing import Any, Literal
 
 import msgspec
 
@@ -46,7 +46,7 @@ class VerificationResult(msgspec.Struct, frozen=True, forbid_unknown_fields=True
     model_digest: str
     model_file_hash: str
     replay_digest: str = ""
-    validation: dict[str, float | None] = {}
+    validation: dict[str, Any] = {}
 
     def has_same_subject(self, other: "VerificationResult") -> bool:
         """Return whether both results are one bank's, for one head and one model file."""
