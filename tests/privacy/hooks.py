@@ -191,6 +191,14 @@ def _zero_masks(recorder: Recorder, server_index: int) -> None:
             stream._encryptor = _IdentityCipher()
 
 
+def _zero_all_streams(recorder: Recorder) -> None:
+    """A planted bug: no word has a pad or a mask."""
+
+    @wrap_function(Stream, "__init__")
+    def create_stream(original, stream, seed, start_index=0):
+        stream._encryptor = _IdentityCipher()
+
+
 def _omit_attempt_ids(recorder: Recorder) -> None:
     """A planted bug: the storage masks are the same in every attempt."""
 
@@ -256,6 +264,7 @@ def _raise_exceptions(recorder: Recorder) -> None:
 MODIFICATIONS = {
     "zero_orchestrator_masks": lambda recorder: _zero_masks(recorder, 0),
     "zero_helper_masks": lambda recorder: _zero_masks(recorder, 1),
+    "zero_all_streams": _zero_all_streams,
     "omit_attempt_ids": _omit_attempt_ids,
     "ignore_start_indexes": _ignore_start_indexes,
     "repeat_root_seed": _repeat_root_seed,

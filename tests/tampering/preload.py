@@ -16,6 +16,8 @@ for name in (
     "duotrain.coordinator.process",
     "duotrain.silo.process",
     "duotrain.worker.process",
+    "duotrain.verification.bank",
+    "duotrain.verification.server",
 ):
     importlib.import_module(name)
 

@@ -18,6 +18,7 @@ import msgspec
 import pytest
 
 from duotrain.exit_status import ERROR_PREFIX, EXIT_FINAL_FAILURE
+from duotrain.model_file import read_result
 from duotrain.protocol import data_messages
 from duotrain.ring.prg import SEED_BYTES
 from tampering import cases
@@ -26,6 +27,7 @@ from tampering.deployments import DIVIDED, SMALL
 from tampering.deviation import Deviation
 from tampering.node import UNCHECKED_FILE_NAME, get_party_name
 from tampering.runner import RESUMED_STEP
+from tampering.verification import verify_cluster
 
 pytestmark = pytest.mark.cluster
 
@@ -140,6 +142,9 @@ def test_deviation_is_harmless_or_reported(get_runner, tmp_path, case):
     if not may_change_model(case):
         assert list_payloads(outcome) <= list_payloads(expected)
         assert all(r in expected.results for r in outcome.results if r["steps"] > RESUMED_STEP)
+    if any(r not in expected.results for r in outcome.results if r["steps"] > RESUMED_STEP):
+        for name, state in zip(runner.silo_names, verify_cluster(cluster), strict=True):
+            assert state != "passed" or read_result(tmp_path / name) in expected.results
     kinds = {event["index"]: event["position"][0] for event in expected.find_events("record")}
     pruned_indexes = {event["index"] for event in outcome.find_events("prune")} - {0}
     assert {kinds.get(index) for index in pruned_indexes} <= {"checkpoint"}

@@ -85,7 +85,7 @@ class DisableHiddenUnits(Interceptor):
 
         @wrap_function(ServerEngine, "is_positive")
         def is_positive(original, engine, value, bit_count):
-            if len(value.shape) == 2:
+            if isinstance(value, Shared) and len(value.shape) == 2:
                 value = Shared(value.part - 2 ** (bit_count - 1), value.has_offset)
             return original(engine, value, bit_count)
 
