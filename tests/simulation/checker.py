@@ -31,6 +31,8 @@ class Checker:
         """The parties that must approve a rewind before another record may be committed."""
         self.restored_hashes = None
         """The records in both servers' restored backups. Completing one is not a new commit."""
+        self.ignored_nodes = []
+        """Standbys that still have the records which a rewind has discarded."""
         self._job = job
         self._record_event = record_event
         self._durable_hashes = (set(), set())
@@ -88,14 +90,18 @@ class Checker:
                 self.require(is_durable, "P1: a record is written before its payload is fsynced")
                 self.require(self._is_masked(content), f"P3: {process.node.name} stores plaintext")
 
+    def _is_observed(self, process):
+        node = process.node
+        return node.is_coordinator and process.is_alive and node not in self.ignored_nodes
+
     def observe_fsync(self, process):
-        if process.node.is_coordinator and process.is_alive:
+        if self._is_observed(process):
             chain = read_chain(process.disk.image, is_durable=True)
             self._durable_hashes[process.node.server_index].update(chain.hashes)
             self._observe_confirmed(chain)
 
     def observe_transaction(self, process):
-        if process.node.is_coordinator and process.is_alive:
+        if self._is_observed(process):
             self.observe_fsync(process)
             self._observe_confirmed(read_chain(process.disk.image, is_durable=False))
 

@@ -27,6 +27,7 @@ from duotrain.config.job import Job
 from duotrain.config.job_file import get_job_hash, load_job
 from duotrain.config.run_rules import SETUP_VERSION
 from duotrain.data.cache import get_record_width
+from duotrain.data.object_store import fetch_tables
 from duotrain.errors import ConfigError, DataError, DuotrainError, StorageError, quote_claim
 from duotrain.exit_status import is_transient_error
 from duotrain.file_locks import check_lock_support
@@ -111,6 +112,7 @@ class PreflightOptions:
     measurement_paths: Sequence[Path] = ()
     allows_gradient_sharing: bool = False
     allows_plaintext: bool = False
+    allows_intermediate_validation: bool = False
 
 
 class Preflight:
@@ -190,11 +192,17 @@ class Preflight:
         if self._role != "silo":
             return "only banks decide on gradient sharing"
         check_plaintext(self._job, self._options.allows_plaintext)
-        check_gradient_sharing(self._model, self._options.allows_gradient_sharing)
+        check_gradient_sharing(
+            self._model,
+            self._options.allows_gradient_sharing,
+            self._options.allows_intermediate_validation,
+        )
         if self._options.allows_gradient_sharing:
             return "this bank allows other banks to receive gradients, logits and early models"
         step = job.training.steps if run.release_step is None else run.release_step
         message = "other banks receive no gradient, and no model before the run ends"
+        if job.validation.interval:
+            message += f", but metrics every {job.validation.interval} step(s)"
         if (row_count := self._options.total_row_count) is not None:
             row_count = round(row_count * (1 - job.data.validation_fraction))
         elif step:
@@ -245,9 +253,11 @@ class Preflight:
         has_begun = slot is not None and (
             slot.head.rewind_count == run.rewind_count or run.get_rewind_hash() != EMPTY_CHAIN_HASH
         )
-        summary, results = self._scan_files(options.data_path, has_begun)
+        cache_directory = options.state_directory / CACHE_DIRECTORY_NAME
+        paths = fetch_tables(options.data_path, options.validation_path, cache_directory)
+        summary, results = self._scan_files((*paths, cache_directory), has_begun)
         yield from results
-        if refusal := find_target_refusal(self._job, options.data_path, options.state_directory):
+        if refusal := find_target_refusal(self._job, paths[0], options.state_directory):
             raise ConfigError(f"{refusal}. {REJOIN_REMEDY}")
         self._row_count = summary.row_count
         row_bytes = 4 * get_record_width(self._job)
@@ -267,11 +277,10 @@ class Preflight:
             yield CheckResult("profile", "warning", warning)
 
     def _scan_files(
-        self, data_path: Path, has_begun: bool
+        self, paths: tuple[Path, Path | None, Path], has_begun: bool
     ) -> tuple[DataSummary, list[CheckResult]]:
         """Try each setup version that the run may have. Also return a warning or failure."""
         options, errors, summaries = self._options, list[DataError](), list[DataSummary]()
-        paths = data_path, options.validation_path, options.state_directory / CACHE_DIRECTORY_NAME
         run_version = read_stored_setup_version(options.state_directory)
         for version in range(SETUP_VERSION, 0, -1) if has_begun else [SETUP_VERSION, 1]:
             try:
@@ -386,7 +395,7 @@ class Preflight:
         if self._role == "silo":
             return self._prepared_bytes + 100 * training.steps
         retained_steps = min(training.steps, 2 * self._job.get_checkpoint_interval())
-        payload_bytes = WORD_BYTES * self._model.silo.layout.size * retained_steps
+        payload_bytes = WORD_BYTES * self._model.trained_silo_size * retained_steps
         chain_bytes = training.steps * (500 + 4 * len(self._consortium.silos))
         return payload_bytes + 6 * self._largest_bytes + chain_bytes
 
@@ -410,14 +419,14 @@ class Preflight:
         router = Router(self._consortium, self._role == "silo")
         for server in self._consortium.servers:
             worker_links = []
-            for index, address in enumerate((server.address, *server.workers)):
-                label = f"{server.name} " + (f"worker {index - 1}" if index else "coordinator")
+            for process_name, address in server.get_process_addresses().items():
+                label = f"{server.name} {process_name}"
                 try:
                     link = uvloop.run(self._probe_link(server, address, deadline))
                 except NetworkError as error:
                     yield CheckResult("link", "failed", f"{label}: {error}")
                     continue
-                worker_links += [link] if index else []
+                worker_links += [link] if address in server.workers else []
                 yield CheckResult(
                     "link",
                     "ok",

@@ -42,6 +42,7 @@ from duotrain.protocol.release_policy import check_gradient_sharing
 from duotrain.ring.prg import Seed
 from duotrain.ring.types import WORD_BYTES, Words
 from duotrain.runtime.congestion_detector import CongestionDetector
+from duotrain.runtime.coordinator_finder import CoordinatorFinder
 from duotrain.runtime.disk_space import retry_while_disk_is_full, retry_write_periodically
 from duotrain.runtime.links import open_endpoint, refuse_message
 from duotrain.runtime.mailbox import MAX_REMEMBERED_ATTEMPTS, Mailbox
@@ -50,6 +51,7 @@ from duotrain.runtime.ping_detector import PingDetector
 from duotrain.runtime.run_end import wait_until_idle
 from duotrain.silo.attempt import SiloAttempt, SiloContext
 from duotrain.silo.dealing_timer import DealingTimer
+from duotrain.silo.election import create_finders
 from duotrain.silo.executor.executor import open_silo_data
 from duotrain.silo.executor.group import ExecutorGroup
 from duotrain.silo.executor.messages import (
@@ -141,7 +143,9 @@ class Silo:
         self._monitor = monitor
         self._process_count = process_count
         self._model = options.create_model()
-        check_gradient_sharing(self._model, options.allows_gradient_sharing)
+        check_gradient_sharing(
+            self._model, options.allows_gradient_sharing, options.allows_intermediate_validation
+        )
         self._data = open_silo_data(settings)
         self._follower = SiloFollower(self._model, heads, options)
         self._plans = PlanHistory(options.state_directory, is_durable=False)
@@ -180,6 +184,8 @@ class Silo:
         self._digest_file = TableDigestFile(state_directory, table_digest)
         is_finished = bool(self._follower.export_hash) and self._compare_stored_digest()
 
+        finders = create_finders(self._options, self._endpoint, self._follower.heads, replica_index)
+
         async def run_sessions() -> None:
             follower = self._follower
             holds_out_rows = self._options.job.data.validation_fraction > 0
@@ -203,7 +209,7 @@ class Silo:
                     setup_hash=follower.heads.setup_hash,
                 )
                 with self._delay_errors():
-                    await self._run_session(hello)
+                    await self._run_session(finders, hello)
 
         def is_needed() -> bool:
             roles = [connection.peer_role for connection in self._connections]
@@ -223,8 +229,9 @@ class Silo:
             loops.append(wait_until_idle(is_needed, self._options.linger_seconds))
         if is_finished and (head := self._follower.heads.head):
             self._monitor.record_commit(head.step)
+        role_loops = [loop for finder in finders for loop in finder.list_loops()]
         try:
-            await run_first(self._result, self._limit_exit_delay(), *loops)
+            await run_first(self._result, self._limit_exit_delay(), *loops, *role_loops)
         finally:
             self._status.cancel_timer()
 
@@ -302,7 +309,9 @@ class Silo:
                 await run_until_replaced(self._context)
         await asyncio.Event().wait()
 
-    async def _run_session(self, hello: messages.SiloHello) -> None:
+    async def _run_session(
+        self, finders: list[CoordinatorFinder], hello: messages.SiloHello
+    ) -> None:
         servers, connections, inbox = self._options.consortium.servers, self._connections, Mailbox()
 
         async def serve_connection(index: int) -> None:
@@ -321,7 +330,7 @@ class Silo:
                     self._handle_message(connection, message)
 
             server = servers[index]
-            connection = await self._endpoint.connect(server.address, server.name, hello)
+            connection = await finders[index].connect_active(hello)
             connections.insert(index, connection)
             self._has_reached_server = True
             self._changes.notify()
@@ -408,7 +417,7 @@ class Silo:
             self._handle_executor_event,
             self._handle_sum,
         )
-        timer = DealingTimer(self._endpoint.link, WORD_BYTES * self._model.silo.layout.size)
+        timer = DealingTimer(self._endpoint.link, WORD_BYTES * self._model.trained_silo_size)
         return SiloContext(
             silo_index,
             self._model,
@@ -464,6 +473,10 @@ class Silo:
                 self._context.executors.ping_executors(
                     functools.partial(self._send_pong, connection)
                 )
+            case messages.Members(weights) if (
+                self._context and connection.peer_role == "orchestrator"
+            ):
+                self._follow_members(self._context, weights)
             case messages.Waiting(names, cause):
                 names = replace_unknown_names(names, connection, self._options.consortium)
                 self._status.record_names(connection.peer_name, names, cause)
@@ -488,11 +501,21 @@ class Silo:
         has_tables = self._has_open_tables
         is_ready = has_tables and all(pong.is_ready for pong in executor_pongs)
         is_ready &= not self._plan_writer.is_blocked()
-        is_stalled = self._congestion.poll_peers([self._helper_detector]) or any(
-            pong.is_stalled for pong in executor_pongs
-        )
+        is_stalled = bool(self._congestion.poll_peers([self._helper_detector]))
         progress_count = sum(pong.progress_count for pong in executor_pongs)
-        orchestrator.send(messages.Pong(is_ready, has_tables, is_stalled, progress_count))
+        closed = sorted({node for pong in executor_pongs for node in pong.closed})
+        silent = sorted({node for pong in executor_pongs for node in pong.silent})
+        pong = messages.Pong(is_ready, has_tables, is_stalled, progress_count, closed, silent)
+        orchestrator.send(pong)
+
+    def _follow_members(self, context: SiloContext, weights: list[list[int]]) -> None:
+        """Only the collectors send the sums, which a replica without rows needs too."""
+        if not context.rules.is_valid_weight_table(weights):
+            raise ProtocolViolation("the orchestrator's worker weights are not valid")
+        topology = self._model.get_topology(context.layout.table_sizes, weights)
+        for pair in topology.get_collectors(context.silo_index):
+            context.executors.first.add_workers(pair)
+        self._sums.abandon_sums()
 
     def _finish(self, error: Exception | None) -> None:
         """Exit, but not before both servers know of a failed check, or one could hide it."""
@@ -548,7 +571,7 @@ class Silo:
             self._finish(DataError(event.reason).mark_transient(event.is_transient))
             return
         if isinstance(event, UploadSent) or (
-            isinstance(event, RangeExceeded) and self._model.is_streamed
+            isinstance(event, RangeExceeded) and event.is_streamed_step
         ):
             if entry := self._attempts.get(event.attempt_id):
                 entry[0].executor_events.put(type(event), event)

@@ -83,6 +83,8 @@ class ReleasedSums:
     ) -> None:
         self.newest_step = -1
         """The step of the last message, or of the last attempt in which this silo had rows."""
+        self.abandoned_step = -1
+        """No sum up to this step is awaited."""
         self._model = model
         self._changes = changes
         self._open_attempt_ids = open_attempt_ids
@@ -90,7 +92,7 @@ class ReleasedSums:
 
     def handle_message(self, server_index: int, message: Any, payload: Words) -> None:
         """Accept a ReleasedPart or a ReleaseSeed."""
-        if not self._model.silo.layout.size:
+        if not self._model.trains_silo_weights:
             raise ProtocolViolation("a worker sent a step's sum, but this job gives silos none")
         if isinstance(message, ReleasedPart):
             parts = self._model.list_released_parts("step")[message.part_index :]
@@ -122,6 +124,11 @@ class ReleasedSums:
 
     def find_sum(self, attempt_id: bytes) -> MaskedSum | None:
         return self._sums.get(attempt_id)
+
+    def abandon_sums(self) -> None:
+        """Call when the members change. A lost worker may have sent a part only to its server."""
+        self.abandoned_step = self.newest_step + 1
+        self._changes.notify()
 
     def discard_sums(self, last_step: int) -> None:
         self._sums = {key: item for key, item in self._sums.items() if item.step > last_step}
