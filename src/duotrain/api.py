@@ -43,7 +43,7 @@ from duotrain.nn.pytorch.layer import isolate_module_state
 from duotrain.ring.types import Words
 from duotrain.training.schedule import get_stop_step
 from duotrain.training.warm_start import find_holdout_refusal
-from duotrain.verification.comparison import find_differing_columns
+from duotrain.verification.comparison import check_model_categories, find_differing_columns
 from duotrain.verification.result import VerificationResult
 
 PathLike = str | os.PathLike[str]
@@ -225,7 +225,7 @@ def verify_run(
     `run_directory` is that of a local run, or a server's state directory. A server has no model,
     so outside a local run `model_path` must name a bank's model file.
     """
-    from duotrain.launcher.run_inputs import check_model_categories, find_changed_silos
+    from duotrain.launcher.run_inputs import find_changed_silos
     from duotrain.reference import InputDigests, run_reference
 
     run_path, data_path, digests = Path(run_directory), Path(data_directory), InputDigests()
@@ -250,7 +250,7 @@ def verify_run(
             f"the model is of step {model.step}, but the log in {log_directory} ends at "
             f"step {len(plans)}; run `duotrain local` again, or restore a newer backup"
         )
-    check_model_categories(model.job, job, data_path)
+    check_model_categories(model.job, job, find_silo_files(data_path, is_new_run=False).values())
     with tempfile.TemporaryDirectory(prefix="duotrain-") as output_directory:
         paths = data_path, Path(output_directory)
         result = run_reference(job, *paths, model.step, plans, on_step, on_digests=digests.update)

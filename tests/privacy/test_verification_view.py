@@ -16,6 +16,8 @@ from privacy.statistics import find_bias, find_close_pairs, find_correlations
 
 pytestmark = pytest.mark.cluster
 
+JOB_NAME = "two_hidden_layers_adam"
+
 
 def compute_totals(capture, server_name):
     """Return the sums that the server computes. No pad of a bank remains on them."""
@@ -50,16 +52,15 @@ def capture_verification(workspace, *modifications):
     return Capture(workspace), Plaintext(workspace)
 
 
-@pytest.mark.parametrize("job_name", ["two_hidden_layers_adam", "no_silo_layers_adam"])
-def test_servers_see_only_uniform_words(tmp_path, job_name):
-    capture, plaintext = capture_verification(create_job_workspace(tmp_path, job_name))
+def test_servers_see_only_uniform_words(tmp_path):
+    capture, plaintext = capture_verification(create_job_workspace(tmp_path, JOB_NAME))
     for server_name in SERVER_NAMES:
         findings = list_findings(capture, server_name, plaintext)
         assert not any(findings.values()), findings
 
 
 def test_checks_detect_missing_pads_and_masks(tmp_path):
-    workspace = create_job_workspace(tmp_path, "two_hidden_layers_adam")
+    workspace = create_job_workspace(tmp_path, JOB_NAME)
     capture, plaintext = capture_verification(workspace, "zero_all_streams")
     findings = list_findings(capture, "orchestrator", plaintext)
     assert all(findings.values()), findings

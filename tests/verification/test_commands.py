@@ -1,11 +1,13 @@
 """`verify --distributed`, `verify` with a server's state directory, and a bank's refusals."""
 
+import os
 import shutil
+from pathlib import Path
 
 import pytest
 
 from cluster_harness import create_table, create_workspace, run_cli, write_silos
-from compatibility.archives import RUNS, extract_run
+from compatibility.archives import extract_run
 from duotrain import api
 from duotrain.cli.main import run_command
 from duotrain.errors import DuotrainError
@@ -47,7 +49,7 @@ def test_command_passes_only_while_every_model_file_is_the_replay(workspace):
     process = run_cli(*arguments)
     assert process.returncode == 0, process.stderr
     assert process.stdout.count(workspace.compute_reference_digest()) == 2
-    assert run_command(["audit", str(workspace.run_directory)]) == 0
+    assert run_command(["audit", "--run-dir", str(workspace.run_directory)]) == 0
 
     change_mean(workspace.run_directory / "bank-001" / MODEL_FILE_NAME)
     process = run_cli(*arguments)
@@ -104,7 +106,17 @@ def test_central_replay_accepts_a_server_state_directory(workspace, tmp_path, ca
     assert run_verify(copy, "--model", model_path) == 2
 
 
-@pytest.mark.parametrize("name", RUNS)
-def test_run_of_an_earlier_release_passes(tmp_path, name):
+@pytest.mark.parametrize(
+    "name",
+    [
+        "2c5c32f/categorical",
+        "6bd944d/adam_deferred",
+        "d26514a/holdout_warm_start",
+        "d26514a/module",
+        "d26514a/server_only_rewound",
+    ],
+)
+def test_run_of_an_earlier_release_passes(tmp_path, monkeypatch, name):
+    monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parents[1]), prepend=os.pathsep)
     results = verify_distributed(extract_run(name, tmp_path))
     assert {(result.state, result.reason) for result in results} == {("passed", "")}

@@ -6,12 +6,14 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 import pytest
 
-from cluster_harness import create_table, create_workspace
+from cluster_harness import create_workspace
+from duotrain import reference
 from duotrain.config.job_file import load_job
 from duotrain.errors import RangeError
 from duotrain.model_file import resolve_run_rules
 from duotrain.mpc.plain import run_immediately
 from duotrain.reference import CentralRun, RemoteSilos, follow_schedule
+from duotrain.training.plain_rows import add_chunk_terms
 from duotrain.training.row_pool import RowPool
 from duotrain.training.silo_data import SiloData
 from duotrain.verification.snapshots import SnapshotStore
@@ -95,18 +97,14 @@ def test_bank_without_rows_in_a_step_follows_an_early_stop(tmp_path, process_cou
     assert [future.result() for future in futures] == [expected] * 2
 
 
-def test_range_error_of_one_bank_stops_all_and_reveals_no_partial_sum(tmp_path):
-    table = create_table(64)
-    amounts = np.ones(64)
-    amounts[-1] = 3e4
-    job = {
-        "data": {"label": "amount", "numeric": ["f0"], "log1p": []},
-        "model": {"loss": {"type": "mse"}},
-        "precision": {"gradient_scale": 64},
-        "training": {"batch_size": 64},
-    }
-    table = table.set_column(0, "amount", [amounts])
-    run = DividedRun(create_workspace(tmp_path, (32, 32), job, table))
+def test_range_error_of_one_bank_stops_all_and_reveals_no_partial_sum(tmp_path, monkeypatch):
+    def add_terms_of_first_bank(model, inputs, chunk, sums):
+        if chunk.indexes[0] >= 32:
+            raise RangeError("a row of this bank exceeds a limit")
+        return add_chunk_terms(model, inputs, chunk, sums)
+
+    monkeypatch.setattr(reference, "add_chunk_terms", add_terms_of_first_bank)
+    run = DividedRun(create_workspace(tmp_path, (32, 32)))
     errors = [future.exception() for future in run.run_banks()]
     assert list(map(type, errors)) == [RangeError] * 2, errors
     assert ["another bank" in str(error) for error in errors] == [True, False]

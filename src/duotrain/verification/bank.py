@@ -30,8 +30,10 @@ from duotrain.training.silo_data import SiloData
 from duotrain.training.silo_state import SiloState
 from duotrain.verification import messages
 from duotrain.verification.chain import Chain, fetch_chain
+from duotrain.verification.comparison import check_model_categories
 from duotrain.verification.replay import Outputs, Replay, read_outputs
 from duotrain.verification.result import (
+    START_HINT,
     VERIFY_OPTION,
     VerificationResult,
     read_result,
@@ -153,8 +155,9 @@ class VerifyingBank:
         replay = await run_in_daemon_thread(lambda: self._create_replay(chain))
         self._is_preparing = False
         while True:
+            session = Session(consortium, name, self._head.record_hash, self._report_connecting)
+            self._session = session
             self._report_connecting()
-            session = self._session = Session(consortium, name, self._head.record_hash)
             steps = self._snapshots.list_steps()
             has_result = self._result.state != "incomplete"
             task = asyncio.create_task(session.serve_connections(endpoint, steps, has_result))
@@ -165,8 +168,12 @@ class VerifyingBank:
                 discard_futures([task])
 
     def _report_connecting(self) -> None:
-        names = [server.name for server in self._options.consortium.servers]
-        self._monitor.set_state("connecting", names, f"every party must run with {VERIFY_OPTION}")
+        connections = self._session.connections if self._session else {}
+        names = [
+            item.name for item in self._options.consortium.servers if item.name not in connections
+        ]
+        detail = START_HINT if names else "another party is missing, and a server's status names it"
+        self._monitor.set_state("connecting", names, detail)
 
     async def _run_attempt(self, replay: Replay, session: Session, snapshot_step: int) -> None:
         self._monitor.set_state("training")
@@ -218,6 +225,7 @@ class VerifyingBank:
                 f"the data of {name} differs from the data that the run began with; pass the "
                 "run's data files, warm-start file and identity"
             )
+        check_model_categories(self._outputs.model.job, job, self._data_paths[:1])
         return Replay(
             job,
             name,

@@ -1,9 +1,16 @@
 """Compares a released model with that of a replay, beyond the weights' digest."""
 
+import contextlib
+import tempfile
+from collections.abc import Iterable
 from itertools import compress
+from pathlib import Path
 
+from duotrain.config.job import Job
 from duotrain.data.statistics import ALL_NULL_STD
-from duotrain.model_file import Model
+from duotrain.data.table import scan_table
+from duotrain.errors import DataError, HaltError
+from duotrain.model_file import MODEL_FILE_NAME, Model
 
 
 def find_differing_columns(model: Model, replayed: Model) -> tuple[str, ...]:
@@ -15,3 +22,21 @@ def find_differing_columns(model: Model, replayed: Model) -> tuple[str, ...]:
     differs |= actual.mean != expected.mean
     names = set(actual.untrained_columns or ()) ^ set(expected.untrained_columns or ())
     return tuple(dict.fromkeys([*compress(model.job.data.numeric, differs), *sorted(names)]))
+
+
+def check_model_categories(model_job: Job, run_job: Job, data_paths: Iterable[Path]) -> None:
+    """Raise HaltError if the model file maps a training cell to another category than the run."""
+    if model_job.category_version == run_job.category_version or not run_job.data.categorical:
+        return
+    for path in data_paths:
+        with tempfile.TemporaryDirectory(prefix="duotrain-") as cache_directory:
+            paths = path, Path(cache_directory)
+            expected_digest = scan_table(run_job, *paths, isolate=False).content_digest
+            with contextlib.suppress(DataError):
+                if scan_table(model_job, *paths, isolate=False).content_digest == expected_digest:
+                    continue
+        raise HaltError(
+            f"the model file has category version {model_job.category_version}, which reads "
+            f"{path} differently from the run's version {run_job.category_version}, so its scores "
+            f"are wrong; move each silo's {MODEL_FILE_NAME} away, and repeat the release"
+        )

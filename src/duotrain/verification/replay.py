@@ -8,6 +8,7 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 from duotrain.config.job import Job
+from duotrain.config.job_file import get_job_hash
 from duotrain.inspection.formatting import format_names
 from duotrain.model_file import (
     MODEL_FILE_NAME,
@@ -37,6 +38,8 @@ class Outputs(NamedTuple):
     def describe_difference(self, replayed: "Outputs") -> str | None:
         """A release may omit the final validation, or come just before an early stop."""
         model, expected = self.model, replayed.model
+        if get_job_hash(model.job) != get_job_hash(expected.job):
+            return "the model file is of another job"
         if model.step != expected.step:
             return f"the model is of step {model.step}, and the replay ends at step {expected.step}"
         if compute_model_digest(model.tensors) != compute_model_digest(expected.tensors):

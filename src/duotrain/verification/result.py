@@ -13,6 +13,7 @@ from duotrain.net.signatures import sign_message, verify_signature
 from duotrain.output_file import replace_file
 
 VERIFY_OPTION = "--verify"
+START_HINT = f"every party must run with {VERIFY_OPTION}"
 DIRECTORY_NAME = "verification"
 RESULT_FILE_NAME = "verification.json"
 SIGNATURE_PURPOSE = "verification result 1"

@@ -20,7 +20,7 @@ from duotrain.runtime.links import ExclusiveLink, open_endpoint, refuse_message
 from duotrain.runtime.options import NodeOptions
 from duotrain.verification import messages
 from duotrain.verification.chain import read_encoded_records, send_chain
-from duotrain.verification.result import VERIFY_OPTION
+from duotrain.verification.result import START_HINT, VERIFY_OPTION
 from duotrain.verification.server_attempt import ServerAttempt
 
 STATUS_INTERVAL_SECONDS = 0.5
@@ -85,8 +85,7 @@ class VerifyingServer:
             links = {self._peer_name: self._peer, **self._banks}
             names = [name for name, link in links.items() if not link.is_connected]
             if self._attempt is None:
-                detail = f"every party must run with {VERIFY_OPTION}"
-                self._monitor.set_state("connecting", names, detail)
+                self._monitor.set_state("connecting", names, START_HINT)
             else:
                 current = self._monitor.committed_step, self._attempt.list_missing_names()
                 names, previous = current[1] if current == previous else [], current

@@ -2,7 +2,7 @@
 
 import asyncio
 import secrets
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import Any, TypeVar
 
 from duotrain.concurrency import run_all, run_first
@@ -31,9 +31,16 @@ class RunEndedError(HaltError):
 class Session:
     """Its seeds exist only in this object, and it serves one attempt. So no pad is used twice."""
 
-    def __init__(self, consortium: Consortium, silo_name: str, head_hash: bytes) -> None:
+    def __init__(
+        self,
+        consortium: Consortium,
+        silo_name: str,
+        head_hash: bytes,
+        on_connect: Callable[[], None],
+    ) -> None:
         self.connections: dict[str, Connection] = {}
         self.completed_step = 0
+        self._on_connect = on_connect
         self._servers = consortium.servers
         self._silo_index = [silo.name for silo in consortium.silos].index(silo_name)
         self._silo_count = len(consortium.silos)
@@ -56,6 +63,7 @@ class Session:
             hello = messages.SessionHello(nonce, seed, self._head_hash, snapshot_steps, has_result)
             connection = await endpoint.connect(server.address, server.name, hello)
             self.connections[server.name] = connection
+            self._on_connect()
             while True:
                 message, payload = await connection.receive()
                 if isinstance(message, Finish):
