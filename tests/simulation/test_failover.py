@@ -142,11 +142,14 @@ def test_link_that_is_cut_before_the_setup(has_replica):
         assert (run.step, run.get_awaited_names()) == ((3, []) if has_replica else (0, [BANK]))
 
 
-@pytest.mark.parametrize("server_name", ["orchestrator", "helper"])
-def test_partitioned_workers_are_named(server_name):
-    names = [f"{server_name}/worker-{index}" for index in range(2)]
+def test_partitioned_workers_are_named():
+    """With a spare pair, test_membership.py expects training to continue."""
+    names = [f"{name}/worker-0" for name in ("helper", "orchestrator")]
     with start_run(worker_count=2) as run:
         run.advance_by(4)
+        for name in "helper", "orchestrator":
+            run.stop_node(f"{name}/worker-1")
+        run.advance_by(2)
         run.cut_link(*names, is_reset=True)
         run.run_for(3)
         for observer_name in ("orchestrator", "helper", REPLICA):
