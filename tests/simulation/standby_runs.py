@@ -86,6 +86,15 @@ class StandbyRun(scripted.ScriptedRun):
         self.nodes[name].image = image.copy()
         self.restart_node(name)
 
+    def is_redundant(self, name):
+        """Return whether the server's other coordinator runs and has every confirmed record."""
+        node, terms = self.nodes[name], {n: item._terms for n, item in self._list_failovers()}
+        others = [terms[n] for n in terms if n is not node and n.party_name == node.party_name]
+        if node not in terms or not others:
+            return False
+        own, other = terms[node], others[0]
+        return other.is_alone or (own.is_active and not own.is_alone and own.term == other.term)
+
     def wait_for_standbys(self, *names):
         step = self.step
         self.run_for(0.01)

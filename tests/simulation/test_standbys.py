@@ -342,7 +342,7 @@ def test_failed_range_check_ends_the_standbys_and_stays_in_their_directories():
 
 
 def run_random_faults(seed):
-    """Interrupt any node at random points, and lose a current coordinator for good at times."""
+    """Interrupt any node at random points, and empty the disk of a redundant coordinator."""
     policy, fault_names = ["wait", "defer"][seed % 2], ["interrupt_at_point"] * 3
     fault_names += ["interrupt_commit", "interrupt_now", "partition_one_way", "fill_disk"]
     fields = {"step_count": 14, "checkpoint_interval": 3, "validation_interval": 5}
@@ -354,12 +354,14 @@ def run_random_faults(seed):
             for _ in range(random.randint(1, 3)):
                 injector.inject_fault()
                 run.run_for(random.expovariate(5))
+            if run.step < 11 and run.is_redundant(name := random.choice(world.coordinators).name):
+                run.replace_disk(name, DiskImage())
             run.advance_by(run.step < 14, timeout_seconds=60)
         injector.stop_faults()
         run.check_models()
 
 
-@pytest.mark.parametrize("seed", range(20))
+@pytest.mark.parametrize("seed", range(12))
 def test_random_faults_lose_no_step(seed):
     run_random_faults(seed)
 

@@ -1,6 +1,7 @@
 # Standby coordinators
 
-This entry describes commit 05ad4cc, which was never released. Its paths and links refer to that commit.
+The sections before [What the port changed](#what-the-port-changed) describe the unreleased commit 05ad4cc, and their paths refer to it.
+The port replaced its design.
 
 ## The problem
 
@@ -65,7 +66,7 @@ only after a failure would leave them on a replaced coordinator that they can re
 
 ## Faults that the tests found
 
-The tests were written apart from the code. Of the first 300 [simulated schedules](simulation.md#standbys-and-lasting-faults), 66 failed.
+The tests were written apart from the code. Of the first 300 [simulated schedules](unreleased/simulation.md#standbys-and-lasting-faults), 66 failed.
 
 | Fault | Found by | Fix |
 |---|---|---|
