@@ -88,3 +88,73 @@ The tests were written apart from the code. Of the first 300 [simulated schedule
 Random schedules leave out three double faults that halt by design: that case, a survivor that loses its disk between its request and the
 new pair's first synchronization, and damage on the survivor that is noticed only after a takeover. The replaced coordinator's directory
 still has the records then.
+
+## What the port changed
+
+The port had to fix a forged term, a stale pair, a second export and a doubled plan limit, and to survive the loss of both active
+coordinators. The first three and the last have one cause: a standby lagged by up to 0.5 s, and took the missing records from the *other*
+server, which also decided when it became active. No check on top of that design removes the cause, so the design was replaced.
+
+### Options
+
+| Option | Result |
+|---|---|
+| Keep the arbiter, and authenticate terms | A signature shows who created a term, and the deviating server may create one. The standby would still lag |
+| Synchronous standbys, and a majority of the four coordinators | Losing both active coordinators and losing both standbys look like the two sides of one partition. At most one of the two could continue |
+| Synchronous standbys, and the other server as each server's witness | A deviating witness tells the active coordinator to continue alone, and its standby to take over. That is the forged term again |
+| Let the standby store the record as pending | The other server can make a pending record disappear with `refuses_pending`, also one that the active coordinator has released |
+| **Synchronous standbys, and the banks as each server's witness** | Chosen |
+
+The first design rejected the banks because one with two replicas can be on both sides. That holds for a bank's *participation*, but a vote
+can be limited to replica 0. The rejection of a synchronous standby ("a lost one would need a membership change") falls with it: dropping
+a standby and replacing an active coordinator are the same election.
+
+Each server now fails over by itself, and to every other party a takeover is a restart at another address. So the pledges, the handover of the
+arbiter and the fencing between the servers are gone, and `Coordinator` is simply created again for each period of activity.
+
+### The argument
+
+A coordinator confirms a record only if the other one has stored it, or while it is *alone*. At most one is alone:
+
+1. In one term, a bank votes once, and two majorities share a bank. So at most one is elected.
+2. A term begins only after the other coordinator has durably left every earlier one. Votes that it had collected there no longer count.
+3. A standby becomes a candidate only after the active coordinator has stopped being alone, and it then has every confirmed record.
+
+A disk can be an old backup, which breaks 2 and 3. The banks cover that: they store each term that they hear of, and refuse a candidate
+whose chain is shorter than their head. If the two coordinators meet, the longer chain wins, so a restored one never overwrites its standby.
+
+| Defect of 05ad4cc | Now |
+|---|---|
+| A forged term | The other server sends nothing that a term depends on |
+| A stale pair | A stale coordinator gets no votes. Only the loss of every current disk of both servers loses a step, as without standbys |
+| A second export | Records have tags, and the standby holds an export before its server releases a seed of it |
+| The plan limit | Plans are not copied at all. Each session of the helper already takes the open step's plans from the banks' hellos |
+| A rewind halted the standby | It moves its chain to `damaged/`, and copies the new one |
+| The audit accepted any two complete chains | A standby's chain counts only as a head |
+| A second takeover took 5 to 8 s | The timeout doubles only while no step commits, not for a minute after each takeover |
+
+**The costs.** A standby that was down or catching up cannot take over without an operator, which 05ad4cc's could. A broken link between the
+two servers' active coordinators causes no takeover. Losing a standby pauses commits for up to 0.9 s, and needs most banks' replica 0.
+The copy grew from 1.2 to 3.3 MB per step, and a commit waits for one more fsync at each server. Payloads leave when they are staged, so
+the commit itself waits only for the record.
+
+### Faults that the simulation found
+
+| Fault | Fix |
+|---|---|
+| A second takeover took 4.1 s after a power loss. The clients' idle connections to the returned coordinator were still half-open | A new term at one coordinator makes each client reconnect to the other |
+| The helper was lost just as the banks exited, and its standby waited for their votes forever | The banks stay until the helper has acknowledged the end, for at most 5 s. A standby that knows the final record announces it without votes |
+| A synchronization confirmed a record from the other server before the standby had it, in 2 of 20 random schedules | It is stored as pending, copied, and then confirmed |
+
+Wrong guess: a mutant that confirms without waiting would lose a step if both active coordinators died after a commit. The standby
+caught up too quickly, and the banks' heads would have turned a loss into a stall. The tests therefore check the invariants directly.
+`tests/simulation/test_standbys.py` has nine mutants, and each violates one.
+
+### Measurements
+
+One 32-core machine that other work kept busy, at load averages of 34 to 37. The benchmark job had 14 banks, 300,000 rows and 2 workers per
+server. [The manual](../docs/standby-coordinators.md#how-it-works) has all 12 gaps: 0.37 to 1.02 s after `kill -KILL`, and 0.90 to 1.82 s after `kill -STOP`.
+Each is one sample. A private job that lost both active coordinators to `kill -STOP` for good had a longest gap of 1.97 s, and the reference's digest.
+
+The cost without faults is **not established**. Three alternating pairs of 120 steps gave 171, 142 and 154 steps per minute without
+standbys, and 215, 182 and 98 with them, all with one digest. The load average rose from 57 to 102 meanwhile. Nothing was measured on separate machines.
