@@ -1,0 +1,204 @@
+"""Makes a party's decisions: by its policy, and by its operator's commands."""
+
+import asyncio
+import logging
+import time
+from typing import Literal, NoReturn, TypeAlias
+
+from duotrain.agent.assessment import Assessment, AssessmentRequest, request_assessment
+from duotrain.agent.runs import OPEN_STATES, Proposal, Run
+from duotrain.agent.settings import Settings
+from duotrain.agent.statements import Approval, Cancellation, Rejection, Statement, sanitize_text
+from duotrain.agent.store import StatementStore
+from duotrain.errors import ConfigError
+
+RETRY_INTERVAL_SECONDS = 10.0
+"""After this time, a job whose assessment failed or had a blocker is assessed again."""
+_LOGGER = logging.getLogger(__name__)
+
+Decision: TypeAlias = Literal["approve", "reject", "cancel"]
+
+
+class Approver:
+    def __init__(self, settings: Settings, store: StatementStore) -> None:
+        self.notes: dict[str, str] = {}
+        """By run ID, why this party has not yet approved or started the run."""
+        self._settings, self._store = settings, store
+        self._assessments: dict[str, tuple[Assessment, float]] = {}
+
+    async def apply_policy(self) -> NoReturn:
+        """Assess each run that needs this party, and decide on it if the policy does."""
+        while True:
+            for run in self._store.index.list_runs():
+                if run.state in OPEN_STATES:
+                    await self._review_run(run.id)
+            await self._store.wait_for_change(timeout_seconds=0.5)
+
+    def get_assessment(self, run_id: str) -> Assessment | None:
+        return self._assessments[run_id][0] if run_id in self._assessments else None
+
+    def get_job_run(self, run: Run) -> Run | None:
+        """Return the run whose job, dataset and state directories `run` uses."""
+        return self._store.index.find_run(run.submission.verified_run_id or run.id)
+
+    def find_disclosure_conflict(self, run: Run) -> str:
+        """Return why an automatic approval is void: a server withheld an earlier one."""
+        own = run.proposal.approvals[self._settings.name]
+        for other in self._list_private_approvals(run.id) if own.is_automatic else ():
+            if other.private_seed == own.private_seed and (
+                other.is_automatic or other.time < own.time
+            ):
+                return f"this private run repeats the seed of run {other.run_id}"
+        return ""
+
+    async def record_decision(self, decision: Decision, ids: list[str], reason: str) -> None:
+        """Sign the operator's decision on all of `ids`, or raise ConfigError and sign none."""
+        for each in ids if decision == "approve" else ():
+            await self._assess_run(self._find_proposal(each)[0], must_retry=True)
+        statements = [self._create_decision(decision, each, reason) for each in dict.fromkeys(ids)]
+        self._store.publish_statements(self._settings, list(filter(None, statements)))
+
+    def _find_proposal(self, proposal_id: str) -> tuple[Run, Proposal]:
+        for run in self._store.index.list_runs():
+            for proposal in run.proposal, *run.amendments:
+                if proposal.id == proposal_id:
+                    return run, proposal
+        raise ConfigError(f"this agent has no run {proposal_id}; see `duotrain runs`")
+
+    def _create_decision(
+        self, decision: Decision, proposal_id: str, reason: str
+    ) -> Statement | None:
+        """Return None if this party has already made that decision."""
+        name, reason = self._settings.name, sanitize_text(reason)
+        run, proposal = self._find_proposal(proposal_id)
+        if decision == "cancel":
+            if proposal is not run.proposal:
+                raise ConfigError(f"{proposal_id} is an amendment; reject it, or cancel its run")
+            if run.state in ("finished", "rejected"):
+                raise ConfigError(f"run {run.id} is {run.state}, so it cannot be cancelled")
+            cancellation = Cancellation(party=name, run_id=run.id, reason=reason)
+            return None if run.state == "cancelled" else cancellation
+        if decision == "reject" and name in proposal.rejections:
+            return None
+        if run.state in ("rejected", "cancelled") or proposal.rejections:
+            state = "rejected" if proposal.rejections else run.state
+            raise ConfigError(f"{proposal_id} is {state}; submit it again")
+        if name in proposal.approvals:
+            for amendment in run.amendments if proposal is run.proposal else ():
+                if amendment.is_pending and name in amendment.missing_parties:
+                    raise ConfigError(
+                        f"{name} has already approved run {run.id}; to decide on its amendment, "
+                        f"run `duotrain {decision} {amendment.id}`"
+                    )
+            if decision == "approve":
+                return None
+            if not proposal.is_pending:
+                raise ConfigError(f"every party has approved {proposal_id}; use `duotrain cancel`")
+        if decision == "reject":
+            reason = reason or "rejected by the operator"
+            return Rejection(party=name, run_id=run.id, proposal_id=proposal_id, reason=reason)
+        assessment = self._assessments[run.id][0]
+        if problem := assessment.refusal or self._find_blocker(run, proposal, assessment):
+            raise ConfigError(f"cannot approve {proposal_id}: {problem}")
+        return self._create_approval(run, proposal, assessment, is_automatic=False)
+
+    async def _review_run(self, run_id: str) -> None:
+        settings, store = self._settings, self._store
+        if (run := store.index.find_run(run_id)) is None:
+            return
+        assessment = await self._assess_run(run)
+        run = store.index.find_run(run_id) or run  # A decision may have arrived meanwhile.
+        self.notes.pop(run_id, None)
+        if run.state != "pending" or settings.name not in run.proposal.missing_parties:
+            return
+        if not settings.is_primary:
+            return
+        if names := store.list_unsynchronized_servers(settings):
+            self.notes[run_id] = f"this agent has not reached the agent of {' or '.join(names)}"
+        elif assessment.refusal:
+            reason = sanitize_text(assessment.refusal)
+            _LOGGER.info("rejected run %s: %s", run_id, reason)
+            rejection = Rejection(
+                party=settings.name, run_id=run_id, proposal_id=run_id, reason=reason
+            )
+            store.publish_statements(settings, [rejection])
+        elif blocker := self._find_blocker(run, run.proposal, assessment):
+            self.notes[run_id] = blocker
+        elif reason := self._find_manual_reason(run, assessment):
+            self.notes[run_id] = f"{reason}; run `duotrain approve` or `duotrain reject`"
+        else:
+            _LOGGER.info("approved run %s", run_id)
+            approval = self._create_approval(run, run.proposal, assessment, is_automatic=True)
+            store.publish_statements(settings, [approval])
+
+    async def _assess_run(self, run: Run, must_retry: bool = False) -> Assessment:
+        if run.id in self._assessments:
+            assessment, created_at = self._assessments[run.id]
+            is_recent = time.monotonic() - created_at < RETRY_INTERVAL_SECONDS
+            if not assessment.blocker or (is_recent and not must_retry):
+                return assessment
+        settings, job_run = self._settings, self.get_job_run(run)
+        if job_run is None or job_run.submission.parties != run.submission.parties:
+            assessment = Assessment(blocker="these parties have no such run to verify")
+        elif job_run.id != run.id and job_run.state != "finished":
+            assessment = Assessment(blocker=f"run {job_run.id} has not finished")
+        else:
+            request = AssessmentRequest(
+                self._store.read_job(job_run.id),
+                job_run.submission.dataset or "",
+                run.submission.silos,
+                settings.role == "silo",
+                run.id != job_run.id,
+                settings.policy,
+                str(settings.options.state_directory),
+            )
+            assessment = await request_assessment(request) or Assessment(
+                blocker="the assessment of the job failed; see the agent's log"
+            )
+        self._assessments[run.id] = assessment, time.monotonic()
+        return assessment
+
+    def _find_blocker(self, run: Run, proposal: Proposal, assessment: Assessment) -> str:
+        is_exact = proposal is run.proposal and not run.submission.verified_run_id
+        difference = self._settings.describe_party_difference(run.submission, is_exact)
+        return difference or assessment.blocker
+
+    def _find_manual_reason(self, run: Run, assessment: Assessment) -> str:
+        policy = self._settings.policy
+        if policy.approval == "manual":
+            return "the policy's approval is manual"
+        if run.submission.party not in policy.submitters:
+            return f"{run.submission.party!r} is not in the policy's submitters"
+        if assessment.private_seed is None:
+            return ""
+        approvals = self._list_private_approvals(run.id)
+        for approval in approvals:
+            if approval.private_seed == assessment.private_seed:
+                return (
+                    f"this private run repeats the seed of run {approval.run_id}, and the "
+                    "difference of their models could expose this bank's rows"
+                )
+        if len({approval.run_id for approval in approvals}) >= policy.max_private_runs:
+            return f"this private run exceeds the policy's max_private_runs ({policy.max_private_runs})"
+        return ""
+
+    def _list_private_approvals(self, excluded_run_id: str) -> list[Approval]:
+        return [
+            approval
+            for approval in self._store.index.own_approvals
+            if approval.private_seed is not None and approval.run_id != excluded_run_id
+        ]
+
+    def _create_approval(
+        self, run: Run, proposal: Proposal, assessment: Assessment, is_automatic: bool
+    ) -> Approval:
+        settings = self._settings
+        return Approval(
+            party=settings.name,
+            run_id=run.id,
+            proposal_id=proposal.id,
+            is_automatic=is_automatic,
+            slot_count=settings.policy.max_concurrent_runs,
+            consents=settings.policy.list_consents() if settings.role == "silo" else (),
+            private_seed=assessment.private_seed,
+        )

@@ -1,0 +1,175 @@
+"""Compares a submitted job with a party's policy, in a child process.
+
+A job is untrusted, and planning it takes memory and may import a listed module. The child reads
+an `AssessmentRequest` from standard input and writes an `Assessment`, both as JSON.
+"""
+
+import asyncio
+import contextlib
+import hashlib
+import os
+import re
+import sys
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+import msgspec
+
+from duotrain.agent.policy import Policy
+from duotrain.agent.run_files import RUNS_DIRECTORY_NAME
+from duotrain.agent.runner import PYTHON_COMMAND
+from duotrain.agent.slots import SILO
+from duotrain.agent.statements import DIGEST_PATTERN
+from duotrain.errors import ConfigError, DuotrainError
+
+if TYPE_CHECKING:
+    from duotrain.config.job import Job
+
+TIMEOUT_SECONDS = 300.0
+
+
+class AssessmentRequest(msgspec.Struct, frozen=True):
+    job: str
+    dataset: str
+    silos: tuple[str, ...]
+    is_bank: bool
+    is_verification: bool
+    policy: Policy
+    state_directory: str
+
+
+class Assessment(msgspec.Struct, frozen=True):
+    """What a party's policy and disk say about a job.
+
+    Attributes:
+        refusal: Why the policy excludes the job. Other parties read it, so it names no local path.
+        blocker: What the operator must provide before the job can be approved or started.
+        private_seed: The seed, if the job is private and the party is a bank.
+        warm_start: The digest that the job names, and the path of that model at a bank.
+        cache_name: Equal for runs whose silos can share their scanned and prepared rows.
+    """
+
+    refusal: str = ""
+    blocker: str = ""
+    private_seed: int | None = None
+    warm_start: tuple[str, str] | None = None
+    cache_name: str = ""
+
+
+async def request_assessment(request: AssessmentRequest) -> Assessment | None:
+    """Return None if the child process failed or exceeded TIMEOUT_SECONDS."""
+    process = await asyncio.create_subprocess_exec(
+        *PYTHON_COMMAND, __name__, stdin=asyncio.subprocess.PIPE, stdout=asyncio.subprocess.PIPE
+    )
+    try:
+        async with asyncio.timeout(TIMEOUT_SECONDS):
+            output, _ = await process.communicate(msgspec.json.encode(request))
+        return msgspec.json.decode(output, type=Assessment)
+    except (TimeoutError, msgspec.DecodeError):
+        return None
+    finally:
+        with contextlib.suppress(ProcessLookupError):
+            process.kill()
+
+
+def assess_job(request: AssessmentRequest) -> Assessment:
+    from duotrain.config.job_file import parse_job
+    from duotrain.protocol import release_policy
+    from duotrain.training.model import SplitModel
+
+    policy = request.policy
+    try:
+        job = parse_job(request.job)
+        _check_limits(job, policy)
+        if request.is_bank:
+            _check_dataset(job, request)
+        model = SplitModel(job)
+        if not request.is_bank:
+            return Assessment()
+        release_policy.check_plaintext(job, policy.allow_plaintext)
+        release_policy.check_gradient_sharing(model, policy.allow_gradient_sharing)
+    except DuotrainError as error:
+        return Assessment(refusal=_name_policy_keys(str(error)))
+    warm_start, blocker = None, ""
+    if (digest := job.model.warm_start) and (path := _find_model(digest, request)):
+        warm_start = digest, str(path)
+    elif digest:
+        blocker = f"no run has the model {digest}; add its file to models in the policy"
+    is_private = not release_policy.requires_consent(model) and not request.is_verification
+    inputs = policy.datasets[request.dataset], request.silos, job.data, job.model.loss, digest
+    cache_key = msgspec.json.encode([inputs, job.get_output_width()], order="sorted")
+    cache_name = hashlib.sha256(cache_key).hexdigest()[:16]
+    return Assessment("", blocker, job.seed if is_private else None, warm_start, cache_name)
+
+
+def check_warm_start(job: "Job") -> None:
+    if job.model.warm_start and not re.match(DIGEST_PATTERN, job.model.warm_start):
+        raise ConfigError(
+            "model.warm_start is a path, which a submission must not name; "
+            "give the model_digest from `duotrain runs --json`"
+        )
+
+
+def _check_limits(job: "Job", policy: Policy) -> None:
+    """Call before any use of the job that could import a module or open a file."""
+    from duotrain.nn.module_fingerprint import list_factories
+
+    check_warm_start(job)
+    for factory in list_factories(job):
+        if factory not in policy.modules:
+            raise ConfigError(f"the job imports {factory}, which is not in the policy's modules")
+    for key, limit in ("steps", policy.max_steps), ("batch_size", policy.max_batch_size):
+        if limit is not None and (value := getattr(job.training, key)) > limit:
+            raise ConfigError(f"training.{key} is {value}, and the policy's max_{key} is {limit}")
+
+
+def _check_dataset(job: "Job", request: AssessmentRequest) -> None:
+    if (dataset := request.policy.datasets.get(request.dataset)) is None:
+        raise ConfigError(f"the dataset {request.dataset!r} is unknown; the policy must list it")
+    if request.is_verification and not request.policy.allow_gradient_sharing:
+        raise ConfigError(
+            "a verification run shows every weight and summed gradient to the other banks; "
+            "pass --allow-gradient-sharing if this bank accepts it"
+        )
+    for name in job.data.list_read_columns() if dataset.columns is not None else ():
+        if name not in (dataset.columns or ()):
+            raise ConfigError(
+                f"the job reads the column {name!r}, which is not in the policy's columns for "
+                f"the dataset {request.dataset!r}"
+            )
+
+
+def _name_policy_keys(message: str) -> str:
+    """Replace a node's option in a remedy with the policy's key."""
+    return re.sub(
+        r"pass --(allow-[a-z-]+)",
+        lambda match: f"set {match[1].replace('-', '_')} = true in the policy",
+        message,
+    )
+
+
+def _find_model(digest: str, request: AssessmentRequest) -> Path | None:
+    from duotrain.model_file import MODEL_FILE_NAME, compute_model_digest, read_model, read_result
+
+    runs_directory = Path(request.state_directory, RUNS_DIRECTORY_NAME)
+    paths = [
+        directory / MODEL_FILE_NAME
+        for directory in sorted(runs_directory.glob(f"*/{SILO}"))
+        if read_result(directory).get("model_digest") == digest
+    ]
+    for path in *paths, *runs_directory.glob(f"*/{digest}"), *map(Path, request.policy.models):
+        with contextlib.suppress(DuotrainError, OSError):
+            if compute_model_digest(read_model(path).tensors) == digest:
+                return path
+    return None
+
+
+def _answer_request() -> None:
+    request = msgspec.json.decode(sys.stdin.buffer.read(), type=AssessmentRequest)
+    with open(os.dup(1), "wb") as output:
+        os.dup2(2, 1)  # A listed module may print.
+        output.write(msgspec.json.encode(assess_job(request)))
+
+
+if __name__ == "__main__":
+    _answer_request()

@@ -1,0 +1,136 @@
+"""Connections to a server's agent: lines of JSON over TLS 1.3 with pinned certificates.
+
+Unlike the nodes of one run, two agents need not have the same parties in their consortium files,
+so that a bank can join or leave while the others keep running.
+"""
+
+import asyncio
+import contextlib
+import ssl
+from collections.abc import Iterator
+from typing import TypeAlias
+
+import msgspec
+
+from duotrain.agent.settings import Member
+from duotrain.agent.statements import MAX_SUBMISSION_BYTES, SignedStatement, sanitize_text
+from duotrain.config.consortium import decode_certificate
+from duotrain.net.errors import ConnectionClosed, PeerRefused
+from duotrain.net.sockets import connect_socket
+
+TIMEOUT_SECONDS = 30.0
+"""For a handshake, and for each message. Peers send an empty `Batch` while they are idle."""
+MAX_BATCH_LENGTH = 64
+MAX_LINE_BYTES = (MAX_BATCH_LENGTH + 1) * MAX_SUBMISSION_BYTES
+
+
+class Inventory(msgspec.Struct, tag=True):
+    """Begins replication. `keys` is the concatenated keys of the sender's statements."""
+
+    keys: bytes
+
+
+class Batch(msgspec.Struct, tag=True):
+    """With `is_last`, the sender has no further statement that the receiver lacks."""
+
+    statements: list[SignedStatement]
+    is_last: bool
+
+
+class SubmitRequest(msgspec.Struct, tag=True):
+    statements: list[SignedStatement]
+
+
+class SubmitReply(msgspec.Struct, tag=True):
+    """Without a `refusal`, every statement of the request is durable."""
+
+    refusal: str = ""
+
+
+Message: TypeAlias = Inventory | Batch | SubmitRequest | SubmitReply
+_DECODER: msgspec.json.Decoder[Message] = msgspec.json.Decoder(Message)
+
+
+class Channel:
+    """Raises ConnectionClosed after any failure of the connection or any invalid message."""
+
+    def __init__(
+        self, member: Member, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
+    ) -> None:
+        self._reader, self._writer = reader, writer
+        tls_session = writer.get_extra_info("ssl_object")
+        certificate = tls_session.getpeercert(binary_form=True) if tls_session else None
+        names = (
+            party.name
+            for party, _ in member.consortium.iterate_parties()
+            if certificate in map(decode_certificate, party.certificates)
+        )
+        self.peer_name = next(names, "")
+        """Empty if the certificate is not itself pinned, but was issued with a pinned one."""
+
+    async def send_message(self, message: Message) -> None:
+        with _translate_errors():
+            self._writer.write(msgspec.json.encode(message) + b"\n")
+            await self._writer.drain()
+
+    async def receive_message(self) -> Message:
+        with _translate_errors():
+            async with asyncio.timeout(TIMEOUT_SECONDS):
+                return _DECODER.decode(await self._reader.readuntil())
+
+    def close(self) -> None:
+        self._writer.close()
+
+
+def create_tls_context(member: Member, is_server: bool) -> ssl.SSLContext:
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER if is_server else ssl.PROTOCOL_TLS_CLIENT)
+    context.minimum_version = ssl.TLSVersion.TLSv1_3
+    context.check_hostname = False
+    context.verify_mode = ssl.CERT_REQUIRED
+    context.verify_flags = ssl.VERIFY_X509_PARTIAL_CHAIN
+    if is_server:
+        context.num_tickets = 0
+    credential = member.credential
+    context.load_cert_chain(credential.key_path, password=getattr(credential, "password", None))
+    for party, role in member.consortium.iterate_parties():
+        for pem in party.certificates if is_server or role != "silo" else ():
+            context.load_verify_locations(cadata=decode_certificate(pem))
+    return context
+
+
+async def open_channel(member: Member, server_name: str, context: ssl.SSLContext) -> Channel:
+    """Connect to the agent of `server_name`, or raise NetworkError."""
+    address = member.agent_addresses[server_name]
+    sock = await connect_socket(address)
+    with _translate_errors():
+        streams = await asyncio.open_connection(
+            sock=sock,
+            ssl=context,
+            server_hostname="",
+            ssl_handshake_timeout=TIMEOUT_SECONDS,
+            limit=MAX_LINE_BYTES,
+        )
+    channel = Channel(member, *streams)
+    if channel.peer_name != server_name:
+        channel.close()
+        raise PeerRefused(f"{address} has another party's certificate; check the consortium file")
+    return channel
+
+
+@contextlib.contextmanager
+def _translate_errors() -> Iterator[None]:
+    try:
+        yield
+    except TimeoutError:
+        raise ConnectionClosed(f"no answer within {TIMEOUT_SECONDS:.0f} s") from None
+    except ssl.SSLCertVerificationError as error:
+        raise PeerRefused(
+            f"its certificate is not accepted ({error.verify_message}); check the consortium file"
+        ) from None
+    except (OSError, EOFError, RuntimeError):  # uvloop raises RuntimeError once it has closed.
+        raise ConnectionClosed(
+            "the connection was closed; check that its agent runs, and that its consortium file "
+            "has this party's certificate"
+        ) from None
+    except (asyncio.LimitOverrunError, msgspec.MsgspecError, UnicodeError, RecursionError) as error:
+        raise PeerRefused(f"invalid message ({sanitize_text(str(error))})") from None

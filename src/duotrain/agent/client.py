@@ -1,0 +1,109 @@
+"""The Python API for agents, which `duotrain.api` exports and the commands call."""
+
+import os
+import time
+from collections.abc import Iterable, Mapping, Sequence
+from pathlib import Path
+
+from duotrain.agent.approver import Decision
+from duotrain.agent.control import DecisionRequest, send_decision
+from duotrain.agent.run_list import RunInfo, read_run_list
+from duotrain.agent.settings import Member
+from duotrain.agent.statements import Amendment, Rewind
+from duotrain.agent.submitter import check_run_id, create_submissions, send_proposals
+from duotrain.config.run_table import RunTable
+from duotrain.errors import ConfigError, DuotrainError
+
+PathLike = str | os.PathLike[str]
+DEFAULT_CONSORTIUM_PATH = "consortium.toml"
+POLL_INTERVAL_SECONDS = 0.2
+
+
+def submit_job(
+    job_path: PathLike,
+    identity_directory: PathLike,
+    dataset: str,
+    *,
+    sweep: Mapping[str, Sequence[object]] | None = None,
+    consortium_path: PathLike = DEFAULT_CONSORTIUM_PATH,
+) -> list[str]:
+    """Submit one run per combination of `sweep`, such as {"training.optimizer.lr": [0.01, 0.03]}.
+
+    Return the run IDs once both servers' agents have stored the submissions.
+    """
+    from duotrain.agent.sweep import expand_sweep
+
+    member = Member(Path(identity_directory), Path(consortium_path))
+    jobs = expand_sweep(Path(job_path), sweep or {})
+    return send_proposals(member, create_submissions(member, dataset, jobs))
+
+
+def amend_run(
+    run_id: str,
+    identity_directory: PathLike,
+    *,
+    release_step: int | None = None,
+    rewind_hash: str | None = None,
+    rewind_count: int | None = None,
+    consortium_path: PathLike = DEFAULT_CONSORTIUM_PATH,
+) -> str:
+    """Propose to start a run's nodes again, with an early release or a rewind if given.
+
+    Return the amendment's ID, which every party's operator must approve.
+    """
+    if (rewind_hash is None) != (rewind_count is None):
+        raise ConfigError("a rewind needs its record hash and its count; see the halt message")
+    table = RunTable(check_run_id(run_id), rewind_count or 0, rewind_hash, release_step)
+    rewind = Rewind(table.rewind_hash, table.rewind_count) if table.rewind_hash else None
+    member = Member(Path(identity_directory), Path(consortium_path))
+    amendment = Amendment(
+        party=member.name, run_id=run_id, release_step=release_step, rewind=rewind
+    )
+    return send_proposals(member, [amendment])[0]
+
+
+def list_runs(state_directory: PathLike) -> list[RunInfo]:
+    """Return the runs that the agent of `state_directory` knows, oldest first."""
+    return read_run_list(Path(state_directory)).runs
+
+
+def wait_for_runs(
+    run_ids: str | Iterable[str], state_directory: PathLike, *, timeout_seconds: float | None = None
+) -> list[RunInfo]:
+    """Return the runs, in the order of `run_ids`, once none is pending, queued or training."""
+    ids, started_at = list(map(check_run_id, _list_ids(run_ids))), time.monotonic()
+    while True:
+        runs = {run.id: run for run in list_runs(state_directory)}
+        open_ids = [run_id for run_id in ids if run_id not in runs or runs[run_id].is_open]
+        if not open_ids:
+            return [runs[run_id] for run_id in ids]
+        if timeout_seconds is not None and time.monotonic() - started_at > timeout_seconds:
+            raise DuotrainError(
+                f"run {open_ids[0]} has not ended within {timeout_seconds} s; see `duotrain runs`"
+            )
+        time.sleep(POLL_INTERVAL_SECONDS)
+
+
+def approve_runs(run_ids: str | Iterable[str], state_directory: PathLike) -> None:
+    """Approve runs or amendments for the party whose agent runs in `state_directory`."""
+    _send_decision("approve", run_ids, state_directory, "")
+
+
+def reject_runs(run_ids: str | Iterable[str], state_directory: PathLike, reason: str = "") -> None:
+    """Reject pending runs or amendments. Every party sees `reason`."""
+    _send_decision("reject", run_ids, state_directory, reason)
+
+
+def cancel_runs(run_ids: str | Iterable[str], state_directory: PathLike, reason: str = "") -> None:
+    """End runs at every party, for good and without a release. Every party sees `reason`."""
+    _send_decision("cancel", run_ids, state_directory, reason)
+
+
+def _send_decision(
+    decision: Decision, run_ids: str | Iterable[str], state_directory: PathLike, reason: str
+) -> None:
+    send_decision(Path(state_directory), DecisionRequest(decision, _list_ids(run_ids), reason))
+
+
+def _list_ids(run_ids: str | Iterable[str]) -> list[str]:
+    return [run_ids] if isinstance(run_ids, str) else list(run_ids)

@@ -1,0 +1,87 @@
+"""`duotrain local-agents`: sets up a consortium on loopback, and runs every party's agent."""
+
+import contextlib
+import random
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+import tomli_w
+
+from duotrain.agent.policy import Policy
+from duotrain.agent.run_list import RUN_LIST_FILE_NAME
+from duotrain.agent.runner import PYTHON_COMMAND
+from duotrain.agent.slots import SLOT_PORT_STRIDE, get_slot_address
+from duotrain.commit.record import SERVER_NAMES
+from duotrain.config.consortium import Address, Consortium, Server, Silo, write_consortium
+from duotrain.data.files import find_silo_files, find_validation_file
+from duotrain.errors import ConfigError
+from duotrain.launcher.ports import LOOPBACK_HOST, reserve_address
+from duotrain.launcher.run_directory import RunDirectory
+from duotrain.launcher.supervisor import Node
+from duotrain.net.identity import generate_identity, has_identity, load_identity
+
+DATASET_NAME = "local"
+_PORT_RANGE = range(10_000, 28_000)
+"""Every slot's ports stay below those that Linux assigns to outgoing connections."""
+_MAX_PORT_ATTEMPTS = 100
+
+
+@contextlib.contextmanager
+def reserve_slot_addresses(count: int) -> Iterator[list[Address]]:
+    """Yield `count` loopback addresses whose ports are free in each slot of the default policy."""
+    for _ in range(_MAX_PORT_ATTEMPTS):
+        first_port = random.SystemRandom().choice(_PORT_RANGE)
+        ports = range(first_port, first_port + min(count, SLOT_PORT_STRIDE))
+        addresses = [Address(LOOPBACK_HOST, port) for port in ports]
+        with contextlib.ExitStack() as reservations:
+            try:
+                for slot in range(Policy().max_concurrent_runs):
+                    for address in addresses:
+                        reservations.enter_context(reserve_address(get_slot_address(address, slot)))
+            except OSError:
+                continue
+            yield addresses
+            return
+    raise ConfigError(f"found no {count} free loopback ports; stop other consortia on this machine")
+
+
+def create_local_agents(
+    run: RunDirectory, data_directory: Path, addresses: list[Address]
+) -> list[Node]:
+    """Write the consortium file and any missing identity or policy, and return the agents.
+
+    `addresses` alternates between the servers: their agents, coordinators and then workers.
+    """
+    silo_files = find_silo_files(data_directory, is_new_run=True)
+    names, certificates, nodes = [*SERVER_NAMES, *silo_files], {}, []
+    for name in names:
+        identity_directory = run.get_identity_directory(name)
+        if not has_identity(identity_directory):
+            generate_identity(name, identity_directory)
+        certificates[name] = (load_identity(identity_directory).certificate,)
+        policy: dict[str, Any] = {"approval": "automatic", "submitters": names}
+        if name in silo_files:  # The operator of a local consortium holds every bank's file.
+            dataset = {"data": str(silo_files[name].absolute())}
+            if path := find_validation_file(data_directory.absolute(), name, is_new_run=True):
+                dataset["validation"] = str(path)
+            policy |= {"allow_gradient_sharing": True, "datasets": {DATASET_NAME: dataset}}
+        (directory := run.path / "agents" / name).mkdir(mode=0o700, parents=True, exist_ok=True)
+        (directory / RUN_LIST_FILE_NAME).unlink(missing_ok=True)
+        if not (policy_path := directory / "policy.toml").exists():
+            policy_path.write_text(tomli_w.dumps(policy), encoding="utf-8")
+        options = {
+            "identity": identity_directory,
+            "state-dir": directory,
+            "policy": policy_path,
+            "consortium": run.consortium_path,
+        }
+        arguments = (f"--{key}={value}" for key, value in options.items())
+        nodes.append(Node(name, directory, [*PYTHON_COMMAND, "duotrain", "agent", *arguments]))
+    orchestrator, helper = (
+        Server(name, own[1], tuple(own[2:]), certificates[name], agent=own[0])
+        for name, own in zip(SERVER_NAMES, (addresses[::2], addresses[1::2]), strict=True)
+    )
+    silos = tuple(Silo(name, certificates[name]) for name in silo_files)
+    write_consortium(run.consortium_path, Consortium(orchestrator, helper, silos))
+    return nodes

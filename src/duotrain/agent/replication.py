@@ -1,0 +1,163 @@
+"""Exchanges statements between each agent and both servers' agents, and accepts submissions.
+
+Both sides of a connection send their inventory, and then every statement that the other lacks.
+No position is remembered between connections, so an old or empty disk needs no special case.
+"""
+
+import asyncio
+import contextlib
+import logging
+from collections.abc import Callable
+from typing import NoReturn
+
+from duotrain.agent.channel import (
+    MAX_BATCH_LENGTH,
+    MAX_LINE_BYTES,
+    TIMEOUT_SECONDS,
+    Batch,
+    Channel,
+    Inventory,
+    SubmitReply,
+    SubmitRequest,
+    create_tls_context,
+    open_channel,
+)
+from duotrain.agent.settings import Settings
+from duotrain.agent.statements import InvalidStatementError, verify_statement
+from duotrain.agent.store import StatementStore
+from duotrain.config.consortium import Address
+from duotrain.internal_errors import get_first_error
+from duotrain.net.errors import NetworkError, PeerRefused
+from duotrain.net.sockets import bind_socket
+
+RECONNECT_DELAY_SECONDS = 0.5
+HEARTBEAT_INTERVAL_SECONDS = 5.0
+_KEY_BYTES = 16
+_LOGGER = logging.getLogger(__name__)
+
+
+class Replicator:
+    """`on_submission` runs after a submission is stored and before it is confirmed."""
+
+    def __init__(
+        self, settings: Settings, store: StatementStore, on_submission: Callable[[], None]
+    ) -> None:
+        self._settings, self._store, self._on_submission = settings, store, on_submission
+
+    async def run_connections(self) -> NoReturn:
+        settings = self._settings
+        async with asyncio.TaskGroup() as tasks:
+            for name in settings.agent_addresses:
+                if name == settings.name and settings.is_primary:
+                    tasks.create_task(self._accept_clients())
+                else:
+                    tasks.create_task(self._follow_server(name))
+        raise asyncio.CancelledError
+
+    async def _follow_server(self, server_name: str) -> NoReturn:
+        context, last_problem = create_tls_context(self._settings, is_server=False), ""
+        while True:
+            try:
+                channel = await open_channel(self._settings, server_name, context)
+                with contextlib.closing(channel):
+                    await self._send_inventory(channel)
+                    await self._replicate(channel, await channel.receive_message(), is_client=True)
+            except (NetworkError, InvalidStatementError) as error:
+                if last_problem != str(error):
+                    last_problem = str(error)
+                    _LOGGER.warning("no connection to the agent of %s: %s", server_name, error)
+            await asyncio.sleep(RECONNECT_DELAY_SECONDS)
+
+    async def _accept_clients(self) -> NoReturn:
+        settings = self._settings
+        host, port = settings.agent_addresses[settings.name]
+        channels = asyncio.Queue[Channel]()
+        server = await asyncio.start_server(
+            lambda reader, writer: channels.put_nowait(Channel(settings, reader, writer)),
+            sock=await bind_socket(Address(settings.options.listen_host or host, port)),
+            ssl=create_tls_context(settings, is_server=True),
+            ssl_handshake_timeout=TIMEOUT_SECONDS,
+            limit=MAX_LINE_BYTES,
+        )
+        with contextlib.closing(server):
+            async with asyncio.TaskGroup() as tasks:
+                while True:
+                    tasks.create_task(self._serve_client(await channels.get()))
+
+    async def _serve_client(self, channel: Channel) -> None:
+        with contextlib.closing(channel), contextlib.suppress(NetworkError, InvalidStatementError):
+            if not channel.peer_name:
+                return
+            message = await channel.receive_message()
+            if isinstance(message, SubmitRequest):
+                await channel.send_message(self._store_submissions(channel, message))
+            else:
+                await self._send_inventory(channel)
+                await self._replicate(channel, message, is_client=False)
+
+    def _store_submissions(self, channel: Channel, request: SubmitRequest) -> SubmitReply:
+        try:
+            if len(request.statements) > MAX_BATCH_LENGTH:
+                raise InvalidStatementError(f"a sweep has at most {MAX_BATCH_LENGTH} runs")
+            certificates = {channel.peer_name: self._settings.certificates[channel.peer_name]}
+            items = [(each, verify_statement(each, certificates)) for each in request.statements]
+            for _, statement in items:
+                if refusal := self._store.find_refusal(self._settings, statement):
+                    raise InvalidStatementError(refusal)
+            self._store.add_statements(items, channel.peer_name)
+        except InvalidStatementError as error:
+            _LOGGER.warning("refused a submission of %s: %s", channel.peer_name, error)
+            return SubmitReply(str(error))
+        self._on_submission()
+        return SubmitReply()
+
+    async def _send_inventory(self, channel: Channel) -> None:
+        await channel.send_message(Inventory(b"".join(self._store.log.keys)))
+
+    async def _replicate(self, channel: Channel, inventory: object, is_client: bool) -> None:
+        if not isinstance(inventory, Inventory):
+            raise PeerRefused("it sent no inventory; check that it is a duotrain agent")
+        offsets = range(0, len(inventory.keys), _KEY_BYTES)
+        peer_keys = {inventory.keys[offset : offset + _KEY_BYTES] for offset in offsets}
+        try:
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(self._send_statements(channel, peer_keys))
+                tasks.create_task(self._receive_statements(channel, peer_keys, is_client))
+        except ExceptionGroup as group:
+            raise get_first_error(group) from None
+
+    async def _send_statements(self, channel: Channel, peer_keys: set[bytes]) -> NoReturn:
+        log, next_index = self._store.log, 0
+        while True:
+            keys = list[bytes]()
+            while next_index < len(log.keys) and len(keys) < MAX_BATCH_LENGTH:
+                if (key := log.keys[next_index]) not in peer_keys:
+                    keys.append(key)
+                next_index += 1
+            if is_last := next_index == len(log.keys):
+                peer_keys.clear()  # It then holds only what the peer has sent since this batch.
+            await channel.send_message(Batch(list(map(log.read_statement, keys)), is_last))
+            if next_index == len(log.keys):
+                await self._store.wait_for_change(HEARTBEAT_INTERVAL_SECONDS)
+
+    async def _receive_statements(
+        self, channel: Channel, peer_keys: set[bytes], is_client: bool
+    ) -> NoReturn:
+        store = self._store
+        while True:
+            batch = await channel.receive_message()
+            if not isinstance(batch, Batch) or len(batch.statements) > MAX_BATCH_LENGTH:
+                raise PeerRefused("it sent an invalid batch; check that it is a duotrain agent")
+            items = []
+            for signed in batch.statements:
+                peer_keys.add(key := signed.compute_key())
+                # The peer may know a certificate that this party's file lacks. A change of the
+                # file ends the connection, and the next one sends the statement again.
+                with contextlib.suppress(InvalidStatementError):
+                    if key not in store.log:
+                        items.append((signed, verify_statement(signed, self._settings.certificates)))
+            store.add_statements(items, "" if is_client else channel.peer_name)
+            if is_client and batch.is_last and channel.peer_name not in store.synchronized_servers:
+                _LOGGER.info("synchronized with the agent of %s", channel.peer_name)
+                store.synchronized_servers.add(channel.peer_name)
+                store.notify_change()

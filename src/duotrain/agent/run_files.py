@@ -1,0 +1,122 @@
+"""The files through which an agent controls a run's runner, and reads its result.
+
+An agent never signals a process: a runner works while `launch.json` is the one that it read.
+"""
+
+import contextlib
+import fcntl
+import os
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Literal, TypeVar
+
+import msgspec
+
+from duotrain.atomic_file import PRIVATE_MODE, open_replacement
+
+RUNS_DIRECTORY_NAME = "runs"
+
+_T = TypeVar("_T")
+
+
+class NodeCommand(msgspec.Struct, frozen=True):
+    """`directory` has the node's status file, and gets its log."""
+
+    name: str
+    directory: str
+    arguments: tuple[str, ...]
+
+
+class Launch(msgspec.Struct, frozen=True):
+    revision: int
+    slot: int
+    max_memory_bytes: int | None
+    nodes: tuple[NodeCommand, ...]
+
+
+class RunnerResult(msgspec.Struct, frozen=True):
+    """`reason` stays at a bank, because a silo's error may quote a cell."""
+
+    revision: int
+    state: Literal["finished", "failed"]
+    step: int = 0
+    reason: str = ""
+
+
+@dataclass(frozen=True)
+class RunFiles:
+    """The paths of one run. Each node's state directory is `path / node name`."""
+
+    path: Path
+
+    @property
+    def job_path(self) -> Path:
+        return self.path / "job.toml"
+
+    @property
+    def consortium_path(self) -> Path:
+        return self.path / "consortium.toml"
+
+    @property
+    def launch_path(self) -> Path:
+        return self.path / "launch.json"
+
+    @property
+    def result_path(self) -> Path:
+        return self.path / "outcome.json"
+
+    @property
+    def lock_path(self) -> Path:
+        return self.path / "runner.lock"
+
+    def read_launch(self) -> Launch | None:
+        return read_json_file(self.launch_path, Launch)
+
+    def read_result(self, revision: int) -> RunnerResult | None:
+        result = read_json_file(self.result_path, RunnerResult)
+        return result if result and result.revision == revision else None
+
+    def has_runner(self) -> bool:
+        """Return whether the runner or any of its nodes is alive."""
+        return is_locked(self.lock_path)
+
+    def request_stop(self) -> None:
+        self.launch_path.unlink(missing_ok=True)
+
+
+def get_run_files(state_directory: Path, run_id: str) -> RunFiles:
+    return RunFiles(state_directory / RUNS_DIRECTORY_NAME / run_id)
+
+
+def acquire_lock(path: Path) -> int | None:
+    """Return a descriptor that holds the lock on `path`, or None if another one holds it."""
+    descriptor = os.open(path, os.O_RDWR | os.O_CREAT, PRIVATE_MODE)
+    try:
+        fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except BlockingIOError:
+        os.close(descriptor)
+        return None
+    return descriptor
+
+
+def is_locked(path: Path) -> bool:
+    try:
+        with path.open("rb") as file:
+            fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
+    except BlockingIOError:
+        return True
+    except FileNotFoundError:
+        pass
+    return False
+
+
+def read_json_file(path: Path, content_type: type[_T]) -> _T | None:
+    """Return None if the file is missing or damaged."""
+    with contextlib.suppress(OSError, msgspec.MsgspecError, UnicodeError):
+        return msgspec.json.decode(path.read_bytes(), type=content_type)
+    return None
+
+
+def write_json_file(path: Path, content: object) -> None:
+    with open_replacement(path) as file:
+        file.write(msgspec.json.encode(content))

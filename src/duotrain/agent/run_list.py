@@ -1,0 +1,120 @@
+"""The rows of `duotrain runs`, which an agent keeps in a file of its state directory."""
+
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from duotrain.agent.run_files import get_run_files, is_locked, read_json_file
+from duotrain.agent.runs import OPEN_STATES, Run, RunState
+from duotrain.agent.statements import Amendment
+from duotrain.errors import ConfigError
+from duotrain.monitoring.status_files import read_node_status
+
+RUN_LIST_FILE_NAME = "runs.json"
+AGENT_LOCK_FILE_NAME = "agent.lock"
+
+
+class PendingAmendment(msgspec.Struct, frozen=True):
+    """An amendment that `duotrain approve` takes by its `id`."""
+
+    id: str
+    submitter: str
+    release_step: int | None
+    rewind_hash: str | None
+    rewind_count: int | None
+    waiting_for: tuple[str, ...]
+
+
+class RunInfo(msgspec.Struct, kw_only=True):
+    """One run, as one party sees it. `state_dir` belongs to the first node of this machine.
+
+    Only a bank has a `model_digest` and `validation` metrics, once the run has finished.
+    """
+
+    id: str
+    state: RunState
+    waiting_for: list[str]
+    reason: str
+    state_dir: str
+    model_digest: str | None = None
+    committed_step: int = 0
+    validation: dict[str, Any] = {}
+    submitter: str
+    submitted_at: float
+    dataset: str | None
+    sweep_id: str
+    parameters: dict[str, str]
+    verified_run_id: str | None
+    amendments: list[PendingAmendment]
+
+    @property
+    def is_open(self) -> bool:
+        """Whether the run may still train without an amendment."""
+        return self.state in OPEN_STATES
+
+
+class RunList(msgspec.Struct):
+    unsynchronized_servers: list[str]
+    runs: list[RunInfo]
+
+
+def describe_run(run: Run, state_directory: Path, node_name: str) -> RunInfo:
+    """Return what the statements say about `run`, and why its nodes failed on this machine."""
+    submission, files = run.submission, get_run_files(state_directory, run.id)
+    result = files.read_result(run.revision) if run.state == "failed" else None
+    amendments = [
+        PendingAmendment(
+            proposal.id,
+            statement.party,
+            statement.release_step,
+            statement.rewind.record_hash if statement.rewind else None,
+            statement.rewind.count if statement.rewind else None,
+            proposal.missing_parties,
+        )
+        for proposal in run.amendments
+        if proposal.is_pending and isinstance(statement := proposal.statement, Amendment)
+    ]
+    job_files = get_run_files(state_directory, submission.verified_run_id or run.id)
+    return RunInfo(
+        id=run.id,
+        state=run.state,
+        waiting_for=list(run.proposal.missing_parties) if run.state == "pending" else [],
+        reason=(result and result.reason) or run.reason,
+        state_dir=str((job_files.path / node_name).relative_to(state_directory)),
+        submitter=submission.party,
+        submitted_at=submission.time,
+        dataset=submission.dataset,
+        sweep_id=submission.sweep_id,
+        parameters=submission.parameters,
+        verified_run_id=submission.verified_run_id,
+        amendments=amendments,
+    )
+
+
+def read_run_list(state_directory: Path) -> RunList:
+    """Return the agent's last list, with the current progress and results of its nodes."""
+    run_list = read_json_file(state_directory / RUN_LIST_FILE_NAME, RunList)
+    if run_list is None:
+        if not (state_directory / AGENT_LOCK_FILE_NAME).exists():
+            raise ConfigError(
+                f"{state_directory} is no agent's state directory; "
+                "pass the --state-dir of `duotrain agent`"
+            )
+        return RunList([], [])
+    for info in run_list.runs:
+        directory = state_directory.absolute() / info.state_dir
+        info.state_dir = str(directory)
+        if not info.verified_run_id and (status := read_node_status(directory)):
+            info.committed_step = status.committed_step
+            if info.state == "training":
+                info.waiting_for = sorted(status.waiting_since)
+        if info.state == "finished":
+            result = read_json_file(directory / "result.json", dict[str, Any]) or {}
+            info.model_digest = result.get("model_digest")
+            info.validation = result.get("validation") or {}
+    return run_list
+
+
+def is_agent_running(state_directory: Path) -> bool:
+    return is_locked(state_directory / AGENT_LOCK_FILE_NAME)

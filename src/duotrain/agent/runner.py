@@ -1,0 +1,75 @@
+"""Supervises one run's nodes on this machine, in a process that outlives its agent.
+
+The arguments are the run's directory and a descriptor that holds the lock on its `runner.lock`.
+"""
+
+import contextlib
+import sys
+import time
+from pathlib import Path
+
+import psutil
+
+from duotrain.agent.run_files import Launch, RunFiles, RunnerResult, write_json_file
+from duotrain.atomic_file import is_open_file
+from duotrain.launcher.supervisor import Node, NodeFailedError, Supervisor
+from duotrain.monitoring.status_files import read_node_status
+
+POLL_INTERVAL_SECONDS = 0.1
+FAILURE_DELAY_SECONDS = 1.0
+"""Nodes also fail while their directory is being deleted, which must not fail the run."""
+PYTHON_COMMAND = (sys.executable, "-P", "-m")
+
+
+def supervise_run(files: RunFiles, lock_descriptor: int) -> None:
+    """Run the nodes of `launch.json` until they end, or until that file changes."""
+    if (launch := files.read_launch()) is None:
+        return
+
+    def is_current() -> bool:
+        return files.read_launch() == launch and is_open_file(files.lock_path, lock_descriptor)
+
+    nodes = [
+        Node(node.name, Path(node.directory), [*PYTHON_COMMAND, "duotrain", *node.arguments])
+        for node in launch.nodes
+    ]
+    supervisor = Supervisor(nodes, files.path / "processes.json")
+    supervisor.suspended_parties = supervisor.finished_parties  # A finished node stays stopped.
+    step, result = 0, None
+    try:
+        with supervisor.manage_processes(lock_descriptor):
+            while is_current() and result is None:
+                supervisor.poll_nodes()
+                _check_memory(launch, supervisor)
+                statuses = filter(None, (read_node_status(node.state_directory) for node in nodes))
+                if (new_step := max((each.committed_step for each in statuses), default=0)) > step:
+                    supervisor.record_progress()
+                step = new_step
+                if len(supervisor.finished_parties) == len(nodes):
+                    result = RunnerResult(launch.revision, "finished", step)
+                else:
+                    time.sleep(POLL_INTERVAL_SECONDS)
+    except NodeFailedError as error:
+        result = RunnerResult(launch.revision, "failed", step, str(error))
+        time.sleep(FAILURE_DELAY_SECONDS)
+    if result and is_current():
+        write_json_file(files.result_path, result)
+
+
+def _check_memory(launch: Launch, supervisor: Supervisor) -> None:
+    """Mapped files, such as the row cache, do not count, because the kernel can evict them."""
+    used_bytes = 0
+    for process_ids in supervisor.get_process_ids().values():
+        for process_id in process_ids:
+            with contextlib.suppress(psutil.Error):
+                memory = psutil.Process(process_id).memory_info()
+                used_bytes += memory.rss - memory.shared
+    if launch.max_memory_bytes is not None and used_bytes > launch.max_memory_bytes:
+        raise NodeFailedError(
+            f"the run uses {used_bytes / 1e9:.2f} GB of memory on this machine, and its limit is "
+            f"{launch.max_memory_bytes / 1e9:.2f} GB; raise max_memory_gb in the policy"
+        )
+
+
+if __name__ == "__main__":
+    supervise_run(RunFiles(Path(sys.argv[1])), int(sys.argv[2]))

@@ -1,0 +1,187 @@
+"""The statements that parties sign, their limits and their verification."""
+
+import hashlib
+import secrets
+import time
+from collections.abc import Sequence
+from typing import Annotated, Literal, TypeAlias
+
+import msgspec
+from msgspec import Meta, field
+
+from duotrain.config.run_table import MAX_RELEASE_STEP, MAX_REWIND_COUNT
+from duotrain.errors import DuotrainError
+from duotrain.net.identity import Credential
+from duotrain.net.signatures import compute_fingerprint, sign_message, verify_signature
+
+MAX_SUBMISSION_BYTES = 2**18
+MAX_STATEMENT_BYTES = 2**13
+"""The limit of every other statement."""
+MAX_TEXT_LENGTH = 1000
+MAX_SLOT_COUNT = 16
+ID_LENGTH = 40
+DATASET_PATTERN = r"\A[A-Za-z0-9][A-Za-z0-9._-]{0,63}\Z"
+DIGEST_PATTERN = r"\A[0-9a-f]{64}\Z"
+_SIGNATURE_PURPOSE = "agent statement 1"
+
+Id = Annotated[str, Meta(pattern=rf"\A[0-9a-f]{{{ID_LENGTH}}}\Z")]
+Text = Annotated[str, Meta(max_length=MAX_TEXT_LENGTH, pattern=r"\A[^\x00-\x1f\x7f-\x9f]*\Z")]
+DatasetName = Annotated[str, Meta(pattern=DATASET_PATTERN)]
+SlotCount = Annotated[int, Meta(ge=1, le=MAX_SLOT_COUNT)]
+Count = Annotated[int, Meta(ge=0, le=MAX_RELEASE_STEP)]
+
+
+class InvalidStatementError(DuotrainError):
+    """A statement is malformed, exceeds a limit or has no valid signature."""
+
+
+class _Statement(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    party: Text
+    time: Annotated[float, Meta(ge=0, le=2**34)] = field(default_factory=time.time)
+    """Unix seconds, by the signer's clock."""
+
+
+class Submission(_Statement, frozen=True, kw_only=True, tag="submission"):
+    """Proposes a run, whose ID is the hash of this statement.
+
+    A verification run has no job or dataset of its own, and names `verified_run_id` instead.
+    `parameters` is the submitter's description of what distinguishes the run within its sweep.
+    """
+
+    orchestrator: Text
+    helper: Text
+    silos: Annotated[tuple[Text, ...], Meta(min_length=1)]
+    dataset: DatasetName | None = None
+    verified_run_id: Id | None = None
+    sweep_id: Id = field(default_factory=lambda: secrets.token_hex(ID_LENGTH // 2))
+    parameters: Annotated[dict[Text, Text], Meta(max_length=16)] = {}
+    job: str = ""
+
+    @property
+    def parties(self) -> tuple[str, ...]:
+        return self.orchestrator, self.helper, *self.silos
+
+
+class Rewind(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    record_hash: Annotated[str, Meta(pattern=DIGEST_PATTERN)]
+    count: Annotated[int, Meta(ge=1, le=MAX_REWIND_COUNT)]
+
+
+class Amendment(_Statement, frozen=True, kw_only=True, tag="amendment"):
+    """Proposes to start a run's nodes again, with these changes to its `[run]` table."""
+
+    run_id: Id
+    release_step: Count | None = None
+    rewind: Rewind | None = None
+
+
+class Approval(_Statement, frozen=True, kw_only=True, tag="approval"):
+    """Approves the submission or amendment `proposal_id`, whose ID binds its whole content.
+
+    The run may use a slot below `slot_count`. A bank states its `consents`, and the seed of a
+    private run, so that its own approvals are the complete record of what it has disclosed.
+    """
+
+    run_id: Id
+    proposal_id: Id
+    is_automatic: bool = False
+    slot_count: SlotCount = 1
+    consents: tuple[Text, ...] = ()
+    private_seed: int | None = None
+
+
+class Rejection(_Statement, frozen=True, kw_only=True, tag="rejection"):
+    run_id: Id
+    proposal_id: Id
+    reason: Text
+
+
+class Cancellation(_Statement, frozen=True, kw_only=True, tag="cancellation"):
+    run_id: Id
+    reason: Text = ""
+
+
+class Assignment(_Statement, frozen=True, kw_only=True, tag="assignment"):
+    """The orchestrator gives a slot to a run that has `revision` approved amendments."""
+
+    run_id: Id
+    revision: Count
+    slot: Annotated[int, Meta(ge=0, lt=MAX_SLOT_COUNT)]
+    sequence: Count
+
+
+class Outcome(_Statement, frozen=True, kw_only=True, tag="outcome"):
+    """A party's nodes have ended. A bank that has finished holds the release of `step`."""
+
+    run_id: Id
+    revision: Count
+    state: Literal["finished", "failed"]
+    step: Count = 0
+    reason: Text = ""
+
+
+Statement: TypeAlias = (
+    Submission | Amendment | Approval | Rejection | Cancellation | Assignment | Outcome
+)
+_STATEMENT_DECODER: msgspec.json.Decoder[Statement] = msgspec.json.Decoder(Statement)
+
+
+class SignedStatement(msgspec.Struct, frozen=True):
+    """The exact JSON bytes of a statement, its signature and the certificate's fingerprint."""
+
+    statement: msgspec.Raw
+    certificate: str
+    signature: bytes
+
+    def compute_id(self) -> str:
+        """Return the statement's ID, which no signature affects."""
+        return hashlib.sha256(bytes(self.statement)).hexdigest()[:ID_LENGTH]
+
+    def compute_key(self) -> bytes:
+        """Return a key that also distinguishes the signatures of a party's certificates."""
+        return hashlib.sha256((self.compute_id() + self.certificate).encode()).digest()[:16]
+
+    def decode_statement(self) -> Statement:
+        """Raise InvalidStatementError unless the bytes are one line within the size limit."""
+        content = bytes(self.statement)
+        try:
+            statement = _STATEMENT_DECODER.decode(content)
+        except (msgspec.MsgspecError, UnicodeError, RecursionError) as error:
+            raise InvalidStatementError(
+                f"the statement is malformed ({sanitize_text(str(error))})"
+            ) from None
+        limit = MAX_SUBMISSION_BYTES if isinstance(statement, Submission) else MAX_STATEMENT_BYTES
+        if len(content) > limit:
+            raise InvalidStatementError(
+                f"the statement has {len(content):,} bytes and the limit is {limit:,}; shorten it"
+            )
+        if content.splitlines() != [content.strip()]:
+            raise InvalidStatementError("the statement is not a single line of JSON")
+        return statement
+
+
+def sign_statement(credential: Credential, statement: Statement | msgspec.Raw) -> SignedStatement:
+    content = msgspec.json.encode(statement)
+    signature = sign_message(credential, _SIGNATURE_PURPOSE, content)
+    fingerprint = compute_fingerprint(credential.certificate)
+    return SignedStatement(msgspec.Raw(content), fingerprint, signature)
+
+
+def verify_statement(signed: SignedStatement, certificates: dict[str, Sequence[str]]) -> Statement:
+    """Return the statement if its party signed it. `certificates` has each party's PEM texts."""
+    statement = signed.decode_statement()
+    if not any(
+        compute_fingerprint(pem) == signed.certificate
+        and verify_signature(pem, _SIGNATURE_PURPOSE, bytes(signed.statement), signed.signature)
+        for pem in certificates.get(statement.party, ())
+    ):
+        raise InvalidStatementError(
+            f"the statement has no valid signature of {statement.party!r}; "
+            "sign with an identity whose certificate is in the consortium file"
+        )
+    return statement
+
+
+def sanitize_text(text: str) -> str:
+    """Return `text` as a valid `Text`: one printable line of limited length."""
+    return "".join(each if each.isprintable() else " " for each in text[:MAX_TEXT_LENGTH])

@@ -1,0 +1,104 @@
+"""Signs submissions and amendments, and has both servers' agents store them."""
+
+import asyncio
+import contextlib
+import re
+import secrets
+import time
+from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any
+
+from duotrain.agent.channel import SubmitReply, SubmitRequest, create_tls_context, open_channel
+from duotrain.agent.settings import Member
+from duotrain.agent.statements import (
+    DATASET_PATTERN,
+    ID_LENGTH,
+    Amendment,
+    Submission,
+    sanitize_text,
+    sign_statement,
+)
+from duotrain.errors import ConfigError
+from duotrain.net.errors import NetworkError, PeerRefused
+
+TIMEOUT_SECONDS = 30.0
+RETRY_DELAY_SECONDS = 0.25
+
+
+def create_submissions(
+    member: Member, dataset: str, jobs: Sequence[tuple[str, dict[str, str]]]
+) -> list[Submission]:
+    """Return one sweep. `jobs` has each run's job text and parameters."""
+    if not re.match(DATASET_PATTERN, dataset):
+        raise ConfigError(
+            f"the dataset is {dataset[:80]!r}; give its name in the banks' policies, never a path"
+        )
+    sweep_id = secrets.token_hex(ID_LENGTH // 2)
+    return [
+        create_submission(member, dataset=dataset, sweep_id=sweep_id, job=job, parameters=values)
+        for job, values in jobs
+    ]
+
+
+def create_submission(member: Member, **fields: Any) -> Submission:
+    consortium = member.consortium
+    return Submission(
+        party=member.name,
+        orchestrator=consortium.orchestrator.name,
+        helper=consortium.helper.name,
+        silos=tuple(silo.name for silo in consortium.silos),
+        **fields,
+    )
+
+
+def check_run_id(run_id: str) -> str:
+    if not re.fullmatch(f"[0-9a-f]{{{ID_LENGTH}}}", run_id):
+        raise ConfigError(
+            f"{run_id[:80]!r} is not a run ID of {ID_LENGTH} digits; "
+            "copy it from `duotrain runs --json`"
+        )
+    return run_id
+
+
+def send_proposals(member: Member, proposals: Sequence[Submission | Amendment]) -> list[str]:
+    """Return the IDs of `proposals` once both servers' agents have stored them."""
+    request = SubmitRequest([sign_statement(member.credential, each) for each in proposals])
+    for signed in request.statements:
+        signed.decode_statement()  # Refuses what the servers would refuse for its form or size.
+    with ThreadPoolExecutor(1) as thread:  # The caller, such as a notebook, may run an event loop.
+        thread.submit(asyncio.run, _send_request(member, request)).result()
+    return [signed.compute_id() for signed in request.statements]
+
+
+async def _send_request(member: Member, request: SubmitRequest) -> None:
+    """Send nothing until both agents answer, so that an outage rarely leaves the result open."""
+    context, deadline = create_tls_context(member, False), time.monotonic() + TIMEOUT_SECONDS
+    may_be_stored = False
+    while True:
+        name = ""
+        try:
+            with contextlib.ExitStack() as stack:
+                channels = {}
+                for name in member.agent_addresses:
+                    channels[name] = await open_channel(member, name, context)
+                    stack.callback(channels[name].close)
+                for name, channel in channels.items():
+                    was_stored, may_be_stored = may_be_stored, True
+                    await channel.send_message(request)
+                    reply = await channel.receive_message()
+                    if not isinstance(reply, SubmitReply):
+                        raise PeerRefused("it sent no reply; check that it is a duotrain agent")
+                    if reply.refusal:
+                        may_be_stored = was_stored
+                        raise PeerRefused(sanitize_text(reply.refusal))
+                return
+        except NetworkError as error:
+            if isinstance(error, PeerRefused) or time.monotonic() > deadline:
+                ids = " ".join(signed.compute_id()[:12] for signed in request.statements)
+                consequence = f"It may still run, so check `duotrain runs` for {ids}"
+                raise NetworkError(
+                    f"the agent of {name} did not confirm the submission: {error}. "
+                    + (consequence if may_be_stored else "Nothing was submitted")
+                ) from None
+        await asyncio.sleep(RETRY_DELAY_SECONDS)

@@ -1,0 +1,111 @@
+"""Expands a job file and lists of values into the jobs of a sweep."""
+
+import copy
+import itertools
+import math
+import re
+import secrets
+import tomllib
+from collections.abc import Mapping, Sequence
+from pathlib import Path
+from typing import Any
+
+import msgspec
+import tomli_w
+
+from duotrain.agent.assessment import check_warm_start
+from duotrain.agent.channel import MAX_BATCH_LENGTH
+from duotrain.agent.statements import sanitize_text
+from duotrain.config.job_file import parse_job
+from duotrain.config.job_parser import read_job_text
+from duotrain.errors import ConfigError
+from duotrain.nn.module_fingerprint import list_factories
+from duotrain.protocol.release_policy import requires_consent
+from duotrain.training.model import SplitModel
+
+
+def parse_set_options(options: Sequence[str]) -> dict[str, list[object]]:
+    """Parse each "KEY=V1,V2". A value is TOML, or else a string without quotes."""
+    values_by_key: dict[str, list[object]] = {}
+    for option in options:
+        key, _, text = (part.strip() for part in option.partition("="))
+        if not key or not text or key in values_by_key:
+            raise ConfigError(f"--set is {option!r}; write KEY=V1,V2, and give each key once")
+        values = _parse_value(f"[{text}]")
+        if not isinstance(values, list):
+            values = [_parse_value(part.strip()) for part in text.split(",")]
+        values_by_key[key] = values
+    return values_by_key
+
+
+def expand_sweep(
+    job_path: Path, values_by_key: Mapping[str, Sequence[object]]
+) -> list[tuple[str, dict[str, str]]]:
+    """Return the validated job text and the changed values of each combination.
+
+    Each private run of several gets a random seed, unless "seed" is among the keys.
+    """
+    text, run_count = read_job_text(job_path), math.prod(map(len, values_by_key.values()))
+    if not 1 <= run_count <= MAX_BATCH_LENGTH:
+        raise ConfigError(f"the sweep has {run_count} runs; submit 1 to {MAX_BATCH_LENGTH} at once")
+    if not values_by_key:
+        _validate_job(text, str(job_path))
+        return [(text, {})]
+    try:
+        base_document = tomllib.loads(text)
+    except (ValueError, RecursionError):
+        parse_job(text, str(job_path))  # Raises the error with its remedy.
+        raise
+    jobs = []
+    for combination in itertools.product(*values_by_key.values()):
+        document = copy.deepcopy(base_document)
+        values = dict(zip(values_by_key, combination, strict=True))
+        for key, value in values.items():
+            _set_value(document, key, value)
+        try:
+            text = tomli_w.dumps(document)
+        except TypeError as error:
+            raise ConfigError(f"a value of the sweep is invalid: {error}; use TOML types") from None
+        is_private = _validate_job(text, f"{job_path} with {_format_values(values)}")
+        if is_private and run_count > 1 and "seed" not in values:
+            document["seed"] = values["seed"] = secrets.randbits(53)
+        jobs.append((tomli_w.dumps(document), _format_values(values)))
+    return jobs
+
+
+def _validate_job(text: str, source: str) -> bool:
+    """Return whether the job is private. The submitter need not have the job's modules."""
+    check_warm_start(job := parse_job(text, source))
+    return not list_factories(job) and not requires_consent(SplitModel(job))
+
+
+def _parse_value(text: str) -> object:
+    try:
+        return tomllib.loads(f"value = {text}")["value"]
+    except (ValueError, RecursionError):
+        return text
+
+
+def _format_values(values: Mapping[str, object]) -> dict[str, str]:
+    return {
+        sanitize_text(key): sanitize_text(
+            value if isinstance(value, str) else msgspec.json.encode(value).decode()
+        )
+        for key, value in values.items()
+    }
+
+
+def _set_value(document: dict[str, Any], key: str, value: object) -> None:
+    """`key` is a dotted path, in which an array's index is written as ".0" or "[0]"."""
+    *parents, name = re.sub(r"\[(\d+)\]", r".\1", key).split(".")
+    container: Any = document
+    try:
+        for part in parents:
+            is_array = isinstance(container, list)
+            container = container[int(part)] if is_array else container.setdefault(part, {})
+        container[int(name) if isinstance(container, list) else name] = copy.deepcopy(value)
+    except (ValueError, IndexError, TypeError, AttributeError):
+        raise ConfigError(
+            f"the job has no key {key!r}; write a path such as training.optimizer.lr or "
+            "model.server.0.out_features"
+        ) from None

@@ -1,0 +1,135 @@
+"""The commands that talk to agents: `submit`, `runs`, `approve`, `reject` and `cancel`."""
+
+import sys
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Annotated
+
+import msgspec
+from typer import Argument, Option
+
+from duotrain.agent import client
+from duotrain.agent.run_list import RunInfo, is_agent_running, read_run_list
+from duotrain.cli.display import create_console, create_table, print_json
+from duotrain.cli.parameters import DEFAULT_CONSORTIUM, ConsortiumOption, IdentityOption, JsonOption
+from duotrain.errors import ConfigError
+from duotrain.inspection.formatting import format_names
+
+SHORT_ID_LENGTH = 12
+
+AgentDirectoryOption = Annotated[
+    Path, Option("--state-dir", help="The state directory of this party's agent.")
+]
+RunIdsArgument = Annotated[
+    list[str], Argument(metavar="RUN_ID...", help="IDs from `duotrain runs`, or their beginnings.")
+]
+ReasonOption = Annotated[str, Option("--reason", help="A reason that every party sees.")]
+
+
+def submit_runs(
+    job: Annotated[Path | None, Argument(metavar="[JOB]", help="The job file.")] = None,
+    *,
+    identity: IdentityOption,
+    consortium: ConsortiumOption = DEFAULT_CONSORTIUM,
+    dataset: Annotated[
+        str | None, Option("--dataset", metavar="NAME", help="Its name in the banks' policies.")
+    ] = None,
+    set_options: Annotated[
+        list[str] | None,
+        Option(
+            "--set",
+            metavar="KEY=V1,V2",
+            help="Submit a run for each value of this job key. Repeatable.",
+        ),
+    ] = None,
+    amended_id: Annotated[
+        str | None,
+        Option("--amend", metavar="RUN_ID", help="Propose to start this run's nodes again."),
+    ] = None,
+    release_step: Annotated[
+        int | None,
+        Option("--release-step", min=0, help="With --amend: end with the model of this step."),
+    ] = None,
+    rewind_hash: Annotated[
+        str | None,
+        Option("--rewind-to", metavar="RECORD_HASH", help="With --amend: from the halt message."),
+    ] = None,
+    rewind_count: Annotated[
+        int | None, Option("--rewind-count", min=1, help="The --count of the halt message.")
+    ] = None,
+) -> None:
+    """Submit runs to the consortium's agents, and print one ID per line."""
+    has_job_options = bool(job or dataset or set_options)
+    has_table_options = (release_step, rewind_hash, rewind_count) != (None, None, None)
+    if job and dataset is not None and not amended_id and not has_table_options:
+        from duotrain.agent.sweep import parse_set_options
+
+        sweep = parse_set_options(set_options or ())
+        ids = client.submit_job(job, identity, dataset, sweep=sweep, consortium_path=consortium)
+    elif amended_id and not has_job_options:
+        amendment_id = client.amend_run(
+            amended_id,
+            identity,
+            release_step=release_step,
+            rewind_hash=rewind_hash,
+            rewind_count=rewind_count,
+            consortium_path=consortium,
+        )
+        ids = [amendment_id]
+    else:
+        raise ConfigError("pass either JOB and --dataset, or --amend; see `duotrain submit --help`")
+    print("\n".join(ids))
+
+
+def print_runs(state_directory: AgentDirectoryOption, is_json: JsonOption = False) -> None:
+    """List the submitted runs: their states, whom they wait for and why a party refused."""
+    run_list = read_run_list(state_directory)
+    if not is_agent_running(state_directory):
+        print("warning: the agent is not running, so the list may be outdated", file=sys.stderr)
+    elif names := " or ".join(run_list.unsynchronized_servers):
+        print(f"warning: the agent has not yet reached that of {names}", file=sys.stderr)
+    if is_json:
+        for run in run_list.runs:
+            print_json(run)
+        return
+    headers = "Run", "State", "Step", "Submitter", "Job", "Waiting for", "Reason"
+    rows = (row for run in run_list.runs for row in _create_rows(run))
+    create_console().print(create_table(headers, rows))
+
+
+def approve_runs(run_ids: RunIdsArgument, state_directory: AgentDirectoryOption) -> None:
+    """Approve runs or amendments for this party."""
+    client.approve_runs(run_ids, state_directory)
+    print(f"Approved {' '.join(run_ids)}")
+
+
+def reject_runs(
+    run_ids: RunIdsArgument, state_directory: AgentDirectoryOption, reason: ReasonOption = ""
+) -> None:
+    """Reject pending runs or amendments for this party."""
+    client.reject_runs(run_ids, state_directory, reason)
+    print(f"Rejected {' '.join(run_ids)}")
+
+
+def cancel_runs(
+    run_ids: RunIdsArgument, state_directory: AgentDirectoryOption, reason: ReasonOption = ""
+) -> None:
+    """End runs at every party, for good and without a release."""
+    client.cancel_runs(run_ids, state_directory, reason)
+    print(f"Cancelled {' '.join(run_ids)}")
+
+
+def _create_rows(run: RunInfo) -> Iterator[tuple[object, ...]]:
+    """Yield the row of `run`, and one for each of its pending amendments."""
+    words = [run.dataset, *(f"{key}={value}" for key, value in run.parameters.items())]
+    if run.verified_run_id:
+        words = [f"verifies {run.verified_run_id[:SHORT_ID_LENGTH]}"]
+    start = run.id[:SHORT_ID_LENGTH], run.state, run.committed_step, run.submitter
+    yield *start, " ".join(filter(None, words)), format_names(run.waiting_for), run.reason
+    for amendment in run.amendments:
+        fields = msgspec.structs.asdict(amendment)
+        keys = "release_step", "rewind_hash", "rewind_count"
+        words = [f"{key}={fields[key]}" for key in keys if fields[key] is not None]
+        description = " ".join(filter(None, [f"amends {run.id[:SHORT_ID_LENGTH]}", *words]))
+        start = amendment.id[:SHORT_ID_LENGTH], "pending", run.committed_step, amendment.submitter
+        yield *start, description, format_names(list(amendment.waiting_for)), ""
