@@ -103,10 +103,10 @@ class ServerPlan:
     requires_fusing: bool = False
 
     def find_fusable_layers(self) -> tuple[Linear, Relu, Linear] | None:
-        """Return None unless the layers have this shape and the owner gets a cut gradient."""
+        """Return None unless the layers have this shape."""
         match self.layers:
             case [
-                Linear(has_bias=True, needs_input_gradient=True) as hidden,
+                Linear(has_bias=True) as hidden,
                 Relu() as relu,
                 Linear(has_bias=True, out_features=1) as output,
             ]:
@@ -140,10 +140,12 @@ def plan_server_layers(
     LAZY_MAX_LOST_BITS, a truncating plan dithers its hidden gradients, and allows a row at least
     the gradient of the lazy plan that it replaces.
 
-    With mean_gradient_limit, the plan truncates, and checks the norm of the mean gradient.
+    With mean_gradient_limit, the plan truncates, and checks the norm of the mean gradient. It also
+    truncates with row weights, whose mean may lie 8 bits below the range of data.max_weight.
     """
     plan, bounds = _plan_forward(job, input_width, needs_cut_gradient, truncates=False)
-    if max(bounds) <= PRODUCT_BOUND and mean_gradient_limit is None:
+    must_truncate = mean_gradient_limit is not None or bool(job.data.weight and plan.linears)
+    if max(bounds) <= PRODUCT_BOUND and not must_truncate:
         _plan_lazy_backward(job, plan, bounds, input_width)
         resolution_bits = plan.loss_gradient_bits - LAZY_INPUT_BITS
         # Class weights enlarge the dominant gradients, whereas regression errors shrink.
@@ -239,7 +241,8 @@ def _plan_lazy_backward(
             element_gain = norm_gain * get_outgoing_limit(layer)
             norm_gain *= _get_matrix_norm(layer)
             row_limit = min(row_limit, PRODUCT_BOUND / element_gain)
-    if job.get_headroom_bits() and plan.find_fusable_layers():
+    has_cut_gradient = any(layer.needs_input_gradient for layer in plan.linears[:1])
+    if job.get_headroom_bits() and has_cut_gradient and plan.find_fusable_layers():
         # Fused layers multiply the loss gradient with a weight only after the sum over the batch.
         plan.requires_fusing, row_limit = True, sum_limit
     _set_loss_gradient_scale(job, plan, row_limit, sum_limit, input_width)

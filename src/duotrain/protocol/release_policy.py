@@ -5,6 +5,7 @@ from typing import NamedTuple, NoReturn
 
 from duotrain.config.job import Job
 from duotrain.config.run_table import RunTable
+from duotrain.data.weight_totals import WeightTotals, get_min_weight
 from duotrain.errors import ConfigError
 from duotrain.protocol.failures import RunHalted
 from duotrain.protocol.messages import ModelRelease, SiloHello
@@ -23,14 +24,9 @@ RELEASE_KINDS = ("validation", "export")
 """A bank that chooses its validation rows can compute the weights from the metrics."""
 
 
-def trains_silo_weights(model: SplitModel) -> bool:
-    """Return whether every bank receives the summed silo gradient of each step."""
-    return model.silo.layout.size > 0
-
-
 def sends_logits(model: SplitModel) -> bool:
     """Return whether a bank gets its rows' logits, from which it can compute the updates."""
-    return model.has_server_layers and not model.hides_logits
+    return model.has_server_layers and model.shared_loss is None
 
 
 def check_plaintext(job: Job, is_allowed: bool) -> None:
@@ -50,12 +46,14 @@ def requires_consent(model: SplitModel) -> bool:
 
 def _list_disclosures(model: SplitModel) -> list[str]:
     disclosures = []
-    if trains_silo_weights(model):
+    if model.trains_silo_weights:
         disclosures.append("the summed gradient of the silo layers in every step")
-    elif sends_logits(model):
+    elif sends_logits(model) and not model.hides_logits:  # See check_step_logits.
         disclosures.append("their rows' logits in every step")
     if (interval := model.job.training.export_interval) is not None:
         disclosures.append(f"the model every {interval} step(s)")
+    elif model.shared_loss is not None and not model.hides_logits:
+        disclosures.append("their rows' logits in every validation")
     return disclosures
 
 
@@ -109,6 +107,19 @@ def check_minimums(
         )
 
 
+def check_weighted_minimum(
+    job: Job, step: int, totals: WeightTotals, refusing_names: Sequence[str]
+) -> None:
+    """Like `check_minimums`, without the rows whose weight is too small to hide other rows."""
+    row_count = totals.count_significant_rows(step * job.training.batch_size)
+    try:
+        check_minimums(job, step, row_count, refusing_names)
+    except RunHalted as error:
+        raise RunHalted(
+            f"without the rows whose data.weight is below {get_min_weight(job):g}, {error}"
+        ) from None
+
+
 def check_steps_option(job: Job, run: RunTable, stop_step: int | None) -> None:
     """Raise ConfigError if run.release_step contradicts the job or a server's --steps."""
     if run.release_step is None:
@@ -126,10 +137,13 @@ def check_steps_option(job: Job, run: RunTable, stop_step: int | None) -> None:
 
 
 def is_release_step(job: Job, run: RunTable, step: int) -> bool:
-    """Return whether the table approves the model of step. Without a table, the servers decide."""
+    """Return whether the table approves the model of step. Without a table, the servers decide.
+
+    With row weights they do not, because only the banks can check the minimum of rows.
+    """
     if run.release_step is not None:
         return step == run.release_step
-    return run == RunTable() or step in (0, job.training.steps)
+    return (run == RunTable() and not job.data.weight) or step in (0, job.training.steps)
 
 
 def check_release_step(job: Job, run: RunTable, step: int, refusing_names: Sequence[str]) -> None:
@@ -155,7 +169,7 @@ def allows_release(model: SplitModel, step: int, approved_step: int | None) -> b
         return True
     if training.export_interval is not None:
         return step % training.export_interval == 0
-    return trains_silo_weights(model)
+    return model.trains_silo_weights
 
 
 def list_next_kinds(
@@ -189,6 +203,19 @@ def check_rows_after_release(
         )
 
 
+def check_step_logits(model: SplitModel, refusing_names: Sequence[str]) -> None:
+    """Raise RunHalted if a step sends logits to the banks, and some do not allow gradient sharing.
+
+    A stored private run does so. Its validation and its release need no consent.
+    """
+    if sends_logits(model) and refusing_names:
+        raise RunHalted(
+            "this run began before release 0.3.0, so its further steps give each bank its rows' "
+            f"logits, which would expose rows of {', '.join(refusing_names[:5])} to the other "
+            f"banks; start a new run, or have every bank pass {SHARING_OPTION}"
+        )
+
+
 def check_step_after_validation(step: int, refusing_names: Sequence[str]) -> None:
     """Raise RunHalted if some banks do not allow gradient sharing, and step is not 0.
 
@@ -203,15 +230,41 @@ def check_step_after_validation(step: int, refusing_names: Sequence[str]) -> Non
         )
 
 
-def get_early_release_step(job: Job, hello: SiloHello) -> int | None:
-    """Return the step below training.steps at which a release ended the silo's run, or None.
+def format_rewind_options(job: Job, hello: SiloHello) -> str:
+    """Return the options of `duotrain rewind` that copy the silo's release into the [run] table.
 
-    A rewind of a private job stores it as run.release_step, which outlives that silo's state.
+    The table outlives that silo's state, and binds the replicas that never saw the release.
     """
     release, head = hello.release, hello.head
-    if release and head and head.step == release.step < job.training.steps:
-        return release.step
-    return None
+    if not (release and release.step and head and head.step == release.step):
+        return ""
+    end_option = f" --release-step {release.step}" if release.step < job.training.steps else ""
+    return f"{end_option} --lost-release {release.step}"
+
+
+def check_lost_release(
+    job: Job, run: RunTable, kind: Kind, step: int, refusing_names: Sequence[str]
+) -> None:
+    """Raise RunHalted if the record can lead to another model than that of run.lost_release_step.
+
+    Retraining repeats the lost steps only if their plans are final, and the first record, which
+    pins every bank's data, has survived.
+    """
+    lost_step = run.lost_release_step
+    if not lost_step or not refusing_names:
+        return
+    if kind == "setup":
+        is_repetition = False
+    elif kind == "step":
+        is_repetition = job.training.straggler_policy == "wait" and step <= lost_step
+    else:
+        is_repetition = kind == "checkpoint" or step in (0, lost_step)
+    if not is_repetition:
+        raise RunHalted(
+            f"run.lost_release_step is {lost_step}, and a second model would expose rows of "
+            f"{', '.join(refusing_names[:5])} to the other banks; keep the released model, or "
+            f"have every bank connect with {SHARING_OPTION}"
+        )
 
 
 class Ancestors(NamedTuple):

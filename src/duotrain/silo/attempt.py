@@ -26,9 +26,12 @@ from duotrain.protocol.attempts import (
 )
 from duotrain.protocol.release_policy import (
     RELEASE_KINDS,
+    check_lost_release,
     check_minimums,
     check_release_step,
     check_rows_after_release,
+    check_step_logits,
+    check_weighted_minimum,
     refuse_second_release,
     repeats_release,
 )
@@ -335,6 +338,8 @@ class SiloAttempt:
         if options.allows_gradient_sharing:
             return
         job, release, names = options.job, follower.releases.release, [options.identity.name]
+        if attempt.kind == "step" and self._row_executors:
+            check_step_logits(self._context.model, names)
         if release and release.record_hash == follower.logged_export_hash:
             # Any later step of this chain had every bank's consent.
             if self._row_executors and attempt.step > release.step:
@@ -346,8 +351,13 @@ class SiloAttempt:
                 refuse_second_release(job, release, ancestors, names)
         elif attempt.kind in RELEASE_KINDS:
             check_release_step(job, options.consortium.run, attempt.step, names)
+        check_lost_release(job, options.consortium.run, attempt.kind, attempt.step, names)
         step = attempt.step if attempt.kind in RELEASE_KINDS else job.training.steps
         check_minimums(job, step, self._context.layout.stream.training_row_count, names)
+        if (totals := follower.state.weight_totals) is not None:
+            if attempt.kind not in RELEASE_KINDS:  # This bank may be absent at the release.
+                step = options.consortium.run.release_step or step
+            check_weighted_minimum(job, step, totals, names)
 
     def _get_term(self, name: Sum) -> Words:
         context, kind = self._context, self.attempt.kind
