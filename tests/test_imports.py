@@ -15,6 +15,7 @@ LAYERS = [
     {"__init__", "__main__"},
     {"cli"},
     {"api", "report"},
+    {"agent"},
     {"launcher", "preflight", "inference", "float_reference"},
     {"target_trial"},
     {"inspection", "reference"},

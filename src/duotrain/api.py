@@ -14,6 +14,14 @@ from typing import Any, Literal
 
 import numpy as np
 
+from duotrain.agent.client import amend_run as amend_run
+from duotrain.agent.client import approve_runs as approve_runs
+from duotrain.agent.client import cancel_runs as cancel_runs
+from duotrain.agent.client import list_runs as list_runs
+from duotrain.agent.client import reject_runs as reject_runs
+from duotrain.agent.client import submit_job as submit_job
+from duotrain.agent.client import wait_for_runs as wait_for_runs
+from duotrain.agent.run_list import RunInfo as RunInfo
 from duotrain.commit.database import DATABASE_FILE_NAME
 from duotrain.commit.files import LOCK_FILE_NAME, translate_os_errors
 from duotrain.compatibility.positional_split import resolve_split

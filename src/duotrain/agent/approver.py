@@ -1,6 +1,5 @@
 """Makes a party's decisions: by its policy, and by its operator's commands."""
 
-import asyncio
 import logging
 import time
 from typing import Literal, NoReturn, TypeAlias
@@ -12,7 +11,7 @@ from duotrain.agent.statements import Approval, Cancellation, Rejection, Stateme
 from duotrain.agent.store import StatementStore
 from duotrain.errors import ConfigError
 
-RETRY_INTERVAL_SECONDS = 10.0
+RETRY_INTERVAL_SECONDS = 30.0
 """After this time, a job whose assessment failed or had a blocker is assessed again."""
 _LOGGER = logging.getLogger(__name__)
 
@@ -27,12 +26,14 @@ class Approver:
         self._assessments: dict[str, tuple[Assessment, float]] = {}
 
     async def apply_policy(self) -> NoReturn:
-        """Assess each run that needs this party, and decide on it if the policy does."""
+        """Assess one job at a time, and decide on each run for which the policy does."""
         while True:
-            for run in self._store.index.list_runs():
-                if run.state in OPEN_STATES:
-                    await self._review_run(run.id)
-            await self._store.wait_for_change(timeout_seconds=0.5)
+            runs = [run for run in self._store.index.list_runs() if run.state in OPEN_STATES]
+            self.notes = {run.id: self._decide_by_policy(run) for run in runs}
+            if due_runs := list(filter(self._needs_assessment, runs)):
+                await self._assess_run(min(due_runs, key=self._get_priority))
+            else:
+                await self._store.wait_for_change(timeout_seconds=1.0)
 
     def get_assessment(self, run_id: str) -> Assessment | None:
         return self._assessments[run_id][0] if run_id in self._assessments else None
@@ -54,7 +55,9 @@ class Approver:
     async def record_decision(self, decision: Decision, ids: list[str], reason: str) -> None:
         """Sign the operator's decision on all of `ids`, or raise ConfigError and sign none."""
         for each in ids if decision == "approve" else ():
-            await self._assess_run(self._find_proposal(each)[0], must_retry=True)
+            run, _ = self._find_proposal(each)
+            if (assessment := self.get_assessment(run.id)) is None or assessment.blocker:
+                await self._assess_run(run)
         statements = [self._create_decision(decision, each, reason) for each in dict.fromkeys(ids)]
         self._store.publish_statements(self._settings, list(filter(None, statements)))
 
@@ -102,41 +105,40 @@ class Approver:
             raise ConfigError(f"cannot approve {proposal_id}: {problem}")
         return self._create_approval(run, proposal, assessment, is_automatic=False)
 
-    async def _review_run(self, run_id: str) -> None:
-        settings, store = self._settings, self._store
-        if (run := store.index.find_run(run_id)) is None:
-            return
-        assessment = await self._assess_run(run)
-        run = store.index.find_run(run_id) or run  # A decision may have arrived meanwhile.
-        self.notes.pop(run_id, None)
-        if run.state != "pending" or settings.name not in run.proposal.missing_parties:
-            return
-        if not settings.is_primary:
-            return
+    def _decide_by_policy(self, run: Run) -> str:
+        """Sign the policy's decision, or return why the run waits for this party."""
+        settings, store, assessment = self._settings, self._store, self.get_assessment(run.id)
+        if not (assessment and settings.is_primary and settings.name in run.proposal.missing_parties):
+            return ""
         if names := store.list_unsynchronized_servers(settings):
-            self.notes[run_id] = f"this agent has not reached the agent of {' or '.join(names)}"
-        elif assessment.refusal:
-            reason = sanitize_text(assessment.refusal)
-            _LOGGER.info("rejected run %s: %s", run_id, reason)
-            rejection = Rejection(
-                party=settings.name, run_id=run_id, proposal_id=run_id, reason=reason
-            )
-            store.publish_statements(settings, [rejection])
+            return f"this agent has not reached the agent of {' or '.join(names)}"
+        decision: Statement
+        if reason := sanitize_text(assessment.refusal):
+            _LOGGER.info("rejected run %s: %s", run.id, reason)
+            decision = Rejection(party=settings.name, run_id=run.id, proposal_id=run.id, reason=reason)
         elif blocker := self._find_blocker(run, run.proposal, assessment):
-            self.notes[run_id] = blocker
+            return blocker
         elif reason := self._find_manual_reason(run, assessment):
-            self.notes[run_id] = f"{reason}; run `duotrain approve` or `duotrain reject`"
+            return f"{reason}; run `duotrain approve` or `duotrain reject`"
         else:
-            _LOGGER.info("approved run %s", run_id)
-            approval = self._create_approval(run, run.proposal, assessment, is_automatic=True)
-            store.publish_statements(settings, [approval])
+            _LOGGER.info("approved run %s", run.id)
+            decision = self._create_approval(run, run.proposal, assessment, is_automatic=True)
+        store.publish_statements(settings, [decision])
+        return ""
 
-    async def _assess_run(self, run: Run, must_retry: bool = False) -> Assessment:
-        if run.id in self._assessments:
-            assessment, created_at = self._assessments[run.id]
-            is_recent = time.monotonic() - created_at < RETRY_INTERVAL_SECONDS
-            if not assessment.blocker or (is_recent and not must_retry):
-                return assessment
+    def _needs_assessment(self, run: Run) -> bool:
+        if run.id not in self._assessments:
+            return True
+        assessment, created_at = self._assessments[run.id]
+        return bool(assessment.blocker) and time.monotonic() > created_at + RETRY_INTERVAL_SECONDS
+
+    def _get_priority(self, run: Run) -> tuple[bool, float, bool]:
+        """Many pending runs of another submitter delay no run that the policy could approve."""
+        is_listed = run.submission.party in self._settings.policy.submitters
+        assessed_at = self._assessments[run.id][1] if run.id in self._assessments else 0.0
+        return run.state != "training", assessed_at, not is_listed
+
+    async def _assess_run(self, run: Run) -> None:
         settings, job_run = self._settings, self.get_job_run(run)
         if job_run is None or job_run.submission.parties != run.submission.parties:
             assessment = Assessment(blocker="these parties have no such run to verify")
@@ -156,7 +158,6 @@ class Approver:
                 blocker="the assessment of the job failed; see the agent's log"
             )
         self._assessments[run.id] = assessment, time.monotonic()
-        return assessment
 
     def _find_blocker(self, run: Run, proposal: Proposal, assessment: Assessment) -> str:
         is_exact = proposal is run.proposal and not run.submission.verified_run_id
@@ -179,7 +180,7 @@ class Approver:
                     "difference of their models could expose this bank's rows"
                 )
         if len({approval.run_id for approval in approvals}) >= policy.max_private_runs:
-            return f"this private run exceeds the policy's max_private_runs ({policy.max_private_runs})"
+            return f"this private run exceeds max_private_runs = {policy.max_private_runs}"
         return ""
 
     def _list_private_approvals(self, excluded_run_id: str) -> list[Approval]:

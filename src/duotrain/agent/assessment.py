@@ -131,8 +131,8 @@ def _check_dataset(job: "Job", request: AssessmentRequest) -> None:
             "a verification run shows every weight and summed gradient to the other banks; "
             "pass --allow-gradient-sharing if this bank accepts it"
         )
-    for name in job.data.list_read_columns() if dataset.columns is not None else ():
-        if name not in (dataset.columns or ()):
+    for name in *job.data.column_names, job.data.split_key:
+        if name and dataset.columns is not None and name not in dataset.columns:
             raise ConfigError(
                 f"the job reads the column {name!r}, which is not in the policy's columns for "
                 f"the dataset {request.dataset!r}"
@@ -166,7 +166,7 @@ def _find_model(digest: str, request: AssessmentRequest) -> Path | None:
 
 def _answer_request() -> None:
     request = msgspec.json.decode(sys.stdin.buffer.read(), type=AssessmentRequest)
-    with open(os.dup(1), "wb") as output:
+    with os.fdopen(os.dup(1), "wb") as output:
         os.dup2(2, 1)  # A listed module may print.
         output.write(msgspec.json.encode(assess_job(request)))
 

@@ -14,9 +14,8 @@ import msgspec
 
 from duotrain.agent.settings import Member
 from duotrain.agent.statements import MAX_SUBMISSION_BYTES, SignedStatement, sanitize_text
-from duotrain.config.consortium import decode_certificate
 from duotrain.net.errors import ConnectionClosed, PeerRefused
-from duotrain.net.sockets import connect_socket
+from duotrain.net.routing import Router
 
 TIMEOUT_SECONDS = 30.0
 """For a handshake, and for each message. Peers send an empty `Batch` while they are idle."""
@@ -59,13 +58,8 @@ class Channel:
     ) -> None:
         self._reader, self._writer = reader, writer
         tls_session = writer.get_extra_info("ssl_object")
-        certificate = tls_session.getpeercert(binary_form=True) if tls_session else None
-        names = (
-            party.name
-            for party, _ in member.consortium.iterate_parties()
-            if certificate in map(decode_certificate, party.certificates)
-        )
-        self.peer_name = next(names, "")
+        certificate = tls_session.getpeercert(binary_form=True) if tls_session else b""
+        self.peer_name = member.names_by_certificate.get(certificate, "")
         """Empty if the certificate is not itself pinned, but was issued with a pinned one."""
 
     async def send_message(self, message: Message) -> None:
@@ -82,31 +76,16 @@ class Channel:
         self._writer.close()
 
 
-def create_tls_context(member: Member, is_server: bool) -> ssl.SSLContext:
-    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER if is_server else ssl.PROTOCOL_TLS_CLIENT)
-    context.minimum_version = ssl.TLSVersion.TLSv1_3
-    context.check_hostname = False
-    context.verify_mode = ssl.CERT_REQUIRED
-    context.verify_flags = ssl.VERIFY_X509_PARTIAL_CHAIN
-    if is_server:
-        context.num_tickets = 0
-    credential = member.credential
-    context.load_cert_chain(credential.key_path, password=getattr(credential, "password", None))
-    for party, role in member.consortium.iterate_parties():
-        for pem in party.certificates if is_server or role != "silo" else ():
-            context.load_verify_locations(cadata=decode_certificate(pem))
-    return context
-
-
-async def open_channel(member: Member, server_name: str, context: ssl.SSLContext) -> Channel:
+async def open_channel(member: Member, server_name: str) -> Channel:
     """Connect to the agent of `server_name`, or raise NetworkError."""
     address = member.agent_addresses[server_name]
-    sock = await connect_socket(address)
+    path = Router(member.consortium, is_silo=member.role == "silo").find_path(address)
+    sock = await path.open_socket()
     with _translate_errors():
         streams = await asyncio.open_connection(
             sock=sock,
-            ssl=context,
-            server_hostname="",
+            ssl=member.client_context,
+            server_hostname=path.tls_name or "",
             ssl_handshake_timeout=TIMEOUT_SECONDS,
             limit=MAX_LINE_BYTES,
         )

@@ -45,16 +45,18 @@ def amend_run(
     release_step: int | None = None,
     rewind_hash: str | None = None,
     rewind_count: int | None = None,
+    lost_release_step: int | None = None,
     consortium_path: PathLike = DEFAULT_CONSORTIUM_PATH,
 ) -> str:
     """Propose to start a run's nodes again, with an early release or a rewind if given.
 
     Return the amendment's ID, which every party's operator must approve.
     """
-    if (rewind_hash is None) != (rewind_count is None):
+    if (rewind_hash is None) != (rewind_count is None) or (lost_release_step and not rewind_hash):
         raise ConfigError("a rewind needs its record hash and its count; see the halt message")
-    table = RunTable(check_run_id(run_id), rewind_count or 0, rewind_hash, release_step)
-    rewind = Rewind(table.rewind_hash, table.rewind_count) if table.rewind_hash else None
+    check_run_id(run_id)
+    table = RunTable(run_id, rewind_count or 0, rewind_hash, release_step, lost_release_step)
+    rewind = Rewind(rewind_hash, table.rewind_count, lost_release_step) if rewind_hash else None
     member = Member(Path(identity_directory), Path(consortium_path))
     amendment = Amendment(
         party=member.name, run_id=run_id, release_step=release_step, rewind=rewind

@@ -45,7 +45,7 @@ async def serve_decisions(
     listener = socket.socket(socket.AF_UNIX)
     with _open_socket_path(state_directory) as path:
         listener.bind(path)
-        os.chmod(path, PRIVATE_MODE)  # No client can connect before `listen`.
+        Path(path).chmod(PRIVATE_MODE)  # No client can connect before `listen`.
     server = await asyncio.start_unix_server(
         lambda reader, writer: clients.put_nowait((reader, writer)), sock=listener
     )

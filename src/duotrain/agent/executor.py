@@ -23,8 +23,9 @@ from duotrain.agent.run_files import (
     get_run_files,
     write_json_file,
 )
-from duotrain.agent.runs import Run, get_slot_holders
+from duotrain.agent.runs import OPEN_STATES, Run, get_slot_holders
 from duotrain.agent.settings import Settings
+from duotrain.agent.slots import STANDBY
 from duotrain.agent.statements import Outcome, sanitize_text
 from duotrain.agent.store import StatementStore
 from duotrain.atomic_file import PRIVATE_DIRECTORY_MODE, create_directory
@@ -53,11 +54,11 @@ class Executor:
 
     def reconcile_runners(self) -> None:
         self._children = [child for child in self._children if child.poll() is None]
-        holders = get_slot_holders(self._store.index.list_runs())
-        slots = {run.id: slot for slot, run in holders.items()}
+        index = self._store.index
+        slots = {run.id: slot for slot, run in get_slot_holders(index.list_runs()).items()}
         used_slots, self.notes = set[int](), {}
         for run_id in sorted(self.running_ids):
-            files, run = self._get_files(run_id), self._store.index.find_run(run_id)
+            files, run = self._get_files(run_id), index.find_run(run_id)
             if not files.has_runner():
                 self.running_ids.remove(run_id)
                 self._stop_times.pop(run_id, None)
@@ -68,7 +69,7 @@ class Executor:
                 used_slots.add(launch.slot)
                 if run:  # Otherwise the audit log has not caught up.
                     self._check_runner(run, launch, slots.get(run_id))
-        for slot, run in holders.items():
+        for slot, run in get_slot_holders(index.list_runs()).items():
             if run.id not in self.running_ids and slot not in used_slots:
                 try:
                     self.notes[run.id] = self._start_run(run, slot)
@@ -91,7 +92,7 @@ class Executor:
         if run.state == "finished":
             now = time.monotonic()
             must_stop = now > self._stop_times.setdefault(run.id, now + FINISH_TIMEOUT_SECONDS)
-        elif run.state in ("pending", "queued", "training") and run.revision <= launch.revision:
+        elif run.state in OPEN_STATES and run.revision <= launch.revision:
             is_current = run.state == "training" and run.revision == launch.revision
             must_stop = is_current and slot != launch.slot
         else:
@@ -111,6 +112,8 @@ class Executor:
         result, job_run = self._report_result(run), self._approver.get_job_run(run)
         if result and result.state == "failed":
             return result.reason
+        if result and run.id not in self._start_times:  # The runner ended while no agent ran.
+            self._start_times[run.id] = time.monotonic()
         if run.has_finished(settings.name) and not files.job_path.exists():
             return ""  # The nodes' state is lost, and they must not train again.
         delay_seconds = FINISH_TIMEOUT_SECONDS if result else RESTART_DELAY_SECONDS
@@ -158,13 +161,18 @@ class Executor:
         self.running_ids.add(run.id)
 
     def _report_result(self, run: Run) -> RunnerResult | None:
-        """Publish the result of the last runner, if this machine speaks for its party."""
-        result = self._get_files(run.id).read_result(run.revision)
-        if result and self._settings.is_primary and self._settings.name not in run.outcomes:
+        """Publish the result of the last runner. A run continues without a spare node."""
+        settings, result = self._settings, self._get_files(run.id).read_result(run.revision)
+        is_spare = bool(settings.options.replica) or settings.node_names == [STANDBY]
+        if result is None or is_spare or settings.name in run.outcomes:
+            return result
+        if settings.is_primary or result.state == "failed":
             reason = result.reason
             if reason and self._settings.role == "silo":
                 reason = "the silo failed; `duotrain runs` at this bank shows the cause"
-            self._publish_outcome(run, RunnerResult(run.revision, result.state, result.step, reason))
+            self._publish_outcome(
+                run, RunnerResult(run.revision, result.state, result.step, reason)
+            )
         return result
 
     def _publish_outcome(self, run: Run, result: RunnerResult) -> None:

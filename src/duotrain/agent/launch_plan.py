@@ -2,8 +2,6 @@
 
 from pathlib import Path
 
-from msgspec.structs import replace
-
 from duotrain.agent.assessment import Assessment
 from duotrain.agent.run_files import Launch, NodeCommand, RunFiles, get_run_files
 from duotrain.agent.runs import Run

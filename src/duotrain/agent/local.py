@@ -16,7 +16,7 @@ from duotrain.commit.record import SERVER_NAMES
 from duotrain.config.consortium import Address, Consortium, Server, Silo, write_consortium
 from duotrain.data.files import find_silo_files, find_validation_file
 from duotrain.errors import ConfigError
-from duotrain.launcher.ports import LOOPBACK_HOST, reserve_address
+from duotrain.launcher.ports import LOOPBACK_HOST, reserve_port
 from duotrain.launcher.run_directory import RunDirectory
 from duotrain.launcher.supervisor import Node
 from duotrain.net.identity import generate_identity, has_identity, load_identity
@@ -38,7 +38,9 @@ def reserve_slot_addresses(count: int) -> Iterator[list[Address]]:
             try:
                 for slot in range(Policy().max_concurrent_runs):
                     for address in addresses:
-                        reservations.enter_context(reserve_address(get_slot_address(address, slot)))
+                        reservations.enter_context(
+                            reserve_port(get_slot_address(address, slot).port)
+                        )
             except OSError:
                 continue
             yield addresses
@@ -53,6 +55,8 @@ def create_local_agents(
 
     `addresses` alternates between the servers: their agents, coordinators and then workers.
     """
+    if (run.path / SERVER_NAMES[0]).exists():
+        raise ConfigError(f"{run.path} belongs to `duotrain local`; pass another --run-dir")
     silo_files = find_silo_files(data_directory, is_new_run=True)
     names, certificates, nodes = [*SERVER_NAMES, *silo_files], {}, []
     for name in names:

@@ -19,7 +19,6 @@ from duotrain.agent.channel import (
     Inventory,
     SubmitReply,
     SubmitRequest,
-    create_tls_context,
     open_channel,
 )
 from duotrain.agent.settings import Settings
@@ -44,7 +43,7 @@ class Replicator:
     ) -> None:
         self._settings, self._store, self._on_submission = settings, store, on_submission
 
-    async def run_connections(self) -> NoReturn:
+    async def run_connections(self) -> None:
         settings = self._settings
         async with asyncio.TaskGroup() as tasks:
             for name in settings.agent_addresses:
@@ -52,13 +51,12 @@ class Replicator:
                     tasks.create_task(self._accept_clients())
                 else:
                     tasks.create_task(self._follow_server(name))
-        raise asyncio.CancelledError
 
     async def _follow_server(self, server_name: str) -> NoReturn:
-        context, last_problem = create_tls_context(self._settings, is_server=False), ""
+        last_problem = ""
         while True:
             try:
-                channel = await open_channel(self._settings, server_name, context)
+                channel = await open_channel(self._settings, server_name)
                 with contextlib.closing(channel):
                     await self._send_inventory(channel)
                     await self._replicate(channel, await channel.receive_message(), is_client=True)
@@ -75,7 +73,7 @@ class Replicator:
         server = await asyncio.start_server(
             lambda reader, writer: channels.put_nowait(Channel(settings, reader, writer)),
             sock=await bind_socket(Address(settings.options.listen_host or host, port)),
-            ssl=create_tls_context(settings, is_server=True),
+            ssl=settings.server_context,
             ssl_handshake_timeout=TIMEOUT_SECONDS,
             limit=MAX_LINE_BYTES,
         )
@@ -155,7 +153,9 @@ class Replicator:
                 # file ends the connection, and the next one sends the statement again.
                 with contextlib.suppress(InvalidStatementError):
                     if key not in store.log:
-                        items.append((signed, verify_statement(signed, self._settings.certificates)))
+                        items.append(
+                            (signed, verify_statement(signed, self._settings.certificates))
+                        )
             store.add_statements(items, "" if is_client else channel.peer_name)
             if is_client and batch.is_last and channel.peer_name not in store.synchronized_servers:
                 _LOGGER.info("synchronized with the agent of %s", channel.peer_name)

@@ -7,7 +7,7 @@ import msgspec
 
 from duotrain.agent.run_files import get_run_files, is_locked, read_json_file
 from duotrain.agent.runs import OPEN_STATES, Run, RunState
-from duotrain.agent.statements import Amendment
+from duotrain.agent.statements import Amendment, Rewind
 from duotrain.errors import ConfigError
 from duotrain.monitoring.status_files import read_node_status
 
@@ -21,8 +21,7 @@ class PendingAmendment(msgspec.Struct, frozen=True):
     id: str
     submitter: str
     release_step: int | None
-    rewind_hash: str | None
-    rewind_count: int | None
+    rewind: Rewind | None
     waiting_for: tuple[str, ...]
 
 
@@ -68,8 +67,7 @@ def describe_run(run: Run, state_directory: Path, node_name: str) -> RunInfo:
             proposal.id,
             statement.party,
             statement.release_step,
-            statement.rewind.record_hash if statement.rewind else None,
-            statement.rewind.count if statement.rewind else None,
+            statement.rewind,
             proposal.missing_parties,
         )
         for proposal in run.amendments
@@ -96,7 +94,7 @@ def read_run_list(state_directory: Path) -> RunList:
     """Return the agent's last list, with the current progress and results of its nodes."""
     run_list = read_json_file(state_directory / RUN_LIST_FILE_NAME, RunList)
     if run_list is None:
-        if not (state_directory / AGENT_LOCK_FILE_NAME).exists():
+        if not is_agent_directory(state_directory):
             raise ConfigError(
                 f"{state_directory} is no agent's state directory; "
                 "pass the --state-dir of `duotrain agent`"
@@ -114,6 +112,10 @@ def read_run_list(state_directory: Path) -> RunList:
             info.model_digest = result.get("model_digest")
             info.validation = result.get("validation") or {}
     return run_list
+
+
+def is_agent_directory(state_directory: Path) -> bool:
+    return (state_directory / AGENT_LOCK_FILE_NAME).exists()
 
 
 def is_agent_running(state_directory: Path) -> bool:

@@ -28,7 +28,7 @@ RunState: TypeAlias = Literal[
     "pending", "queued", "training", "finished", "rejected", "cancelled", "failed"
 ]
 OPEN_STATES = ("pending", "queued", "training")
-AMENDABLE_STATES = ("queued", "training", "finished", "failed")
+AMENDABLE_STATES = (*OPEN_STATES, "finished", "failed")
 
 _S = TypeVar("_S", bound=Statement)
 
@@ -127,7 +127,12 @@ def _amend_table(table: RunTable, amendment: Amendment) -> RunTable:
     if amendment.release_step is not None:
         table = replace(table, release_step=amendment.release_step)
     if (rewind := amendment.rewind) and rewind.count >= table.rewind_count:
-        table = replace(table, rewind_count=rewind.count, rewind_hash=rewind.record_hash)
+        table = replace(
+            table,
+            rewind_count=rewind.count,
+            rewind_hash=rewind.record_hash,
+            lost_release_step=rewind.lost_release_step or table.lost_release_step,
+        )
     return table
 
 

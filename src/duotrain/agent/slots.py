@@ -24,12 +24,15 @@ def get_slot_address(address: Address, slot: int) -> Address:
 def get_slot_server(server: Server, slot: int) -> Server:
     """Return `server` with the addresses of the run in `slot`."""
     workers = tuple(get_slot_address(worker, slot) for worker in server.workers)
-    return replace(server, address=get_slot_address(server.address, slot), workers=workers)
+    return replace(
+        server, address=get_slot_address(server.address, slot), workers=workers, agent=None
+    )
 
 
 def check_slot_addresses(consortium: Consortium, slot_count: int) -> None:
     """Raise ConfigError unless every process of every slot has a valid port of its own."""
     used_addresses = {server.agent for server in consortium.servers}
+    used_addresses |= {server.public_address for server in consortium.servers}
     for slot in range(slot_count):
         for server in consortium.servers:
             for listed_address in get_node_addresses(server).values():

@@ -65,6 +65,7 @@ class Submission(_Statement, frozen=True, kw_only=True, tag="submission"):
 class Rewind(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     record_hash: Annotated[str, Meta(pattern=DIGEST_PATTERN)]
     count: Annotated[int, Meta(ge=1, le=MAX_REWIND_COUNT)]
+    lost_release_step: Count | None = None
 
 
 class Amendment(_Statement, frozen=True, kw_only=True, tag="amendment"):

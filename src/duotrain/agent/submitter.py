@@ -9,7 +9,7 @@ from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
-from duotrain.agent.channel import SubmitReply, SubmitRequest, create_tls_context, open_channel
+from duotrain.agent.channel import SubmitReply, SubmitRequest, open_channel
 from duotrain.agent.settings import Member
 from duotrain.agent.statements import (
     DATASET_PATTERN,
@@ -73,20 +73,19 @@ def send_proposals(member: Member, proposals: Sequence[Submission | Amendment]) 
 
 async def _send_request(member: Member, request: SubmitRequest) -> None:
     """Send nothing until both agents answer, so that an outage rarely leaves the result open."""
-    context, deadline = create_tls_context(member, False), time.monotonic() + TIMEOUT_SECONDS
-    may_be_stored = False
+    deadline, may_be_stored = time.monotonic() + TIMEOUT_SECONDS, False
     while True:
         name = ""
         try:
             with contextlib.ExitStack() as stack:
                 channels = {}
                 for name in member.agent_addresses:
-                    channels[name] = await open_channel(member, name, context)
+                    channels[name] = await open_channel(member, name)
                     stack.callback(channels[name].close)
-                for name, channel in channels.items():
+                for name in channels:
                     was_stored, may_be_stored = may_be_stored, True
-                    await channel.send_message(request)
-                    reply = await channel.receive_message()
+                    await channels[name].send_message(request)
+                    reply = await channels[name].receive_message()
                     if not isinstance(reply, SubmitReply):
                         raise PeerRefused("it sent no reply; check that it is a duotrain agent")
                     if reply.refusal:

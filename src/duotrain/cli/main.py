@@ -29,6 +29,7 @@ from duotrain.queued_streams import install_queued_streams
 
 _ONE_MACHINE = "On one machine"
 _ONBOARDING = "Setting up a consortium"
+_AGENTS = "Agents"
 _NODES = "Nodes"
 _INSPECTION = "Inspecting a run"
 _MODELS = "Using a model"
@@ -45,6 +46,13 @@ COMMANDS = {
     "proxy-config": ("onboarding", "print_proxy_config", _ONBOARDING),
     "hash": ("onboarding", "print_job_hash", _ONBOARDING),
     "check": ("check", "check_party", _ONBOARDING),
+    "agent": ("agent", "start_agent", _AGENTS),
+    "local-agents": ("agent", "start_local_agents", _AGENTS),
+    "submit": ("submissions", "submit_runs", _AGENTS),
+    "runs": ("submissions", "print_runs", _AGENTS),
+    "approve": ("submissions", "approve_runs", _AGENTS),
+    "reject": ("submissions", "reject_runs", _AGENTS),
+    "cancel": ("submissions", "cancel_runs", _AGENTS),
     "orchestrator": ("nodes", "start_orchestrator", _NODES),
     "helper": ("nodes", "start_helper", _NODES),
     "worker": ("nodes", "start_worker", _NODES),
@@ -112,7 +120,8 @@ def run_command(arguments: Sequence[str]) -> int:
 
 
 def _is_node(command_name: str | None) -> bool:
-    return command_name in COMMANDS and COMMANDS[command_name][0] == "nodes"
+    is_agent = command_name == "agent"
+    return is_agent or (command_name in COMMANDS and COMMANDS[command_name][0] == "nodes")
 
 
 def _get_exit_status(command_name: str | None, error: BaseException) -> int:

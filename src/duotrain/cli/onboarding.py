@@ -8,6 +8,9 @@ from typing import Annotated
 import msgspec
 from typer import Argument, Option
 
+from duotrain.agent.policy import Policy
+from duotrain.agent.slots import get_slot_server
+from duotrain.agent.statements import MAX_SLOT_COUNT
 from duotrain.cli.display import create_console, create_table
 from duotrain.cli.ownership import preserve_ownership
 from duotrain.cli.parameters import DEFAULT_CONSORTIUM, JobArgument
@@ -128,6 +131,12 @@ def assemble_consortium(
     helper_public: Annotated[
         str | None, Option(metavar="HOST:PORT", help="The same for the helper.")
     ] = None,
+    orchestrator_agent: Annotated[
+        str | None, Option(metavar="HOST:PORT", help="The address of the orchestrator's agent.")
+    ] = None,
+    helper_agent: Annotated[
+        str | None, Option(metavar="HOST:PORT", help="The same for the helper.")
+    ] = None,
     output: Annotated[Path, Option(help="The consortium file.")] = DEFAULT_CONSORTIUM,
     show: Annotated[bool, Option("--show", help="List the existing file's parties.")] = False,
     run_id: Annotated[
@@ -147,6 +156,8 @@ def assemble_consortium(
     changes_table = run_id is not None or release_step is not None
     if (orchestrator_public or helper_public) and (show or not certificates):
         raise ConfigError("a public address needs every certificate, --orchestrator and --helper")
+    if (orchestrator_agent or helper_agent) and (show or not certificates):
+        raise ConfigError("an agent's address needs every certificate, --orchestrator and --helper")
     if show and changes_table:
         raise ConfigError("--show changes nothing; omit it, or --run-id and --release-step")
     if show:
@@ -165,6 +176,7 @@ def assemble_consortium(
             tuple(Silo(name, pems) for name, pems in certificates_by_name.items()),
             _amend_table(table, run_id, release_step),
         )
+        consortium = _set_agent_addresses(consortium, orchestrator_agent, helper_agent)
         write_consortium(output, consortium)
         print(f"Wrote {output}. Each party should confirm its fingerprint:")
     else:
@@ -198,6 +210,9 @@ def print_proxy_config(
     user: Annotated[
         str, Option(help="The account that HAProxy changes to. Pass '' unless root starts it.")
     ] = "haproxy",
+    concurrent_runs: Annotated[
+        int, Option(min=1, max=MAX_SLOT_COUNT, help="With an agent, its max_concurrent_runs.")
+    ] = Policy().max_concurrent_runs,
 ) -> None:
     """Print the HAProxy configuration that puts a server's processes behind its public address."""
     servers = []
@@ -206,6 +221,7 @@ def print_proxy_config(
         if not isinstance(party, Server):
             raise ConfigError(f"{name!r} is a silo in {path}; pass the name of a server")
         servers.append(party)
+        servers += (get_slot_server(party, slot) for slot in range(concurrent_runs) if party.agent)
     bind_addresses = [parse_address(text) for text in bind or ()]
     print(generate_haproxy_config(servers, bind_addresses, user), end="")
 
@@ -215,6 +231,14 @@ def print_job_hash(job: JobArgument) -> None:
     content = load_job(job)
     SplitModel(content)  # Refuses a job that does not fit the 64-bit budget.
     print(get_job_hash(content).hex())
+
+
+def _set_agent_addresses(consortium: Consortium, *addresses: str | None) -> Consortium:
+    orchestrator, helper = (
+        msgspec.structs.replace(server, agent=parse_optional_address(address))
+        for server, address in zip(consortium.servers, addresses, strict=True)
+    )
+    return Consortium(orchestrator, helper, consortium.silos, consortium.run)
 
 
 def _read_existing_table(path: Path, party_names: set[str]) -> RunTable:

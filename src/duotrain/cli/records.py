@@ -97,7 +97,10 @@ def audit_logs(
 
 def write_report(
     state_directory: Annotated[
-        Path, Argument(metavar="STATE_DIR", help="The state directory of the reporting party.")
+        Path,
+        Argument(
+            metavar="STATE_DIR", help="A node's state directory, or an agent's."
+        ),
     ],
     output: Annotated[Path, Option(help="The HTML file to write.")] = Path("report.html"),
     others: Annotated[
@@ -111,9 +114,14 @@ def write_report(
     ] = None,
 ) -> None:
     """Write a self-contained HTML page: metrics, throughput, stalls, recoveries and the audit."""
+    from duotrain.agent.run_list import is_agent_directory
+    from duotrain.report.comparison import write_comparison_page
     from duotrain.report.page import write_report_page
 
-    write_report_page(state_directory, output, others)
+    if is_agent_directory(state_directory):
+        write_comparison_page(state_directory, output)
+    else:
+        write_report_page(state_directory, output, others)
     print(f"Wrote {output}")
 
 

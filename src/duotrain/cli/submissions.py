@@ -57,10 +57,13 @@ def submit_runs(
     rewind_count: Annotated[
         int | None, Option("--rewind-count", min=1, help="The --count of the halt message.")
     ] = None,
+    lost_release_step: Annotated[
+        int | None, Option("--lost-release", min=1, help="As in the halt message.")
+    ] = None,
 ) -> None:
     """Submit runs to the consortium's agents, and print one ID per line."""
     has_job_options = bool(job or dataset or set_options)
-    has_table_options = (release_step, rewind_hash, rewind_count) != (None, None, None)
+    has_table_options = {release_step, rewind_hash, rewind_count, lost_release_step} != {None}
     if job and dataset is not None and not amended_id and not has_table_options:
         from duotrain.agent.sweep import parse_set_options
 
@@ -73,6 +76,7 @@ def submit_runs(
             release_step=release_step,
             rewind_hash=rewind_hash,
             rewind_count=rewind_count,
+            lost_release_step=lost_release_step,
             consortium_path=consortium,
         )
         ids = [amendment_id]
@@ -127,9 +131,9 @@ def _create_rows(run: RunInfo) -> Iterator[tuple[object, ...]]:
     start = run.id[:SHORT_ID_LENGTH], run.state, run.committed_step, run.submitter
     yield *start, " ".join(filter(None, words)), format_names(run.waiting_for), run.reason
     for amendment in run.amendments:
-        fields = msgspec.structs.asdict(amendment)
-        keys = "release_step", "rewind_hash", "rewind_count"
-        words = [f"{key}={fields[key]}" for key in keys if fields[key] is not None]
+        fields = {"release_step": amendment.release_step}
+        fields |= msgspec.structs.asdict(amendment.rewind) if amendment.rewind else {}
+        words = [f"{key}={value}" for key, value in fields.items() if value is not None]
         description = " ".join(filter(None, [f"amends {run.id[:SHORT_ID_LENGTH]}", *words]))
         start = amendment.id[:SHORT_ID_LENGTH], "pending", run.committed_step, amendment.submitter
         yield *start, description, format_names(list(amendment.waiting_for)), ""

@@ -68,12 +68,15 @@ class Server(msgspec.Struct, frozen=True):
     address: Address
     workers: tuple[Address, ...]
     certificates: tuple[str, ...]
+    agent: Address | None = None
+    """The address of the server's agent, which no node uses."""
     public_address: Address | None = None
     """The routing proxy through which silos reach every process. Servers never use it."""
 
     def get_process_addresses(self) -> dict[str, Address]:
         """Return the address of every listening process, by a label such as "worker 0"."""
         addresses = {"coordinator": self.address}
+        addresses |= {"agent": self.agent} if self.agent else {}
         return addresses | {f"worker {index}": item for index, item in enumerate(self.workers)}
 
 
@@ -126,6 +129,7 @@ class _ServerTable(msgspec.Struct, forbid_unknown_fields=True):
     address: str
     workers: tuple[str, ...]
     certificates: tuple[str, ...]
+    agent: str | None = None
     public_address: str | None = None
 
     def parse_addresses(self) -> Server:
@@ -135,6 +139,7 @@ class _ServerTable(msgspec.Struct, forbid_unknown_fields=True):
             parse_address(self.address),
             workers,
             self.certificates,
+            agent=parse_optional_address(self.agent),
             public_address=parse_optional_address(self.public_address),
         )
 
@@ -221,6 +226,7 @@ def write_consortium(path: Path, consortium: Consortium) -> None:
             if party.public_address is not None:
                 lines.append(f'public_address = "{party.public_address}"')
             lines.append(f'address = "{party.address}"')
+            lines += [f'agent = "{party.agent}"'] if party.agent else []
             lines.append("workers = [" + ", ".join(f'"{worker}"' for worker in party.workers) + "]")
         literals = (f"'''\n{pem.strip()}\n'''" for pem in party.certificates)
         lines.append(f"certificates = [{', '.join(literals)}]")

@@ -18,10 +18,13 @@ def reserve_addresses(count: int) -> Iterator[list[Address]]:
     node restarts.
     """
     with contextlib.ExitStack() as sockets:
-        addresses = []
-        for _ in range(count):
-            reservation = sockets.enter_context(socket.socket())
-            reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-            reservation.bind((LOOPBACK_HOST, 0))
-            addresses.append(Address(*reservation.getsockname()))
-        yield addresses
+        yield [sockets.enter_context(reserve_port(0)) for _ in range(count)]
+
+
+@contextlib.contextmanager
+def reserve_port(port: int) -> Iterator[Address]:
+    """Yield the loopback address of `port`, or of any free one for 0. Raise OSError if in use."""
+    with socket.socket() as reservation:
+        reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        reservation.bind((LOOPBACK_HOST, port))
+        yield Address(*reservation.getsockname())

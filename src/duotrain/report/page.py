@@ -81,6 +81,11 @@ def write_report_page(
         "Recoveries": _create_recoveries(events),
         "Audit": _create_audit(audit),
     }
+    write_page(output_path, title, sections)
+
+
+def write_page(output_path: Path, title: str, sections: dict[str, list[Element]]) -> None:
+    """Write a page with one section for each heading of `sections`."""
     body = create_element("body", create_element("h1", title))
     body.append(create_note(f"Written {_format_time(datetime.now(UTC).timestamp())} UTC"))
     for heading, content in sections.items():
