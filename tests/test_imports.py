@@ -17,7 +17,7 @@ LAYERS = [
     {"api", "report"},
     {"agent"},
     {"launcher", "preflight", "inference", "float_reference"},
-    {"target_trial"},
+    {"target_trial", "verification"},
     {"inspection", "reference"},
     {"coordinator", "worker", "silo"},
     {"runtime"},

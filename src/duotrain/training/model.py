@@ -28,6 +28,7 @@ from duotrain.training.topology import Topology, split_evenly
 
 MIN_SHARD_SIZE = 8_000
 MIN_ADAM_SHARD_SIZE = 4_200  # Adam costs several times as much per parameter as SGD.
+MAX_STREAMED_SHARD_COUNT = 3  # Per owner.
 MAX_SHARD_SIZE = 2**16
 MIN_SILO_PART_SIZE = 2**14
 MAX_SILO_PART_SIZE = 2**18
@@ -83,7 +84,7 @@ class SplitModel:
         self.job = job
         self.silo = create_silo_model(job)
         self.silo_optimizer = SiloOptimizer(job, self.silo.gradient_fraction_bits)
-        self.trained_silo_size = self.silo.layout.size
+        self.trained_silo_size = 0 if job.model.freeze_silo else self.silo.layout.size
         """The number of silo weights that a step updates, which is the size of its silo sum."""
         self.trains_silo_weights = self.trained_silo_size > 0
         """If false, no silo gets a cut gradient, a summed gradient or a clip factor."""
@@ -91,16 +92,15 @@ class SplitModel:
         self.has_server_layers = bool(job.model.server)
         self.shared_loss = None
         """If set, the loss of a step runs on shares, so that no silo receives a logit."""
-        self.hides_logits = False
-        """Whether a validation runs on shares. Exported models would give the silos its logits."""
-        loss = job.model.loss
+        self.is_private = False
+        """Whether a new run of the job gives the silos no gradient, logit or intermediate model."""
+        loss, has_integer_loss = job.model.loss, job.get_rules().has_integer_loss
         can_hide = self.has_server_layers and not self.trains_silo_weights
         if can_hide and isinstance(loss, SharedLossSpec):
-            if job.get_rules().has_integer_loss:
-                self.shared_loss = create_shared_loss(self.server, loss)
-            self.hides_logits = (
-                job.training.export_interval is None and job.validation.interval is None
-            )
+            self.shared_loss = create_shared_loss(self.server, loss) if has_integer_loss else None
+            self.is_private = job.training.export_interval is None
+        self.hides_logits = self.is_private and (has_integer_loss or not job.validation.interval)
+        """Whether a validation runs on shares."""
         self.refined_class_count = 0 if self.hides_logits else count_refined_classes(job)
         self.server_state_shape = (self.server.optimizer.slot_count, self.server.layout.size)
         can_fuse = job.mode == "secure" and (self.trains_silo_weights or self.shared_loss)
@@ -120,8 +120,11 @@ class SplitModel:
         part_count = max(1, len(self.shards), self._count_silo_parts(self.trained_silo_size))
         self.owner_count = min(part_count, max(1, worker_count))
         """The number of owners of shards or parts, at most one per worker. The last runs checks."""
-        self.has_shard_window = len(self.shards) > self.owner_count
+        max_shard_count = 1 if self.shared_loss is None else MAX_STREAMED_SHARD_COUNT
+        self.has_shard_window = len(self.shards) > max_shard_count * self.owner_count
         """Whether a worker runs a few shards at a time, and requests their material as it goes."""
+        self.is_streamed = self.shared_loss is not None and not self.has_shard_window
+        """Whether a silo uploads all of a step as soon as it is announced, seconds ahead."""
         self._create_topology = functools.lru_cache(maxsize=4)(Topology)
         self._parts: dict[tuple[str, Sum], list[SumPart]] = {}
 
