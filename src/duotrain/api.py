@@ -19,6 +19,7 @@ from duotrain.agent.client import cancel_runs as cancel_runs
 from duotrain.agent.client import list_runs as list_runs
 from duotrain.agent.client import reject_runs as reject_runs
 from duotrain.agent.client import submit_job as submit_job
+from duotrain.agent.client import submit_verification as submit_verification
 from duotrain.agent.client import wait_for_runs as wait_for_runs
 from duotrain.agent.run_list import RunInfo as RunInfo
 from duotrain.commit.database import DATABASE_FILE_NAME

@@ -108,14 +108,18 @@ class Approver:
     def _decide_by_policy(self, run: Run) -> str:
         """Sign the policy's decision, or return why the run waits for this party."""
         settings, store, assessment = self._settings, self._store, self.get_assessment(run.id)
-        if not (assessment and settings.is_primary and settings.name in run.proposal.missing_parties):
+        if not (
+            assessment and settings.is_primary and settings.name in run.proposal.missing_parties
+        ):
             return ""
         if names := store.list_unsynchronized_servers(settings):
             return f"this agent has not reached the agent of {' or '.join(names)}"
         decision: Statement
         if reason := sanitize_text(assessment.refusal):
             _LOGGER.info("rejected run %s: %s", run.id, reason)
-            decision = Rejection(party=settings.name, run_id=run.id, proposal_id=run.id, reason=reason)
+            decision = Rejection(
+                party=settings.name, run_id=run.id, proposal_id=run.id, reason=reason
+            )
         elif blocker := self._find_blocker(run, run.proposal, assessment):
             return blocker
         elif reason := self._find_manual_reason(run, assessment):

@@ -81,13 +81,17 @@ def assess_job(request: AssessmentRequest) -> Assessment:
     try:
         job = parse_job(request.job)
         _check_limits(job, policy)
+        if request.is_verification and job.training.trial:
+            raise ConfigError("a trial run has no model to verify; verify another run")
         if request.is_bank:
             _check_dataset(job, request)
         model = SplitModel(job)
         if not request.is_bank:
             return Assessment()
         release_policy.check_plaintext(job, policy.allow_plaintext)
-        release_policy.check_gradient_sharing(model, policy.allow_gradient_sharing)
+        release_policy.check_gradient_sharing(
+            model, policy.allow_gradient_sharing, policy.allow_intermediate_validation
+        )
     except DuotrainError as error:
         return Assessment(refusal=_name_policy_keys(str(error)))
     warm_start, blocker = None, ""

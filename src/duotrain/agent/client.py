@@ -10,7 +10,12 @@ from duotrain.agent.control import DecisionRequest, send_decision
 from duotrain.agent.run_list import RunInfo, read_run_list
 from duotrain.agent.settings import Member
 from duotrain.agent.statements import Amendment, Rewind
-from duotrain.agent.submitter import check_run_id, create_submissions, send_proposals
+from duotrain.agent.submitter import (
+    check_run_id,
+    create_submission,
+    create_submissions,
+    send_proposals,
+)
 from duotrain.config.run_table import RunTable
 from duotrain.errors import ConfigError, DuotrainError
 
@@ -25,17 +30,31 @@ def submit_job(
     dataset: str,
     *,
     sweep: Mapping[str, Sequence[object]] | None = None,
+    trial: bool = False,
     consortium_path: PathLike = DEFAULT_CONSORTIUM_PATH,
 ) -> list[str]:
     """Submit one run per combination of `sweep`, such as {"training.optimizer.lr": [0.01, 0.03]}.
 
-    Return the run IDs once both servers' agents have stored the submissions.
+    A `trial` run releases only its final metrics. Return the run IDs once both servers' agents
+    have stored the submissions.
     """
     from duotrain.agent.sweep import expand_sweep
 
     member = Member(Path(identity_directory), Path(consortium_path))
-    jobs = expand_sweep(Path(job_path), sweep or {})
+    jobs = expand_sweep(Path(job_path), sweep or {}, trial)
     return send_proposals(member, create_submissions(member, dataset, jobs))
+
+
+def submit_verification(
+    run_id: str,
+    identity_directory: PathLike,
+    *,
+    consortium_path: PathLike = DEFAULT_CONSORTIUM_PATH,
+) -> str:
+    """Submit the verification of a finished run. It finishes only if every bank's replay passes."""
+    member = Member(Path(identity_directory), Path(consortium_path))
+    submission = create_submission(member, verified_run_id=check_run_id(run_id))
+    return send_proposals(member, [submission])[0]
 
 
 def amend_run(

@@ -142,7 +142,7 @@ class Executor:
         if (lock_descriptor := acquire_lock(files.lock_path)) is not None:
             try:
                 write_run_consortium(settings, run, job_run, slot)
-                write_run_inputs(settings, files, self._store.read_job(job_run.id), assessment)
+                write_run_inputs(settings, run, self._store.read_job(job_run.id), assessment)
                 write_json_file(files.launch_path, create_launch(settings, run, job_run, slot))
                 arguments = runner.__name__, str(files.path), str(lock_descriptor)
                 with (files.path / "runner.log").open("ab") as log_file:

@@ -17,6 +17,7 @@ from duotrain.agent.slots import (
 from duotrain.atomic_file import PRIVATE_DIRECTORY_MODE, create_directory, open_replacement
 from duotrain.config.consortium import Address, Consortium, Server, write_consortium
 from duotrain.resources import read_memory_limits
+from duotrain.verification.result import VERIFY_OPTION, get_verification_directory, remove_result
 
 CACHE_DIRECTORY_NAME = "cache"
 AMENDED_LINGER_SECONDS = 60
@@ -32,7 +33,18 @@ def write_run_consortium(settings: Settings, run: Run, job_run: Run, slot: int) 
     write_consortium(path, Consortium(orchestrator, helper, silos, job_run.table))
 
 
-def write_run_inputs(settings: Settings, files: RunFiles, job: str, assessment: Assessment) -> None:
+def write_run_inputs(settings: Settings, run: Run, job: str, assessment: Assessment) -> None:
+    """Write the job file last, because it marks a run that has begun on this machine."""
+    files = get_run_files(settings.options.state_directory, run.id)
+    if (verified_id := run.submission.verified_run_id) is None:
+        _add_silo_inputs(settings, files, assessment)
+    elif not files.job_path.exists():  # An earlier verification's result would stand.
+        remove_result(get_run_files(settings.options.state_directory, verified_id).path / SILO)
+    with open_replacement(files.job_path) as file:
+        file.write(job.encode())
+
+
+def _add_silo_inputs(settings: Settings, files: RunFiles, assessment: Assessment) -> None:
     """The job file is the submitted text. Its warm-start file therefore has the digest as name."""
     if assessment.warm_start and not (path := files.path / assessment.warm_start[0]).exists():
         with open_replacement(path) as file:
@@ -44,8 +56,6 @@ def write_run_inputs(settings: Settings, files: RunFiles, job: str, assessment: 
         if not (link := files.path / SILO / CACHE_DIRECTORY_NAME).exists():
             link.unlink(missing_ok=True)
             link.symlink_to("../../.." / relative_path)
-    with open_replacement(files.job_path) as file:
-        file.write(job.encode())
 
 
 def create_launch(settings: Settings, run: Run, job_run: Run, slot: int) -> Launch:
@@ -92,6 +102,9 @@ def _create_node(settings: Settings, run: Run, job_run: Run, slot: int, name: st
     if options.listen_host and isinstance(settings.party, Server):
         port = get_slot_address(get_node_addresses(settings.party)[name], slot).port
         values["bind"] = Address(options.listen_host, port)
+    if run.id != job_run.id:
+        arguments.append(VERIFY_OPTION)
+        directory = get_verification_directory(directory)
     for key, value in values.items():
         arguments += [f"--{key}", str(value)] * (value is not None)
     return NodeCommand(name, str(directory), tuple(arguments))

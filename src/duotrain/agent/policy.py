@@ -29,6 +29,7 @@ class Policy(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     submitters: tuple[str, ...] = ()
     allow_gradient_sharing: bool = False
     allow_plaintext: bool = False
+    allow_intermediate_validation: bool = False
     modules: tuple[str, ...] = ()
     max_steps: _Limit | None = None
     max_batch_size: _Limit | None = None

@@ -99,8 +99,9 @@ class Replicator:
                 raise InvalidStatementError(f"a sweep has at most {MAX_BATCH_LENGTH} runs")
             certificates = {channel.peer_name: self._settings.certificates[channel.peer_name]}
             items = [(each, verify_statement(each, certificates)) for each in request.statements]
-            for _, statement in items:
-                if refusal := self._store.find_refusal(self._settings, statement):
+            for signed, statement in items:
+                is_new = signed.compute_key() not in self._store.log
+                if is_new and (refusal := self._store.find_refusal(self._settings, statement)):
                     raise InvalidStatementError(refusal)
             self._store.add_statements(items, channel.peer_name)
         except InvalidStatementError as error:

@@ -9,7 +9,13 @@ from pathlib import Path
 from duotrain.agent.policy import Policy, load_policy
 from duotrain.agent.slots import COORDINATOR, SILO, check_slot_addresses, get_node_addresses
 from duotrain.agent.statements import Submission
-from duotrain.config.consortium import Address, Consortium, Server, decode_certificate, load_consortium
+from duotrain.config.consortium import (
+    Address,
+    Consortium,
+    Server,
+    decode_certificate,
+    load_consortium,
+)
 from duotrain.errors import ConfigError
 from duotrain.net.identity import load_identity
 from duotrain.net.pinned_certificates import select_credential

@@ -7,7 +7,7 @@ from collections.abc import Sequence
 from pathlib import Path
 
 from duotrain.agent.audit_log import AuditLog
-from duotrain.agent.runs import AMENDABLE_STATES, RunIndex
+from duotrain.agent.runs import AMENDABLE_STATES, OPEN_STATES, RunIndex
 from duotrain.agent.settings import Member
 from duotrain.agent.statements import (
     Amendment,
@@ -66,6 +66,9 @@ class StatementStore:
         states = ("finished",) if isinstance(statement, Submission) else AMENDABLE_STATES
         if run.state not in states:
             return f"run {run_id} is {run.state}; name a run that is {' or '.join(states)}"
+        for other in self.index.list_runs():
+            if other.submission.verified_run_id == run_id and other.state in OPEN_STATES:
+                return f"run {other.id} is verifying that run; wait for it, or cancel it"
         return ""
 
     def add_statements(

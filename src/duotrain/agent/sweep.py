@@ -6,11 +6,12 @@ import math
 import re
 import secrets
 import tomllib
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping, Sequence, Sized
 from pathlib import Path
 from typing import Any
 
 import msgspec
+import numpy as np
 import tomli_w
 
 from duotrain.agent.assessment import check_warm_start
@@ -39,12 +40,16 @@ def parse_set_options(options: Sequence[str]) -> dict[str, list[object]]:
 
 
 def expand_sweep(
-    job_path: Path, values_by_key: Mapping[str, Sequence[object]]
+    job_path: Path, values_by_key: Mapping[str, Sequence[object]], is_trial: bool
 ) -> list[tuple[str, dict[str, str]]]:
     """Return the validated job text and the changed values of each combination.
 
     Each private run of several gets a random seed, unless "seed" is among the keys.
     """
+    values_by_key = {**values_by_key, **({"training.trial": [True]} if is_trial else {})}
+    for key, candidates in values_by_key.items():
+        if isinstance(candidates, str) or not isinstance(candidates, Sized):
+            raise ConfigError(f"the sweep's values of {key!r} are no list; write [{candidates!r}]")
     text, run_count = read_job_text(job_path), math.prod(map(len, values_by_key.values()))
     if not 1 <= run_count <= MAX_BATCH_LENGTH:
         raise ConfigError(f"the sweep has {run_count} runs; submit 1 to {MAX_BATCH_LENGTH} at once")
@@ -59,14 +64,18 @@ def expand_sweep(
     jobs = []
     for combination in itertools.product(*values_by_key.values()):
         document = copy.deepcopy(base_document)
-        values = dict(zip(values_by_key, combination, strict=True))
+        values = {
+            key: value.item() if isinstance(value, np.generic) else value
+            for key, value in zip(values_by_key, combination, strict=True)
+        }
         for key, value in values.items():
             _set_value(document, key, value)
         try:
             text = tomli_w.dumps(document)
         except TypeError as error:
             raise ConfigError(f"a value of the sweep is invalid: {error}; use TOML types") from None
-        is_private = _validate_job(text, f"{job_path} with {_format_values(values)}")
+        description = ", ".join(map("=".join, _format_values(values).items()))
+        is_private = _validate_job(text, f"{job_path} with {description}")
         if is_private and run_count > 1 and "seed" not in values:
             document["seed"] = values["seed"] = secrets.randbits(53)
         jobs.append((tomli_w.dumps(document), _format_values(values)))

@@ -98,9 +98,7 @@ def audit_logs(
 def write_report(
     state_directory: Annotated[
         Path,
-        Argument(
-            metavar="STATE_DIR", help="A node's state directory, or an agent's."
-        ),
+        Argument(metavar="STATE_DIR", help="A node's state directory, or an agent's."),
     ],
     output: Annotated[Path, Option(help="The HTML file to write.")] = Path("report.html"),
     others: Annotated[

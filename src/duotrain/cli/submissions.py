@@ -42,6 +42,13 @@ def submit_runs(
             help="Submit a run for each value of this job key. Repeatable.",
         ),
     ] = None,
+    is_trial: Annotated[
+        bool, Option("--trial", help="Release only the final metrics, and no model.")
+    ] = False,
+    verified_id: Annotated[
+        str | None,
+        Option("--verify", metavar="RUN_ID", help="Submit the verification of this finished run."),
+    ] = None,
     amended_id: Annotated[
         str | None,
         Option("--amend", metavar="RUN_ID", help="Propose to start this run's nodes again."),
@@ -62,14 +69,18 @@ def submit_runs(
     ] = None,
 ) -> None:
     """Submit runs to the consortium's agents, and print one ID per line."""
-    has_job_options = bool(job or dataset or set_options)
+    has_job_options = bool(job or dataset or set_options or is_trial)
     has_table_options = {release_step, rewind_hash, rewind_count, lost_release_step} != {None}
-    if job and dataset is not None and not amended_id and not has_table_options:
+    if job and dataset is not None and not (amended_id or verified_id or has_table_options):
         from duotrain.agent.sweep import parse_set_options
 
         sweep = parse_set_options(set_options or ())
-        ids = client.submit_job(job, identity, dataset, sweep=sweep, consortium_path=consortium)
-    elif amended_id and not has_job_options:
+        ids = client.submit_job(
+            job, identity, dataset, sweep=sweep, trial=is_trial, consortium_path=consortium
+        )
+    elif verified_id and not (amended_id or has_job_options or has_table_options):
+        ids = [client.submit_verification(verified_id, identity, consortium_path=consortium)]
+    elif amended_id and not (verified_id or has_job_options):
         amendment_id = client.amend_run(
             amended_id,
             identity,
@@ -81,7 +92,9 @@ def submit_runs(
         )
         ids = [amendment_id]
     else:
-        raise ConfigError("pass either JOB and --dataset, or --amend; see `duotrain submit --help`")
+        raise ConfigError(
+            "pass JOB and --dataset, or --verify, or --amend; see `duotrain submit --help`"
+        )
     print("\n".join(ids))
 
 

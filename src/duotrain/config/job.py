@@ -375,8 +375,15 @@ class TrainingSpec(_Spec, frozen=True):
     min_contributing_silos: Annotated[int, Meta(ge=1, le=10_000)] = 3
     checkpoint_interval: StepCount | None = None
     export_interval: StepCount | None = None
+    trial: bool | msgspec.UnsetType = msgspec.UNSET
 
     def __post_init__(self) -> None:
+        if self.trial is False:
+            msgspec.structs.force_setattr(self, "trial", msgspec.UNSET)
+        _require_true(
+            not (self.trial and self.export_interval),
+            "a trial run releases no model; remove export_interval",
+        )
         _require_true(
             self.schedule.warmup_steps <= self.steps,
             f"schedule.warmup_steps is {self.schedule.warmup_steps}; "

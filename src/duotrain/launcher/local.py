@@ -109,6 +109,8 @@ class Launcher:
         """Validate the job and find the data files, without changing the run directory."""
         self.options = options
         job = load_job(options.job_path)
+        if job.training.trial:
+            raise ConfigError("training.trial releases no model, which `local` needs; remove it")
         self.job = resolve_run_rules(job, _find_setup_version(options.run_directory))
         model = SplitModel(self.job)  # Refuses a job that does not fit the 64-bit budget.
         if model.server.resolution_refusal:

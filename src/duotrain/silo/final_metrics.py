@@ -19,6 +19,7 @@ def needs_final_metrics(context: SiloContext) -> bool:
     follower = context.follower
     return (
         context.model.job.get_rules().has_metric_bounds
+        and not context.model.job.training.trial
         and follower.record is not None
         and follower.record.kind == "export"
         and follower.validations.has_entry(follower.record.step)

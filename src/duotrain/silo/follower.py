@@ -293,6 +293,11 @@ class SiloFollower:
             record_hash = compute_record_hash(record)
             if (run_end := self._end_file.run_end) and run_end.record_hash != record_hash:
                 self._end_file.remove()
+            if self._job.training.trial:
+                if exported.any():
+                    raise ProtocolViolation("the export of a trial run has server weights")
+                self.releases.write_trial_result(record_hash, record.step, metrics)
+                return
             rules = self._get_export_rules(record)
             model = self.state.decode_export(weights, exported, record.step, rules)
             with self.releases.replace_outputs(record_hash, model):

@@ -21,6 +21,7 @@ from duotrain.model_file import (
     read_model,
     read_result,
     remove_warm_start,
+    write_result,
 )
 from duotrain.output_file import replace_file
 from duotrain.protocol.messages import ModelRelease
@@ -128,6 +129,12 @@ class ReleaseStore:
         result = msgspec.json.encode(read_result(directory))
         self._store_fields(export_hash=export_hash, result=result)
 
+    def write_trial_result(self, export_hash: bytes, step: int, metrics: dict[str, float]) -> None:
+        """A trial run's only output is a result file without a digest."""
+        write_result(self._state_directory, {"steps": step, "trial": True, "validation": metrics})
+        result = msgspec.json.encode(read_result(self._state_directory))
+        self._store_fields(export_hash=export_hash, result=result)
+
     def _set_fields(self, **fields: Any) -> None:
         content = msgspec.structs.replace(
             self._content, run_hash=self._get_run_id().run_hash, **fields
@@ -183,6 +190,8 @@ def read_verified_result(state_directory: Path, export_hash: bytes) -> dict[str,
     outputs = export_hash, msgspec.json.encode(result)
     if content.export_hash and (content.export_hash, content.result) != outputs:
         return {}
+    if content.export_hash and result.get("trial"):
+        return result
     with contextlib.suppress(ConfigError, OSError):
         model = read_model(state_directory / MODEL_FILE_NAME)
         sync_path(state_directory)  # The writer may have been killed after its rename.

@@ -95,7 +95,8 @@ async def run_shard(context: TaskContext, engine: Engine[T], port: ParameterPort
     model, kind = context.model, context.kind
     server, fused, shard = model.server, model.fused, model.shards[context.part_index]
     if kind == "export":
-        port.store("export", server.get_exported_rows(await update_state(context, engine, port)))
+        rows = server.get_exported_rows(await update_state(context, engine, port))
+        port.store("export", rows * 0 if model.job.training.trial else rows)
         return
     weights = await _publish_update(context, engine, port)
     squares, indexes = await server.weight_checks.sum_squares(engine, shard.blocks, weights)
