@@ -14,7 +14,8 @@ PACKAGE = REPOSITORY / "src" / "duotrain"
 LAYERS = [
     {"__init__", "__main__"},
     {"cli"},
-    {"api", "report"},
+    {"api"},
+    {"report"},
     {"agent"},
     {"launcher", "preflight", "inference", "float_reference"},
     {"target_trial", "verification"},

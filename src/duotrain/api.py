@@ -17,6 +17,7 @@ from duotrain.agent.client import amend_run as amend_run
 from duotrain.agent.client import approve_runs as approve_runs
 from duotrain.agent.client import cancel_runs as cancel_runs
 from duotrain.agent.client import list_runs as list_runs
+from duotrain.agent.client import read_submitted_job as read_submitted_job
 from duotrain.agent.client import reject_runs as reject_runs
 from duotrain.agent.client import submit_job as submit_job
 from duotrain.agent.client import submit_verification as submit_verification
@@ -288,6 +289,13 @@ def verify_distributed(
     """Run a local run's verification run, with a process per party. Return each bank's result."""
     paths = Path(job_path), Path(data_directory), Path(run_directory)
     return VerificationLauncher(*paths).run(on_step)
+
+
+def write_comparison(state_directory: PathLike, output_path: PathLike) -> None:
+    """Write an HTML page that compares the runs of each sweep in an agent's state directory."""
+    from duotrain.report.comparison import write_comparison_page
+
+    write_comparison_page(Path(state_directory), Path(output_path))
 
 
 def get_status(run_directory: PathLike) -> RunStatus:

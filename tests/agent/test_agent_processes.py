@@ -51,7 +51,7 @@ def test_sweep_trains_concurrently_and_is_verified(agents, tmp_path):
     assert len({run.model_digest for run in runs}) == 3
     statements = [each for run_id in run_ids for each in read_audit_log(agents, BETA, run_id)]
     assert {each["slot"] for each in statements if each["type"] == "assignment"} <= {0, 1}
-    assert len(list(agents.get_state_directory(BETA).glob("cache/*/training/*.rows"))) == 1
+    assert len(list(agents.get_state_directory(BETA).glob("cache/*/training/*.scan"))) == 1
     assert "'february' is unknown" in agents.wait_for_run("south", refused_id, "rejected").reason
 
     verification_id = run_cli("submit", "--verify", run_ids[0], *identity, cwd=tmp_path).stdout

@@ -14,7 +14,7 @@ import pytest
 
 from cluster_harness import TIMEOUT_SECONDS
 from duotrain import api
-from duotrain.launcher.ports import reserve_addresses
+from duotrain.agent.local import reserve_slot_addresses
 
 pytestmark = pytest.mark.cluster
 
@@ -28,7 +28,10 @@ def read_code_blocks(page_name, language):
 
 def run_shell_script(script, directory):
     """Run `script` in its own process group, so that a failure leaves no background node."""
-    definition = f'duotrain() {{ {shlex.quote(sys.executable)} -m duotrain "$@"; }}\n'
+    (command_path := directory / ".bin" / "duotrain").parent.mkdir()
+    command_path.write_text(f'#!/bin/sh\nexec {shlex.quote(sys.executable)} -m duotrain "$@"\n')
+    command_path.chmod(0o755)
+    definition = f"PATH={shlex.quote(str(command_path.parent))}:$PATH\n"
     output_path = directory / "output.txt"
     with output_path.open("w") as output:
         shell = subprocess.Popen(
@@ -45,6 +48,8 @@ def run_shell_script(script, directory):
             with contextlib.suppress(ProcessLookupError):
                 os.killpg(shell.pid, signal.SIGKILL)
             shell.wait()
+            for launch_path in directory.glob("agents/*/runs/*/launch.json"):
+                launch_path.unlink()  # Runners outlive their agents.
     assert exit_status == 0, output_path.read_text()
     return output_path.read_text()
 
@@ -58,7 +63,7 @@ def test_tutorial(tmp_path):
 
 
 def test_deployment_guide(tmp_path):
-    with reserve_addresses(4) as addresses:
+    with reserve_slot_addresses(6) as addresses:
         script = re.sub(
             r"127\.0\.0\.1:\d+",
             lambda _: str(addresses.pop()),
@@ -71,6 +76,9 @@ def test_deployment_guide(tmp_path):
     for name in ("alpha", "beta"):
         result = json.loads((tmp_path / "state" / name / "result.json").read_text())
         assert result["model_digest"] == reference["model_digest"]
+    runs = api.list_runs(tmp_path / "agents" / "beta")
+    assert [run.state for run in runs] == ["finished", "finished"]
+    assert runs[1].model_digest == reference["model_digest"]
     assert (tmp_path / "fraud.onnx").stat().st_size > 0
 
 

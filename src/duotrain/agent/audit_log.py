@@ -86,6 +86,13 @@ class AuditLog:
         self._spans[key] = offset, size_bytes
 
 
+def find_statement(state_directory: Path, statement_id: str) -> SignedStatement | None:
+    """Search the file without changing it, so that its agent may be running."""
+    with (state_directory / AUDIT_LOG_FILE_NAME).open("rb") as file:
+        candidates = (_decode_line(line) for line in file if statement_id.encode() in line)
+        return next((s for s in candidates if s and s.compute_id() == statement_id), None)
+
+
 def _encode_line(signed: SignedStatement) -> bytes:
     fields = signed.statement, signed.certificate, signed.signature, _compute_checksum(signed)
     return msgspec.json.encode(_Line(datetime.now(UTC), signed.compute_id(), *fields)) + b"\n"

@@ -6,10 +6,11 @@ from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
 
 from duotrain.agent.approver import Decision
+from duotrain.agent.audit_log import find_statement
 from duotrain.agent.control import DecisionRequest, send_decision
 from duotrain.agent.run_list import RunInfo, read_run_list
 from duotrain.agent.settings import Member
-from duotrain.agent.statements import Amendment, Rewind
+from duotrain.agent.statements import Amendment, Rewind, Submission
 from duotrain.agent.submitter import (
     check_run_id,
     create_submission,
@@ -86,6 +87,17 @@ def amend_run(
 def list_runs(state_directory: PathLike) -> list[RunInfo]:
     """Return the runs that the agent of `state_directory` knows, oldest first."""
     return read_run_list(Path(state_directory)).runs
+
+
+def read_submitted_job(run_id: str, state_directory: PathLike) -> str:
+    """Return the job file of a run, for its review before an approval."""
+    read_run_list(Path(state_directory))  # Refuses a directory that is no agent's.
+    signed = find_statement(Path(state_directory), check_run_id(run_id))
+    if signed is None or not isinstance(statement := signed.decode_statement(), Submission):
+        raise ConfigError(f"this agent has no run {run_id}; see `duotrain runs`")
+    if statement.verified_run_id:
+        return read_submitted_job(statement.verified_run_id, state_directory)
+    return statement.job
 
 
 def wait_for_runs(

@@ -7,6 +7,7 @@ No position is remembered between connections, so an old or empty disk needs no 
 import asyncio
 import contextlib
 import logging
+from collections import Counter
 from collections.abc import Callable
 from typing import NoReturn
 
@@ -24,13 +25,14 @@ from duotrain.agent.channel import (
 from duotrain.agent.settings import Settings
 from duotrain.agent.statements import InvalidStatementError, verify_statement
 from duotrain.agent.store import StatementStore
+from duotrain.concurrency import run_first
 from duotrain.config.consortium import Address
-from duotrain.internal_errors import get_first_error
 from duotrain.net.errors import NetworkError, PeerRefused
 from duotrain.net.sockets import bind_socket
 
 RECONNECT_DELAY_SECONDS = 0.5
 HEARTBEAT_INTERVAL_SECONDS = 5.0
+MAX_CONNECTIONS_PER_BANK = 24
 _KEY_BYTES = 16
 _LOGGER = logging.getLogger(__name__)
 
@@ -42,6 +44,7 @@ class Replicator:
         self, settings: Settings, store: StatementStore, on_submission: Callable[[], None]
     ) -> None:
         self._settings, self._store, self._on_submission = settings, store, on_submission
+        self._connection_counts = Counter[str]()
 
     async def run_connections(self) -> None:
         settings = self._settings
@@ -84,14 +87,22 @@ class Replicator:
 
     async def _serve_client(self, channel: Channel) -> None:
         with contextlib.closing(channel), contextlib.suppress(NetworkError, InvalidStatementError):
-            if not channel.peer_name:
-                return
-            message = await channel.receive_message()
-            if isinstance(message, SubmitRequest):
-                await channel.send_message(self._store_submissions(channel, message))
-            else:
-                await self._send_inventory(channel)
-                await self._replicate(channel, message, is_client=False)
+            name, counts = channel.peer_name, self._connection_counts
+            is_server = name in self._settings.agent_addresses
+            if name and (is_server or counts[name] < MAX_CONNECTIONS_PER_BANK):
+                counts[name] += 1
+                try:
+                    await self._answer_client(channel)
+                finally:
+                    counts[name] -= 1
+
+    async def _answer_client(self, channel: Channel) -> None:
+        message = await channel.receive_message()
+        if isinstance(message, SubmitRequest):
+            await channel.send_message(self._store_submissions(channel, message))
+        else:
+            await self._send_inventory(channel)
+            await self._replicate(channel, message, is_client=False)
 
     def _store_submissions(self, channel: Channel, request: SubmitRequest) -> SubmitReply:
         try:
@@ -118,12 +129,11 @@ class Replicator:
             raise PeerRefused("it sent no inventory; check that it is a duotrain agent")
         offsets = range(0, len(inventory.keys), _KEY_BYTES)
         peer_keys = {inventory.keys[offset : offset + _KEY_BYTES] for offset in offsets}
-        try:
-            async with asyncio.TaskGroup() as tasks:
-                tasks.create_task(self._send_statements(channel, peer_keys))
-                tasks.create_task(self._receive_statements(channel, peer_keys, is_client))
-        except ExceptionGroup as group:
-            raise get_first_error(group) from None
+        # A TaskGroup would lose a cancellation that coincides with the connection's error.
+        await run_first(
+            self._send_statements(channel, peer_keys),
+            self._receive_statements(channel, peer_keys, is_client),
+        )
 
     async def _send_statements(self, channel: Channel, peer_keys: set[bytes]) -> NoReturn:
         log, next_index = self._store.log, 0

@@ -13,6 +13,8 @@ from duotrain.monitoring.status_files import read_node_status
 
 RUN_LIST_FILE_NAME = "runs.json"
 AGENT_LOCK_FILE_NAME = "agent.lock"
+ARRIVAL_TIMEOUT_SECONDS = 10.0
+"""How long a command waits for a run that was confirmed a moment ago to reach this agent."""
 
 
 class PendingAmendment(msgspec.Struct, frozen=True):

@@ -15,6 +15,7 @@ from duotrain.agent.replication import Replicator
 from duotrain.agent.run_files import acquire_lock
 from duotrain.agent.run_list import (
     AGENT_LOCK_FILE_NAME,
+    ARRIVAL_TIMEOUT_SECONDS,
     RUN_LIST_FILE_NAME,
     RunList,
     describe_run,
@@ -31,8 +32,6 @@ from duotrain.monitoring.status_files import write_atomically
 POLL_INTERVAL_SECONDS = 0.2
 LOCK_TIMEOUT_SECONDS = 2.0
 STOP_TIMEOUT_SECONDS = 15.0
-ARRIVAL_TIMEOUT_SECONDS = 10.0
-"""How long a command waits for a run that was confirmed a moment ago to reach this agent."""
 MIN_PREFIX_LENGTH = 6
 _LOGGER = logging.getLogger(__name__)
 

@@ -185,4 +185,8 @@ def verify_statement(signed: SignedStatement, certificates: dict[str, Sequence[s
 
 def sanitize_text(text: str) -> str:
     """Return `text` as a valid `Text`: one printable line of limited length."""
-    return "".join(each if each.isprintable() else " " for each in text[:MAX_TEXT_LENGTH])
+    return replace_unprintable_characters(text[:MAX_TEXT_LENGTH])
+
+
+def replace_unprintable_characters(text: str) -> str:
+    return "".join(each if each.isprintable() else " " for each in text)

@@ -19,6 +19,7 @@ from duotrain.cli.parameters import (
     RunDirectoryOption,
 )
 from duotrain.config.consortium import MAX_REPLICA_COUNT
+from duotrain.resources import disable_core_dumps
 
 POLL_INTERVAL_SECONDS = 0.1
 
@@ -59,6 +60,7 @@ def start_agent(
     options = AgentOptions(
         identity, state_directory, policy, consortium, node_names or (), replica, listen_host
     )
+    disable_core_dumps()
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s")
 
     async def run_until_signal() -> None:

@@ -1,6 +1,7 @@
 """The commands that talk to agents: `submit`, `runs`, `approve`, `reject` and `cancel`."""
 
 import sys
+import time
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Annotated
@@ -9,7 +10,13 @@ import msgspec
 from typer import Argument, Option
 
 from duotrain.agent import client
-from duotrain.agent.run_list import RunInfo, is_agent_running, read_run_list
+from duotrain.agent.run_list import (
+    ARRIVAL_TIMEOUT_SECONDS,
+    RunInfo,
+    is_agent_running,
+    read_run_list,
+)
+from duotrain.agent.statements import replace_unprintable_characters
 from duotrain.cli.display import create_console, create_table, print_json
 from duotrain.cli.parameters import DEFAULT_CONSORTIUM, ConsortiumOption, IdentityOption, JsonOption
 from duotrain.errors import ConfigError
@@ -98,20 +105,37 @@ def submit_runs(
     print("\n".join(ids))
 
 
-def print_runs(state_directory: AgentDirectoryOption, is_json: JsonOption = False) -> None:
+def print_runs(
+    run_ids: Annotated[
+        list[str] | None, Argument(metavar="[RUN_ID]...", help="Default: every run.")
+    ] = None,
+    *,
+    state_directory: AgentDirectoryOption,
+    is_json: JsonOption = False,
+    waits: Annotated[
+        bool, Option("--wait", help="First wait until none is pending, queued or training.")
+    ] = False,
+    shows_job: Annotated[bool, Option("--show-job", help="Print the job files instead.")] = False,
+) -> None:
     """List the submitted runs: their states, whom they wait for and why a party refused."""
-    run_list = read_run_list(state_directory)
+    runs = _select_runs(state_directory, run_ids)
     if not is_agent_running(state_directory):
         print("warning: the agent is not running, so the list may be outdated", file=sys.stderr)
-    elif names := " or ".join(run_list.unsynchronized_servers):
+    elif names := " or ".join(read_run_list(state_directory).unsynchronized_servers):
         print(f"warning: the agent has not yet reached that of {names}", file=sys.stderr)
-    if is_json:
-        for run in run_list.runs:
+    if waits:
+        runs = client.wait_for_runs([run.id for run in runs], state_directory)
+    if shows_job:
+        for run in runs:
+            lines = client.read_submitted_job(run.id, state_directory).splitlines()
+            print(f"# Run {run.id}", *map(replace_unprintable_characters, lines), sep="\n")
+    elif is_json:
+        for run in runs:
             print_json(run)
-        return
-    headers = "Run", "State", "Step", "Submitter", "Job", "Waiting for", "Reason"
-    rows = (row for run in run_list.runs for row in _create_rows(run))
-    create_console().print(create_table(headers, rows))
+    else:
+        headers = "Run", "State", "Step", "Submitter", "Job", "Waiting for", "Reason"
+        rows = (row for run in runs for row in _create_rows(run))
+        create_console().print(create_table(headers, rows))
 
 
 def approve_runs(run_ids: RunIdsArgument, state_directory: AgentDirectoryOption) -> None:
@@ -134,6 +158,19 @@ def cancel_runs(
     """End runs at every party, for good and without a release."""
     client.cancel_runs(run_ids, state_directory, reason)
     print(f"Cancelled {' '.join(run_ids)}")
+
+
+def _select_runs(state_directory: Path, prefixes: list[str] | None) -> list[RunInfo]:
+    """A run that was confirmed a moment ago may still be on its way to this agent."""
+    deadline = time.monotonic() + ARRIVAL_TIMEOUT_SECONDS
+    while True:
+        runs = client.list_runs(state_directory)
+        missing = [p for p in prefixes or () if not any(run.id.startswith(p) for run in runs)]
+        if not missing:
+            return [run for run in runs if run.id.startswith(tuple(prefixes or [""]))]
+        if time.monotonic() > deadline:
+            raise ConfigError(f"this agent has no run {missing[0]!r}; see `duotrain runs`")
+        time.sleep(client.POLL_INTERVAL_SECONDS)
 
 
 def _create_rows(run: RunInfo) -> Iterator[tuple[object, ...]]:
