@@ -94,6 +94,7 @@ class Deployment:
     public_port: int | None = None
     """With one, each coordinator's host is also its server's public address."""
     processes: dict[Node, subprocess.Popen] = field(default_factory=dict)
+    faulty_nodes: set[Node] = field(default_factory=set)
 
     def write_files(self, job_text):
         self.directory.mkdir(parents=True, exist_ok=True)
@@ -147,7 +148,7 @@ class Deployment:
         return [
             f"{node.name} exited with {status}: {self.get_log_path(node).read_text()[-300:]}"
             for node, process in self.processes.items()
-            if (status := process.poll())
+            if (status := process.poll()) and node not in self.faulty_nodes
         ]
 
     def list_digests(self):

@@ -42,7 +42,7 @@ class AgentConsortium:
     def get_run_files(self, machine, run_id):
         return RunFiles(self.get_state_directory(machine) / "runs" / run_id)
 
-    def write_consortium(self, banks, **server_fields):
+    def write_consortium(self, banks, has_standby=False):
         def get_certificates(name):
             if not has_identity(directory := self.get_identity_directory(name)):
                 generate_identity(name, directory)
@@ -56,7 +56,7 @@ class AgentConsortium:
                 (own[1],),
                 get_certificates(name),
                 agent=own[2],
-                **{key: own[index] for key, index in server_fields.items()},
+                standby=own[3] if has_standby and name == "north" else None,
             )
             for name, own in zip(SERVERS, (self.addresses[:4], self.addresses[4:]), strict=True)
         )

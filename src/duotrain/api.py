@@ -37,7 +37,7 @@ from duotrain.errors import ConfigError, StorageError
 from duotrain.inspection.status import RunStatus
 from duotrain.inspection.step_log import read_plans, read_setup_version
 from duotrain.launcher.local import Launcher, LocalOptions
-from duotrain.launcher.run_directory import ORCHESTRATOR, RunDirectory
+from duotrain.launcher.run_directory import RunDirectory
 from duotrain.launcher.status import get_run_status
 from duotrain.launcher.verification import VerificationLauncher
 from duotrain.model_file import (
@@ -53,7 +53,7 @@ from duotrain.nn.pytorch.layer import isolate_module_state
 from duotrain.ring.types import Words
 from duotrain.training.schedule import get_stop_step
 from duotrain.training.warm_start import find_holdout_refusal
-from duotrain.verification.comparison import find_differing_columns
+from duotrain.verification.comparison import check_model_categories, find_differing_columns
 from duotrain.verification.result import VerificationResult
 
 PathLike = str | os.PathLike[str]
@@ -102,11 +102,13 @@ def train_local(
     steps: int | None = None,
     worker_count: int | None = None,
     replica_count: int = 1,
+    has_standbys: bool = False,
     on_status: Callable[[RunStatus], None] | None = None,
 ) -> dict[str, Any]:
     """Train or resume with every party in its own process. Return the content of result.json."""
     paths = Path(job_path), Path(data_directory), Path(run_directory)
-    return Launcher(LocalOptions(*paths, steps, worker_count, replica_count)).run(on_status)
+    options = LocalOptions(*paths, steps, worker_count, replica_count, has_standbys=has_standbys)
+    return Launcher(options).run(on_status)
 
 
 @isolate_module_state()
@@ -233,7 +235,7 @@ def verify_run(
     `run_directory` is that of a local run, or a server's state directory. A server has no model,
     so outside a local run `model_path` must name a bank's model file.
     """
-    from duotrain.launcher.run_inputs import check_model_categories, find_changed_silos
+    from duotrain.launcher.run_inputs import find_changed_silos
     from duotrain.reference import InputDigests, run_reference
 
     run_path, data_path, digests = Path(run_directory), Path(data_directory), InputDigests()
@@ -258,7 +260,7 @@ def verify_run(
             f"the model is of step {model.step}, but the log in {log_directory} ends at "
             f"step {len(plans)}; run `duotrain local` again, or restore a newer backup"
         )
-    check_model_categories(model.job, job, data_path)
+    check_model_categories(model.job, job, find_silo_files(data_path, is_new_run=False).values())
     with tempfile.TemporaryDirectory(prefix="duotrain-") as output_directory:
         paths = data_path, Path(output_directory)
         result = run_reference(job, *paths, model.step, plans, on_step, on_digests=digests.update)
@@ -275,7 +277,11 @@ def verify_run(
 def find_log_directory(run_directory: PathLike) -> Path:
     """Return `run_directory` if it is a server's state directory, or else its orchestrator's."""
     path = Path(run_directory)
-    return path if (path / DATABASE_FILE_NAME).is_file() else path / ORCHESTRATOR
+    return (
+        path
+        if (path / DATABASE_FILE_NAME).is_file()
+        else RunDirectory(path).find_active_directory()
+    )
 
 
 @isolate_module_state()

@@ -34,11 +34,16 @@ def read_audit_log(agents, machine, run_id):
     return [each for each in statements if each.get("run_id") == run_id]
 
 
+def start_with_standby_machine(agents):
+    agents.write_consortium([ALPHA, BETA], has_standby=True)
+    agents.start_agent("north", "--node", "coordinator")
+    agents.start_agent("north.second", "--node", "standby", "--node", "worker-0")
+    agents.start_agents()
+
+
 def test_sweep_trains_concurrently_and_is_verified(agents, tmp_path):
     agents.write_policy("south", max_concurrent_runs=2)
-    agents.start_agent("north", "--node", "coordinator")
-    agents.start_agent("north.worker", "--node", "worker-0")
-    agents.start_agents()
+    start_with_standby_machine(agents)
     (refused_id,) = agents.submit_job(dataset="february")
     write_job(tmp_path / "job.toml", {"data": {"validation_fraction": 0.2}})
     identity = "--identity", agents.get_identity_directory(ALPHA)
@@ -104,7 +109,7 @@ def test_lying_orchestrator_starts_nothing_and_amendments_need_everyone(agents):
 
 
 def test_run_outlives_its_agents_and_another_runs_failure(agents):
-    agents.start_agents()
+    start_with_standby_machine(agents)
     (run_id,) = agents.submit_job(ENDLESS_JOB)
 
     def wait_for_progress():
@@ -118,7 +123,7 @@ def test_run_outlives_its_agents_and_another_runs_failure(agents):
         agents.stop_agent(machine)
     wait_for_progress()
     agents.write_policy(BETA, max_memory_gb=0.001)
-    agents.start_agents()
+    start_with_standby_machine(agents)
     (failing_id,) = agents.submit_job()
     assert "raise max_memory_gb" in agents.wait_for_run(BETA, failing_id, "failed").reason
     assert "at this bank" in agents.wait_for_run(ALPHA, failing_id, "failed").reason
@@ -130,8 +135,10 @@ def test_run_outlives_its_agents_and_another_runs_failure(agents):
     agents.replace_disk("south")
     agents.start_agent("south")
     wait_for_progress()
+    agents.stop_agent("north", signal.SIGTERM)  # The standby takes over.
+    wait_for_progress()
     api.cancel_runs(run_id, agents.get_state_directory(BETA), "wrong labels")
-    assert "wrong labels" in agents.wait_for_run("north", run_id, "cancelled").reason
+    assert "wrong labels" in agents.wait_for_run("north.second", run_id, "cancelled").reason
     for name in agents.processes:
         files = agents.get_run_files(name, run_id)
         wait_until(lambda files=files: not files.has_runner(), "end of the runner")

@@ -187,7 +187,9 @@ def wait_for_results(run, names):
 def test_release_needs_no_absent_bank_and_the_run_can_resume_with_it(tmp_path):
     job = PRIVATE_JOB | {"training": {"checkpoint_interval": 100}, "validation": {"interval": 4}}
     workspace = create_workspace(tmp_path, (50, 200, 100), job)
-    with start_run(workspace) as run:
+    with create_run(workspace) as run:
+        run.control.set_release_minimums()
+        run.start_nodes(*run.nodes)
         run.advance_to(3)
         run.control.add_kill("orchestrator", "before store record validation")
         run.nodes["orchestrator"].is_supervised = False

@@ -11,10 +11,8 @@ COORDINATOR, STANDBY, SILO = "coordinator", "standby", "silo"
 
 def get_node_addresses(server: Server) -> dict[str, Address]:
     """Return the address of each of the server's nodes, by the name that `agent --node` takes."""
-    addresses = {COORDINATOR: server.address}
-    if standby := getattr(server, "standby", None):
-        addresses[STANDBY] = standby
-    return addresses | {f"worker-{index}": each for index, each in enumerate(server.workers)}
+    addresses = server.get_process_addresses()
+    return {label.replace(" ", "-"): each for label, each in addresses.items() if label != "agent"}
 
 
 def get_slot_address(address: Address, slot: int) -> Address:
@@ -24,9 +22,9 @@ def get_slot_address(address: Address, slot: int) -> Address:
 def get_slot_server(server: Server, slot: int) -> Server:
     """Return `server` with the addresses of the run in `slot`."""
     workers = tuple(get_slot_address(worker, slot) for worker in server.workers)
-    return replace(
-        server, address=get_slot_address(server.address, slot), workers=workers, agent=None
-    )
+    standby = server.standby and get_slot_address(server.standby, slot)
+    address = get_slot_address(server.address, slot)
+    return replace(server, address=address, workers=workers, standby=standby, agent=None)
 
 
 def check_slot_addresses(consortium: Consortium, slot_count: int) -> None:

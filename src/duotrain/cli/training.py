@@ -28,7 +28,6 @@ from duotrain.inspection.formatting import format_metrics, format_names
 from duotrain.inspection.status import RunStatus
 from duotrain.inspection.step_log import read_table_sizes
 from duotrain.launcher.local import MAX_WORKER_COUNT, Launcher, LocalOptions
-from duotrain.launcher.run_directory import ORCHESTRATOR
 from duotrain.model_file import MODEL_FILE_NAME, compute_model_digest, read_model
 from duotrain.monitoring.status_files import read_events
 from duotrain.queued_streams import drain_standard_error
@@ -52,11 +51,13 @@ def train_locally(
     silo_processes: Annotated[
         int | None, Option(min=1, help="Processes per silo node. Default: by the workload.")
     ] = None,
+    standbys: Annotated[
+        bool, Option("--standbys", help="Also run a standby coordinator for each server.")
+    ] = False,
 ) -> None:
     """Train with every party as its own process on this machine. Run it again to resume."""
-    result = run_launcher(
-        LocalOptions(job, data_directory, run_directory, steps, workers, replicas, silo_processes)
-    )
+    arguments = job, data_directory, run_directory, steps, workers, replicas, silo_processes
+    result = run_launcher(LocalOptions(*arguments, has_standbys=standbys))
     print_result(result, run_directory)
 
 
@@ -213,7 +214,9 @@ def run_launcher(options: LocalOptions) -> dict[str, Any]:
                 if not table_sizes and (status.committed_step or status.state == "finished"):
                     # The orchestrator may have yet to copy or repair its chain.
                     with contextlib.suppress(StorageError):
-                        table_sizes.update(read_table_sizes(options.run_directory / ORCHESTRATOR))
+                        table_sizes.update(
+                            read_table_sizes(api.find_log_directory(options.run_directory))
+                        )
                     print_silos(table_sizes)
                     warning_printer.print_new_warnings()
                 show_step(status.committed_step, describe_activity(status))
@@ -222,7 +225,7 @@ def run_launcher(options: LocalOptions) -> dict[str, Any]:
         # A silo without rows in the first step may have compared its data later.
         warning_printer.print_new_warnings()
         warning_printer.print_margin_warnings()
-        print_release_warnings(options.run_directory / ORCHESTRATOR, started_at)
+        print_release_warnings(api.find_log_directory(options.run_directory), started_at)
         drain_standard_error()
         return result
     finally:

@@ -72,10 +72,17 @@ class Server(msgspec.Struct, frozen=True):
     """The address of the server's agent, which no node uses."""
     public_address: Address | None = None
     """The routing proxy through which silos reach every process. Servers never use it."""
+    standby: Address | None = None
+    """The address of the coordinator with replica index 1."""
+
+    @property
+    def coordinators(self) -> tuple[Address, ...]:
+        """The addresses of the one or two coordinators, in order of replica index."""
+        return (self.address,) if self.standby is None else (self.address, self.standby)
 
     def get_process_addresses(self) -> dict[str, Address]:
         """Return the address of every listening process, by a label such as "worker 0"."""
-        addresses = {"coordinator": self.address}
+        addresses = dict(zip(("coordinator", "standby"), self.coordinators, strict=False))
         addresses |= {"agent": self.agent} if self.agent else {}
         return addresses | {f"worker {index}": item for index, item in enumerate(self.workers)}
 
@@ -131,6 +138,7 @@ class _ServerTable(msgspec.Struct, forbid_unknown_fields=True):
     certificates: tuple[str, ...]
     agent: str | None = None
     public_address: str | None = None
+    standby: str | None = None
 
     def parse_addresses(self) -> Server:
         workers = tuple(parse_address(worker) for worker in self.workers)
@@ -141,6 +149,7 @@ class _ServerTable(msgspec.Struct, forbid_unknown_fields=True):
             self.certificates,
             agent=parse_optional_address(self.agent),
             public_address=parse_optional_address(self.public_address),
+            standby=parse_optional_address(self.standby),
         )
 
 
@@ -226,6 +235,8 @@ def write_consortium(path: Path, consortium: Consortium) -> None:
             if party.public_address is not None:
                 lines.append(f'public_address = "{party.public_address}"')
             lines.append(f'address = "{party.address}"')
+            if party.standby is not None:
+                lines.append(f'standby = "{party.standby}"')
             lines += [f'agent = "{party.agent}"'] if party.agent else []
             lines.append("workers = [" + ", ".join(f'"{worker}"' for worker in party.workers) + "]")
         literals = (f"'''\n{pem.strip()}\n'''" for pem in party.certificates)

@@ -21,7 +21,7 @@ from duotrain.errors import ConfigError
 from duotrain.inspection.step_log import check_same_run
 from duotrain.launcher.local import POLL_INTERVAL_SECONDS
 from duotrain.launcher.ports import reserve_addresses
-from duotrain.launcher.run_directory import ORCHESTRATOR, RunDirectory
+from duotrain.launcher.run_directory import RunDirectory
 from duotrain.launcher.supervisor import Node, NodeFailedError, Supervisor
 from duotrain.monitoring.status_files import read_node_status
 from duotrain.protocol.release_policy import SHARING_OPTION
@@ -53,17 +53,17 @@ class VerificationLauncher:
             )
         silo_files = find_silo_files(data_directory.absolute(), is_new_run=False)
         self._silo_names = list(silo_files)
-        history = read_history_ends(run.path / ORCHESTRATOR)
+        history = read_history_ends(run.find_active_directory())
         check_same_run(history, run_directory, load_job(job_path), self._silo_names)
-        server_directory = get_verification_directory(run.path / ORCHESTRATOR)
+        server_directory = get_verification_directory(run.find_active_directory())
         self._consortium_path = server_directory / run.consortium_path.name
 
         def create_node(role: str, name: str, *arguments: object) -> Node:
             arguments += "--job", job_path.absolute(), "--consortium", self._consortium_path
             arguments += "--identity", run.get_identity_directory(name)
-            arguments += "--state-dir", run.path / name
+            arguments += "--state-dir", (directory := run.find_state_directory(name))
             command = [*command_prefix, role, VERIFY_OPTION, *map(str, arguments)]
-            return Node(name, get_verification_directory(run.path / name), command)
+            return Node(name, get_verification_directory(directory), command)
 
         nodes = [create_node(name, name) for name in SERVER_NAMES]
         for name, path in silo_files.items():

@@ -22,6 +22,7 @@ from duotrain.protocol.failures import describe_failure
 from duotrain.protocol.nodes import NodeId, get_node_name, has_weight, list_workers
 from duotrain.ring.types import Words
 from duotrain.runtime.congestion_detector import CongestionDetector
+from duotrain.runtime.coordinator_finder import CoordinatorFinder
 from duotrain.runtime.key_limit import KeyLimitCounter
 from duotrain.runtime.link_prober import LinkProber
 from duotrain.runtime.links import open_endpoint, refuse_message
@@ -96,7 +97,11 @@ class Worker:
         roles = ["silo", "orchestrator", "helper"] if is_helper else ["silo", "orchestrator"]
         bind_address = self._options.bind or server.workers[self._index]
         await self._endpoint.listen(bind_address, roles, self._accept_connection)
-        loops = [self._follow_coordinator(), report_upload_progress(self._list_validating_silos)]
+        finder = CoordinatorFinder(self._endpoint, server)
+        loops = [
+            self._follow_coordinator(finder),
+            report_upload_progress(self._list_validating_silos),
+        ]
         loops += [self._connect_to_worker(server, index) for index in range(self._index)]
         loops.append(self._prober.run())
         if not is_helper:
@@ -105,7 +110,7 @@ class Worker:
         if is_balanced(self._options.consortium) or is_remote(self._options.consortium):
             loops.append(self._round_trips.run(lambda: self._attempts))
         try:
-            await run_first(self._result, self._linger_after_end(), *loops)
+            await run_first(self._result, self._linger_after_end(), *loops, *finder.list_loops())
         finally:
             self._fail_attempts("the worker is stopping")
 
@@ -127,12 +132,12 @@ class Worker:
             self._options.linger_seconds,
         )
 
-    async def _follow_coordinator(self) -> None:
+    async def _follow_coordinator(self, finder: CoordinatorFinder) -> None:
         server = self._server
         while True:
             self._monitor.set_state("connecting", [server.name])
             hello = messages.WorkerHello(self._index)
-            connection = await self._endpoint.connect(server.address, server.name, hello)
+            connection = await finder.connect_active(hello)
             connection.on_transfer = self._traffic.count_inside
             self._coordinator.connection, self._waiting = connection, messages.Waiting([])
             self._coordinator.set_handler(connection, self._handle_coordinator_message)
@@ -348,8 +353,9 @@ class Worker:
 
     def _publish_state(self) -> None:
         """A worker does not wait for those that the attempts omit."""
-        nodes = [n for n in self._prober.report.closed if has_weight(self._newest_weights, n)]
-        if names := [get_node_name(self._options.consortium, node) for node in nodes]:
+        closed = self._prober.report.closed
+        if any(has_weight(self._newest_weights, node) for node in closed):
+            names = [get_node_name(self._options.consortium, node) for node in closed]
             self._monitor.set_state("connecting", names)
         else:
             publish_wait(self._monitor, self._waiting)
