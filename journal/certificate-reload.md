@@ -36,7 +36,7 @@ Open connections stay, because their certificate authenticates them and their ad
 The feature was tested separately on real processes, on a busy machine.
 
 - **One hang was the test's.** It waited for the helper to refuse the removed certificate. If the orchestrator refused first, the bank closed
-  both connections, and the helper had nothing to refuse. The version that accepted either coordinator's refusal passed 23 of 23 runs, and the test now accepts any node's.
+  both connections, and the helper had nothing to refuse. The version that accepted either coordinator's refusal passed 24 of 24 runs, and the test now accepts any node's.
   A first guess, that the polling thread could miss a write, found no such interleaving.
 - **42 rotations under load** in three runs, with two CAs and encrypted keys: both servers and both banks, new keys and renewals, files installed in random order, with
   and without an overlap, and killed child processes. No node exited, and the history checker found no violation.

@@ -24,4 +24,5 @@ therefore looks for such logs above the key, and copies them as empty files.
 
 - A restart needs the bucket, even with a complete copy. Using the copy unchecked could start a new run on old rows.
 - `check` shares the copy. If the objects change during a run, it replaces the copy, as if a local file had been overwritten.
-- The tests use Moto's server. Amazon's own service, instance roles and profiles were not tested.
+- The tests use Moto's server. By hand, `rclone serve s3` 1.73, which checks signatures, gave equal copies and the expected error for a missing key, a missing bucket, a wrong
+  secret key and a stopped server. Amazon's own service, instance roles and profiles were not tested.

@@ -287,6 +287,7 @@ def _run_verification(
     process_count: int | None = None,
 ) -> None:
     """The node reads the training run's state directory, and writes to a subdirectory of it."""
+    from duotrain.data.object_store import fetch_tables
     from duotrain.verification.bank import VerifyingBank
     from duotrain.verification.result import get_verification_directory
     from duotrain.verification.server import run_verifying_server
@@ -295,10 +296,12 @@ def _run_verification(
     check_state_owner(directory, options.identity.name, role)
     options = dataclasses.replace(options, state_directory=get_verification_directory(directory))
 
-    def run_node(monitor: Monitor) -> Awaitable[None]:
+    async def run_node(monitor: Monitor) -> None:
         if data_paths is None:
-            return run_verifying_server(options, SERVER_ROLES.index(role), directory, monitor)
-        return VerifyingBank(options, directory, data_paths, process_count, monitor).run()
+            return await run_verifying_server(options, SERVER_ROLES.index(role), directory, monitor)
+        cache_directory = directory / CACHE_DIRECTORY_NAME
+        paths = await run_in_daemon_thread(lambda: fetch_tables(*data_paths, cache_directory))
+        return await VerifyingBank(options, directory, paths, process_count, monitor).run()
 
     _run_node(options, role, run_node)
 
