@@ -35,8 +35,9 @@ class StandbyRun(scripted.ScriptedRun):
             is_current = has_records >= counts[node.server_index]
             checker.require(is_current, f"{node.name} takes over without a confirmed record")
         for active, other in itertools.permutations(replicas, 2):
-            terms = active._terms
-            if terms.is_active and not terms.is_alone and other._terms.term == terms.term:
+            terms, session = active._terms, active._ledger._session
+            is_serving = terms.is_active and session is not None and session.machine.is_synchronized
+            if is_serving and not terms.is_alone and other._terms.term == terms.term:
                 is_current = other._ledger.record_count >= active._ledger.record_count
                 checker.require(is_current, f"a candidate of {node.party_name} lacks a record")
         active_counts = [item._ledger.record_count for item in replicas if item._terms.is_active]
@@ -84,6 +85,15 @@ class StandbyRun(scripted.ScriptedRun):
         self.lose_node(name, "kill")
         self.nodes[name].image = image.copy()
         self.restart_node(name)
+
+    def is_redundant(self, name):
+        """Return whether the server's other coordinator runs and has every confirmed record."""
+        node, terms = self.nodes[name], {n: item._terms for n, item in self._list_failovers()}
+        others = [terms[n] for n in terms if n is not node and n.party_name == node.party_name]
+        if node not in terms or not others:
+            return False
+        own, other = terms[node], others[0]
+        return other.is_alone or (own.is_active and not own.is_alone and own.term == other.term)
 
     def wait_for_standbys(self, *names):
         step = self.step
