@@ -1,6 +1,6 @@
 # One address per server, and outbound proxies
 
-This entry describes commit 05ad4cc, which was never released. Its paths and links refer to that commit.
+The design is that of commit 05ad4cc, which was never released. The [last section](#what-the-port-changed) has what differs today.
 
 ## Problem
 
@@ -61,3 +61,26 @@ rounds in turn, each the median of 20 probes.
 The first configuration had 256 KiB buffers, on the guess that small ones would limit the rate. They
 do not. Large buffers and `splice` save about a quarter of the proxy's CPU time, but each is one more
 queue that an urgent message cannot overtake, so the configuration keeps HAProxy's defaults.
+
+## What the port changed
+
+**Only banks use either proxy.** In 05ad4cc, the other server also connected through the public address. On separate machines that gave
+166 to 185 steps per minute against 411 to 455, with every round between the servers crossing the two proxies. A server now ignores both the public address and
+`HTTPS_PROXY`. The price is that the two servers must reach each other's own addresses, so those must differ. That also removed the
+comparison of public hosts from placement.
+
+The router now also applies [reloaded addresses](certificate-reload.md#addresses).
+
+The target is a cost of at most 15%. These are steps per minute on the emulator's `regional` links, in alternating runs with the
+reference's digest, from `benchmarks/emulated_job.py --haproxy` with HAProxy 2.6. The 32-core machine was busy, with a load average of 15 to 85.
+
+| Job | Direct | HAProxy | Median ratio of a pair |
+|---|---|---|---|
+| 14 banks, batch 4,096, 4 workers | 285, 141, 336, 303, 164 | 214, 205, 278, 217, 170 | 0.83 |
+| 4 banks, batch 1,024, 2 workers | 316, 293, 255, 324 | 261, 286, 268, 327 | 0.99 |
+
+The direct runs alone differ by a factor of 2.4, so this neither shows nor excludes the target for 14 banks. That needs separate machines.
+With 14 banks, each HAProxy used about 65 ms of CPU time per step, and TCP retransmitted four or more times as many segments. The emulator dropped none, so a late acknowledgement on the busy machine is a guess at the cause.
+
+Tuning was tried again with 4 banks. 256 KiB buffers gave 270, 335 and 133, and `splice` gave 307, 201 and 319. Each saved about 15% of the proxy's CPU time, and neither showed
+a gain in rate, so the configuration keeps HAProxy's defaults.

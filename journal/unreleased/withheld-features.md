@@ -20,4 +20,4 @@ rows lay outside it. A deep private job without bins still had 98 rows outside, 
 ## Certificates of a bank's CA, encrypted keys and certificate reload: adad425, on 4e0cdbd
 
 It also disables core dumps, slows a silo's dialing and reads nested cgroups. A run with two CAs and encrypted keys matched the reference.
-It changes authentication, and its independent test is incomplete. Addresses are not reloaded.
+It is now in the product, after [its independent test](../certificate-reload.md#the-independent-test).
