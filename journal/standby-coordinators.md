@@ -158,3 +158,6 @@ Each is one sample. A private job that lost both active coordinators to `kill -S
 
 The cost without faults is **not established**. Three alternating pairs of 120 steps gave 171, 142 and 154 steps per minute without
 standbys, and 215, 182 and 98 with them, all with one digest. The load average rose from 57 to 102 meanwhile. Nothing was measured on separate machines.
+
+The final code passed 200 further random schedules with two standbys, and 118 of 120 with mixed deployments. In the other two, the fault
+injector took a single standby for its own duplicate coordinator, and stopped the active one for good while that standby was down.

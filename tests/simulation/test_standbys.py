@@ -331,7 +331,11 @@ def test_failed_range_check_ends_the_standbys_and_stays_in_their_directories():
         def report_failure():
             for connection in list(silo.connections):
                 if isinstance(connection.peer.hello, SiloHello):
-                    connection.send(FailedCheck(0, "a weight is too large"))
+                    connection.send(
+                        FailedCheck(
+                            len(run.world.checker.reported_records) + 5, "a weight is too large"
+                        )
+                    )
 
         run.world._handle_exit = record_exit
         silo.call_soon(report_failure)
