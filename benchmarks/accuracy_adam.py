@@ -10,6 +10,7 @@ docs/numerics.md.
 """
 
 import argparse
+import dataclasses
 import json
 import multiprocessing
 import os
@@ -152,9 +153,7 @@ class Experiment:
             output_directory = start_directory / "output"
             run_reference(self.job, data_directory, start_directory, 0, run_type=RecordingRun)
             start = read_model(start_directory / MODEL_FILE_NAME)
-            write_outputs(
-                start_directory, self.job, tensors, start.statistics, 0, {}, start.split_history
-            )
+            write_outputs(start_directory, dataclasses.replace(start, tensors=tensors), {})
             model = msgspec.structs.replace(
                 self.job.model, warm_start=str(start_directory / MODEL_FILE_NAME)
             )

@@ -82,7 +82,7 @@ class FakeChain:
         if kind == "checkpoint":
             return self.state.create_checkpoint()
         if kind == "export":
-            server_rows = np.full(2 * self.model.server.layout.size, step)
+            server_rows = np.full(self.model.export_row_count * self.model.server.layout.size, step)
             return np.concatenate([self.state.export_weights(), server_rows])
         payload = np.full(self.model.get_sum_sizes(kind).get(Sum.SILO, 0), step)
         if kind == "step":

@@ -24,6 +24,7 @@ LAYERS = [
     {"protocol"},
     {"training"},
     {"model_file"},
+    {"tensor_file"},
     {"output_file"},
     {"nn", "commit", "net"},
     {"data", "mpc"},

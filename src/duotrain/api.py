@@ -6,7 +6,7 @@ load PyArrow or ONNX are imported on first use.
 
 import os
 import tempfile
-from collections.abc import Callable, Collection, Iterator
+from collections.abc import Callable, Collection, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, Literal
@@ -31,6 +31,7 @@ from duotrain.launcher.run_directory import RunDirectory
 from duotrain.launcher.status import get_run_status
 from duotrain.launcher.verification import VerificationLauncher
 from duotrain.model_file import (
+    CONTINUATION_FILE_NAME,
     MODEL_FILE_NAME,
     compute_model_digest,
     read_model,
@@ -302,7 +303,7 @@ def export_model(
     """
     from duotrain.inference import export
 
-    if Path(output_path).name == MODEL_FILE_NAME:
+    if Path(output_path).name in (MODEL_FILE_NAME, CONTINUATION_FILE_NAME):
         _check_output_directory(Path(output_path).parent)
     export.export_model(find_model_file(model_path), Path(output_path), factories)
 
@@ -314,15 +315,18 @@ def predict_file(
     output_path: PathLike,
     *,
     factories: Collection[str] = (),
+    id_columns: str | Sequence[str] = (),
 ) -> int:
     """Write the scores of every row of a Parquet or CSV file, and return the row count.
 
-    `factories` must list the factory of each `torch` layer, which is then called.
+    `factories` must list the factory of each `torch` layer, which is then called. `id_columns`
+    names the input columns to copy into the output.
     """
     from duotrain.inference import predict
 
     paths = find_model_file(model_path), Path(data_path), Path(output_path)
-    return predict.predict_file(*paths, factories)
+    id_names = [id_columns] if isinstance(id_columns, str) else id_columns
+    return predict.predict_file(*paths, factories, id_names)
 
 
 def find_model_file(path: PathLike) -> Path:

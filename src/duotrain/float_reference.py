@@ -11,8 +11,8 @@ from pathlib import Path
 import numpy as np
 
 from duotrain.config.job import Job
-from duotrain.errors import RangeError
-from duotrain.model_file import write_outputs
+from duotrain.errors import ConfigError, RangeError
+from duotrain.model_file import Model, write_outputs
 from duotrain.nn.float_model import FloatModel, TrainingBatch
 from duotrain.nn.losses import compute_loss_gradient
 from duotrain.nn.metrics import get_summary_size, summarize_scores
@@ -38,6 +38,11 @@ class FloatRun(CentralRun):
     def __init__(
         self, job: Job, silos: Mapping[str, SiloData], executor: ThreadPoolExecutor
     ) -> None:
+        if job.training.is_continuation:
+            raise ConfigError(
+                "training.step_offset continues from an optimizer state in fixed point; use "
+                "--arithmetic fixed, or run the whole schedule in float64 without step_offset"
+            )
         super().__init__(job, silos, executor)
         self._job, self._float_model = job, FloatModel(job)
         layout = self._float_model.layout
@@ -49,6 +54,7 @@ class FloatRun(CentralRun):
         self._frozen_size = self.model.silo.layout.size - self.model.trained_silo_size
         self._frozen_weights, trained_weights = np.split(weights, [self._frozen_size])
         self._state = self._optimizer.create_state(trained_weights)
+        self._best_weights = weights
 
     def _get_weights(self) -> Floats:
         return np.append(self._frozen_weights, self._state[0])
@@ -86,15 +92,21 @@ class FloatRun(CentralRun):
                     self._job, logits, rows.labels, key_arrays, rows.weights
                 )
         self.silo_state.apply_validation(refine_summary(self._job, summary, key_arrays or []), step)
+        if self.silo_state.best.step == step:
+            self._best_weights = weights
 
     def write_outputs(self, directory: Path, step: int) -> dict[str, object]:
-        tensors, state = self._float_model.layout.to_tensors(self._get_weights()), self.silo_state
-        return write_outputs(
-            directory,
-            self._job,
-            tensors,
+        state, job = self.silo_state, self._job
+        best_step, metrics, _ = state.select_release(step)
+        weights = self._best_weights
+        if best_step == step:
+            weights, metrics = self._get_weights(), state.metrics
+        model = Model(
+            job,
+            self._float_model.layout.to_tensors(weights),
             state.statistics,
             step,
-            state.metrics,
-            state.split.history,
+            split_history=state.split.history,
+            best_step=best_step if job.validation.release_best else None,
         )
+        return write_outputs(directory, model, metrics)

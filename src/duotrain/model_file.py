@@ -2,20 +2,22 @@
 
 Tensors are float64 with PyTorch's names and shapes. The metadata holds the job and the feature
 statistics, so the file alone is enough for prediction and for a warm start. Every silo of a run
-writes the same bytes.
+writes the same bytes. The continuation file is the model file with a `TrainingState`.
 """
 
 import contextlib
 import hashlib
 import json
+import shutil
 from collections.abc import Collection, Mapping
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 import msgspec
 import numpy as np
-import safetensors.numpy
+import safetensors
+from blake3 import blake3
 
 from duotrain.atomic_file import sync_path
 from duotrain.commit.files import translate_os_errors
@@ -30,16 +32,20 @@ from duotrain.nn.module_fingerprint import (
     list_factories,
     matches_module_fingerprint,
 )
-from duotrain.output_file import replace_file
-from duotrain.ring.types import Floats
+from duotrain.output_file import open_output, replace_file
+from duotrain.ring.lazy_words import LazyWords, iterate_parts
+from duotrain.ring.types import Floats, Words
+from duotrain.tensor_file import StoredTensor, iterate_float_bytes, write_tensor_file
 
 FORMAT_VERSION = 4
 MODEL_FILE_NAME = "model.safetensors"
+CONTINUATION_FILE_NAME = "continuation.safetensors"
 RESULT_FILE_NAME = "result.json"
 
 # One JSON document under one key, because safetensors writes several keys in a random order.
 _METADATA_KEY = "duotrain"
 _CHECKSUM_KEY = "checksum"
+_STATE_PREFIX = "training_state."
 _REMEDY = f"give the {MODEL_FILE_NAME} of a run, or a .safetensors file from `duotrain export`"
 
 
@@ -58,6 +64,22 @@ class Model:
     """The rows that a run of setup version 2 to 5 held out. From 6, `job.data` determines them."""
     tied_tensors: dict[str, str] = field(default_factory=dict)
     """Maps further names to those in `tensors`. The file has copies, for `load_state_dict`."""
+    best_step: int | None = None
+    """With `validation.release_best`, the step of the weights. `step` is that of the release."""
+
+
+class TrainingState(NamedTuple):
+    """What a run needs besides the model to continue. training/continuation.py defines both."""
+
+    header: dict[str, Any]
+    vectors: Mapping[str, Words | LazyWords]
+
+    def compute_digest(self) -> str:
+        digest = blake3(msgspec.json.encode(self.header, order="sorted"))
+        for name in sorted(self.vectors):
+            for part in iterate_parts(self.vectors[name]):
+                digest.update(part.tobytes())
+        return digest.hexdigest()
 
 
 class _Version(msgspec.Struct):
@@ -77,6 +99,10 @@ class _Metadata(_Version):
     untrained_columns: tuple[str, ...] | None = None
     row_fingerprint: int | None = None
     tied_tensors: dict[str, str] = {}
+    earlier_fingerprints: tuple[int, ...] = ()
+    best_step: int | msgspec.UnsetType = msgspec.UNSET
+    training_state: dict[str, Any] | msgspec.UnsetType = msgspec.UNSET
+    training_state_digest: str | msgspec.UnsetType = msgspec.UNSET
 
     def get_rules(self) -> RunRules:
         """Formats 1 and 2 have no `rules`."""
@@ -88,7 +114,8 @@ def compute_model_digest(tensors: Mapping[str, Floats]) -> str:
     digest = hashlib.sha256()
     for name in sorted(tensors):
         digest.update(msgspec.json.encode([name, tensors[name].shape]))
-        digest.update(np.ascontiguousarray(tensors[name], dtype="<f8").data)
+        for part in iterate_float_bytes(tensors[name]):
+            digest.update(part)
     return digest.hexdigest()
 
 
@@ -101,19 +128,27 @@ def write_model(
     split_history: SplitHistory | None = None,
 ) -> None:
     """Write the weights that `job` trained. This calls the job's `torch` factories."""
-    fingerprint = compute_module_fingerprint(job, tensors)
-    model = Model(
-        job, dict(tensors), statistics, step, fingerprint, split_history, find_tied_tensors(job)
+    model = Model(job, dict(tensors), statistics, step, split_history=split_history)
+    save_model(path, _add_module_fields(model))
+
+
+def _add_module_fields(model: Model) -> Model:
+    return replace(
+        model,
+        module_fingerprint=compute_module_fingerprint(model.job, model.tensors),
+        tied_tensors=find_tied_tensors(model.job),
     )
-    save_model(path, model)
 
 
 def remove_warm_start(job: Job) -> Job:
     """Return the job of a model file. The path differs between silos, and weights supersede it."""
+    job = job.remove_local_keys()
+    if job.training.is_continuation or job.training.is_evaluation:  # They require the key.
+        return job
     return msgspec.structs.replace(job, model=msgspec.structs.replace(job.model, warm_start=None))
 
 
-def save_model(path: Path, model: Model) -> None:
+def save_model(path: Path, model: Model, state: TrainingState | None = None) -> None:
     """Replace `path` atomically and durably. Only its owner can read it."""
     job, tensors, statistics = model.job, model.tensors, model.statistics
     metadata = _Metadata(
@@ -130,15 +165,23 @@ def save_model(path: Path, model: Model) -> None:
         hashes_canonical_text=job.category_version > 1,
         split_history=model.split_history,
         tied_tensors=model.tied_tensors,
+        earlier_fingerprints=statistics.earlier_fingerprints,
+        best_step=msgspec.UNSET if model.best_step is None else model.best_step,
+        training_state=state.header if state else msgspec.UNSET,
+        training_state_digest=state.compute_digest() if state else msgspec.UNSET,
     )
     tensors = tensors | {alias: tensors[name] for alias, name in model.tied_tensors.items()}
     document = msgspec.to_builtins(metadata)
     document[_CHECKSUM_KEY] = _compute_checksum(document)
-    content = safetensors.numpy.save(
-        {name: np.asarray(tensor, np.float64, order="C") for name, tensor in tensors.items()},
-        metadata={_METADATA_KEY: msgspec.json.encode(document, order="sorted").decode()},
-    )
-    replace_file(path, content)
+    stored = {
+        name: StoredTensor("F64", np.shape(tensor), iterate_float_bytes(tensor))
+        for name, tensor in tensors.items()
+    }
+    for name, words in state.vectors.items() if state else ():
+        parts = (part.tobytes() for part in iterate_parts(words))
+        stored[_STATE_PREFIX + name] = StoredTensor("I64", (len(words),), parts)
+    text = msgspec.json.encode(document, order="sorted").decode()
+    write_tensor_file(path, stored, {_METADATA_KEY: text})
 
 
 def _compute_checksum(document: Mapping[str, Any]) -> str:
@@ -172,7 +215,8 @@ def read_model(path: Path) -> Model:
             if text is None:
                 raise ConfigError(f"{path} has no duotrain metadata; {_REMEDY}")
             metadata = _decode_metadata(path, text)
-            tensors = {name: file.get_tensor(name) for name in sorted(file.keys())}
+            names = [name for name in sorted(file.keys()) if not name.startswith(_STATE_PREFIX)]
+            tensors = {name: file.get_tensor(name) for name in names}
     except (OSError, safetensors.SafetensorError, msgspec.DecodeError) as error:
         raise ConfigError(f"cannot read the model {path} ({error}); {_REMEDY}") from error
     has_intact_copies = all(
@@ -186,6 +230,7 @@ def read_model(path: Path) -> Model:
         np.array(metadata.std),
         metadata.untrained_columns,
         metadata.row_fingerprint,
+        metadata.earlier_fingerprints,
     )
     return Model(
         metadata.job.replace_rules(metadata.get_rules()),
@@ -195,7 +240,22 @@ def read_model(path: Path) -> Model:
         module_fingerprint=metadata.module_fingerprint,
         split_history=metadata.split_history,
         tied_tensors=metadata.tied_tensors,
+        best_step=None if metadata.best_step is msgspec.UNSET else metadata.best_step,
     )
+
+
+def read_training_state(path: Path) -> TrainingState | None:
+    """Return what `save_model` got, for a file that `read_model` accepts."""
+    with safetensors.safe_open(path, framework="numpy") as file:
+        metadata = _decode_metadata(path, file.metadata()[_METADATA_KEY])
+        if metadata.training_state is msgspec.UNSET:
+            return None
+        names = [name for name in sorted(file.keys()) if name.startswith(_STATE_PREFIX)]
+        vectors = {name.removeprefix(_STATE_PREFIX): file.get_tensor(name) for name in names}
+    state = TrainingState(metadata.training_state, vectors)
+    if state.compute_digest() != metadata.training_state_digest:
+        raise ConfigError(f"the training state in {path} does not match its digest; copy it again")
+    return state
 
 
 def read_runnable_model(path: Path, allowed_factories: Collection[str]) -> Model:
@@ -246,31 +306,49 @@ def read_split_history(job: Job) -> SplitHistory | None:
 
 
 def write_outputs(
-    directory: Path,
-    job: Job,
-    tensors: Mapping[str, Floats],
-    statistics: Statistics,
-    step: int,
-    metrics: Mapping[str, float],
-    split_history: SplitHistory | None = None,
+    directory: Path, model: Model, metrics: Mapping[str, float], state: TrainingState | None = None
 ) -> dict[str, object]:
-    """Write the model file and then the result file, and return the result."""
-    result: dict[str, object] = {"steps": step, "model_digest": compute_model_digest(tensors)}
+    """Write the model file, any continuation file and then the result file. Return the result."""
+    digest = compute_model_digest(model.tensors)
+    result: dict[str, object] = {"steps": model.step, "model_digest": digest}
+    if model.best_step is not None:
+        result["best_step"] = model.best_step
     if metrics:
         result["validation"] = metrics
     if read_result(directory) != json.loads(msgspec.json.encode(result)):  # NaN is stored as null.
         remove_result(directory)
-    write_model(directory / MODEL_FILE_NAME, job, tensors, statistics, step, split_history)
+    model = _add_module_fields(model)
+    save_model(directory / MODEL_FILE_NAME, model)
+    if state is None:
+        _remove_file(directory / CONTINUATION_FILE_NAME)
+    else:
+        save_model(directory / CONTINUATION_FILE_NAME, model, state)
     write_result(directory, result)
     return result
 
 
+def copy_models(source_directory: Path, directory: Path) -> None:
+    """Replace the model file and the continuation file, which the source may lack."""
+    for name in MODEL_FILE_NAME, CONTINUATION_FILE_NAME:
+        if name == MODEL_FILE_NAME or (source_directory / name).exists():
+            with (
+                (source_directory / name).open("rb") as source,
+                open_output(directory / name) as file,
+            ):
+                shutil.copyfileobj(source, file)
+        else:
+            _remove_file(directory / name)
+
+
 def remove_result(directory: Path) -> None:
     """Call before the model is replaced, so that no crash leaves the result of another model."""
-    path = directory / RESULT_FILE_NAME
+    _remove_file(directory / RESULT_FILE_NAME)
+
+
+def _remove_file(path: Path) -> None:
     with translate_os_errors(path), contextlib.suppress(FileNotFoundError):
         path.unlink()
-        sync_path(directory)
+        sync_path(path.parent)
 
 
 def read_result(directory: Path) -> dict[str, Any]:

@@ -23,7 +23,10 @@ from duotrain.mpc.plain import PlainEngine, run_immediately
 from duotrain.nn.module_fingerprint import list_factories
 from duotrain.resources import get_core_count
 from duotrain.ring.allocator import tune_allocator
+from duotrain.ring.prg import Seed
 from duotrain.ring.types import Words
+from duotrain.training.bank_metrics import check_evaluation_rows, evaluate_banks
+from duotrain.training.continuation import open_state
 from duotrain.training.model import SILO_TERM_SUMS, Sum
 from duotrain.training.plain_ports import PlainPort, RemoteSum
 from duotrain.training.plain_rows import (
@@ -32,7 +35,6 @@ from duotrain.training.plain_rows import (
     add_chunk_terms,
     create_central_model,
 )
-from duotrain.training.programs import TaskContext, update_state
 from duotrain.training.row_pool import RowPool, choose_process_count
 from duotrain.training.schedule import (
     ChainHead,
@@ -60,6 +62,8 @@ class RemoteSilos(NamedTuple):
 
     names: Sequence[str] = ()
     add_terms: RemoteSum | None = None
+    unsealing_seeds: Sequence[Seed] | None = None
+    """The servers' seeds, for a continued run."""
 
 
 NO_REMOTE_SILOS = RemoteSilos()
@@ -94,11 +98,13 @@ class CentralRun:
         """If set, it runs the chunks of rows instead of the executor's threads."""
         self.silo_state = SiloState(self.model, self.is_fixed_point)
         self._stored: dict[str, Words] = {"state": self.silo_state.create_server_state()}
-        self._step = 0
         self._next_batch: Chunk | None = None
         self.position = ChainHead(kind="setup")
         """The last record that `follow_schedule` has computed."""
         names = sorted([*silos, *remote_silos.names]) if remote_silos.names else list(silos)
+        if (origin := self.silo_state.origin) is not None:
+            seeds = remote_silos.unsealing_seeds
+            open_state(self.model, self._stored["state"], origin, names, seeds)
         self._silos = {index: silos[name] for index, name in enumerate(names) if name in silos}
         self._executor = executor
         self._remote_sum = remote_silos.add_terms
@@ -118,6 +124,7 @@ class CentralRun:
         statistics = self.silo_state.statistics
         list(executor.map(lambda silo: silo.open_tables(statistics), silos.values()))
         self.has_validation_rows = any(self.layout.count_validation_rows(file_row_counts))
+        check_evaluation_rows(job, self.has_validation_rows)
 
     def get_input_digests(self) -> InputDigests:
         return {
@@ -142,21 +149,12 @@ class CentralRun:
 
     def load_snapshot(self, snapshot: RunSnapshot) -> None:
         self.position, self._stored = snapshot.position, snapshot.server_values
-        self._step = self.position.step
-        self.silo_state.load_checkpoint(snapshot.silo_state, self._step)
-
-    async def compute_server_state(self) -> Words:
-        """Return the server weights and the optimizer's state after the newest step."""
-        if not self.model.shards:
-            return self._stored["state"]
-        context = TaskContext(self.model, "export", self._step, 0)
-        port = PlainPort(self.model, "export", self._stored)
-        return await update_state(context, PlainEngine(), port)
+        self.silo_state.load_checkpoint(snapshot.silo_state, self.position.step)
 
     async def train_step(self, step: int, debts: Sequence[int], counts: Sequence[int]) -> None:
         self.layout.check_counts(step, debts, counts, is_logged=True)
         port = await self._run_pass("step", step, self._list_batch_rows(step, debts, counts))
-        self._stored, self._step = port.get_step_values(), step
+        self._stored = port.get_step_values()
         self.silo_state.apply_step(port.get_released(), step)
 
     async def validate(self, step: int) -> None:
@@ -166,8 +164,20 @@ class CentralRun:
         self.silo_state.apply_validation(port.get_released(), step)
 
     def write_outputs(self, directory: Path, step: int) -> dict[str, object]:
-        exported = self.model.server.get_exported_rows(run_immediately(self.compute_server_state()))
-        return self.silo_state.write_outputs(directory, exported.ravel(), step)
+        port = PlainPort(self.model, "export", self._stored)
+        run_immediately(
+            port.run_tasks(step, self.silo_state.selects_current_weights("export", step))
+        )
+        return self.silo_state.write_outputs(directory, port.get_released(), step)
+
+    def write_bank_metrics(self, directory: Path) -> None:
+        """Call after `write_outputs`, while the silos' caches exist."""
+        names, stream = list(self._summaries), self.layout.stream
+        banks = {
+            name: (silo, silo.get_validation_indexes(stream, index))
+            for name, (index, silo) in zip(names, self._silos.items(), strict=True)
+        }
+        evaluate_banks(self.model, directory, banks, self._executor)
 
     def _add_remote_terms(self, name: str, term: Words) -> Words:
         return term if self._remote_sum is None else self._remote_sum(name, term)
@@ -212,7 +222,7 @@ class CentralRun:
                     key_arrays.append(self.row_pool.copy_keys(span.stop - span.start))
 
         port = PlainPort(self.model, kind, self._stored, sum_rows, key_arrays, self._remote_sum)
-        await port.run_tasks(step)
+        await port.run_tasks(step, self.silo_state.selects_current_weights(kind, step))
         return port
 
     def _list_batch_rows(
@@ -315,7 +325,10 @@ def run_reference(
         if on_warnings is not None:
             on_warnings(run.list_profile_warnings())
         last_step = run_immediately(follow_schedule(run, stop_step, plans, on_step))
-    return run.write_outputs(output_directory, last_step)
+        result = run.write_outputs(output_directory, last_step)
+        if plans is None and run.silo_state.metrics and run.is_fixed_point:
+            run.write_bank_metrics(output_directory)
+    return result
 
 
 async def follow_schedule(

@@ -40,6 +40,8 @@ def find_target_refusal(job: Job, data_path: Path, state_directory: Path) -> str
     loss = job.model.loss
     if not isinstance(loss, MseSpec) or job.precision.gradient_scale is not None:
         return None
+    if job.training.is_continuation or job.training.is_evaluation:
+        return None
     head_path = state_directory / HEAD_FILE_NAME
     if head_path.exists() and head_path.stat().st_size:
         return None

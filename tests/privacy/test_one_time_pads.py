@@ -34,7 +34,7 @@ from duotrain.ring.prg import Stream
 from duotrain.ring.types import Words
 from duotrain.training.model import SplitModel, Sum
 from duotrain.training.passes import get_row_pass
-from duotrain.training.programs import TaskContext, list_parameter_tasks, takes_dealer_input
+from duotrain.training.programs import TaskContext, find_dealer_input, list_parameter_tasks
 from duotrain.training.silo_data import Chunk
 from privacy.jobs import create_job_workspace
 from scale_harness import RecordingRowPort
@@ -244,7 +244,7 @@ def test_parameter_programs_pad_every_word(tmp_path, job_name, straggler_policy,
     for task in list_parameter_tasks(model, "step"):
 
         def run(task=task, **options):
-            has_owner = takes_dealer_input(model, task)
+            has_owner = find_dealer_input(model, "step", 2, task) is not None
 
             async def run_program(engine, operands):
                 context = TaskContext(model, "step", 2, task.part_index)

@@ -11,6 +11,7 @@ import pytest
 from duotrain.model_file import (
     MODEL_FILE_NAME,
     RESULT_FILE_NAME,
+    Model,
     read_model,
     save_model,
     write_outputs,
@@ -39,7 +40,7 @@ def export_model(directory, step, weight, failure_count=0):
 
     def replace_outputs():
         with ReleaseStore(directory).replace_outputs(bytes([step, weight]), model):
-            write_outputs(directory, model.job, model.tensors, model.statistics, step, {})
+            write_outputs(directory, Model(model.job, model.tensors, model.statistics, step), {})
 
     error = OSError(errno.ENOSPC, "injected failure")
     with mock.patch.object(ReleaseStore, "_store_fields", side_effect=error):

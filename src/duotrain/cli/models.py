@@ -43,7 +43,17 @@ def predict_scores(
         Path, Option("--output", "-o", help="The file to write: *.csv or *.parquet.")
     ],
     factories: FactoriesOption = None,
+    id_columns: Annotated[
+        list[str] | None,
+        Option(
+            "--id-column",
+            metavar="NAME",
+            help="Copy this column of DATA to the output. Repeatable.",
+        ),
+    ] = None,
 ) -> None:
     """Score every row of a file with the released model, in this process."""
-    row_count = api.predict_file(model, data, output, factories=factories or ())
+    row_count = api.predict_file(
+        model, data, output, factories=factories or (), id_columns=id_columns or ()
+    )
     print(f"Wrote {row_count:,} scores to {output}")

@@ -250,6 +250,8 @@ def print_result(result: dict[str, Any], directory: Path) -> None:
     rate = result.get("steps_per_minute")
     print(f"Steps:      {result['steps']}" + (f" at {rate:,.0f} per minute" if rate else ""))
     print(f"Digest:     {result['model_digest']}")
+    if "best_step" in result and "validation" in result:
+        print(f"Weights:    step {result['best_step']}, the best validation")
     if metrics := result.get("validation"):
         print(f"Validation: {format_metrics(metrics)}")
     print(f"Model:      {directory / MODEL_FILE_NAME}")

@@ -12,6 +12,7 @@ from blake3 import blake3
 from duotrain.commit.errors import InvalidChainError
 from duotrain.config.run_rules import SETUP_VERSION
 from duotrain.errors import HaltError, StorageError
+from duotrain.ring.lazy_words import LazyWords, iterate_parts
 from duotrain.ring.prg import Seed
 from duotrain.ring.types import Words
 
@@ -138,8 +139,13 @@ def compute_record_hash(record: Record) -> bytes:
     return hash_encoded_record(encode_record(record))
 
 
-def compute_payload_digest(payload: Words) -> bytes:
+def compute_payload_digest(payload: Words | LazyWords) -> bytes:
     """Return the BLAKE3 hash of the payload's words in row-major order."""
+    if isinstance(payload, LazyWords):
+        digest = blake3()
+        for part in iterate_parts(payload):
+            digest.update(part.view(np.uint8).data)
+        return digest.digest()
     return blake3(np.ascontiguousarray(payload).reshape(-1).view(np.uint8).data).digest()
 
 

@@ -1,6 +1,7 @@
 """The hash of all silos' inputs in order, which confirms a positional split in a warm start.
 
-The setup sum of versions 3 to 5 ends with one fingerprint, or two in a warm start.
+The setup sum of versions 3 to 5 ends with one fingerprint, or two in a warm start. From version 6
+it has one, with which an evaluation recognizes the rows of training.
 """
 
 from collections.abc import Mapping
@@ -23,7 +24,9 @@ FINGERPRINT_BITS = _TERM_BITS - DISCARDED_BITS
 
 
 def count_fingerprints(job: Job) -> int:
-    if job.setup_version < 3 or job.get_rules().hashes_holdout or not job.data.validation_fraction:
+    if job.get_rules().hashes_holdout:
+        return 1
+    if job.setup_version < 3 or not job.data.validation_fraction:
         return 0
     return 1 if job.model.warm_start is None else 2
 

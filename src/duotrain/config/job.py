@@ -27,6 +27,7 @@ MAX_PARAMETER_COUNT = 2**24
 MAX_BATCH_SIZE = 65536
 MAX_STEP_COUNT = 10**8
 MAX_ROOT_INTERVAL = 16
+MAX_VALIDATION_FRACTION = 0.9
 MAX_CLASS_WEIGHT = 10_000
 DEFAULT_MAX_ROW_WEIGHT, MAX_ROW_WEIGHT = 16.0, 256
 CHECKPOINT_RETAINED_WORD_COUNT = 2**21
@@ -100,7 +101,7 @@ class DataSpec(_Spec, frozen=True):
     numeric: tuple[Name, ...] = ()
     log1p: tuple[Name, ...] = ()
     standardize: bool = True
-    validation_fraction: Annotated[float, Meta(ge=0, le=0.9)] = 0.0
+    validation_fraction: UnitInterval = 0.0
     categorical: dict[Name, CategoricalSpec] = {}
     split_key: Name | msgspec.UnsetType = msgspec.UNSET
     bins: Annotated[int, Meta(ge=0, le=MAX_BIN_COUNT)] | msgspec.UnsetType = msgspec.UNSET
@@ -366,7 +367,7 @@ class ScheduleSpec(_Spec, frozen=True):
 
 class TrainingSpec(_Spec, frozen=True):
     batch_size: Annotated[int, Meta(ge=1, le=MAX_BATCH_SIZE)]
-    steps: StepCount
+    steps: Annotated[int, Meta(ge=0, le=MAX_STEP_COUNT)]
     optimizer: OptimizerSpec = SgdSpec()
     schedule: ScheduleSpec = ScheduleSpec()
     max_grad_norm: Annotated[float, Meta(ge=1e-4, le=1e4)] | None = None
@@ -375,19 +376,42 @@ class TrainingSpec(_Spec, frozen=True):
     min_contributing_silos: Annotated[int, Meta(ge=1, le=10_000)] = 3
     checkpoint_interval: StepCount | None = None
     export_interval: StepCount | None = None
+    step_offset: Annotated[int, Meta(ge=0, le=MAX_STEP_COUNT)] | msgspec.UnsetType = msgspec.UNSET
 
     def __post_init__(self) -> None:
+        if self.step_offset == 0:
+            msgspec.structs.force_setattr(self, "step_offset", msgspec.UNSET)
+        step_count = self.get_total_step(self.steps)
         _require_true(
-            self.schedule.warmup_steps <= self.steps,
-            f"schedule.warmup_steps is {self.schedule.warmup_steps}; "
-            f"it must be at most steps ({self.steps})",
+            step_count <= MAX_STEP_COUNT, f"step_offset plus steps exceeds {MAX_STEP_COUNT}"
         )
+        _require_true(
+            self.schedule.warmup_steps <= step_count or self.is_evaluation,
+            f"schedule.warmup_steps is {self.schedule.warmup_steps}; it must be at most "
+            f"{'step_offset plus ' if self.step_offset else ''}steps ({step_count})",
+        )
+
+    @property
+    def is_evaluation(self) -> bool:
+        return self.steps == 0
+
+    @property
+    def is_continuation(self) -> bool:
+        """An evaluation needs no optimizer state, so it ignores `step_offset`."""
+        return bool(self.step_offset) and not self.is_evaluation
+
+    def get_total_step(self, step: int) -> int:
+        """Return the step that selects the batch, the keyed randomness and the rates."""
+        return (self.step_offset or 0) + step
+
+
+MetricName = Literal["loss", "average_precision", "roc_auc", "recall", "accuracy"]
 
 
 class EarlyStoppingSpec(_Spec, frozen=True):
     """Stop after `patience` validations in a row that improve `metric` by at most `min_delta`."""
 
-    metric: Literal["loss", "average_precision", "roc_auc", "recall", "accuracy"] = "loss"
+    metric: MetricName = "loss"
     patience: StepCount = 5
     min_delta: Annotated[float, Meta(ge=0, le=1e6)] = 0.0
 
@@ -396,12 +420,22 @@ class ValidationSpec(_Spec, frozen=True):
     interval: StepCount | None = None
     false_positive_rate: Annotated[float, Meta(gt=0, lt=1)] = 0.01
     early_stopping: EarlyStoppingSpec | None = None
+    release_best: MetricName | msgspec.UnsetType = msgspec.UNSET
+    incumbent_score: Name | msgspec.UnsetType = msgspec.UNSET
+    """A column that only this bank reads. The job hash and the model file omit it."""
 
     def __post_init__(self) -> None:
+        _require_true(
+            not self.release_best or self.interval is not None,
+            "release_best needs validation during training; set interval",
+        )
         _require_true(
             self.early_stopping is None or self.interval is not None,
             "early_stopping needs validation during training; set interval",
         )
+
+    def is_interval_step(self, step: int) -> bool:
+        return self.interval is not None and step > 0 and step % self.interval == 0
 
 
 class PrecisionSpec(_Spec, frozen=True):
@@ -452,13 +486,48 @@ class Job(_Spec, frozen=True, kw_only=True):
             f"data.max_weight ({self.data.max_row_weight:g}) times the largest class weight "
             f"exceeds {MAX_CLASS_WEIGHT}; lower one of them",
         )
-        if stopping := self.validation.early_stopping:
-            metrics = _STOPPING_METRICS.get(type(self.model.loss), _BINARY_METRICS)
+        self._check_validation()
+        for key, is_set in (
+            ("steps = 0", self.training.is_evaluation),
+            ("step_offset", self.training.is_continuation),
+        ):
             _require_true(
-                stopping.metric in metrics,
-                f"validation.early_stopping.metric is {stopping.metric}, which this loss does "
-                f"not report; use {' or '.join(metrics)}",
+                not is_set or self.model.warm_start is not None,
+                f"training.{key} needs the model of an earlier run; set model.warm_start",
             )
+
+    def _check_validation(self) -> None:
+        stopping = self.validation.early_stopping
+        metrics = _STOPPING_METRICS.get(type(self.model.loss), _BINARY_METRICS)
+        for key, metric in (
+            ("early_stopping.metric", stopping.metric if stopping else None),
+            ("release_best", self.validation.release_best),
+        ):
+            _require_true(
+                not metric or metric in metrics,
+                f"validation.{key} is {metric}, which this loss does not report; "
+                f"use {' or '.join(metrics)}",
+            )
+        fraction = self.data.validation_fraction
+        _require_true(
+            fraction <= MAX_VALIDATION_FRACTION or (fraction == 1 and self.training.is_evaluation),
+            f"data.validation_fraction is {fraction}; use at most {MAX_VALIDATION_FRACTION}, "
+            "or 1 with training.steps = 0",
+        )
+        _require_true(
+            not self.validation.incumbent_score or self.get_output_width() == 1,
+            "validation.incumbent_score is one score, and cross_entropy has one per class; "
+            "remove it",
+        )
+
+    def remove_local_keys(self) -> "Job":
+        """Return the job without the values that may differ between the parties."""
+        replace = msgspec.structs.replace
+        return replace(
+            self,
+            model=replace(self.model, warm_start=self.model.warm_start and "set"),
+            validation=replace(self.validation, incumbent_score=msgspec.UNSET),
+        )
 
     @property
     def setup_version(self) -> int:

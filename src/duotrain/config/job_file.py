@@ -30,8 +30,7 @@ def get_job_hash(job: Job) -> bytes:
     Comments, key order and explicit defaults do not change it. Of `model.warm_start` it covers
     only whether it is set: that file holds trained weights, so the servers never have it.
     """
-    if job.model.warm_start is not None:
-        job = _replace_warm_start(job, "set")
+    job = job.remove_local_keys()
     interval = job.get_checkpoint_interval()
     job = msgspec.structs.replace(
         job, training=msgspec.structs.replace(job.training, checkpoint_interval=interval)

@@ -45,3 +45,8 @@ class RunRules(msgspec.Struct, frozen=True):
     def has_metric_bounds(self) -> bool:
         """Whether ranking metrics have bounds, and banks score their rows with a released model."""
         return self.setup_version >= 6
+
+    @property
+    def exports_optimizer_state(self) -> bool:
+        """Whether an export has the server optimizer's sealed slots after the weights."""
+        return self.setup_version >= 6

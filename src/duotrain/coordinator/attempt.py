@@ -31,6 +31,7 @@ from duotrain.monitoring.status_files import State
 from duotrain.monitoring.wait_report import DETAILS_BY_CAUSE
 from duotrain.mpc.tensors import Masked
 from duotrain.net.connection import Connection
+from duotrain.nn.optimizers.server import WEIGHT_ROW_COUNT
 from duotrain.protocol import data_messages, messages
 from duotrain.protocol.data_messages import ShareName
 from duotrain.protocol.failures import ProtocolViolation
@@ -38,8 +39,10 @@ from duotrain.protocol.sharing import derive_payload_seed, derive_weight_seed, g
 from duotrain.ring.prg import Stream
 from duotrain.ring.types import Words
 from duotrain.runtime.mailbox import Mailboxes
+from duotrain.training.continuation import create_seal
 from duotrain.training.model import SplitModel, Sum
 from duotrain.training.programs import UPDATE_KINDS, Input, find_failed_check
+from duotrain.training.sealed_state import StateOrigin, seal_slots
 from duotrain.training.topology import Pair
 
 OPENING_WORD_COUNT = 2**21
@@ -134,7 +137,7 @@ class CoordinatorAttempt:
         if attempt.kind == "step":
             parts.append(partial(self._store_shares, "gradient", "gradient", 1))
         if attempt.kind == "export":
-            parts.append(partial(self._store_shares, "released", "export", 2))
+            parts.append(partial(self._store_shares, "released", "export", model.export_row_count))
         else:
             parts.append(self._store_sum)
         self._task = asyncio.create_task(run_all(part() for part in parts))
@@ -242,7 +245,7 @@ class CoordinatorAttempt:
         """Mask this server's share with its storage mask, and add the other server's."""
         context, model = self._context, self._context.model
         has_factor = name == "gradient" and model.clipper is not None
-        offset = model.silo.layout.size if share_name == "export" else 0
+        offset = model.get_sum_sizes("export").get(Sum.SILO, 0) if share_name == "export" else 0
         payload = np.empty(offset + row_count * model.server.layout.size + has_factor, np.int64)
         masked = payload[offset:]
         if offset:
@@ -253,8 +256,10 @@ class CoordinatorAttempt:
             await self._stage_payload(name, payload)
             return
         await self._collect_shares(share_name, row_count, masked)
-        if share_name == "export" and (export := self._find_repeated_export()):
-            masked[:] = await self._read_share(export, name, offset)
+        if share_name == "export":
+            await self._complete_export(masked.reshape(row_count, -1), offset)
+        elif self.attempt.kind == "setup" and (origin := self.attempt.state_origin):
+            self._unseal_state(masked.reshape(row_count, -1), origin)
         mask_seed = derive_mask_seed(context.storage_key, self.attempt.id)
         seed = derive_payload_seed(self._release_seed if name == "released" else mask_seed, name)
         stream = Stream(seed, offset)
@@ -267,10 +272,29 @@ class CoordinatorAttempt:
                 part += await self._receive_opening(name, part.size)
         await self._stage_payload(name, payload)
 
+    async def _complete_export(self, rows: Words, offset: int) -> None:
+        """Seal this server's share of the optimizer's slots, and repeat any earlier weights."""
+        context, weight_rows = self._context, rows[:WEIGHT_ROW_COUNT].reshape(-1)
+        seal = create_seal(context.model, self.attempt.id, (), context.silos.names)
+        seal_slots(rows[WEIGHT_ROW_COUNT:], seal.derive_seed(context.storage_key))
+        if export := self._find_repeated_export():
+            weight_rows[:] = (await self._read_share(export, "released", offset))[
+                : weight_rows.size
+            ]
+
+    def _unseal_state(self, rows: Words, origin: StateOrigin) -> None:
+        context, names = self._context, self._context.silos.names
+        seed = origin.seal.find_unsealing_seed(context.storage_key, context.server_index, names)
+        slots = rows[WEIGHT_ROW_COUNT : context.model.server.optimizer.slot_count]
+        origin.unseal_slots(slots, [] if seed is None else [seed], names)
+        if origin.seal.list_missing_names(names):
+            reason = "the momentum starts at 0, because a bank of the earlier private run has left"
+            context.monitor.record_event("warning", reason=reason)
+
     def _find_repeated_export(self) -> Record | None:
         """Return the committed export of the attempt's step, if the loss runs on shares.
 
-        A further export repeats its payload. In a second computation, a server's errors could
+        A further export repeats its weights. In a second computation, a server's errors could
         cancel the last update, and the two models would show that update to the banks.
         """
         export = self._context.ledger.get_latest("export")

@@ -35,9 +35,11 @@ from duotrain.protocol.failures import ProtocolViolation, RunHalted, quote_failu
 from duotrain.ring.types import WORD_BYTES
 from duotrain.runtime.links import ExclusiveLink, refuse_message
 from duotrain.runtime.options import NodeOptions
+from duotrain.training.bank_metrics import check_evaluation_rows
 from duotrain.training.plan_history import PLAN_REFUSAL
 from duotrain.training.programs import UPDATE_KINDS, list_parameter_tasks
 from duotrain.training.schedule import ChainHead, Kind, get_next_kind, get_stop_step
+from duotrain.training.sealed_state import get_attempt_origin
 from duotrain.training.step_cost import count_term_bytes
 from duotrain.training.topology import (
     MAX_WORKER_WEIGHT,
@@ -291,6 +293,7 @@ class Orchestrator:
         if self._skips_to_export:
             return None if position.kind == "export" else "export"
         has_validation_rows = any(self._context.silos.validation_counts)
+        check_evaluation_rows(self._job, has_validation_rows)
         kind = get_next_kind(self._job, position, self._stop_step, has_validation_rows)
         is_last_validation = kind == "validation" and position.step >= self._stop_step
         if is_last_validation and self._gate.refuses_validation(position.step):
@@ -341,6 +344,9 @@ class Orchestrator:
             chunk_row_count=self._chunk_row_count,
             slow_silos=[*filter(silo_loads.is_limited_by_link, slow_candidates)],
             has_narrow_upload=self._is_remote and context.model.may_narrow_upload(kind),
+            state_origin=get_attempt_origin(
+                plan.links[0].hello.state_origin, position.step + (kind == "step")
+            ),
         )
         context.peer.send(messages.Propose(proposal))
         acceptance = await attempt.acceptance

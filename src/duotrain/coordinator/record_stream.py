@@ -16,12 +16,12 @@ from duotrain.coordinator.metrics_store import MetricsStore
 from duotrain.net.connection import Connection
 from duotrain.protocol import messages
 from duotrain.protocol.failures import ProtocolViolation
-from duotrain.protocol.sharing import get_half
+from duotrain.protocol.sharing import EXPORT_PART_WORD_COUNT, get_half
 from duotrain.ring.types import Words
 
 WINDOW_RECORD_COUNT = 8
 """The most records in flight to one silo, so a stalled silo holds a bounded amount of memory."""
-MAX_CACHED_HALF_BYTES = 2**26
+MAX_CACHED_BYTES = 2**27
 MAX_LIVE_LAG_COUNT = 4
 """A silo that is at most this many records behind still holds the sums that the workers sent."""
 _EMPTY_DIGEST = compute_payload_digest(np.empty(0, np.int64))
@@ -43,28 +43,34 @@ class ReleaseSource:
         self.workers_send_sums = workers_send_sums
         self._storage_key = storage_key
         self._server_index = server_index
-        self._halves: dict[int, Words] = {}
+        self._payloads: dict[int, Words] = {}
+        self._export_index = -1
         # One lock per index, so that a replay never delays the newest record.
         self._read_locks: WeakValueDictionary[int, asyncio.Lock] = WeakValueDictionary()
         self.get_release = functools.lru_cache(2 * WINDOW_RECORD_COUNT)(self._create_release)
 
-    async def read_half(self, record: Record) -> Words:
+    async def read_half(self, record: Record, part_index: int = 0) -> Words:
         if record.payload_digests["released"] == _EMPTY_DIGEST:
             return np.empty(0, np.int64)  # A silo that has paused may need it after its pruning.
-        if record.index not in self._halves:
+        if record.index not in self._payloads:
             async with self._read_locks.setdefault(record.index, asyncio.Lock()):
-                if record.index not in self._halves:
-                    payload = await self.ledger.read_payload(record, "released")
-                    self._halves[record.index] = payload[get_half(len(payload), self._server_index)]
-                    while self._is_cache_full():
-                        del self._halves[next(iter(self._halves))]
-        return self._halves[record.index]
+                if record.index not in self._payloads:
+                    self._cache_payload(record, await self.ledger.read_payload(record, "released"))
+        part = self._payloads[record.index]
+        if record.kind == "export":
+            part = part[part_index * EXPORT_PART_WORD_COUNT :][:EXPORT_PART_WORD_COUNT]
+        return part[get_half(len(part), self._server_index)]
 
-    def _is_cache_full(self) -> bool:
-        """The newest half stays, whatever its size."""
-        cached_bytes = sum(half.nbytes for half in self._halves.values())
-        max_count = 1 if cached_bytes > MAX_CACHED_HALF_BYTES else 2 * WINDOW_RECORD_COUNT
-        return len(self._halves) > max_count
+    def _cache_payload(self, record: Record, payload: Words) -> None:
+        """The new payload and the newest export, which is read in parts, stay at any size."""
+        if record.kind == "export":
+            self._export_index = max(self._export_index, record.index)
+        self._payloads[record.index] = payload
+        for index in [*self._payloads][:-1]:
+            sizes = [item.nbytes for i, item in self._payloads.items() if i != self._export_index]
+            is_full = sum(sizes) > MAX_CACHED_BYTES or len(sizes) > 2 * WINDOW_RECORD_COUNT
+            if is_full and index != self._export_index:
+                del self._payloads[index]
 
     def _create_release(self, index: int) -> messages.Release:
         record = self.ledger.get_record(index)
@@ -89,7 +95,7 @@ class SiloLink:
         self._next_index = 0
         self._unacknowledged_count = 0
         self._first_live_index = 0
-        self._requests: asyncio.Queue[int] = asyncio.Queue(1)
+        self._requests: asyncio.Queue[tuple[int, int]] = asyncio.Queue(1)
         self._wakeup = asyncio.Event()
 
     @property
@@ -105,12 +111,12 @@ class SiloLink:
         if self._next_index < self._source.ledger.record_count:
             self.wake()
 
-    def request_half(self, index: int) -> None:
+    def request_half(self, index: int, part_index: int = 0) -> None:
         """A silo asks for one payload at a time, of a record that it has been sent."""
         if self._requests.full() or not 0 <= index < self._source.ledger.record_count:
             self.connection.refuse(f"the request for the payload of record {index} is not valid")
         else:
-            self._requests.put_nowait(index)
+            self._requests.put_nowait((index, part_index))
 
     async def feed_records(self, subscription: messages.Subscribe) -> None:
         """Send the confirmed records in order, until the silo must subscribe again."""
@@ -120,8 +126,9 @@ class SiloLink:
 
     async def _answer_requests(self) -> None:
         while True:
-            record = self._source.get_release(await self._requests.get()).record
-            self.connection.send(messages.ReleasedHalf(), await self._source.read_half(record))
+            index, part_index = await self._requests.get()
+            half = await self._source.read_half(self._source.get_release(index).record, part_index)
+            self.connection.send(messages.ReleasedHalf(), half)
 
     async def _send_records(self, subscription: messages.Subscribe) -> None:
         self._next_index = start_index = subscription.applied.index + 1

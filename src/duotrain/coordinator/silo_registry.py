@@ -318,7 +318,7 @@ class SiloRegistry:
                 connection.send(messages.Pong())
                 return
             elif type(message) is messages.PayloadRequest:
-                link.request_half(message.index)
+                link.request_half(message.index, message.part_index)
                 return
             elif type(message) is messages.OwnMetrics:
                 self.metrics.store_metrics(link.silo_index, message)

@@ -38,7 +38,7 @@ class BatchStream:
         self.row_counts = np.array(row_counts, dtype=np.int64)
         self.offsets = np.concatenate(([0], np.cumsum(self.row_counts)))
         self.row_count = int(self.offsets[-1])
-        if self.row_count == 0:
+        if self.row_count == 0 and not job.training.is_evaluation:
             raise ConfigError(
                 "data.validation_fraction holds out every row of every silo; lower it, or set "
                 "data.split_key to a column with more distinct values"
@@ -98,7 +98,7 @@ class BatchStream:
 
     def get_stream_rows(self, step: int) -> Words:
         """Return the "wait" batch in the order of the stream."""
-        batch_size = self.job.training.batch_size
+        batch_size, step = self.job.training.batch_size, self.job.training.get_total_step(step)
         position, end = (step - 1) * batch_size, step * batch_size
         parts = []
         while position < end:

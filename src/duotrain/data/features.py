@@ -1,8 +1,9 @@
 """Checks decoded values and turns them into fixed-point features. Only errors need PyArrow."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
@@ -30,6 +31,8 @@ class ValueBatch:
     values: Floats
     row_numbers: Words
     part_index: int = 0
+    raw_columns: Sequence[Any] = ()
+    """The Arrow columns of `read_values`' raw_names. A slice omits them."""
 
     def __len__(self) -> int:
         return len(self.row_numbers)

@@ -14,7 +14,7 @@ class HoldoutSelector:
     """A row's key is its `data.split_key` cell, or its inputs if that is unset or null."""
 
     def __init__(self, spec: DataSpec) -> None:
-        self._threshold = np.uint64(int(spec.validation_fraction * 2**64))
+        self._threshold = int(spec.validation_fraction * 2**64)  # NumPy compares with 2**64 too.
         self._bitmap = bytearray()
         self._unpacked_flags: NDArray[np.bool_] = np.empty(0, np.bool_)
         self.batch_flags: NDArray[np.bool_] = np.empty(0, np.bool_)

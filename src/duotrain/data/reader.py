@@ -1,6 +1,6 @@
 """Streams a Parquet or CSV file as checked values. Silos import this only in a child process."""
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
@@ -48,16 +48,19 @@ def read_values(
     profiler: TableProfiler | None = None,
     selector: HoldoutSelector | None = None,
     signature: TableSignature | None = None,
+    raw_names: Sequence[str] = (),
 ) -> Iterator[ValueBatch]:
     """Yield non-empty batches of checked values. Without `has_labels`, labels and weights are 0.
 
     With a `signature`, each file that is opened must match it. A `selector` receives every row.
+    The columns `raw_names` are also returned as the file stores them.
     """
     names = job.data.column_names if has_labels else job.data.input_names
     decoders = _create_category_decoders(job, path, profiler, has_labels)
-    key_name = _find_key_name(job) if selector else None
+    key_name = _match_name(job.data.split_key, names) if selector and job.data.split_key else None
     key_date_format = read_date_formats(job, path).get(key_name) if key_name else None
-    read_names = (*names, key_name) if key_name and key_name not in names else names
+    raw_names = [_match_name(name, names) for name in raw_names]
+    read_names = tuple(dict.fromkeys([*names, *([key_name] if key_name else []), *raw_names]))
     raw_numbers: dict[str, Floats] = {}
 
     def hash_key_column(cells: CellBatch, name: str) -> Hashes:
@@ -85,15 +88,25 @@ def read_values(
             if name in job.data.log1p:
                 raw_numbers[name] = numbers
 
+    def get_raw_column(cells: CellBatch, name: str) -> pa.ChunkedArray:
+        column = cells.columns[read_names.index(name)]
+        try:
+            return column.cast(pa.string()) if is_text else column
+        except pa.ArrowInvalid:
+            raise DataError(f"{path}: column {name!r} is not UTF-8; save it as UTF-8") from None
+
     # Parsing text releases the GIL for long enough to gain from threads. Converting binary
     # columns does not: see journal/data-loading.md.
     is_text = is_csv_file(path)
     row_count = 0
     with ThreadPoolExecutor(_TEXT_THREAD_COUNT) as pool:
-        for cells in _prefetch_cells(_read_cells(job, path, read_names, signature), pool):
+        for cells in _prefetch_cells(
+            _read_cells(job, path, read_names, signature, has_labels), pool
+        ):
             if len(cells.row_numbers):
                 values = np.zeros((len(job.data.column_names), len(cells.row_numbers)))
-                batch = ValueBatch(values, cells.row_numbers, cells.part_index)
+                raw_columns = [get_raw_column(cells, name) for name in raw_names]
+                batch = ValueBatch(values, cells.row_numbers, cells.part_index, raw_columns)
                 decode, indexes = partial(decode_column, cells, batch), range(len(names))
                 list(pool.map(decode, indexes) if is_text else map(decode, indexes))
                 if selector is not None:
@@ -106,11 +119,10 @@ def read_values(
         raise DataError(f"{path}: the file has no rows; add at least one row or remove the file")
 
 
-def _find_key_name(job: Job) -> str | None:
-    """Return `data.split_key`, spelled like the input column that it denotes, if there is one."""
-    key, names = job.data.split_key, job.data.column_names
-    if not key or key in names:
-        return key or None
+def _match_name(key: str, names: Sequence[str]) -> str:
+    """Return `key`, spelled like the declared column that it denotes, if there is one."""
+    if key in names:
+        return key
     return next((name for name in names if fold_name(name) == fold_name(key)), key)
 
 
@@ -140,7 +152,7 @@ def _prefetch_cells(batches: Iterator[CellBatch], pool: ThreadPoolExecutor) -> I
 
 
 def _read_cells(
-    job: Job, path: Path, names: tuple[str, ...], signature: TableSignature | None
+    job: Job, path: Path, names: tuple[str, ...], signature: TableSignature | None, has_labels: bool
 ) -> Iterator[CellBatch]:
     batch_row_count = min(_BATCH_VALUE_COUNT // len(names), _MAX_BATCH_ROW_COUNT)
     try:
@@ -157,15 +169,14 @@ def _read_cells(
                 reads_intervals=job.get_rules().folds_categories,
             )
         elif is_csv_file(path):
-            # Without a label, a row of nulls is a valid row to score.
-            is_scoring = job.data.label not in names
+            target_names = [job.data.label, job.data.weight] if has_labels else []
             yield from read_csv_cells(
                 path,
                 names,
-                set(names).difference(job.data.numeric, [job.data.label, job.data.weight]),
+                set(names).difference(job.data.numeric, target_names),
                 batch_row_count,
                 signature,
-                keeps_null_rows=is_scoring,
+                keeps_null_rows=not has_labels,  # A row of nulls is a valid row to score.
                 quote_aware_columns=job.data.categorical if job.category_version > 2 else None,
             )
         else:

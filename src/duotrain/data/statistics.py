@@ -43,7 +43,13 @@ class Statistics:
     untrained_columns: tuple[str, ...] | None = None
     """The categorical and unstandardized columns without a training value. None if unknown."""
     row_fingerprint: int | None = None
-    """Of the inputs in all training files, in order. None if unknown or no row is held out."""
+    """Of the inputs in all training files, in order. None if unknown."""
+    earlier_fingerprints: tuple[int, ...] = ()
+    """The `row_fingerprint` of each earlier run in a chain of warm starts."""
+
+    def list_fingerprints(self) -> tuple[int, ...]:
+        own = () if self.row_fingerprint is None else (self.row_fingerprint,)
+        return tuple(dict.fromkeys(self.earlier_fingerprints + own))
 
 
 def mark_untrained_columns(job: Job, statistics: Statistics, names: tuple[str, ...]) -> Statistics:

@@ -52,6 +52,7 @@ from duotrain.resources import get_core_count
 from duotrain.runtime.memory import check_local_memory
 from duotrain.runtime.open_files import check_file_limit
 from duotrain.runtime.options import CACHE_DIRECTORY_NAME
+from duotrain.training.continuation import read_storage_keys
 from duotrain.training.model import SplitModel
 from duotrain.training.schedule import get_stop_step
 from duotrain.training.silo_data import SiloData
@@ -256,7 +257,8 @@ class Launcher:
                     f"{directory} has no identity, and the run needs its storage key; "
                     "restore that directory, or use another --run-dir for a new run"
                 )
-            return (generate_identity(name, directory).certificate,)
+            storage_key = read_storage_keys(self.job).get(name) if name in SERVER_NAMES else None
+            return (generate_identity(name, directory, storage_key=storage_key).certificate,)
 
         # Threads overlap the fsync calls of each new identity.
         silo_names = sorted([*self.silo_files, *absent_names])

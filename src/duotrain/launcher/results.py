@@ -13,9 +13,9 @@ from duotrain.errors import ConfigError, HaltError, StorageError
 from duotrain.inspection.formatting import format_names
 from duotrain.inspection.step_log import check_same_run
 from duotrain.launcher.run_directory import RunDirectory
-from duotrain.model_file import MODEL_FILE_NAME, remove_result, write_result
-from duotrain.output_file import replace_file
+from duotrain.model_file import copy_models, remove_result, write_result
 from duotrain.silo.release_store import ReleaseStore, read_verified_result
+from duotrain.training.bank_metrics import merge_bank_metrics
 
 
 def check_resumption(
@@ -84,9 +84,8 @@ def collect_result(
     commit_times = read_commit_times(run.find_active_directory(), first_step)
     result |= summarize_commit_times([time for time in commit_times if time >= started_at])
     remove_result(run.path)
-    replace_file(
-        run.path / MODEL_FILE_NAME, (run.path / source_name / MODEL_FILE_NAME).read_bytes()
-    )
+    copy_models(run.path / source_name, run.path)
+    merge_bank_metrics([run.path / name for name in results], run.path, result["model_digest"])
     write_result(run.path, result)
     return result
 

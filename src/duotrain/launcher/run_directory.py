@@ -16,9 +16,11 @@ from duotrain.commit.standby_marker import is_standby_directory
 from duotrain.errors import ConfigError, StorageError
 from duotrain.file_locks import check_lock_support
 from duotrain.launcher.fork_safety import close_after_fork
-from duotrain.model_file import MODEL_FILE_NAME, RESULT_FILE_NAME
+from duotrain.model_file import CONTINUATION_FILE_NAME, MODEL_FILE_NAME, RESULT_FILE_NAME
 from duotrain.monitoring.status_files import read_node_status
 from duotrain.runtime.run_end import RUN_END_FILE_NAME
+from duotrain.training.bank_metrics import BANK_METRICS_FILE_NAME
+from duotrain.training.continuation import IDENTITIES_DIRECTORY_NAME
 
 ORCHESTRATOR, HELPER = SERVER_NAMES
 WORKER_PREFIX = "worker-"
@@ -48,6 +50,7 @@ class RunDirectory:
         """Refuse a silo whose state directory would have the path of one of the run's files."""
         own_paths = self.consortium_path, self.processes_path, self.lock_path
         reserved_names = {path.name for path in own_paths} | {f"{self.processes_path.name}.tmp"}
+        reserved_names |= {CONTINUATION_FILE_NAME, BANK_METRICS_FILE_NAME}
         if name in reserved_names | {MODEL_FILE_NAME, RESULT_FILE_NAME, RUN_END_FILE_NAME}:
             raise ConfigError(
                 f"{data_path} would give a silo the name {name!r}, which is reserved for a file "
@@ -55,7 +58,7 @@ class RunDirectory:
             )
 
     def get_identity_directory(self, party_name: str) -> Path:
-        return self.path / "identities" / party_name
+        return self.path / IDENTITIES_DIRECTORY_NAME / party_name
 
     def list_coordinator_directories(self, *server_names: str) -> list[Path]:
         """Return the state directories of these servers' coordinators, with any standby's."""

@@ -87,6 +87,7 @@ def generate_identity(
     directory: Path,
     validity: timedelta = DEFAULT_VALIDITY,
     passphrase: bytes | None = None,
+    storage_key: bytes | None = None,
 ) -> Identity:
     """Create an identity in `directory`. An existing identity is never overwritten."""
     check_party_name(name)
@@ -95,7 +96,7 @@ def generate_identity(
             f"{directory} already holds an identity, whose storage key cannot be replaced; "
             "use another directory, or rotate its certificate"
         )
-    storage_key = secrets.token_bytes(STORAGE_KEY_BYTES)
+    storage_key = storage_key or secrets.token_bytes(STORAGE_KEY_BYTES)
     identity = Identity(name, directory, storage_key, (), passphrase is not None)
     _add_credential(identity, validity)
     # The metadata is written last, so an interrupted call leaves no identity and can be repeated.

@@ -59,11 +59,12 @@ class ParameterLayout:
         return weights
 
     def to_tensors(self, weights: Floats) -> dict[str, Floats]:
+        return {name: np.ascontiguousarray(view) for name, view in self.get_views(weights).items()}
+
+    def get_views(self, weights: Floats) -> dict[str, Floats]:
         return {
-            parameter.name: np.ascontiguousarray(
-                weights[parameter.indexes].reshape(
-                    parameter.stored_shape, order="F" if parameter.is_transposed else "C"
-                )
+            parameter.name: weights[parameter.indexes].reshape(
+                parameter.stored_shape, order="F" if parameter.is_transposed else "C"
             )
             for parameter in self.parameters
         }

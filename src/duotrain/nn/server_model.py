@@ -261,14 +261,6 @@ class ServerModel:
             raise ValueError("measure_gradient_sum needs a plan with a sum_check")
         return await sum_row_squares(engine, gradient_sum, self.plan.sum_check)
 
-    def get_exported_rows(self, state: T) -> T:
-        """Return the master weights' rows. The optimizer's other rows would reveal gradients."""
-        rows: T = state[:2]
-        return rows
-
-    def decode_exported(self, exported: Words) -> Floats:
-        return self.optimizer.decode_weights(exported.reshape(2, self.layout.size))
-
     def encode_activations(self, activations: Words) -> tuple[Words, Words]:
         """Return the rows scaled to the planned norm, and the column of their factors."""
         one = 2.0**ACTIVATION_FRACTION_BITS

@@ -121,6 +121,8 @@ class SiloModel:
         self, weights: Words, rows: Rows, row_indexes: Words, step: int | None
     ) -> tuple[Words, SiloTape]:
         """Return the cut activations with 16 fraction bits. `step` is None in evaluation."""
+        if step is not None:
+            step = self._job.training.get_total_step(step)
         tape = SiloTape(weights, row_indexes, rows.categories, step, self._plan)
         values = forward_silo_layers(self._layers, tape, self._encode_rows(weights, rows))
         check_activations("the server layers", values)

@@ -17,6 +17,7 @@ from duotrain.protocol.nodes import NodeId
 from duotrain.ring.prg import SEED_BYTES
 from duotrain.training.plan_history import PlanReport
 from duotrain.training.schedule import Kind
+from duotrain.training.sealed_state import StateOrigin
 from duotrain.training.topology import CHUNK_ROW_COUNT
 
 NONCE_BYTES = 16
@@ -53,7 +54,8 @@ class Attempt(msgspec.Struct, frozen=True):
     each worker's machine index, which spreads the pairs over the paths between the machines.
     is_step_cached is whether cache_id names a step, whose intermediate values the update reuses.
     chunk_row_count is the most rows of one row task. slow_silos get shorter ones. With
-    has_narrow_upload, most bytes of the activations travel with the material.
+    has_narrow_upload, most bytes of the activations travel with the material. state_origin is
+    that of a continued run, up to step 1.
     """
 
     id: bytes
@@ -72,6 +74,11 @@ class Attempt(msgspec.Struct, frozen=True):
     chunk_row_count: int = CHUNK_ROW_COUNT
     slow_silos: list[int] = []
     has_narrow_upload: bool = False
+    state_origin: StateOrigin | None = None
+
+    @property
+    def state_shift(self) -> int | None:
+        return None if self.state_origin is None else self.state_origin.shift
 
 
 class FailedCheck(BaseMessage, frozen=True):
@@ -146,6 +153,7 @@ class SiloHello(BaseMessage, frozen=True):
     setup_version: int = SETUP_VERSION
     """The version with whose rules the silo computed table_digest."""
     failed_check: FailedCheck | None = None
+    state_origin: StateOrigin | None = None
     deferred_plans: PlanReport = None
     validation_attempt: bytes = b""
     """The attempt ID of the newest entry of validation.jsonl, or empty."""
@@ -425,9 +433,13 @@ class OwnMetrics(BaseMessage, frozen=True):
 
 
 class PayloadRequest(BaseMessage, frozen=True):
-    """Silo to coordinator: send the half that the Release of the record `index` omitted."""
+    """Silo to coordinator: send the half that the Release of the record `index` omitted.
+
+    The Release of an export has the half of part 0, and the silo requests each further part.
+    """
 
     index: int
+    part_index: Index = 0
 
 
 class ReleasedHalf(BaseMessage, frozen=True):

@@ -59,6 +59,8 @@ def requires_consent(model: SplitModel) -> bool:
 
 
 def _list_disclosures(model: SplitModel) -> list[str]:
+    if model.job.training.is_evaluation:
+        return [] if model.hides_logits else ["a histogram with nearly every rare row's logit"]
     disclosures = []
     if model.trains_silo_weights:
         disclosures.append("the summed gradient of the silo layers in every step")
@@ -82,7 +84,7 @@ def check_gradient_sharing(
             "or model.freeze_silo = true and without export_interval or cross_entropy, or pass "
             f"{SHARING_OPTION} if this bank accepts it"
         )
-    if model.job.validation.interval:
+    if model.job.validation.interval and not model.job.training.is_evaluation:
         _check_intermediate_validation(model.job, allows_intermediate_validation)
     check_job_size(model.job, model.job.training.steps)
 
@@ -108,15 +110,34 @@ def describe_shortfall(job: Job, step: int, training_row_count: int | None) -> s
 
     training_row_count is the total of all banks, or None if it is unknown.
     """
-    row_count = step * job.training.batch_size
-    if training_row_count is not None:
-        row_count = min(row_count, training_row_count)
+    subject, best_step = "a model", _get_earliest_model_step(job, step)
+    if best_step < step:
+        subject, step = "with validation.release_best, the first validation's model", best_step
+    row_count = _count_distinct_rows(job, step, training_row_count)
     if not step or (step >= MIN_PRIVATE_STEP_COUNT and row_count >= MIN_PRIVATE_ROW_COUNT):
         return None
     return (
-        f"a model of {step:,} step(s) and at most {row_count:,} distinct rows is below the "
+        f"{subject} of {step:,} step(s) and at most {row_count:,} distinct rows is below the "
         f"minimum of {MIN_PRIVATE_STEP_COUNT:,} steps and {MIN_PRIVATE_ROW_COUNT:,} rows"
     )
+
+
+def _get_earliest_model_step(job: Job, step: int) -> int:
+    """Return the first step whose weights a release at step can have."""
+    return min(step, job.validation.interval or step) if job.validation.release_best else step
+
+
+def _count_distinct_rows(job: Job, step: int, training_row_count: int | None) -> int:
+    """A continued run starts within an epoch, so the next one repeats an expected share of rows."""
+    drawn_count = step * job.training.batch_size
+    if training_row_count is None:
+        return drawn_count
+    if not training_row_count:
+        return 0
+    position = job.training.get_total_step(0) * job.training.batch_size % training_row_count
+    first_count = min(drawn_count, training_row_count - position)
+    second_count = min(drawn_count - first_count, training_row_count)
+    return first_count + second_count * (training_row_count - first_count) // training_row_count
 
 
 def check_job_size(job: Job, step: int, training_row_count: int | None = None) -> None:
@@ -143,7 +164,9 @@ def check_weighted_minimum(
     job: Job, step: int, totals: WeightTotals, refusing_names: Sequence[str]
 ) -> None:
     """Like `check_minimums`, without the rows whose weight is too small to hide other rows."""
-    row_count = totals.count_significant_rows(step * job.training.batch_size)
+    row_count = totals.count_significant_rows(
+        _count_distinct_rows(job, _get_earliest_model_step(job, step), totals.row_count)
+    )
     try:
         check_minimums(job, step, row_count, refusing_names)
     except RunHalted as error:

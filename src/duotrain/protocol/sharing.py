@@ -13,6 +13,9 @@ from duotrain.ring.types import Words
 from duotrain.training.model import SILO_TERM_SUMS, SplitModel, Sum, SumPart
 from duotrain.training.shards import Shard, join_shards
 
+EXPORT_PART_WORD_COUNT = 2**19
+"""A silo gets an export in parts of this size. The last one is shorter, and may be empty."""
+
 
 def get_computing_servers(job: Job) -> range:
     """Return the indexes of the servers that compute. In plaintext mode the helper only logs."""
@@ -67,10 +70,13 @@ def draw_weight_mask_difference(model: SplitModel, seeds: Sequence[Seed], row_in
     return np.subtract(first, second, out=first)
 
 
-def draw_released_mask(job: Job, release_seeds: Sequence[Seed], size: int) -> Words:
-    """Return the first size words of the mask on a payload "released", from the servers' seeds."""
+def draw_released_mask(
+    job: Job, release_seeds: Sequence[Seed], size: int, start_index: int = 0
+) -> Words:
+    """Return size words of the mask on a payload "released", from the servers' seeds."""
     servers = get_computing_servers(job)
-    return draw_sum([derive_payload_seed(release_seeds[j], "released") for j in servers], size)
+    seeds = [derive_payload_seed(release_seeds[j], "released") for j in servers]
+    return draw_sum(seeds, size, start_index)
 
 
 def draw_sum(seeds: Sequence[Seed], size: int, start_index: int = 0) -> Words:

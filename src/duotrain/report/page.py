@@ -14,6 +14,7 @@ from duotrain.commit.record import SERVER_NAMES
 from duotrain.inspection.formatting import describe_audit_evidence, format_metric
 from duotrain.inspection.status import RunStatus, get_party_status
 from duotrain.launcher.run_directory import RunDirectory
+from duotrain.model_file import read_result
 from duotrain.monitoring.status_files import PROGRESS_FILE, read_events, read_json_lines
 from duotrain.nn.metric_bounds import BOUND_NAMES
 from duotrain.output_file import replace_file
@@ -22,12 +23,17 @@ from duotrain.report.data_profile import create_profile_section
 from duotrain.report.markup import create_element, create_note, create_table
 from duotrain.report.released_model import confirm_validations, describe_released_model
 from duotrain.silo.validation_log import VALIDATION_FILE_NAME
+from duotrain.training.bank_metrics import read_bank_metrics
 
 MAX_TABLE_ROWS = 40
 
 # With a replica or `defer`, a silo can be late without being awaited.
 _STALL_KINDS = {"stall": "awaited", "caught_up": "late"}
 
+_BANK_METRIC_NAMES = (
+    "row_count", "positive_count", "loss", "average_precision", "roc_auc", "recall", "accuracy",
+    "mean_absolute_error", "r2",
+)  # fmt: skip
 _STYLE = """
 body { font: 15px/1.45 system-ui, sans-serif; color: #1c2430; max-width: 1000px;
        margin: 2em auto; padding: 0 1em; overflow-wrap: anywhere }
@@ -76,6 +82,7 @@ def write_report_page(
         "Run": _create_summary(status, model_rows),
         "Data": create_profile_section(state_directory, next(setup_hashes, b"")),
         "Validation": _create_validation(validations, confirmed, status.party),
+        "Released model": _create_bank_metrics(state_directory),
         "Throughput": _create_throughput(state_directory),
         "Stalls by party": _create_stalls(events),
         "Recoveries": _create_recoveries(events),
@@ -132,6 +139,24 @@ def _create_validation(
     if not confirmed:
         return [create_note(f"The servers' evidence has no entry of {VALIDATION_FILE_NAME}.")]
     return _create_metrics(confirmed, party_name)
+
+
+def _create_bank_metrics(state_directory: Path) -> list[Element]:
+    model_digest, elements = str(read_result(state_directory).get("model_digest")), []
+    for name, bank in read_bank_metrics(state_directory, model_digest).items():
+        columns = {f"Model on the rows of {name}": bank.model}
+        if bank.incumbent:
+            columns["Model on the incumbent's rows"] = bank.model_on_incumbent_rows
+            columns["Incumbent score"] = bank.incumbent
+        rows = [
+            [metric, *(format_metric(metrics, metric) for metrics in columns.values())]
+            for metric in _BANK_METRIC_NAMES
+            if metric in bank.model
+        ]
+        elements.append(create_table(("Metric", *columns), rows))
+    return elements or [
+        create_note("This party has scored no validation row with a released model.")
+    ]
 
 
 def _create_metrics(validations: list[dict[str, Any]], party_name: str) -> list[Element]:

@@ -55,12 +55,14 @@ from duotrain.silo.validation_sums import receive_summary
 from duotrain.training.model import SILO_TERM_SUMS, SplitModel, Sum
 from duotrain.training.plan_history import PLAN_REFUSAL, PlanHistory
 from duotrain.training.programs import (
+    DealerInput,
     compute_silo_squares,
+    find_dealer_input,
     list_parameter_tasks,
-    takes_dealer_input,
 )
 from duotrain.training.row_memory import plan_chunks
 from duotrain.training.run_layout import RunLayout
+from duotrain.training.sealed_state import get_attempt_origin
 from duotrain.training.silo_data import SiloData
 from duotrain.training.topology import Topology, split_evenly
 
@@ -100,7 +102,7 @@ class SiloAttempt:
         self._sum_sizes = context.model.get_sum_sizes(attempt.kind)
         self._row_executors: list[int] = []
         self._busy_executor_count = 0
-        self._clip_executor: int | None = None
+        self._input_tasks: dict[DealerInput, dict[int, int]] = {}  # Task to executor index.
         self._parent_index = attempt.index - len(attempt.parent_attempts)
         self._parent_step = attempt.step - (attempt.kind == "step")
         self._has_run_ahead = False
@@ -135,6 +137,9 @@ class SiloAttempt:
         sharing = TermSharing(context.model, attempt, root_seed, collectors)
         sharing.send_seeds()
         await self._start_rows()
+        if "is_best" in self._input_tasks:  # No attempt runs ahead of a validation.
+            is_best = context.follower.state.selects_current_weights(attempt.kind, attempt.step)
+            self._send_task_input("is_best", [int(is_best)])
         self._open_window(sharing)
         timer = context.dealing_timer if attempt.kind == "step" else None
         if timer is not None:
@@ -169,8 +174,8 @@ class SiloAttempt:
             timer.record_end()
         self.has_sent_terms = True
         context.changes.notify()
-        if self._clip_executor is not None:
-            await self._send_silo_squares(self._clip_executor)
+        if "silo_squares" in self._input_tasks:
+            await self._send_silo_squares()
         await self._finish_upload(state_digest, [*itertools.chain(*collectors)])
         rate = context.executors.link.rates.upload / BYTES_PER_MBIT
         upload_mbit = math.ceil(rate) if rate < math.inf else 0
@@ -247,15 +252,21 @@ class SiloAttempt:
         masked = context.sums.find_sum(parent_id)
         return masked is not None and masked.step == attempt.step - 1 and masked.can_unmask()
 
-    async def _send_silo_squares(self, executor_index: int) -> None:
+    async def _send_silo_squares(self) -> None:
         """Give the dealer of the clip factor its input."""
         context, attempt_id = self._context, self.attempt.id
         while not (masked := context.sums.find_sum(attempt_id)) or not masked.can_unmask(False):
             await context.changes.wait_for_change()
         words = masked.words[: context.model.trained_silo_size]
         silo_sum = context.follower.unmask_payload(words, masked.get_seeds())
-        command = TaskInput(attempt_id, compute_silo_squares(context.model, silo_sum).tolist())
-        context.executors.executors[executor_index].send_command(command)
+        self._send_task_input(
+            "silo_squares", compute_silo_squares(context.model, silo_sum).tolist()
+        )
+
+    def _send_task_input(self, name: DealerInput, words: list[int]) -> None:
+        for task_index, executor_index in self._input_tasks[name].items():
+            executor = self._context.executors.executors[executor_index]
+            executor.send_command(TaskInput(self.attempt.id, task_index, words))
 
     def _select_rows(self) -> Words:
         """Return local row indexes, after checking the orchestrator's plan against the job."""
@@ -266,6 +277,8 @@ class SiloAttempt:
         context.rules.check_plan(attempt, attempt.row_counts)  # Only the helper knows all counts.
         if attempt.kind == "setup" and (refusal := context.follower.state.model_refusal):
             raise HaltError(refusal)
+        if attempt.state_origin != get_attempt_origin(context.follower.state.origin, attempt.step):
+            refuse_attempt(attempt, "its state_origin is not that of this silo's warm-start file")
         if refusal := context.follower.state.module_refusal:
             raise HaltError(refusal)
         if attempt.kind == "step":
@@ -305,6 +318,7 @@ class SiloAttempt:
                 attempt.index,
                 chunk_plan,
                 attempt.worker_weights,
+                attempt.state_shift,
             )
             for _ in executors.executors
         ]
@@ -316,8 +330,9 @@ class SiloAttempt:
         for ordinal, task_index in enumerate(own_tasks):
             pair = topology.owners[tasks[task_index].owner_index]
             commands[ordinal % executors.count].task_pairs[task_index] = pair
-            if takes_dealer_input(context.model, tasks[task_index]):
-                self._clip_executor = ordinal % executors.count
+            name = find_dealer_input(context.model, attempt.kind, attempt.step, tasks[task_index])
+            if name is not None:
+                self._input_tasks.setdefault(name, {})[task_index] = ordinal % executors.count
         self._row_executors = [
             index for index, command in enumerate(commands) if command.row_indexes
         ]

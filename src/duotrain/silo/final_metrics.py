@@ -1,4 +1,4 @@
-"""Replaces a bank's own metrics of the last validation with those of the released model."""
+"""Stores a bank's own metrics of the released model, in the validation log and their own file."""
 
 import asyncio
 import contextlib
@@ -6,12 +6,11 @@ import logging
 from collections.abc import Callable
 
 from duotrain.commit.errors import DiskFullError
-from duotrain.model_file import MODEL_FILE_NAME, read_model
+from duotrain.concurrency import run_in_daemon_thread
+from duotrain.model_file import MODEL_FILE_NAME, compute_model_digest, read_model
 from duotrain.silo.attempt import SiloContext
-from duotrain.training.released_scores import ReleasedScores, format_margin_warning
-from duotrain.training.topology import split_chunks
-
-_CHUNK_ROW_COUNT = 512
+from duotrain.training.bank_metrics import evaluate_bank, write_bank_metrics
+from duotrain.training.released_scores import format_margin_warning
 
 
 def needs_final_metrics(context: SiloContext) -> bool:
@@ -30,14 +29,21 @@ async def store_final_metrics(context: SiloContext, report_progress: Callable[[]
     indexes = context.data.get_validation_indexes(context.layout.stream, context.silo_index)
     if not len(indexes):
         return
-    released = read_model(context.options.state_directory / MODEL_FILE_NAME)
-    scores = ReleasedScores(context.model, released)
-    for span in split_chunks(len(indexes), _CHUNK_ROW_COUNT):
-        scores.add_chunk(context.data.read_chunk(indexes[span], 0))
-        report_progress()
-        await asyncio.sleep(0)
-    metrics = scores.compute_metrics()
+    directory, name = context.options.state_directory, context.options.identity.name
+    released, loop = read_model(directory / MODEL_FILE_NAME), asyncio.get_running_loop()
+    metrics = await run_in_daemon_thread(
+        lambda: evaluate_bank(
+            context.model,
+            released,
+            name,
+            context.data,
+            indexes,
+            lambda: loop.call_soon_threadsafe(report_progress),
+        )
+    )
     with contextlib.suppress(DiskFullError):  # The validation's own metrics remain.
-        context.follower.validations.replace_own_metrics(released.step, metrics)
-    if warning := format_margin_warning(metrics):
+        step = released.best_step or released.step
+        context.follower.validations.replace_own_metrics(step, metrics.model)
+        write_bank_metrics(directory, compute_model_digest(released.tensors), {name: metrics})
+    if warning := format_margin_warning(metrics.model):
         logging.getLogger(__name__).warning(warning)

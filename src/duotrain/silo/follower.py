@@ -24,7 +24,8 @@ from duotrain.nn.metrics import compute_metrics
 from duotrain.protocol import messages
 from duotrain.protocol.failures import ProtocolViolation
 from duotrain.protocol.release_policy import Ancestors, is_release
-from duotrain.protocol.sharing import draw_released_mask
+from duotrain.protocol.sharing import draw_released_mask, get_computing_servers
+from duotrain.ring.lazy_words import LazyWords, slice_lazily
 from duotrain.ring.prg import Seed
 from duotrain.ring.types import WORD_BYTES, Words
 from duotrain.runtime.options import NodeOptions
@@ -34,6 +35,7 @@ from duotrain.silo.release_store import ReleaseStore, read_verified_result
 from duotrain.silo.released_sums import MaskedSum
 from duotrain.silo.snapshots import Snapshot, SnapshotStore
 from duotrain.silo.validation_log import ValidationLog
+from duotrain.training.continuation import create_seal
 from duotrain.training.model import SplitModel, Sum
 from duotrain.training.silo_state import SiloState
 
@@ -67,6 +69,11 @@ class SiloFollower:
         self.setup_attempt = b""
         self._weight_record: Record | None = None  # The newest applied step or checkpoint.
         self._model = model
+        self._exported_server_size = model.export_row_count * model.server.layout.size
+        self.export_size = (
+            model.get_sum_sizes("export").get(Sum.SILO, 0) + self._exported_server_size
+        )
+        self._silo_names = [silo.name for silo in consortium.silos]
         self._storage_key = options.identity.storage_key
         self._is_consenting = options.allows_gradient_sharing
         self._newest_export_index = 0
@@ -171,11 +178,13 @@ class SiloFollower:
         self._early_summary = _EarlySum(attempt_id, seeds, masked, summary)
         return summary
 
-    def unmask_payload(self, masked: Words, seeds: Sequence[Seed]) -> Words:
-        mask = draw_released_mask(self._job, seeds, len(masked))
+    def unmask_payload(self, masked: Words, seeds: Sequence[Seed], start_index: int = 0) -> Words:
+        mask = draw_released_mask(self._job, seeds, len(masked), start_index)
         return np.subtract(masked, mask, out=mask)
 
-    def apply_release(self, releases: Sequence[messages.Release], masked: Words | None) -> None:
+    def apply_release(
+        self, releases: Sequence[messages.Release], masked: Words | LazyWords | None
+    ) -> None:
         """Apply a record that both servers have released. Without masked, verify a checkpoint."""
         record, seeds = releases[0].record, [Seed(release.mask_seed) for release in releases]
         check_mask_seeds(record, seeds)
@@ -186,6 +195,15 @@ class SiloFollower:
         if masked is None:
             self.heads.accept_record(record)
             self._verify_checkpoint(record, seeds)
+        elif record.kind == "export" or isinstance(masked, LazyWords):
+            self._check_payload(record, masked)
+            self.heads.accept_record(record)
+            self._apply_export(
+                record,
+                LazyWords(
+                    len(masked), lambda span: self.unmask_payload(masked[span], seeds, span.start)
+                ),
+            )
         else:
             released = self._get_released(record, masked, seeds)
             self.heads.accept_record(record)
@@ -206,13 +224,16 @@ class SiloFollower:
         """A replay that skips to a checkpoint first sends earlier validations and an export."""
         return record.index == self.index + 1 or record.kind == "checkpoint"
 
+    def _check_payload(self, record: Record, masked: Words | LazyWords) -> None:
+        if compute_payload_digest(masked) != record.payload_digests["released"]:
+            raise ProtocolViolation(f"the released payload does not match record {record.index}")
+
     def _get_released(self, record: Record, masked: Words, seeds: list[Seed]) -> Words:
         """Check the payload, and any sum of this attempt that the silo used before the commit."""
         prepared = self._prepared
         if record.kind == "step":  # A delayed validation or export may precede the prepared step.
             self._prepared = None
-        if compute_payload_digest(masked) != record.payload_digests["released"]:
-            raise ProtocolViolation(f"the released payload does not match record {record.index}")
+        self._check_payload(record, masked)
         if (summary := self._early_summary) and summary.attempt_id == record.attempt:
             summary.check_record(record, masked[: summary.masked.size], seeds)  # Numerators follow.
         if prepared is None or prepared.attempt_id != record.attempt:
@@ -244,8 +265,6 @@ class SiloFollower:
                 }
                 self._last_summary = kept | {record.index: released}
                 self.validations.add_entry(record.attempt, record.step, released)
-            case "export":
-                self._apply_export(record, released)
 
     def _save_snapshot_if_due(self) -> None:
         if self.record is not None and self.record.kind == "step" and self._snapshots.is_due():
@@ -254,8 +273,10 @@ class SiloFollower:
             snapshot = Snapshot(self.record, self.setup_sum, checkpoint, self.heads.setup_hash)
             self._snapshots.start_write(snapshot)
 
-    def _apply_export(self, record: Record, released: Words) -> None:
+    def _apply_export(self, record: Record, released: LazyWords) -> None:
         """Only the chain's newest export is written, so no replay takes the files back."""
+        if self._is_next_record(record):
+            self.state.apply_export()
         if record.index < self._newest_export_index:
             return
         record_hash = self.logged_export_hash = compute_record_hash(record)
@@ -278,15 +299,20 @@ class SiloFollower:
             if record.step == self._job.training.steps or self.state.has_stopped:
                 self._end_file.store(messages.RunEnded(record_hash, record.step, is_final=True))
 
-    def _write_outputs(self, record: Record, released: Words) -> None:
+    def _write_outputs(self, record: Record, released: LazyWords) -> None:
         """An export of release 0.1.0 lacks the silo weights, so it needs this silo's own."""
-        weights, exported = np.split(released, [len(released) - 2 * self._model.server.layout.size])
+        model = self._model
+        silo_size = len(released) - self._exported_server_size
+        weights, exported, seal = released[:silo_size], slice_lazily(released, silo_size), None
+        if self._is_next_record(record) or record.index == self.index:
+            seed_hashes = [record.seed_hashes[index] for index in get_computing_servers(self._job)]
+            seal = create_seal(model, record.attempt, seed_hashes, self._silo_names)
         if self._is_next_record(record):
             self.state.check_step(record.step)
             logged_weights, weights = weights, self.state.export_weights()
             if logged_weights.size and not np.array_equal(logged_weights, weights):
                 raise ProtocolViolation(f"the export of step {record.step} has other silo weights")
-        if weights.size == self._model.silo.layout.size:
+        if weights.size >= model.silo.layout.size:
             summary = self._last_summary.get(record.index - 1)
             metrics = {} if summary is None else compute_metrics(self._job, summary)
             self.export_hash = b""
@@ -294,10 +320,10 @@ class SiloFollower:
             if (run_end := self._end_file.run_end) and run_end.record_hash != record_hash:
                 self._end_file.remove()
             rules = self._get_export_rules(record)
-            model = self.state.decode_export(weights, exported, record.step, rules)
-            with self.releases.replace_outputs(record_hash, model):
+            decoded = self.state.decode_export(weights, exported, record.step, rules)
+            with self.releases.replace_outputs(record_hash, decoded):
                 self.state.write_export(
-                    self._state_directory, weights, exported, record.step, metrics, rules
+                    self._state_directory, weights, exported, record.step, metrics, rules, seal
                 )
         else:
             logging.getLogger(__name__).warning(

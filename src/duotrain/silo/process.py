@@ -39,6 +39,7 @@ from duotrain.protocol import messages
 from duotrain.protocol.attempts import AttemptRules, refuse_attempt
 from duotrain.protocol.failures import ProtocolViolation, describe_failure
 from duotrain.protocol.release_policy import check_gradient_sharing
+from duotrain.ring.lazy_words import LazyWords
 from duotrain.ring.prg import Seed
 from duotrain.ring.types import WORD_BYTES, Words
 from duotrain.runtime.congestion_detector import CongestionDetector
@@ -207,6 +208,7 @@ class Silo:
                     validation_attempt=follower.validations.get_extent()[1],
                     deferred_plans=self._plans.get_report() if follower.heads.head else None,
                     setup_hash=follower.heads.setup_hash,
+                    state_origin=follower.state.origin,
                 )
                 with self._delay_errors():
                     await self._run_session(finders, hello)
@@ -377,7 +379,11 @@ class Silo:
         self._status.record_subscription()
         reader = ReleaseReader(inbox, self._connections, self._sums, self._changes)
         while True:
+            masked: Words | LazyWords | None
             releases, masked = await reader.read_release(follower.index)
+            if (record := releases[0].record).kind == "export" and masked is not None:
+                size, directory = follower.export_size, self._options.state_directory
+                masked = await reader.read_export(record, masked, size, directory, self._monitor)
             if releases[0].record.kind != "step":  # `check` compares it with the current inputs.
                 self._digest_file.store_digest(self._options.job.setup_version)
             # Only an export and the start of a rewind need disk space. Both are idempotent.

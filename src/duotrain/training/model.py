@@ -15,6 +15,7 @@ from duotrain.nn.metrics import (
     get_sums_size,
 )
 from duotrain.nn.optimizers.clipping import GradientClipper
+from duotrain.nn.optimizers.server import WEIGHT_ROW_COUNT
 from duotrain.nn.optimizers.silo import SiloOptimizer
 from duotrain.nn.server_model import RangeCheck, ServerModel
 from duotrain.nn.shared_loss import MATERIAL_BYTES_PER_ROW, SharedLossSpec, create_shared_loss
@@ -22,6 +23,7 @@ from duotrain.nn.silo_model import create_silo_model
 from duotrain.nn.sub_bins import get_sub_bin_sum_size
 from duotrain.ring.types import Words
 from duotrain.ring.wire import FULL_RING, Ring
+from duotrain.training.best_validation import count_best_rows, count_header_words
 from duotrain.training.setup_results import count_setup_words
 from duotrain.training.shards import count_parts, create_shards
 from duotrain.training.topology import Topology, split_evenly
@@ -84,7 +86,8 @@ class SplitModel:
         self.job = job
         self.silo = create_silo_model(job)
         self.silo_optimizer = SiloOptimizer(job, self.silo.gradient_fraction_bits)
-        self.trained_silo_size = 0 if job.model.freeze_silo else self.silo.layout.size
+        is_frozen = job.model.freeze_silo or job.training.is_evaluation
+        self.trained_silo_size = 0 if is_frozen else self.silo.layout.size
         """The number of silo weights that a step updates, which is the size of its silo sum."""
         self.trains_silo_weights = self.trained_silo_size > 0
         """If false, no silo gets a cut gradient, a summed gradient or a clip factor."""
@@ -98,11 +101,15 @@ class SplitModel:
         can_hide = self.has_server_layers and not self.trains_silo_weights
         if can_hide and isinstance(loss, SharedLossSpec):
             self.shared_loss = create_shared_loss(self.server, loss) if has_integer_loss else None
-            self.is_private = job.training.export_interval is None
+            self.is_private = job.training.export_interval is None or job.training.is_evaluation
         self.hides_logits = self.is_private and (has_integer_loss or not job.validation.interval)
         """Whether a validation runs on shares."""
         self.refined_class_count = 0 if self.hides_logits else count_refined_classes(job)
-        self.server_state_shape = (self.server.optimizer.slot_count, self.server.layout.size)
+        slot_count = self.server.optimizer.slot_count
+        self.server_state_shape = (slot_count + count_best_rows(job), self.server.layout.size)
+        exports_state = job.get_rules().exports_optimizer_state and not job.training.is_evaluation
+        self.export_row_count = slot_count if exports_state else WEIGHT_ROW_COUNT
+        """The rows of the server state in an export. Those after the weights are sealed."""
         can_fuse = job.mode == "secure" and (self.trains_silo_weights or self.shared_loss)
         uses_fusing = self.server.plan.requires_fusing or (prefers_fusing and can_fuse)
         self.fused = fuse_layers(self.server.plan) if uses_fusing else None
@@ -191,8 +198,10 @@ class SplitModel:
             case "checkpoint":
                 sizes[Sum.SILO] = self.silo_optimizer.slot_count * self.trained_silo_size
                 sizes[Sum.SILO] += STOPPING_WORDS
+                if self.job.validation.release_best:
+                    sizes[Sum.SILO] += self.trained_silo_size + count_header_words(self.job)
             case "export":  # A silo that skips this step can still build the model.
-                sizes[Sum.SILO] = self.silo.layout.size
+                sizes[Sum.SILO] = self.silo.layout.size + count_header_words(self.job)
         return {name: size for name, size in sorted(sizes.items()) if size}
 
     def list_parts(self, kind: str, name: Sum) -> list[SumPart]:

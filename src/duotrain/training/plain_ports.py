@@ -12,14 +12,15 @@ from duotrain.ring.prg import Seed, Stream
 from duotrain.ring.types import Words
 from duotrain.training.model import SILO_TERM_SUMS, SplitModel, Sum
 from duotrain.training.programs import (
+    DealerInput,
     Input,
     Intermediate,
     Output,
     TaskContext,
     check_verdict,
     compute_silo_squares,
+    find_dealer_input,
     list_parameter_tasks,
-    takes_dealer_input,
 )
 
 SumRows = Callable[[Sequence[Words]], Iterable[Mapping[Sum, Words]]]
@@ -55,10 +56,11 @@ class PlainPort:
         self._weights: list[Words] = []
         self._outputs: dict[str, Words] = {"state": stored["state"]}
 
-    async def run_tasks(self, step: int) -> None:
-        """Run the pass, or raise RangeError."""
+    async def run_tasks(self, step: int, is_best: bool = True) -> None:
+        """Run the pass, or raise RangeError. is_best is the input of `select_best_rows`."""
         for task in list_parameter_tasks(self._model, self._kind):
-            owner = self._own_silo_squares() if takes_dealer_input(self._model, task) else None
+            input_name = find_dealer_input(self._model, self._kind, step, task)
+            owner = self._own_input(input_name, is_best) if input_name else None
             context = TaskContext(self._model, self._kind, step, task.part_index)
             await task.program(context, PlainEngine(owner), self)
         self._add_rows()
@@ -71,6 +73,8 @@ class PlainPort:
         if self._kind == "validation":
             summary = self._outputs["moments"]
             return np.append(summary, self._outputs.get("numerators", summary[:0]))
+        if self._kind == "export":
+            return self._outputs.get("export", np.empty(0, np.int64)).ravel()
         factor = self._outputs.get("clip_factor") if self._model.releases_clip_factor else None
         return self._sums[Sum.SILO] if factor is None else np.append(self._sums[Sum.SILO], factor)
 
@@ -131,6 +135,9 @@ class PlainPort:
         parts = np.split(total[:-1], np.cumsum(list(map(len, sums[:-1]))))
         self._sums.update(zip(SILO_TERM_SUMS, parts, strict=True))
 
-    def _own_silo_squares(self) -> Owner:
-        self._add_rows()
-        yield [compute_silo_squares(self._model, self._sums[Sum.SILO])]
+    def _own_input(self, name: DealerInput, is_best: bool) -> Owner:
+        if name == "is_best":
+            yield [np.array([is_best], np.int64)]
+        else:
+            self._add_rows()
+            yield [compute_silo_squares(self._model, self._sums[Sum.SILO])]

@@ -1,6 +1,6 @@
 """The programs on parameters and batch sums, and the tasks that run them.
 
-A participating silo deals for each task. Only the clip factor takes an input from it, so nearly
+A participating silo deals for each task. Few tasks take a `DealerInput` from it, so nearly
 all of this material can be sent before the attempt starts.
 """
 
@@ -15,10 +15,11 @@ from duotrain.errors import RangeError
 from duotrain.mpc.engine import Engine, Shape, T
 from duotrain.nn.metrics import get_limb_layout
 from duotrain.nn.optimizers.clipping import GradientClipper
-from duotrain.nn.optimizers.server import PartialUpdate
+from duotrain.nn.optimizers.server import WEIGHT_ROW_COUNT, PartialUpdate
 from duotrain.nn.reduced_summary import reduce_histogram
 from duotrain.nn.sub_bins import reduce_sub_bins
 from duotrain.ring.types import Words
+from duotrain.training.best_validation import is_selection_due, select_best_rows
 from duotrain.training.model import SplitModel, Sum
 from duotrain.training.setup_results import reduce_setup_sum
 from duotrain.training.setup_sums import propagate_carries
@@ -27,6 +28,7 @@ Intermediate = Literal["masked_weights", "expanded_gradient"]
 """A value of a step's task that the next update reuses. Only the workers' cache holds it."""
 Input = Literal["state", "gradient", "clip_factor", Intermediate]
 Output = Literal["state", "export", "verdict", "clip_factor", "moments", "numerators"]
+DealerInput = Literal["silo_squares", "is_best"]
 
 UPDATE_KINDS = ("step", "validation", "export")
 """The attempts that need the server weights, and so apply the newest step's gradient."""
@@ -70,13 +72,14 @@ class ParameterTask(NamedTuple):
 
 
 class TaskContext(NamedTuple):
-    """step is that of the attempt's record. See `messages.Attempt` for is_step_cached."""
+    """step is that of the attempt's record. See `messages.Attempt` for the last two."""
 
     model: SplitModel
     kind: str
     step: int
     part_index: int
     is_step_cached: bool = False
+    state_shift: int | None = None
 
 
 def get_cached_name(model: SplitModel) -> Intermediate | None:
@@ -95,7 +98,7 @@ async def run_shard(context: TaskContext, engine: Engine[T], port: ParameterPort
     model, kind = context.model, context.kind
     server, fused, shard = model.server, model.fused, model.shards[context.part_index]
     if kind == "export":
-        port.store("export", server.get_exported_rows(await update_state(context, engine, port)))
+        port.store("export", await _select_exported_rows(context, engine, port))
         return
     weights = await _publish_update(context, engine, port)
     squares, indexes = await server.weight_checks.sum_squares(engine, shard.blocks, weights)
@@ -115,6 +118,16 @@ async def run_shard(context: TaskContext, engine: Engine[T], port: ParameterPort
     if server.sum_guards:
         term = await server.measure_gradient_sum(engine, gradient.reshape((1, -1)))
         port.add_term(Sum.GRADIENT_SQUARES, await engine.absorb_offset(term))
+
+
+async def _select_exported_rows(
+    context: TaskContext, engine: Engine[T], port: ParameterPort[T]
+) -> T:
+    """The coordinators seal the rows after the weights, which would reveal gradients."""
+    state = await update_state(context, engine, port)
+    weight_rows = state[-WEIGHT_ROW_COUNT:] if context.model.job.validation.release_best else state
+    slots = state[WEIGHT_ROW_COUNT : context.model.export_row_count]
+    return engine.concatenate([weight_rows[:WEIGHT_ROW_COUNT], slots])
 
 
 async def _publish_update(context: TaskContext, engine: Engine[T], port: ParameterPort[T]) -> T:
@@ -144,9 +157,8 @@ async def _start_update(
 ) -> PartialUpdate[T]:
     model, step = context.model, context.step - (context.kind == "step")
     optimizer, size = model.server.optimizer, model.shards[context.part_index].size
-    state = await port.load("state", (optimizer.slot_count, size))
-    if not step:
-        return PartialUpdate(state[0], functools.partial(engine.absorb_offset, state))
+    rows = await port.load("state", (model.server_state_shape[0], size))
+    state = rows[: optimizer.slot_count]
     cached_name = get_cached_name(model) if context.is_step_cached else None
 
     async def load_gradient() -> T:
@@ -157,7 +169,21 @@ async def _start_update(
         return await model.fused.expand_terms(engine, weights, terms)
 
     factor = None if model.clipper is None else functools.partial(port.load, "clip_factor", (1,))
-    return await optimizer.start_update(engine, state, load_gradient, step, factor)
+    if step:
+        update = await optimizer.start_update(engine, state, load_gradient, step, factor)
+    else:
+        rescale = functools.partial(optimizer.rescale_state, engine, state, context.state_shift)
+        update = PartialUpdate(state[0], rescale)
+
+    async def append_best_rows() -> T:
+        new_state, best_rows = await update.compute_state(), rows[optimizer.slot_count :]
+        if is_selection_due(model.job, context.kind, context.step):
+            best_rows = await select_best_rows(engine, new_state[:WEIGHT_ROW_COUNT], best_rows)
+        return engine.concatenate([new_state, best_rows])
+
+    if model.job.validation.release_best:
+        return PartialUpdate(update.weights, append_best_rows)
+    return update
 
 
 async def check_ranges(context: TaskContext, engine: Engine[T], port: ParameterPort[T]) -> None:
@@ -216,8 +242,14 @@ def takes_silo_squares(model: SplitModel) -> bool:
     return model.has_final_plans and model.trains_silo_weights
 
 
-def takes_dealer_input(model: SplitModel, task: ParameterTask) -> bool:
-    return task.program is compute_clip_factor and takes_silo_squares(model)
+def find_dealer_input(
+    model: SplitModel, kind: str, step: int, task: ParameterTask
+) -> DealerInput | None:
+    if task.program is compute_clip_factor and takes_silo_squares(model):
+        return "silo_squares"
+    if task.program is run_shard and is_selection_due(model.job, kind, step):
+        return "is_best"
+    return None
 
 
 def compute_silo_squares(model: SplitModel, silo_sum: Words) -> Words:
@@ -245,7 +277,10 @@ async def finish_summary(context: TaskContext, engine: Engine[T], port: Paramete
     limbs = (await propagate_carries(engine, limbs.T, limb_bits)).T.reshape((-1,))
     counts = part[sum_count * limb_count :]
     if model.hides_logits and counts.shape[0]:
-        counts = await engine.absorb_offset(await reduce_histogram(engine, model.job, counts))
+        # An evaluation can be repeated with any model, so even coarse bins would locate a row.
+        has_curve = bool(context.step) or model.job.model.warm_start is None
+        reduced = await reduce_histogram(engine, model.job, counts, has_curve)
+        counts = await engine.absorb_offset(reduced)
     port.store("moments", engine.concatenate([limbs, counts]))
 
 

@@ -91,7 +91,7 @@ class ReleasedScores:
         for index in range(self._job.get_output_width()):
             scores = np.concatenate([array[:, index] for array in self._score_arrays])
             is_positive = labels == index if has_classes else labels > 0
-            curve = _build_exact_curve(scores, is_positive.astype(np.int64))
+            curve = build_exact_curve(scores, is_positive.astype(np.int64))
             if curve.has_both_classes:
                 class_values.append(curve.compute_metrics(self._job.validation.false_positive_rate))
         return average_classes(RANKING_METRIC_NAMES, class_values)
@@ -110,7 +110,7 @@ def format_margin_warning(metrics: Mapping[str, float]) -> str | None:
     )
 
 
-def _build_exact_curve(scores: Floats, is_positive: Words) -> RankingCurve:
+def build_exact_curve(scores: Floats, is_positive: Words) -> RankingCurve:
     """Return the curve of a histogram with one bin per distinct score."""
     values, indexes = np.unique(scores, return_inverse=True)
     histogram = np.bincount(indexes + len(values) * is_positive, minlength=2 * len(values))

@@ -25,6 +25,7 @@ from duotrain.data.statistics import (
     mark_untrained_columns,
 )
 from duotrain.data.weight_totals import WeightTotals
+from duotrain.errors import ConfigError
 from duotrain.mpc.engine import Engine, T
 from duotrain.ring.types import Words
 from duotrain.training.setup_sums import normalize_moments
@@ -68,6 +69,9 @@ async def reduce_setup_sum(engine: Engine[T], job: Job, summed_terms: T) -> T:
 def decode_statistics(job: Job, released: Words, earlier: Statistics | None) -> Statistics:
     """`earlier` is from the warm-start file. A column is untrained if no run had values of it."""
     span = _get_flag_span(job)
+    if earlier is not None and job.training.is_evaluation:
+        _check_new_rows(job, released, earlier)
+        return earlier
     statistics = earlier or compute_statistics(job, released[: span.start])
     # A silo loads its snapshot before it knows the run's version, so the size may differ.
     if job.setup_version < 3 or len(released) != count_setup_words(job):
@@ -79,7 +83,21 @@ def decode_statistics(job: Job, released: Words, earlier: Statistics | None) -> 
         if not is_populated and (earlier is None or name in (earlier.untrained_columns or ()))
     )
     statistics = mark_untrained_columns(job, statistics, untrained_columns)
-    return replace(statistics, row_fingerprint=decode_fingerprint(job, released))
+    return replace(
+        statistics,
+        row_fingerprint=decode_fingerprint(job, released),
+        earlier_fingerprints=earlier.list_fingerprints() if earlier else (),
+    )
+
+
+def _check_new_rows(job: Job, released: Words, earlier: Statistics) -> None:
+    is_trained = decode_fingerprint(job, released) in earlier.list_fingerprints()
+    if is_trained and job.data.validation_fraction == 1:
+        raise ConfigError(
+            "data.validation_fraction = 1 evaluates every row, but model.warm_start was trained "
+            "on these data files; start a new run with files of new rows, or with the "
+            "data.validation_fraction of training"
+        )
 
 
 def decode_weight_totals(job: Job, released: Words) -> WeightTotals | None:

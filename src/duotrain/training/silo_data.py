@@ -1,7 +1,7 @@
 """One silo's training file and optional validation file, addressed as one table."""
 
 import hashlib
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -19,6 +19,9 @@ from duotrain.data.table import Table, open_table, scan_table
 from duotrain.errors import DataError
 from duotrain.ring.types import Words
 from duotrain.training.silo_profile import SiloProfile, create_silo_profile
+from duotrain.training.topology import split_chunks
+
+_SCORING_ROW_COUNT = 512
 
 
 class Chunk(NamedTuple):
@@ -116,6 +119,14 @@ class SiloData:
         held_out = self.holdout.list_held_out_rows(), stream.list_skipped_rows(silo_index)
         end = sum(table.row_count for table in self._tables)
         return np.concatenate([*held_out, np.arange(self._tables[0].row_count, end)])
+
+    def list_paths(self) -> list[Path]:
+        return [path for _, path, _ in self._files]
+
+    def iterate_chunks(self, local_indexes: Words) -> Iterator[Chunk]:
+        """Yield chunks whose activations stay in the processor's cache."""
+        for span in split_chunks(len(local_indexes), _SCORING_ROW_COUNT):
+            yield self.read_chunk(local_indexes[span], 0)
 
     def read_chunk(self, local_indexes: Words, global_offset: int) -> Chunk:
         if len(self._tables) == 1:

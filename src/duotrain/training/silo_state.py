@@ -1,5 +1,6 @@
 """The state that every silo derives from the log, and the model's initial and released weights."""
 
+import dataclasses
 import functools
 from collections.abc import Mapping, Sequence
 from pathlib import Path
@@ -21,10 +22,20 @@ from duotrain.model_file import (
 )
 from duotrain.nn.early_stopping import create_early_stopping_state, update_early_stopping
 from duotrain.nn.metrics import compute_metrics
+from duotrain.nn.optimizers.server import WEIGHT_ROW_COUNT
 from duotrain.nn.pytorch.inspection import find_module_refusal
+from duotrain.ring.lazy_words import LazyWords, iterate_spans
 from duotrain.ring.types import Floats, Words
+from duotrain.training.best_validation import Candidate, count_best_rows
+from duotrain.training.continuation import (
+    Continuation,
+    encode_training_state,
+    find_roster_refusal,
+    read_continuation,
+)
 from duotrain.training.model import STOPPING_WORDS, SplitModel
 from duotrain.training.run_layout import RunLayout
+from duotrain.training.sealed_state import NO_SEAL, Seal
 from duotrain.training.setup_results import (
     create_setup_term,
     decode_statistics,
@@ -47,6 +58,7 @@ class SiloState:
         tensors = read_warm_start(job, shapes)
         self.warm_start_digest = compute_model_digest(tensors).encode()
         self._warm_statistics: Statistics | None = None
+        continuation: Continuation | None = None
         self.model_refusal = model.server.resolution_refusal if is_fixed_point else None
         """Why no run may start with this job and warm start. One that has begun still resumes."""
         self.module_refusal = find_module_refusal(job)
@@ -62,7 +74,12 @@ class SiloState:
                 self.warm_start_digest += msgspec.msgpack.encode(
                     (job.category_version, statistics.untrained_columns, statistics.row_fingerprint)
                 )
+            if statistics.earlier_fingerprints:
+                self.warm_start_digest += msgspec.msgpack.encode(statistics.earlier_fingerprints)
             silo_weights, server_weights = (layout.from_tensors(tensors) for layout in layouts)
+            if job.training.is_continuation:
+                continuation = read_continuation(model, earlier_model, server_weights)
+                self.warm_start_digest += continuation.digest.encode()
         else:
             silo_weights = model.silo.create_initial_weights()
             server_weights = model.server.layout.create_initial_weights(job.seed)
@@ -76,6 +93,13 @@ class SiloState:
         self._initial_server_weights = server_weights
         trained_weights, self._frozen_weights = np.split(silo_weights, [model.trained_silo_size])
         self._optimizer_state = model.silo_optimizer.create_state(trained_weights)
+        self._continued_server_state = continuation.server_state if continuation else None
+        self.origin = continuation.origin if continuation else None
+        if continuation:
+            self._optimizer_state[1:] = continuation.silo_slots
+        self.best = Candidate(0, {}, np.zeros(trained_weights.size * bool(count_best_rows(job))))
+        """With `release_best`, the best validation at the job's interval."""
+        self._exported_candidate: Candidate | None = None
         self.step = 0
         """The last step that the weights include."""
         self._next_state = np.empty_like(self._optimizer_state)
@@ -95,6 +119,8 @@ class SiloState:
         job = self._model.job
         self.split = resolve_split(job, row_counts, self.earlier_history)
         self._row_counts = row_counts
+        if self.origin is not None and not self.model_refusal:
+            self.model_refusal = find_roster_refusal(job, self.origin.seal, row_counts)
         table_sizes = list(row_counts.values())
         return RunLayout(job, table_sizes, worker_count, self.split.segments, held_out_counts)
 
@@ -104,7 +130,10 @@ class SiloState:
 
     def create_server_state(self) -> Words:
         """A silo shares the initial server state, so a warm start stays hidden from the servers."""
-        return self._model.server.create_state(self._initial_server_weights)
+        state = self._continued_server_state
+        if state is None:
+            state = self._model.server.create_state(self._initial_server_weights)
+        return np.pad(state, ((0, count_best_rows(self._model.job)), (0, 0)))
 
     def check_step(self, expected_step: int) -> None:
         """Call before each use of the weights. A position in the log does not imply their step."""
@@ -147,6 +176,7 @@ class SiloState:
         else:
             self._update_state(released, step, self._optimizer_state, None)
         self.step, self._prepared_sum, self.metrics = step, None, {}
+        self._exported_candidate = None
 
     def _update_state(
         self, released: Words, step: int, next_state: Floats, weights: Words | None
@@ -161,52 +191,108 @@ class SiloState:
         """Only validations at the job's interval count, so where a run pauses changes nothing."""
         job = self._model.job
         self.metrics = compute_metrics(job, summary)
-        if job.validation.interval and step and step % job.validation.interval == 0:
+        if job.validation.is_interval_step(step):
+            if self.best.is_exceeded_by(job, self.metrics):
+                self.best = Candidate(step, self.metrics, self._optimizer_state[0].copy())
             self._stopping_state, self.has_stopped = update_early_stopping(
                 job, self._stopping_state, self.metrics
             )
 
+    def apply_export(self) -> None:
+        """If the loss runs on shares, a step's further exports repeat the weights of its first."""
+        if self._model.shared_loss is not None:
+            self._exported_candidate = self.select_release(self.step)
+
+    def select_release(self, step: int) -> Candidate:
+        """Return what an export at the current step has. The last validation competes too."""
+        if self._exported_candidate is not None:
+            return self._exported_candidate
+        if self.best.step in (0, step) or self.best.is_exceeded_by(self._model.job, self.metrics):
+            return Candidate(step, {}, self._optimizer_state[0])
+        return self.best
+
+    def selects_current_weights(self, kind: str, step: int) -> bool:
+        """Return the dealer's input to `select_best_rows`, in the attempt at this record."""
+        if kind == "export":
+            return self.select_release(step).step == step
+        return self.best.step == step - 1
+
     def create_checkpoint(self) -> Words:
-        parts = self._optimizer_state.ravel(), self._stopping_state, [float(self.has_stopped)]
-        return np.concatenate(parts).view(np.int64)
+        parts = [
+            self._optimizer_state.ravel(),
+            self._stopping_state,
+            np.array([self.has_stopped], float),
+        ]
+        if self._model.job.validation.release_best:
+            parts.insert(1, self.best.encode_words())
+        return np.concatenate([part.view(np.int64) for part in parts])
 
     def load_checkpoint(self, checkpoint: Words, step: int) -> None:
         values: Floats = checkpoint.view(np.float64)
-        self._optimizer_state[:] = values[:-STOPPING_WORDS].reshape(self._optimizer_state.shape)
+        size = len(values) - STOPPING_WORDS
+        if self._model.job.validation.release_best:
+            size = self._optimizer_state.size
+            self.best = Candidate.decode_words(checkpoint[size:-STOPPING_WORDS])
+        self._optimizer_state[:] = values[:size].reshape(self._optimizer_state.shape)
         self._stopping_state = values[-STOPPING_WORDS:-1].copy()
         self.has_stopped = bool(values[-1])
         self.step, self._prepared_sum, self.metrics = step, None, {}
+        self._exported_candidate = None
 
     def export_weights(self) -> Words:
-        """Return the silo weights, with which an export's payload begins."""
-        return np.append(self._optimizer_state[0], self._frozen_weights).view(np.int64)
+        """Return the silo weights and any `Candidate` header, which begin an export's payload."""
+        candidate = self.select_release(self.step)
+        weights = np.append(candidate.silo_weights, self._frozen_weights)
+        if self._model.job.validation.release_best:
+            return candidate._replace(silo_weights=weights).encode_words()
+        return weights.view(np.int64)
 
     def write_outputs(self, directory: Path, exported: Words, step: int) -> dict[str, object]:
-        """Write the current silo weights and metrics, with the exported server weights."""
+        """Write the current silo weights and metrics, with an unsealed exported server state."""
         self.check_step(step)
-        return self.write_export(directory, self.export_weights(), exported, step, self.metrics)
+        weights = self.export_weights()
+        return self.write_export(directory, weights, exported, step, self.metrics, seal=NO_SEAL)
 
     def write_export(
         self,
         directory: Path,
         weights: Words,
-        exported: Words,
+        exported: Words | LazyWords,
         step: int,
         metrics: dict[str, float],
         rules: RunRules | None = None,
+        seal: Seal | None = None,
     ) -> dict[str, object]:
-        """Write the model and the result file, and return the result."""
-        model = self.decode_export(weights, exported, step, rules)
-        return write_outputs(
-            directory, model.job, model.tensors, model.statistics, step, metrics, self.split.history
-        )
+        """Write the output files, and return the result. metrics are those of `step`.
+
+        Pass the export's seal if this state is that of the export, for the continuation file.
+        """
+        model, state = self.decode_export(weights, exported, step, rules), None
+        job = self._model.job
+        if model.best_step not in (None, step):  # The optimizers' state belongs to later weights.
+            metrics = Candidate.decode_words(weights).metrics
+        elif seal and job.get_rules().exports_optimizer_state and not job.training.is_evaluation:
+            state = encode_training_state(self._model, self._optimizer_state, exported, seal)
+        model = dataclasses.replace(model, split_history=self.split.history)
+        return write_outputs(directory, model, metrics, state)
 
     def decode_export(
-        self, weights: Words, exported: Words, step: int, rules: RunRules | None
+        self, weights: Words, exported: Words | LazyWords, step: int, rules: RunRules | None
     ) -> Model:
-        silo, server = self._model.silo, self._model.server
-        server_weights = server.decode_exported(exported)
-        tensors = silo.layout.to_tensors(weights.view(np.float64))
-        tensors |= server.layout.to_tensors(server_weights)
         job = self._model.job if rules is None else self._model.job.replace_rules(rules)
-        return Model(job, tensors, self.statistics, step)
+        best_step, silo_weights = None, weights.view(np.float64)
+        if job.validation.release_best:
+            best_step, _, silo_weights = Candidate.decode_words(weights)
+        tensors = self._model.silo.layout.to_tensors(silo_weights)
+        tensors |= self._model.server.layout.get_views(self._decode_server_weights(exported))
+        return Model(job, tensors, self.statistics, step, best_step=best_step)
+
+    def _decode_server_weights(self, exported: Words | LazyWords) -> Floats:
+        if self._model.job.training.is_evaluation:  # It reports the digest of its input.
+            return self._initial_server_weights
+        weights = np.empty(size := self._model.server.layout.size)
+        for span in iterate_spans(size):
+            starts = range(0, WEIGHT_ROW_COUNT * size, size)
+            rows = [exported[start + span.start : start + span.stop] for start in starts]
+            weights[span] = self._model.server.optimizer.decode_weights(np.array(rows))
+        return weights

@@ -72,7 +72,7 @@ def _compute_chunk_gradient(model: SplitModel, chunk: Chunk, logits: Floats) -> 
 
 
 def draw_dither(model: SplitModel, chunk: Chunk, step: int, column_count: int) -> Floats:
-    key = derive_key(model.job.seed, "dither", step)
+    key = derive_key(model.job.seed, "dither", model.job.training.get_total_step(step))
     return draw_row_uniforms(key, chunk.indexes, column_count)
 
 

@@ -20,7 +20,8 @@ from duotrain.config.job import (
 )
 from duotrain.data.statistics import Statistics
 from duotrain.errors import ConfigError
-from duotrain.model_file import MODEL_FILE_NAME, Model, read_model
+from duotrain.model_file import CONTINUATION_FILE_NAME, MODEL_FILE_NAME, Model, read_model
+from duotrain.nn.added_categories import extend_tensors
 from duotrain.nn.module_fingerprint import compute_module_fingerprint, matches_module_fingerprint
 from duotrain.nn.unchanged_weights import find_unchanged_columns, warn_about_undetected_columns
 from duotrain.ring.types import Floats
@@ -31,7 +32,8 @@ def check_output_directories(job: Job, output_directories: Iterable[Path]) -> No
     if job.model.warm_start is None:
         return
     for directory in output_directories:
-        if (directory / MODEL_FILE_NAME).resolve() == Path(job.model.warm_start).resolve():
+        paths = {(directory / name).resolve() for name in (MODEL_FILE_NAME, CONTINUATION_FILE_NAME)}
+        if Path(job.model.warm_start).resolve() in paths:
             raise ConfigError(
                 f"model.warm_start: the run would replace {job.model.warm_start}, which it needs "
                 f"to resume; copy the file out of {directory} and name the copy in the job, or "
@@ -46,7 +48,8 @@ def read_warm_start(job: Job, shapes: Mapping[str, tuple[int, ...]]) -> dict[str
     path = Path(job.model.warm_start)
     model = read_model(path)
     for key in ("numeric", "log1p", "standardize", "bins", "categorical"):
-        if getattr(model.job.data, key) != getattr(job.data, key):
+        attribute = "input_names" if key == "categorical" else key
+        if getattr(model.job.data, attribute) != getattr(job.data, attribute):
             raise ConfigError(
                 f"model.warm_start: {path} was trained with a different data.{key}; "
                 "declare the same input columns in the same order"
@@ -57,12 +60,14 @@ def read_warm_start(job: Job, shapes: Mapping[str, tuple[int, ...]]) -> dict[str
             f"model.warm_start: {path} predicts on another scale; in model.loss, set "
             f"target_mean = {trained_loss.target_mean} and target_std = {trained_loss.target_std}"
         )
-    tensors = _rename_tensors(job, model)
+    tensors = rename_tensors(job, model)
     if unused_names := sorted(tensors.keys() - shapes.keys()):
         raise ConfigError(
             f"model.warm_start: the job has no layer for {unused_names[0]} of {path}; "
             "declare the same layers"
         )
+    if tensors.keys() == shapes.keys():
+        tensors = extend_tensors(model.job, job, tensors)
     for name, shape in shapes.items():
         found = tensors[name].shape if name in tensors else "no such tensor"
         if (found or (1,)) != shape:  # A scalar has either shape.
@@ -104,13 +109,20 @@ def find_holdout_refusal(job: Job, model: Model) -> str | None:
     Each run of a chain of warm starts has passed this test, so the newest file decides.
     """
     spec, trained_spec = job.data, model.job.data
-    if not spec.validation_fraction or not job.get_rules().hashes_holdout:
-        return None
+    if spec.validation_fraction in (0, 1) or not job.get_rules().hashes_holdout:
+        return None  # With 1, the setup compares the rows' fingerprint with those of training.
     remedy = "set data.validation_fraction = 0 and give the silos validation files of new rows"
+    if job.training.is_evaluation:
+        remedy = "give the silos only new rows and set data.validation_fraction = 1"
     if not model.job.get_rules().hashes_holdout:
         reason = "the file's run began before release 0.3.0 and did not hold out rows by their hash"
     elif not trained_spec.validation_fraction:
         reason = "the file's run held out no rows"
+    elif trained_spec.validation_fraction == 1:
+        reason = "the file is the output of an evaluation"
+        remedy = f"name the file that it evaluated, or {remedy}"
+    elif spec.categorical != trained_spec.categorical and not spec.split_key:
+        reason = "a row's key has its category indexes, which the changed values alter"
     elif spec.split_key != trained_spec.split_key:
         key = trained_spec.split_key
         reason = f"the file's run held out rows by {repr(key) if key else 'their inputs'}"
@@ -167,7 +179,7 @@ def _find_moved_layers(job: Job, model: Model) -> dict[str, str]:
     return dict(zip(old_layers, new_layers, strict=False))
 
 
-def _rename_tensors(job: Job, model: Model) -> dict[str, Floats]:
+def rename_tensors(job: Job, model: Model) -> dict[str, Floats]:
     """A tensor's name has its layer's index, which an added or removed dropout layer changes."""
     prefixes = _find_moved_layers(job, model)
 

@@ -157,7 +157,9 @@ class VerifyingBank:
             session = self._session = Session(consortium, name, self._head.record_hash)
             steps = self._snapshots.list_steps()
             has_result = self._result.state != "incomplete"
-            task = asyncio.create_task(session.serve_connections(endpoint, steps, has_result))
+            task = asyncio.create_task(
+                session.serve_connections(endpoint, steps, has_result, replay.seal)
+            )
             try:
                 with contextlib.suppress(ConnectionClosed):
                     await self._run_attempt(replay, session, await session.wait_for_start(steps))
@@ -227,6 +229,7 @@ class VerifyingBank:
             options.state_directory,
             self._process_count,
             self._report_step,
+            state.origin.seal if state.origin else None,
         )
 
     def _report_step(self, step: int) -> None:

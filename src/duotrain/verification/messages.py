@@ -11,6 +11,7 @@ import msgspec
 from duotrain.protocol import messages
 from duotrain.protocol.messages import BaseMessage
 from duotrain.ring.prg import SEED_BYTES
+from duotrain.training.sealed_state import Seal
 
 Key = Annotated[bytes, msgspec.Meta(min_length=SEED_BYTES, max_length=SEED_BYTES)]
 Count = Annotated[int, msgspec.Meta(ge=0, lt=2**40)]
@@ -36,6 +37,8 @@ class SessionHello(BaseMessage, frozen=True):
     head_hash: bytes
     snapshot_steps: list[Count]
     has_result: bool
+    seal: Seal | None = None
+    """That of the warm-start file, in a continued run."""
 
 
 class ServerHello(BaseMessage, frozen=True):
@@ -53,6 +56,8 @@ class AttemptStart(BaseMessage, frozen=True):
 
     key: Key
     snapshot_step: Count
+    unsealing_seed: Key | None = None
+    """Sent only if every bank has presented the same seal."""
 
 
 class TermHalf(BaseMessage, frozen=True):

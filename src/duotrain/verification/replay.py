@@ -20,6 +20,7 @@ from duotrain.mpc.plain import run_immediately
 from duotrain.reference import MAX_THREAD_COUNT, CentralRun, RemoteSilos, follow_schedule
 from duotrain.resources import get_core_count
 from duotrain.training.row_pool import RowPool, choose_process_count
+from duotrain.training.sealed_state import Seal
 from duotrain.training.silo_data import SiloData
 from duotrain.verification.chain import Chain
 from duotrain.verification.comparison import find_differing_columns
@@ -39,6 +40,8 @@ class Outputs(NamedTuple):
         model, expected = self.model, replayed.model
         if model.step != expected.step:
             return f"the model is of step {model.step}, and the replay ends at step {expected.step}"
+        if model.best_step != expected.best_step:
+            return f"the best step is {model.best_step}, and the replay's is {expected.best_step}"
         if compute_model_digest(model.tensors) != compute_model_digest(expected.tensors):
             return f"the weights after step {model.step} differ from the replay's"
         if columns := find_differing_columns(model, expected):
@@ -68,6 +71,7 @@ class Replay:
     directory: Path
     process_count: int | None
     on_step: Callable[[int], None]
+    seal: Seal | None = None
 
     def run_attempt(self, session: Session, snapshot_step: int) -> Outputs:
         """Replay the chain from the snapshot. This blocks, so call it in a thread."""
@@ -75,7 +79,7 @@ class Replay:
         with contextlib.ExitStack() as resources:
             thread_count = min(self.process_count or MAX_THREAD_COUNT, get_core_count())
             executor = resources.enter_context(ThreadPoolExecutor(thread_count))
-            remote_silos = RemoteSilos(names, session.add_terms)
+            remote_silos = RemoteSilos(names, session.add_terms, session.unsealing_seeds)
             run = CentralRun(self.job, {self.silo_name: self.data}, executor, remote_silos)
             if process_count := self._choose_process_count(run):
                 run.row_pool = RowPool(run.model, process_count)

@@ -15,6 +15,7 @@ from duotrain.monitoring.monitor import Monitor
 from duotrain.net.connection import Connection
 from duotrain.net.endpoint import Endpoint
 from duotrain.protocol.messages import Finish
+from duotrain.ring.prg import Seed
 from duotrain.ring.types import Words
 from duotrain.runtime.links import ExclusiveLink, open_endpoint, refuse_message
 from duotrain.runtime.options import NodeOptions
@@ -175,7 +176,23 @@ class VerifyingServer:
             self._announced_attempt_id = attempt_id
             peer.send(messages.SessionsReady(attempt_id))
         if attempt_id == self._peer_attempt_id:
-            self._attempt = ServerAttempt(attempt_id, banks, peer)
+            try:
+                self._attempt = ServerAttempt(
+                    attempt_id, banks, peer, self._find_unsealing_seed(banks)
+                )
+            except HaltError as error:
+                self._end_run(str(error))
+
+    def _find_unsealing_seed(self, banks: dict[str, Connection]) -> Seed | None:
+        """One bank alone must not obtain the seed of another run's state."""
+        seal, *others = {connection.hello.seal for connection in banks.values()}
+        if others:
+            raise HaltError("the banks have different warm-start files; give each the run's file")
+        if seal is None or not self._options.job.training.is_continuation:
+            return None
+        storage_key = self._options.identity.storage_key
+        seed: Seed | None = seal.find_unsealing_seed(storage_key, self._server_index, banks)
+        return seed
 
     def _end_run(self, reason: str | None) -> None:
         """Tell every connected party. The first call's reason counts."""

@@ -23,7 +23,11 @@ class ServerAttempt:
     """Every sum has a term of every bank, so the sum of the pads isolates no bank."""
 
     def __init__(
-        self, attempt_id: bytes, banks: Mapping[str, Connection], peer: Connection
+        self,
+        attempt_id: bytes,
+        banks: Mapping[str, Connection],
+        peer: Connection,
+        unsealing_seed: Seed | None = None,
     ) -> None:
         self.id = attempt_id
         self.banks = banks
@@ -33,7 +37,9 @@ class ServerAttempt:
         self._sum_index = 0
         self._sum: _OpenSum | None = None
         snapshot_steps = set.intersection(*({0, *hello.snapshot_steps} for hello in hellos))
-        start = messages.AttemptStart(Seed.generate().key, max(snapshot_steps))
+        start = messages.AttemptStart(
+            Seed.generate().key, max(snapshot_steps), unsealing_seed.key if unsealing_seed else None
+        )
         for connection in banks.values():
             connection.send(start)
 

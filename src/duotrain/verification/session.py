@@ -14,6 +14,7 @@ from duotrain.net.errors import ConnectionClosed
 from duotrain.protocol.messages import Finish, Ping, Pong
 from duotrain.ring.prg import SEED_BYTES, Seed
 from duotrain.ring.types import Words
+from duotrain.training.sealed_state import Seal
 from duotrain.verification import messages
 from duotrain.verification.tags import TaggedSum, derive_attempt_key
 
@@ -34,6 +35,7 @@ class Session:
     def __init__(self, consortium: Consortium, silo_name: str, head_hash: bytes) -> None:
         self.connections: dict[str, Connection] = {}
         self.completed_step = 0
+        self.unsealing_seeds: list[Seed] = []
         self._servers = consortium.servers
         self._silo_index = [silo.name for silo in consortium.silos].index(silo_name)
         self._silo_count = len(consortium.silos)
@@ -46,14 +48,20 @@ class Session:
         self._sum_index = 0
 
     async def serve_connections(
-        self, endpoint: Endpoint, snapshot_steps: list[int], has_result: bool
+        self,
+        endpoint: Endpoint,
+        snapshot_steps: list[int],
+        has_result: bool,
+        seal: Seal | None = None,
     ) -> None:
         """Run until either connection ends. The session's other methods then raise the cause."""
         nonce = secrets.token_bytes(SEED_BYTES)
 
         async def serve_connection(index: int, server: Server) -> None:
             seed = self._pad_seeds[index].key
-            hello = messages.SessionHello(nonce, seed, self._head_hash, snapshot_steps, has_result)
+            hello = messages.SessionHello(
+                nonce, seed, self._head_hash, snapshot_steps, has_result, seal
+            )
             connection = await endpoint.connect(server.address, server.name, hello)
             self.connections[server.name] = connection
             while True:
@@ -88,6 +96,7 @@ class Session:
         if step != starts[1].snapshot_step or step not in (0, *snapshot_steps):
             raise HaltError("a server chose a snapshot that this bank lacks; verify again")
         self._attempt_key = derive_attempt_key([start.key for start in starts], self._head_hash)
+        self.unsealing_seeds = [Seed(key) for start in starts if (key := start.unsealing_seed)]
         return step
 
     def broadcast(self, message: messages.ResultStored) -> None:

@@ -63,7 +63,12 @@ class ParameterTaskRunner:
         pair = work.topology.owners[self._task.owner_index]
         engine, self._link = await create_engine(work, task_id, pair, FULL_RING)
         context = TaskContext(
-            work.model, attempt.kind, attempt.step, self._task.part_index, attempt.is_step_cached
+            work.model,
+            attempt.kind,
+            attempt.step,
+            self._task.part_index,
+            attempt.is_step_cached,
+            attempt.state_shift,
         )
         async with self._slot:
             if self._is_windowed:

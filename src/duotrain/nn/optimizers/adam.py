@@ -23,6 +23,7 @@ from duotrain.nn.optimizers.inverse_root import (
     fit_coefficients,
     list_exponents,
 )
+from duotrain.nn.optimizers.rescaling import clamp_magnitude, rescale_value
 from duotrain.nn.optimizers.rule import UpdateRule, sum_powers
 from duotrain.nn.optimizers.squares import (
     DECAY_BITS,
@@ -64,11 +65,12 @@ class FixedAdam:
         self._epsilon_scale = max(1 / self.resolution, 1 / rule.eps)
 
         gain = bound_bias_gain(rule)
-        ratio_bound = gain * bound_velocity_ratio(
+        self._velocity_ratio = bound_velocity_ratio(
             rule.momentum,
             2.0**-self._shift,
             1 - math.ceil(compute_decay_rate(self._decay)) / 2**DECAY_BITS,
         )
+        ratio_bound = gain * self._velocity_ratio
         rounding_bound = (1 + ratio_bound / 2) / (rule.eps * self._epsilon_scale)
         self.change_bound = MARGIN * rule.spec.lr * (ratio_bound + rounding_bound)
         self._fine_root_bits = COARSE_SHIFT + COARSE_BITS + get_bit_count(gain)
@@ -87,6 +89,16 @@ class FixedAdam:
         coarse_factor = math.ldexp(steady_rate / self._gradient_bound, COARSE_SHIFT + self._shift)
         eps_factor = steady_rate / (rule.eps * self._epsilon_scale)
         return min(fine_factor, coarse_factor) >= MIN_FACTOR and eps_factor >= MIN_EPS_FACTOR
+
+    async def rescale_slots(self, engine: Engine[T], slots: T, shift: int) -> list[T]:
+        """The results keep `change_bound` valid."""
+        rule, velocity = self._rule, slots[0]
+        if shift < 0:  # A finer unit magnifies the rounding errors, so subtract their bound.
+            error_bound = 1 / (1 - rule.momentum)
+            error_bound += self._velocity_ratio / math.sqrt(1 - rule.square_momentum)
+            velocity = velocity - await clamp_magnitude(engine, velocity, math.ceil(error_bound))
+        squares = await self._squares.rescale_words(engine, slots[1], slots[2], shift)
+        return [await rescale_value(engine, velocity, shift, self._velocity.bound), *squares]
 
     async def start_update(
         self, engine: Engine[T], slots: T, gradient: T, step: int, residual: Residual[T]

@@ -20,6 +20,7 @@ from duotrain.nn.optimizers.gradient import (
     get_excess_bits,
 )
 from duotrain.nn.optimizers.inverse_root import list_exponents
+from duotrain.nn.optimizers.rescaling import rescale_value
 from duotrain.nn.optimizers.rule import Root, UpdateRule
 from duotrain.nn.optimizers.sgd import FixedSgd
 from duotrain.nn.optimizers.squares import MARGIN, FixedSquares, is_accurate_decay
@@ -68,6 +69,15 @@ class FixedAdopt:
         """Return whether the decay over each interval is. min_rate_bits covers SGD's rate."""
         beta, intervals = Fraction(self._rule.square_momentum), range(self._rule.root_interval)
         return all(is_accurate_decay(beta ** (index + 1)) for index in intervals)
+
+    async def rescale_slots(self, engine: Engine[T], slots: T, shift: int) -> list[T]:
+        """The product of the factor and the limit does not grow, and the velocity has no unit."""
+        rows = [slots[index] for index in range(self.slot_count)]
+        rows[:2] = await self._squares.rescale_words(engine, rows[0], rows[1], shift)
+        if self._own_slot_count > 2 and shift:
+            rows[2] = await rescale_value(engine, rows[2], -shift, 2**61, rounds_down=True)
+            rows[3] = await rescale_value(engine, rows[3], shift, 2**61, rounds_down=True)
+        return rows
 
     async def prepare_slots(self, engine: Engine[T], slots: T, step: int) -> list[T]:
         """Return the decayed squares, the masked factor and the limit of this step."""

@@ -55,6 +55,7 @@ class UpdateRule:
     def __init__(self, training: TrainingSpec) -> None:
         self.spec = spec = training.optimizer
         self._training = training
+        self.get_total_step = training.get_total_step
         schedule = training.schedule
         self.has_constant_rate = schedule.type == "constant" and not schedule.warmup_steps
         self.is_adaptive = not isinstance(spec, SgdSpec)

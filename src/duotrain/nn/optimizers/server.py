@@ -12,6 +12,7 @@ from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from typing import Generic
 
+import msgspec
 import numpy as np
 
 from duotrain.config.job import Job
@@ -35,6 +36,8 @@ from duotrain.nn.resolution import get_max_resolution
 from duotrain.ring.fixed import decode_fixed, encode_fixed
 from duotrain.ring.types import Floats, Words
 
+WEIGHT_ROW_COUNT = 2
+"""The first rows of the state are the master weights."""
 MIN_RESIDUAL_BITS = 8
 RATE_BITS = 53
 """lr gets this many bits at the residual's scale if they fit. More would only cost comparisons."""
@@ -46,6 +49,24 @@ class Precision(enum.Enum):
     NARROW = enum.auto()
     LONG_RESIDUAL = enum.auto()  # SGD's residual takes every free bit, which refines the rate.
     WIDE = enum.auto()  # Also, products are computed in several words.
+
+
+class StateScales(msgspec.Struct, frozen=True):
+    """The meaning of a state's words. resolution and gradient_bound are mean gradients."""
+
+    is_wide: bool
+    weight_bits: int
+    residual_bits: int
+    resolution: float
+    gradient_bound: float
+
+    def get_shift_from(self, earlier: "StateScales") -> int | None:
+        """Return the shift for `rescale_slots`, or None if the earlier slots are valid as they are.
+
+        With equal batch sizes, the resolutions differ by a power of two.
+        """
+        shift = get_bit_count(self.resolution) - get_bit_count(earlier.resolution)
+        return None if shift == 0 and self.gradient_bound >= earlier.gradient_bound else shift
 
 
 @dataclass(frozen=True)
@@ -93,7 +114,7 @@ class ServerOptimizer:
             self.fixed_rule = (WideAdam if rule.is_adaptive else WideSgd)(rule, self._gradient)
         else:
             self.fixed_rule = (FixedAdam if rule.is_adaptive else FixedSgd)(rule, self._gradient)
-        self.slot_count = 2 + self.fixed_rule.slot_count
+        self.slot_count = WEIGHT_ROW_COUNT + self.fixed_rule.slot_count
 
         # Rounding can at most double the decoupled decay's coefficient.
         decay_bound = 2 * rule.spec.lr * rule.decoupled_decay * weight_limit
@@ -110,6 +131,13 @@ class ServerOptimizer:
             raise create_budget_error(
                 "raise lr or eps, or lower weight_decay, betas or precision.weight_limit"
             )
+        self.scales = StateScales(
+            isinstance(self.fixed_rule, WideAdam | WideSgd),
+            weight_fraction_bits,
+            self._residual_bits,
+            self.fixed_rule.resolution,
+            self._gradient.bound * self._gradient.unit,
+        )
         self.refusal = self._find_refusal(get_max_resolution(job))
         """Why an update can miss the tolerance, with the settings to change."""
 
@@ -139,6 +167,19 @@ class ServerOptimizer:
         state[1] = encode_fixed(residual, self._weight_bits + self._residual_bits)
         return state
 
+    @property
+    def can_rescale(self) -> bool:
+        return not isinstance(self.fixed_rule, WideAdam)
+
+    async def rescale_state(self, engine: Engine[T], state: T, shift: int | None) -> T:
+        """Convert the rule's slots from another job's scales; see rescaling.py."""
+        rule = self.fixed_rule
+        if shift is not None and rule.slot_count and not isinstance(rule, WideAdam):
+            slots = await rule.rescale_slots(engine, state[WEIGHT_ROW_COUNT:], shift)
+            state = engine.concatenate([state[0], state[1], *slots]).reshape(state.shape)
+        result: T = await engine.absorb_offset(state)
+        return result
+
     def decode_weights(self, state: Words) -> Floats:
         residual = decode_fixed(state[1], self._weight_bits + self._residual_bits)
         return decode_fixed(state[0], self._weight_bits) + residual
@@ -155,6 +196,7 @@ class ServerOptimizer:
 
         A function that loads an input is called after the rounds that do not need it.
         """
+        step = self._rule.get_total_step(step)
         rates, weights = self._rule.compute_rates(step), state[0]
         start_rule: Callable[[Engine[T], T, T, int, Residual[T]], Awaitable[RuleUpdate[T]]]
         if isinstance(self.fixed_rule, FixedAdopt):

@@ -11,6 +11,7 @@ from duotrain.nn.optimizers.gradient import (
     get_bit_count,
     multiply_constant,
 )
+from duotrain.nn.optimizers.rescaling import rescale_value
 from duotrain.nn.optimizers.rule import UpdateRule
 from duotrain.nn.optimizers.velocity import FixedVelocity, WideVelocity
 
@@ -21,10 +22,18 @@ MAX_MOMENTUM = 0.9999
 MAX_RATE_ERROR = 8e-6  # With the rounding of 1 - momentum, a step's relative error is under 1e-5.
 
 
-class FixedSgd:
+class _MomentumRule:
     """The only slot is the velocity, if there is a momentum."""
 
     min_rate_bits = 0
+    _velocity: FixedVelocity | WideVelocity
+
+    async def rescale_slots(self, engine: Engine[T], slots: T, shift: int) -> list[T]:
+        return [await rescale_value(engine, slots[0], shift, self._velocity.bound)]
+
+
+class FixedSgd(_MomentumRule):
+    _velocity: FixedVelocity
 
     def __init__(self, rule: UpdateRule, gradient: GradientScale) -> None:
         if rule.momentum > MAX_MOMENTUM:
@@ -68,10 +77,10 @@ class FixedSgd:
         )
 
 
-class WideSgd:
+class WideSgd(_MomentumRule):
     """`FixedSgd` with a resolution that is COEFFICIENT_BITS finer, in more rounds."""
 
-    min_rate_bits = 0
+    _velocity: WideVelocity
 
     def __init__(self, rule: UpdateRule, gradient: GradientScale) -> None:
         self._rule, self._gradient_unit = rule, gradient.unit

@@ -44,7 +44,7 @@ class SiloOptimizer:
         Returns True if `weights` now holds the result of `SiloModel.encode_weights`. That needs
         weights too small to fail its checks; after False, call it.
         """
-        rule, unit = self._rule, self._gradient_unit
+        rule, unit, step = self._rule, self._gradient_unit, self._rule.get_total_step(step)
         if clip_factor is not None:
             unit *= int(clip_factor[0]) / 2**self._factor_bits
         square_decay, normalization = rule.square_momentum, NO_NORMALIZATION

@@ -17,6 +17,7 @@ from duotrain.nn.optimizers.gradient import (
     create_budget_error,
     get_excess_bits,
 )
+from duotrain.nn.optimizers.rescaling import rescale_squares
 from duotrain.nn.optimizers.rule import UpdateRule
 
 MAX_BETAS = (0.999, 0.99999)
@@ -52,8 +53,13 @@ class FixedSquares:
         square_count = MARGIN / (1 - rule.square_momentum) + (step_count - 1)
         high_limit = min(math.sqrt(TRUNCATION_BOUND / square_count) - 1, MAX_HIGH_LIMB / step_count)
         self.shift = max(get_excess_bits(gradient_bound, high_limit) - LIMB_BITS, min_shift)
+        square_bound = math.ldexp(gradient_bound * gradient_bound, -2 * self.shift - VIEW_SHIFT)
+        self._high_bound = int(square_bound * rule.square_momentum / (1 - rule.square_momentum))
         high_offset = HIGH_VIEW_OFFSET * math.ceil(math.sqrt(step_count))
         self._view_offsets = np.array([[LOW_VIEW_OFFSET], [high_offset]])
+
+    async def rescale_words(self, engine: Engine[T], high: T, low: T, shift: int) -> list[T]:
+        return await rescale_squares(engine, high, low, shift, self._high_bound)
 
     async def add_gradient(self, engine: Engine[T], squares: Sequence[T], gradient: T) -> list[T]:
         terms = await engine.square_truncations(gradient, [self.shift, self.shift + LIMB_BITS])

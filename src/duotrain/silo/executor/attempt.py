@@ -43,9 +43,9 @@ from duotrain.training.model import SILO_TERM_SUMS, SplitModel, Sum
 from duotrain.training.passes import get_row_pass
 from duotrain.training.programs import (
     TaskContext,
+    find_dealer_input,
     list_parameter_tasks,
     run_shard,
-    takes_dealer_input,
 )
 from duotrain.training.silo_data import SiloData
 from duotrain.training.topology import Pair, split_chunks
@@ -139,7 +139,9 @@ class ExecutorAttempt:
 
         def run_program(dealer: DealerEngine) -> None:
             part_index, keys = definition.part_index, self._command.cached_weight_seeds
-            context = TaskContext(model, kind, step, part_index, bool(keys))
+            context = TaskContext(
+                model, kind, step, part_index, bool(keys), self._command.state_shift
+            )
             draw_cached_mask = functools.partial(draw_weight_mask, model, list(map(Seed, keys)))
             port = DealerParameterPort(model, part_index, self._draw_mask, draw_cached_mask)
             run_immediately(definition.program(context, dealer, port))
@@ -147,18 +149,20 @@ class ExecutorAttempt:
         task = TaskId(self._context.settings.silo_index, None, task_index)
         connections = await self._get_connections(self._command.task_pairs[task_index])
         if model.has_shard_window and definition.program is run_shard and not self._is_plaintext:
-            await self._deal_on_request(task, connections, run_program)
-            return
-        dealer = await self._open_task(task, connections, run_program)
-        if takes_dealer_input(model, definition):
-            self._send_inputs(task, connections, dealer, 1, [await self.mailbox.get("input")])
+            open_task = self._deal_on_request
+        else:
+            open_task = self._open_task
+        dealer = await open_task(task, connections, run_program)
+        if find_dealer_input(model, kind, step, definition):
+            words = await self.mailbox.get(("input", task_index))
+            self._send_inputs(task, connections, dealer, 1, [words])
 
     async def _deal_on_request(
         self,
         task: TaskId,
         connections: list[Connection],
         run_program: Callable[[DealerEngine], None],
-    ) -> None:
+    ) -> DealerEngine | None:
         """Send the seeds now, and the material once the task enters the primary's window."""
         seeds = self._derive_seeds(task)
         for seed, connection in zip(seeds, connections, strict=True):
@@ -171,6 +175,7 @@ class ExecutorAttempt:
             for group in _group_material(dealer.take_independent_material()):
                 self._send_bulk(primary, Material(self.id, task, 0), group)
             await asyncio.sleep(0)  # Rows and Pings are served between two tasks.
+        return dealer
 
     async def _run_route(self, route_index: int) -> None:
         context, command, model = self._context, self._command, self._context.model

@@ -154,8 +154,9 @@ class Executor:
                 self._attempts[attempt_id] = attempt, asyncio.create_task(self._run(attempt))
             case Start(attempt_id) if attempt_id in self._attempts:
                 self._attempts[attempt_id][0].start()
-            case TaskInput(attempt_id, words) if attempt_id in self._attempts:
-                self._attempts[attempt_id][0].mailbox.put("input", np.array(words, np.int64))
+            case TaskInput(attempt_id, task_index, words) if attempt_id in self._attempts:
+                mailbox = self._attempts[attempt_id][0].mailbox
+                mailbox.put(("input", task_index), np.array(words, np.int64))
             case messages.Close(attempt_id):
                 self._close_attempt(attempt_id)
 

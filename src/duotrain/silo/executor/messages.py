@@ -60,6 +60,7 @@ class Prepare(msgspec.Struct, frozen=True, tag=True):
     record_index: int
     chunk_plan: ChunkPlan
     worker_weights: list[list[int]] = []
+    state_shift: int | None = None
 
 
 class Start(msgspec.Struct, frozen=True, tag=True):
@@ -69,9 +70,10 @@ class Start(msgspec.Struct, frozen=True, tag=True):
 
 
 class TaskInput(msgspec.Struct, frozen=True, tag=True):
-    """The dealer's input to the clip factor's task."""
+    """The dealer's input to a parameter task."""
 
     attempt_id: bytes
+    task_index: int
     words: list[int]
 
 
