@@ -67,12 +67,12 @@ def create_evaluation_workspace(workspace, job, fraction=1):
     return replace(workspace, job_path=directory / "job.toml", run_directory=directory / "run")
 
 
-def create_best_job(job, interval=4):
-    """Return a job whose validation loss is lowest before its last step, by a high rate."""
+def create_best_job(job, lr=0.05):
+    """Return a job whose validation loss is lowest before its last step, by its small batches."""
     changes = {
         "data": {"validation_fraction": 0.3},
         "training": {"steps": 30, "batch_size": 4, "checkpoint_interval": 12},
-        "validation": {"interval": interval, "release_best": "loss"},
+        "validation": {"interval": 4, "release_best": "loss"},
     }
-    optimizer = {"type": "adam", "lr": 0.15}
+    optimizer = {"type": "adam", "lr": lr}
     return merge_jobs(merge_jobs(job, changes), {"training": {"optimizer": optimizer}})

@@ -13,6 +13,16 @@ from typing import Any, Literal
 
 import numpy as np
 
+from duotrain.agent.client import amend_run as amend_run
+from duotrain.agent.client import approve_runs as approve_runs
+from duotrain.agent.client import cancel_runs as cancel_runs
+from duotrain.agent.client import list_runs as list_runs
+from duotrain.agent.client import read_submitted_job as read_submitted_job
+from duotrain.agent.client import reject_runs as reject_runs
+from duotrain.agent.client import submit_job as submit_job
+from duotrain.agent.client import submit_verification as submit_verification
+from duotrain.agent.client import wait_for_runs as wait_for_runs
+from duotrain.agent.run_list import RunInfo as RunInfo
 from duotrain.commit.database import DATABASE_FILE_NAME
 from duotrain.commit.files import LOCK_FILE_NAME, translate_os_errors
 from duotrain.compatibility.positional_split import resolve_split
@@ -44,7 +54,7 @@ from duotrain.nn.pytorch.layer import isolate_module_state
 from duotrain.ring.types import Words
 from duotrain.training.schedule import get_stop_step
 from duotrain.training.warm_start import find_holdout_refusal
-from duotrain.verification.comparison import find_differing_columns
+from duotrain.verification.comparison import check_model_categories, find_differing_columns
 from duotrain.verification.result import VerificationResult
 
 PathLike = str | os.PathLike[str]
@@ -226,7 +236,7 @@ def verify_run(
     `run_directory` is that of a local run, or a server's state directory. A server has no model,
     so outside a local run `model_path` must name a bank's model file.
     """
-    from duotrain.launcher.run_inputs import check_model_categories, find_changed_silos
+    from duotrain.launcher.run_inputs import find_changed_silos
     from duotrain.reference import InputDigests, run_reference
 
     run_path, data_path, digests = Path(run_directory), Path(data_directory), InputDigests()
@@ -251,7 +261,7 @@ def verify_run(
             f"the model is of step {model.step}, but the log in {log_directory} ends at "
             f"step {len(plans)}; run `duotrain local` again, or restore a newer backup"
         )
-    check_model_categories(model.job, job, data_path)
+    check_model_categories(model.job, job, find_silo_files(data_path, is_new_run=False).values())
     with tempfile.TemporaryDirectory(prefix="duotrain-") as output_directory:
         paths = data_path, Path(output_directory)
         result = run_reference(job, *paths, model.step, plans, on_step, on_digests=digests.update)
@@ -286,6 +296,13 @@ def verify_distributed(
     """Run a local run's verification run, with a process per party. Return each bank's result."""
     paths = Path(job_path), Path(data_directory), Path(run_directory)
     return VerificationLauncher(*paths).run(on_step)
+
+
+def write_comparison(state_directory: PathLike, output_path: PathLike) -> None:
+    """Write an HTML page that compares the runs of each sweep in an agent's state directory."""
+    from duotrain.report.comparison import write_comparison_page
+
+    write_comparison_page(Path(state_directory), Path(output_path))
 
 
 def get_status(run_directory: PathLike) -> RunStatus:

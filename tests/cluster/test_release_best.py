@@ -19,10 +19,12 @@ WINDOWED_LAYERS = {
 
 
 @pytest.mark.parametrize(
-    ("layers", "worker_count"), [({"silo": []}, 1), (DIVIDED_LAYERS, 2)], ids=["private", "divided"]
+    ("layers", "lr", "worker_count"),
+    [({"silo": []}, 0.05, 1), (DIVIDED_LAYERS, 0.02, 2)],
+    ids=["private", "divided"],
 )
-def test_released_model_is_that_of_the_best_validation(tmp_path, layers, worker_count):
-    workspace = create_workspace(tmp_path, (400, 150), job=create_best_job({"model": layers}))
+def test_released_model_is_that_of_the_best_validation(tmp_path, layers, lr, worker_count):
+    workspace = create_workspace(tmp_path, (400, 150), job=create_best_job({"model": layers}, lr))
     with start_run(workspace, worker_count=worker_count) as run:
         run.advance_to(26)
         with run.take_offline("orchestrator", "helper", "bank-000"):

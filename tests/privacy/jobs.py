@@ -36,7 +36,7 @@ JOBS: dict[str, dict[str, Any]] = {
     },
     "no_silo_layers_adam": {
         "model": {"silo": []},
-        "validation": None,  # With an interval, the job would not hide its logits.
+        "validation": None,  # A validation on shares is slow.
         "training": {"optimizer": ADAM, "max_grad_norm": 0.1},
     },
     "two_hidden_layers_weighted_adam": {

@@ -377,8 +377,15 @@ class TrainingSpec(_Spec, frozen=True):
     checkpoint_interval: StepCount | None = None
     export_interval: StepCount | None = None
     step_offset: Annotated[int, Meta(ge=0, le=MAX_STEP_COUNT)] | msgspec.UnsetType = msgspec.UNSET
+    trial: bool | msgspec.UnsetType = msgspec.UNSET
 
     def __post_init__(self) -> None:
+        if self.trial is False:
+            msgspec.structs.force_setattr(self, "trial", msgspec.UNSET)
+        _require_true(
+            not (self.trial and self.export_interval),
+            "a trial run releases no model; remove export_interval",
+        )
         if self.step_offset == 0:
             msgspec.structs.force_setattr(self, "step_offset", msgspec.UNSET)
         step_count = self.get_total_step(self.steps)
