@@ -68,3 +68,4 @@ silo gradient: it needed `--allow-gradient-sharing`, and the banks got their log
   the minimums would leave a run that can neither continue nor be released, so a bank refuses such a job at its start.
 - The metrics on shares are those of 0.2.0, with their bounds. Those of 05ad4cc were not ported.
 - A job with `export_interval` has its steps' loss on shares, but validates at the banks. They get the models anyway, and so keep the sub-bins.
+- An [evaluation](best-weights.md#what-the-port-changed) releases no coarse bins. A trained model's validations still do.

@@ -35,7 +35,7 @@ from duotrain.data.holdout import concatenate_holdouts
 from duotrain.data.table import scan_table
 from duotrain.errors import ConfigError, StorageError
 from duotrain.inspection.status import RunStatus
-from duotrain.inspection.step_log import read_plans, read_setup_version
+from duotrain.inspection.step_log import read_kinds, read_plans, read_setup_version
 from duotrain.launcher.local import Launcher, LocalOptions
 from duotrain.launcher.run_directory import RunDirectory
 from duotrain.launcher.status import get_run_status
@@ -264,7 +264,10 @@ def verify_run(
     check_model_categories(model.job, job, find_silo_files(data_path, is_new_run=False).values())
     with tempfile.TemporaryDirectory(prefix="duotrain-") as output_directory:
         paths = data_path, Path(output_directory)
-        result = run_reference(job, *paths, model.step, plans, on_step, on_digests=digests.update)
+        kinds = read_kinds(log_directory, model.step) if job.validation.release_best else []
+        result = run_reference(
+            job, *paths, model.step, plans, on_step, on_digests=digests.update, last_kinds=kinds
+        )
         replayed = read_model(Path(output_directory, MODEL_FILE_NAME))
     return Verification(
         model.step,

@@ -280,12 +280,14 @@ def run_reference(
     on_start: Callable[[dict[str, int]], None] | None = None,
     on_warnings: Callable[[list[str]], None] | None = None,
     on_digests: Callable[[InputDigests], None] | None = None,
+    last_kinds: Sequence[str] = (),
 ) -> dict[str, object]:
     """Train, write the model and the result file, and return the result.
 
     plans holds each step's row count per silo, as a server logged them. By default, the plans are
     those of the `wait` policy. on_start receives the row count of each silo's training file,
-    and on_warnings the profile warnings that the silos of a cluster would print.
+    and on_warnings the profile warnings that the silos of a cluster would print. last_kinds are
+    those of the last step's logged records.
     """
     tune_allocator()
     check_output_directories(job, [output_directory])
@@ -324,7 +326,7 @@ def run_reference(
             resources.callback(run.row_pool.close)
         if on_warnings is not None:
             on_warnings(run.list_profile_warnings())
-        last_step = run_immediately(follow_schedule(run, stop_step, plans, on_step))
+        last_step = run_immediately(follow_schedule(run, stop_step, plans, on_step, last_kinds))
         result = run.write_outputs(output_directory, last_step)
         if plans is None and run.silo_state.metrics and run.is_fixed_point:
             run.write_bank_metrics(output_directory)
@@ -336,6 +338,7 @@ async def follow_schedule(
     stop_step: int,
     plans: Sequence[Sequence[int]] | None,
     on_step: Callable[[int], None] | None,
+    last_kinds: Sequence[str] = (),
 ) -> int:
     """Continue from `run.position`, and return the last step."""
     layout = run.layout
@@ -350,6 +353,8 @@ async def follow_schedule(
                 raise RangeError(f"{error}; {describe_last_model(step - 1)}") from None
             debts = layout.get_next_debts(step, debts, counts)
         elif kind == "validation":
+            if step == stop_step:
+                run.silo_state.replay_exports(last_kinds)
             try:
                 await run.validate(step)
             except RangeError as error:

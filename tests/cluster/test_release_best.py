@@ -35,9 +35,16 @@ def test_released_model_is_that_of_the_best_validation(tmp_path, layers, lr, wor
     assert result["best_step"] == best["step"] < 24
     assert result["validation"] == best["consortium"]
     assert not (workspace.run_directory / "continuation.safetensors").exists()
+
+
+def test_release_at_a_pause_does_not_change_the_final_model(tmp_path):
+    workspace = create_workspace(tmp_path, (400, 150), job=create_best_job({"model": {"silo": []}}))
+    assert workspace.run_cluster(stop_step=2)["best_step"] == 2
+    assert (workspace.run_directory / "continuation.safetensors").exists()
+    assert workspace.run_cluster()["model_digest"] == workspace.compute_reference_digest()
+    assert not (workspace.run_directory / "continuation.safetensors").exists()
     paths = workspace.job_path, workspace.data_directory, workspace.run_directory
-    if worker_count == 1:
-        assert {item.state for item in api.verify_distributed(*paths)} == {"passed"}
+    assert {item.state for item in api.verify_distributed(*paths)} == {"passed"}
 
 
 def test_windowed_shards_get_the_dealers_input_and_are_exported_in_parts(tmp_path):

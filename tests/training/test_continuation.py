@@ -26,6 +26,7 @@ from duotrain.config.job_file import get_job_hash, load_job
 from duotrain.errors import ConfigError
 from duotrain.model_file import read_model
 from duotrain.protocol.release_policy import check_gradient_sharing, describe_shortfall
+from duotrain.reference import run_reference
 from duotrain.training.model import SplitModel
 
 
@@ -213,3 +214,23 @@ def test_bank_metrics_match_scikit_learn_and_omit_rows_without_an_incumbent_scor
             "incumbent": average_precision_score(labels[50:300], scores[50:300]),
         }
     )
+
+
+@pytest.mark.parametrize(
+    ("layers", "kinds", "best_step"),
+    [
+        ({}, ["step", "validation", "export"], 6),
+        ({}, ["step", "export"], 4),
+        ({}, ["step", "export", "validation", "export"], 6),
+        ({"silo": []}, ["step", "export", "validation", "export"], 4),  # It repeats its weights.
+    ],
+)
+def test_replay_selects_like_a_release_that_omitted_its_validation(
+    tmp_path, layers, kinds, best_step
+):
+    job = create_best_job({"model": layers}, lr=0.003)
+    workspace = create_workspace(tmp_path, job=merge_jobs(job, {"training": {"batch_size": 256}}))
+    paths = workspace.data_directory, workspace.run_directory
+    result = run_reference(load_job(workspace.job_path), *paths, 6, last_kinds=kinds)
+    assert result["best_step"] == best_step
+    assert result["model_digest"] == workspace.compute_reference_digest(steps=best_step)

@@ -95,10 +95,11 @@ def assess_job(request: AssessmentRequest) -> Assessment:
     except DuotrainError as error:
         return Assessment(refusal=_name_policy_keys(str(error)))
     warm_start, blocker = None, ""
-    if (digest := job.model.warm_start) and (path := _find_model(digest, request)):
+    if (digest := job.model.warm_start) and (path := _find_model(job, digest, request)):
         warm_start = digest, str(path)
     elif digest:
-        blocker = f"no run has the model {digest}; add its file to models in the policy"
+        subject = "the continuation file of model" if job.training.is_continuation else "the model"
+        blocker = f"no run has {subject} {digest}; add its file to models in the policy"
     is_private = not release_policy.requires_consent(model) and not request.is_verification
     inputs = policy.datasets[request.dataset], request.silos, job.data, job.model.loss, digest
     cache_key = msgspec.json.encode([inputs, job.get_output_width()], order="sorted")
@@ -152,18 +153,27 @@ def _name_policy_keys(message: str) -> str:
     )
 
 
-def _find_model(digest: str, request: AssessmentRequest) -> Path | None:
-    from duotrain.model_file import MODEL_FILE_NAME, compute_model_digest, read_model, read_result
+def _find_model(job: "Job", digest: str, request: AssessmentRequest) -> Path | None:
+    from duotrain.model_file import (
+        CONTINUATION_FILE_NAME,
+        MODEL_FILE_NAME,
+        compute_model_digest,
+        read_model,
+        read_result,
+        read_training_state,
+    )
 
     runs_directory = Path(request.state_directory, RUNS_DIRECTORY_NAME)
+    needs_state = job.training.is_continuation
     paths = [
-        directory / MODEL_FILE_NAME
+        directory / (CONTINUATION_FILE_NAME if needs_state else MODEL_FILE_NAME)
         for directory in sorted(runs_directory.glob(f"*/{SILO}"))
         if read_result(directory).get("model_digest") == digest
     ]
     for path in *paths, *runs_directory.glob(f"*/{digest}"), *map(Path, request.policy.models):
         with contextlib.suppress(DuotrainError, OSError):
-            if compute_model_digest(read_model(path).tensors) == digest:
+            has_digest = compute_model_digest(read_model(path).tensors) == digest
+            if has_digest and (not needs_state or read_training_state(path)):
                 return path
     return None
 

@@ -35,6 +35,12 @@ def read_table_sizes(state_directory: Path) -> dict[str, int]:
     return {silo.name: size for silo, size in zip(history.roster, sizes, strict=True)}
 
 
+def read_kinds(state_directory: Path, step: int) -> list[str]:
+    """Return the kinds of the records of `step`, in order."""
+    records = (entry.record for entry in read_history(state_directory).entries)
+    return [record.kind for record in records if record.step == step]
+
+
 def read_setup_version(state_directory: Path) -> int:
     """Return the version of the run in a server's log, or that of a new run if the log is empty."""
     entries = read_history_ends(state_directory).entries

@@ -25,7 +25,7 @@ from duotrain.protocol import messages
 from duotrain.protocol.failures import ProtocolViolation
 from duotrain.protocol.release_policy import Ancestors, is_release
 from duotrain.protocol.sharing import draw_released_mask, get_computing_servers
-from duotrain.ring.lazy_words import LazyWords, slice_lazily
+from duotrain.ring.lazy_words import LazyWords, iterate_parts, slice_lazily
 from duotrain.ring.prg import Seed
 from duotrain.ring.types import WORD_BYTES, Words
 from duotrain.runtime.options import NodeOptions
@@ -320,8 +320,9 @@ class SiloFollower:
             if (run_end := self._end_file.run_end) and run_end.record_hash != record_hash:
                 self._end_file.remove()
             if self._job.training.trial:
-                if exported.any():
+                if any(part.any() for part in iterate_parts(exported)):
                     raise ProtocolViolation("the export of a trial run has server weights")
+                metrics = self.state.get_released_metrics(weights, record.step, metrics)
                 self.releases.write_trial_result(record_hash, record.step, metrics)
                 return
             rules = self._get_export_rules(record)

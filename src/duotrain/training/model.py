@@ -107,7 +107,8 @@ class SplitModel:
         self.refined_class_count = 0 if self.hides_logits else count_refined_classes(job)
         slot_count = self.server.optimizer.slot_count
         self.server_state_shape = (slot_count + count_best_rows(job), self.server.layout.size)
-        exports_state = job.get_rules().exports_optimizer_state and not job.training.is_evaluation
+        has_new_model = not (job.training.is_evaluation or job.training.trial)
+        exports_state = job.get_rules().exports_optimizer_state and has_new_model
         self.export_row_count = slot_count if exports_state else WEIGHT_ROW_COUNT
         """The rows of the server state in an export. Those after the weights are sealed."""
         can_fuse = job.mode == "secure" and (self.trains_silo_weights or self.shared_loss)

@@ -203,6 +203,18 @@ class SiloState:
         if self._model.shared_loss is not None:
             self._exported_candidate = self.select_release(self.step)
 
+    def replay_exports(self, kinds: Sequence[str]) -> None:
+        """Call before a replay's last validation, with the kinds of that step's logged records.
+
+        A release without a bank omits that validation, which then cannot be the best one.
+        """
+        if "export" not in kinds:
+            return
+        if "validation" not in kinds:
+            self._exported_candidate = self.select_release(self.step)
+        elif kinds.index("export") < kinds.index("validation"):
+            self.apply_export()
+
     def select_release(self, step: int) -> Candidate:
         """Return what an export at the current step has. The last validation competes too."""
         if self._exported_candidate is not None:
@@ -269,12 +281,21 @@ class SiloState:
         """
         model, state = self.decode_export(weights, exported, step, rules), None
         job = self._model.job
-        if model.best_step not in (None, step):  # The optimizers' state belongs to later weights.
-            metrics = Candidate.decode_words(weights).metrics
-        elif seal and job.get_rules().exports_optimizer_state and not job.training.is_evaluation:
+        is_exported = job.get_rules().exports_optimizer_state and not job.training.is_evaluation
+        if seal and is_exported and model.best_step in (None, step):
             state = encode_training_state(self._model, self._optimizer_state, exported, seal)
         model = dataclasses.replace(model, split_history=self.split.history)
+        metrics = self.get_released_metrics(weights, step, metrics)
         return write_outputs(directory, model, metrics, state)
+
+    def get_released_metrics(
+        self, weights: Words, step: int, metrics: dict[str, float]
+    ) -> dict[str, float]:
+        """Return those of an export's best validation. metrics are those of its own step."""
+        if not self._model.job.validation.release_best:
+            return metrics
+        best = Candidate.decode_words(weights)
+        return metrics if best.step == step else best.metrics
 
     def decode_export(
         self, weights: Words, exported: Words | LazyWords, step: int, rules: RunRules | None

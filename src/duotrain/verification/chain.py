@@ -1,6 +1,7 @@
 """Gives a bank the chain that ends in its own head. Each record's hash is in its successor."""
 
 import contextlib
+from collections.abc import Sequence
 from pathlib import Path
 from typing import NamedTuple
 
@@ -18,10 +19,11 @@ PART_RECORD_COUNT = 1024
 
 
 class Chain(NamedTuple):
-    """The setup record, and each step's row count per silo."""
+    """The setup record, each step's row count per silo, and the last step's record kinds."""
 
     setup: Record
     plans: list[tuple[int, ...]]
+    last_kinds: Sequence[str] = ()
 
 
 def read_encoded_records(state_directory: Path) -> list[bytes]:
@@ -57,13 +59,16 @@ async def _request_chain(endpoint: Endpoint, server: Server, head: SiloHead) -> 
 
 async def _receive_chain(connection: Connection, expected_hash: bytes) -> Chain | None:
     plans: list[tuple[int, ...]] = []
+    last_kinds: list[str] = []
     while isinstance(part := (await connection.receive())[0], ChainPart) and part.records:
         for encoded in part.records:
             if hash_encoded_record(encoded) != expected_hash:
                 return None
             record = decode_record(encoded)
             if record.kind == "setup":
-                return Chain(record, plans[::-1])
+                return Chain(record, plans[::-1], last_kinds[::-1])
+            if not plans:
+                last_kinds.append(record.kind)
             if record.kind == "step":
                 plans.append(record.row_counts)
             expected_hash = record.parent_hash

@@ -97,8 +97,10 @@ class Replay:
                     self.snapshots.write_snapshot(run.create_snapshot())
                 self.on_step(step)
 
-            plans = self.chain.plans
-            last_step = run_immediately(follow_schedule(run, len(plans), plans, complete_step))
+            plans, kinds = self.chain.plans, self.chain.last_kinds
+            last_step = run_immediately(
+                follow_schedule(run, len(plans), plans, complete_step, kinds)
+            )
         run.write_outputs(self.directory, last_step)
         return read_outputs(self.directory, run.silo_state.has_stopped)
 

@@ -1,6 +1,6 @@
 # Releasing the best validation, and each bank's own metrics
 
-This entry describes commit 05ad4cc, which was never released. Its paths and links refer to that commit.
+Up to the last section, this entry describes commit 05ad4cc, which was never released. Paths refer to that commit.
 
 ## Problem
 
@@ -36,3 +36,18 @@ these metrics use one bin per distinct score, which is exact.
 
 `training.steps = 0` evaluates only validation rows, and a new month's file has none. Treating a data file as validation rows whenever there is no
 validation file would silently mix one bank's training rows with another's new ones. `validation_fraction = 1` states it for all banks instead.
+
+## What the port changed
+
+- **Minimums.** The best validation can be the first, so a private job without consent needs 1,000 steps and 100,000 rows by then.
+  Skipping earlier validations instead would have made small jobs ignore the key without a word.
+- **Exports are self-contained.** A silo that skips steps builds the model from the export alone, so the payload has the best step and its metrics.
+  A private job's second export at a step repeats the first, so the silos keep the first selection.
+- **Bounds.** The selection compares the metrics' estimates. The lower bounds would match early stopping, but not the numbers that users read.
+- **Evaluations run as frozen jobs**, so their histogram stays on shares. The coarse bins [leak membership](private-validation.md), and an evaluation
+  can be repeated at will, so a validation of a warm start's step 0 releases only each label's count.
+- **Trained rows.** `validation_fraction = 1` gave only a warning for an equal row count, which new months can have too. The setup sum now always has the 20-bit
+  fingerprint of all rows, and a model keeps those of its ancestors. Comparing the means would work for old models, but a warm start keeps its first run's. A fingerprint
+  per bank would find one old file among new ones, but would make the model file depend on how the table is cut.
+- **Bank metrics** use the code that already scored the released model for `validation.jsonl`, whose encrypted own metrics stay. A finished silo
+  no longer recomputes them at a restart; an evaluation job adds an incumbent score afterwards.

@@ -1,6 +1,6 @@
 # Continuing a run
 
-This entry describes commit 05ad4cc, which was never released. Its paths and links refer to that commit.
+Up to the last section, this entry describes commit 05ad4cc, which was never released. Paths refer to that commit.
 
 ## Problem
 
@@ -78,3 +78,16 @@ It killed all nodes at once in mid-commit, and took the step for `--steps` from 
 printed one step, the restart rolled a second forward, and the run waited for the absent bank. The
 runbook's own case is a run that already waits for that bank, with no commit in progress, and the
 test now builds that case.
+
+## What the port changed
+
+| Finding | Change |
+|---|---|
+| After a bank left a private run, Adam's squares still continued. With a zero velocity, one step's update is a known gradient over their root, so the remaining banks could read them by consenting among themselves | The masks of all slots derive from the names. SGD starts from zero. Adam and ADOPT are refused, because zero squares without a new bias correction make the first updates too large. Restarting the optimizer's own step count would need that fact in every attempt |
+| An export of a private job repeats the step's first export, whose sealed rows name another attempt | Only the weight rows are repeated. The slots are sealed again |
+| The release minimums could be met with `step_offset` | They count this run's steps. A run that starts within an epoch repeats rows in the next, so its distinct rows are an expectation: 75,000 for 100,000 draws from the middle of 100,000 rows |
+| The hash holdout reads category indexes, so an added value moved trained rows into validation | Refused unless the job has `split_key` or no holdout |
+| The wide rules have other slots | The file records whether it is wide. A change is refused, and so is a conversion of wide Adam's four digits, which was not built |
+| A verification run's banks compute the whole state, and have no server key | The servers send the seal's seed, only if every bank presents the same seal. One bank's request could name another run's export |
+| The state was one msgpack blob with a hand-written length | Two int64 tensors, with a header and a digest in the metadata |
+| Runs of earlier releases | Their exports keep two rows, so they have no continuation file |
