@@ -4,6 +4,7 @@ The checker compares every record with the reference, and finds any reuse of a s
 """
 
 import ast
+from random import Random
 
 import pytest
 
@@ -160,6 +161,17 @@ def test_pause_below_the_timeout_and_pause_of_every_worker_change_nothing():
                 run.nodes[name].process.pause(seconds)
             run.run_for(seconds)
             run.advance_by(3)
+        assert (list_exclusions(run), run.list_aborts()) == ([], [])
+
+
+def test_short_stalls_of_every_process_remove_no_worker():
+    with start_run(worker_count=2) as run:
+        random = Random(0)
+        for _ in range(40):
+            for node in random.sample(list(run.nodes.values()), 2):
+                node.process.pause(random.uniform(0.05, 0.3))
+            run.run_for(0.3)
+        assert run.step > 10
         assert (list_exclusions(run), run.list_aborts()) == ([], [])
 
 
