@@ -1,6 +1,6 @@
 # Membership of workers and links
 
-This entry describes commit 05ad4cc, which was never released. Its paths and links refer to that commit.
+The sections before [the port](#the-port) describe commit 05ad4cc, which was never released. Their paths refer to that commit.
 
 ## The problem
 
@@ -82,3 +82,68 @@ two standbys. No term changed.
 | 10 ms | `defer` | 450 | 28 | 1 |
 | 40 ms | `wait` | 810 | 1 | 0 |
 | 40 ms | `defer` | 1,227 | 6 | 0 |
+
+## The port
+
+05ad4cc replaced the banks' stall detection, the retry status and the replica ranking by one table of links. Since then, those had gained
+the fixes of several bug entries. So the port keeps them, and puts membership beside them.
+
+| Part | 05ad4cc | Now | Reason |
+|---|---|---|---|
+| State | A set chosen anew for each plan | A set with a version, which one method changes | Any removal fails all open attempts, so no attempt needs its own list of nodes |
+| A bank's links | Separate probes and reports | Two lists in its `Pong`. The orchestrator applies those that name members | The lateness detector is unchanged, and no bank gets a further message |
+| A reset link | Named in the `Failure`, with a backoff per link | Reported before the `Failure`, with a delay per worker | One mechanism less |
+| Rejoining | When the backoff ends | Once its links have worked for the delay, and no bank reports it | A bank's connection can stay silent after the servers' have healed |
+| More than 32 banks | A bank connects when an attempt needs it | `Members` tells every replica its collectors | A spare replica would otherwise wait 2 s for each sum |
+| A new run | Starts with the first pair | Waits up to 15 s for all workers | On a loaded machine, a worker started late and a run of 3 steps ended without it |
+
+**The timeout.** 05ad4cc waited two step times, and up to four after any node's late answer, and aborted 1.5 to 1.7 s into a partition. Now
+a late answer raises only that worker's timeout. The base is the larger of 1.5 step times and what the 1.5 s target leaves after a retry.
+So a job with tiny steps, whose retry is cheap, tolerates a stall of 0.85 s. With steps above about 0.35 s, the target is out of reach: the timeout
+and a retry take about four step times.
+
+Considered and not built: TCP's acknowledgements tell a lost machine from a busy process. But a stopped process and a proxy
+acknowledge too, so the other timeout has to meet the target anyway.
+
+### Wrong guesses, found by the simulation
+
+| Fault | Fix |
+|---|---|
+| After all of the helper's workers had paused, their coordinator's report was withdrawn first. The other server's stale report then cost it a healthy worker | After any time without a pair, the others get 0.5 s |
+| Two workers that were cut off together were pinged in different polls, and cost two aborts | Beside a silent worker, 0.15 s without an answer counts |
+| With a ping after 0.2 s of idleness, a partition cost 1.57 s at steps of 0.24 s | 0.1 s |
+| A bank's closed link to a member made it unready but not stalled, so it counted as starting for 15 s | It is both, as before |
+
+### Measurements
+
+`benchmarks/emulated_job.py` with 4 banks, 4 workers per server and `--machines 4`, 120 steps. The host had 32 cores and a load average
+of 40 to 80, so **the rates vary by a factor of two** and only the gaps and processor times mean much. Every digest was right. `stop` is SIGSTOP.
+
+| Fault | Tree | Longest gap in seconds | Steps per minute before, after |
+|---|---|---|---|
+| `stop` of one worker, and later `kill` of one at the other server | This | 0.99 | 380, 337, then 474 |
+| `stop` of one worker | This | 1.00, 1.09 | 257, 263 and 344, 255 |
+| The same, in turn | 05ad4cc | 0.59, 1.10 | 375, 383 and 184, 298 |
+| One worker stopped for two thirds of the time, 240 steps | This | 0.28, no abort | 488, 562 |
+
+So with these short steps 05ad4cc was no slower; its 2.1 to 3.1 s came from longer steps on separate machines. Whether 85% of the rate remains
+cannot be told from these runs.
+
+**The probes' cost.** Processor seconds of all nodes in runs without a fault, start-up included, in two rounds. No run had an abort.
+
+| Tree | First | Second |
+|---|---|---|
+| Before membership | 88.7 | 96.2 |
+| With membership | 93.9 | 99.5 |
+| The same, without the `Echo` messages that measure a machine's speed | 87.8 | 94.0 |
+| 05ad4cc | 87.1 | 98.3 |
+| 05ad4cc without link probes | 97.8 | 102.4 |
+
+Removing 05ad4cc's link probes saved nothing, so at this size they do not explain the 50% more processor time that it once used on the emulator
+with 14 banks and 8 workers. `Echo`, which 0.2.0 has too, cost about 6%. Membership's 3% to 6% is within the drift of the load.
+
+### Known issues that this does not fix
+
+- **A silently cut link to a bank** still takes 2.5 s to detect. That time is a tolerance, and not a lack of probes. With a ping after 0.2 s and
+  a stall timeout of 1 s, six tests of short partitions got needless aborts, and the test of a 2 s failover still failed.
+- **A busy loop** still keeps its connections. A worker in one no longer stops training, unless it is its server's last.

@@ -17,7 +17,7 @@ The checker also samples every status twice a second, and rejects `training` wit
 | e65a697 | 3,000 with two standbys, two workers per server and two replicas of every bank | 0 |
 
 The faults are listed with [standbys](../standby-coordinators.md#faults-that-the-tests-found),
-[membership](membership.md#faults-that-the-tests-found) and the [range checks](range-check-results.md#a-deadlock).
+[membership](../membership.md#faults-that-the-tests-found) and the [range checks](range-check-results.md#a-deadlock).
 Random schedules found none of the membership faults, because each only cost time or named the wrong party. `scripted.py` runs one
 chosen fault with bounds on the gap, the aborts and the status.
 
