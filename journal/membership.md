@@ -105,7 +105,7 @@ and a retry take about four step times.
 Considered and not built: TCP's acknowledgements tell a lost machine from a busy process. But a stopped process and a proxy
 acknowledge too, so the other timeout has to meet the target anyway.
 
-### Wrong guesses, found by the simulation
+### Wrong guesses, found by the tests
 
 | Fault | Fix |
 |---|---|
@@ -113,6 +113,7 @@ acknowledge too, so the other timeout has to meet the target anyway.
 | Two workers that were cut off together were pinged in different polls, and cost two aborts | Beside a silent worker, 0.15 s without an answer counts |
 | With a ping after 0.2 s of idleness, a partition cost 1.57 s at steps of 0.24 s | 0.1 s |
 | A bank's closed link to a member made it unready but not stalled, so it counted as starting for 15 s | It is both, as before |
+| After a release without a bank, a restarted orchestrator took one worker of its own as enough to add the validation, and waited without end for the helper's | It needs a pair |
 
 ### Measurements
 

@@ -221,7 +221,7 @@ class Shutdown:
             nonlocal replica_count
             previous_count, replica_count = replica_count, len(self._seen_replicas)
             has_silos = self.silos is not None and all(self.silos.links)
-            has_every_party = has_silos and self._workers.has_worker
+            has_every_party = has_silos and self._workers.has_pair
             has_arrival = replica_count > previous_count
             return has_every_party or has_arrival or self._ledger.has_pending_record()
 

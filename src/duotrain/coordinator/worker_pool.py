@@ -52,8 +52,10 @@ class WorkerPool:
         self._message_count = 0
 
     @property
-    def has_worker(self) -> bool:
-        return bool(self._worker_reports)
+    def has_pair(self) -> bool:
+        """Whether any connected worker has a connection to any of the other server's."""
+        peers = set(list_workers(len(self.links))).difference(self._nodes)
+        return any(peers.difference(report.closed) for report in self._worker_reports.values())
 
     def get_progress_count(self) -> int:
         """Return a number that changes whenever a worker sends or receives an attempt's message."""
