@@ -94,7 +94,8 @@ def compute_expected_digest(job_path, data_directory, step_count):
 def summarize_run(orchestrator_directory):
     """Return the rate over all steps, and the median end time of each phase."""
     times = [entry.committed_at for entry in read_history(orchestrator_directory).get_steps()]
-    lines = (orchestrator_directory / "timing.jsonl").read_text().splitlines()
+    timing_path = orchestrator_directory / "timing.jsonl"  # A standby has none.
+    lines = timing_path.read_text().splitlines() if timing_path.exists() else []
     timings = [json.loads(line) for line in lines]
 
     def get_medians(key, scale):
@@ -202,18 +203,31 @@ def prepare_deployment(arguments):
     def create_certificates(name):
         return (generate_identity(name, directory / "identities" / name).certificate,)
 
-    def create_server(name, hosts, port):
+    def create_server(name, hosts, port, proxy_host):
         nodes.append((hosts[0], name, name, name, []))
         workers = []
         for index in range(arguments.workers):
             workers.append(Address(hosts[index % len(hosts)], port + 1 + index))
             flags = ["--index", str(index)]
             nodes.append((workers[-1].host, "worker", name, f"{name}/worker-{index}", flags))
-        return Server(name, Address(hosts[0], port), tuple(workers), create_certificates(name))
+        if arguments.standbys:
+            nodes.append((hosts[1], name, name, get_replica_name(name, 1), ["--replica", "1"]))
+        return Server(
+            name,
+            Address(hosts[0], port),
+            tuple(workers),
+            create_certificates(name),
+            public_address=Address(proxy_host, port) if proxy_host else None,
+            standby=Address(hosts[1], port) if arguments.standbys else None,
+        )
 
+    ports, proxy_hosts = (
+        (arguments.port, arguments.port + 1 + arguments.workers),
+        arguments.proxy_hosts,
+    )
     consortium = Consortium(
-        create_server("orchestrator", arguments.orchestrator_hosts, arguments.port),
-        create_server("helper", arguments.helper_hosts, arguments.port + 1 + arguments.workers),
+        create_server("orchestrator", arguments.orchestrator_hosts, ports[0], proxy_hosts[0]),
+        create_server("helper", arguments.helper_hosts, ports[1], proxy_hosts[1]),
         tuple(Silo(name, create_certificates(name)) for name in silo_names),
     )
     write_consortium(directory / "consortium.toml", consortium)
@@ -290,6 +304,13 @@ def main():
     local.add_argument("--restart-step", type=int, help="kill the orchestrator at this step")
     for role in ("orchestrator", "helper", "silo"):
         prepare.add_argument(f"--{role}-hosts", nargs="+", required=True)
+    prepare.add_argument("--standbys", action="store_true", help="on each server's second host")
+    prepare.add_argument(
+        "--proxy-hosts",
+        nargs=2,
+        default=(None, None),
+        help="where HAProxy runs for each server, as `duotrain proxy-config` configures it",
+    )
     prepare.add_argument("--port", type=int, default=7000)
     run.add_argument("--host", required=True)
     run.add_argument("--resume", action="store_true", help="keep this host's node state")
