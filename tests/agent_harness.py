@@ -19,7 +19,7 @@ from duotrain.net.identity import generate_identity, has_identity, load_identity
 
 ALPHA, BETA, GAMMA = BANKS = "bank-000", "bank-001", "bank-002"
 SERVERS = "north", "south"
-ENDLESS_JOB = {"training": {"steps": 10**7}}
+ENDLESS_JOB = {"training": {"steps": 10**7, "optimizer": {"type": "sgd", "lr": 1e-4}}}
 
 
 class AgentConsortium:

@@ -117,7 +117,7 @@ def test_run_outlives_its_agents_and_another_runs_failure(agents):
         agents.wait_for_run(ALPHA, run_id, "training", lambda run: run.committed_step > step + 20)
 
     wait_for_progress()
-    processes_path = agents.get_run_files("north", run_id).path / "processes.json"
+    processes_path = agents.get_run_files("south", run_id).path / "processes.json"
     process_ids = processes_path.read_text()
     for machine in list(agents.processes):
         agents.stop_agent(machine)
@@ -189,9 +189,9 @@ def test_second_month(agents, tmp_path):
     agents.stop_agent(BETA, signal.SIGTERM)
     write_silos(tmp_path / "all", create_table(600, seed=2), (250, 50, 300))
     api.export_model(first.state_dir, tmp_path / "january.safetensors")
-    rotate_certificate(agents.get_identity_directory(ALPHA))
     agents.write_policy(GAMMA, "february", models=["january.safetensors"])
     agents.write_policy(ALPHA, "february")
+    rotate_certificate(agents.get_identity_directory(ALPHA))
     agents.write_consortium([ALPHA, GAMMA])
     for name in *SERVERS, ALPHA:
         log_path = tmp_path / f"{name}.log"

@@ -114,6 +114,8 @@ class Approver:
             return ""
         if names := store.list_unsynchronized_servers(settings):
             return f"this agent has not reached the agent of {' or '.join(names)}"
+        if not settings.is_current():
+            return "this agent's files have changed, and it has not loaded them; see its log"
         decision: Statement
         if reason := sanitize_text(assessment.refusal):
             _LOGGER.info("rejected run %s: %s", run.id, reason)
@@ -146,8 +148,6 @@ class Approver:
         settings, job_run = self._settings, self.get_job_run(run)
         if job_run is None or job_run.submission.parties != run.submission.parties:
             assessment = Assessment(blocker="these parties have no such run to verify")
-        elif job_run.id != run.id and job_run.state != "finished":
-            assessment = Assessment(blocker=f"run {job_run.id} has not finished")
         else:
             request = AssessmentRequest(
                 self._store.read_job(job_run.id),
@@ -166,25 +166,30 @@ class Approver:
     def _find_blocker(self, run: Run, proposal: Proposal, assessment: Assessment) -> str:
         is_exact = proposal is run.proposal and not run.submission.verified_run_id
         difference = self._settings.describe_party_difference(run.submission, is_exact)
+        job_run = self.get_job_run(run)
+        if job_run and job_run.id != run.id and job_run.state != "finished":
+            return f"run {job_run.id} has not finished"
         return difference or assessment.blocker
 
     def _find_manual_reason(self, run: Run, assessment: Assessment) -> str:
-        policy = self._settings.policy
-        if policy.approval == "manual":
-            return "the policy's approval is manual"
-        if run.submission.party not in policy.submitters:
-            return f"{run.submission.party!r} is not in the policy's submitters"
-        if assessment.private_seed is None:
-            return ""
-        approvals = self._list_private_approvals(run.id)
+        """A disclosure comes first, because an operator must know it before `approve`."""
+        policy, is_private = self._settings.policy, assessment.private_seed is not None
+        approvals = self._list_private_approvals(run.id) if is_private else []
         for approval in approvals:
             if approval.private_seed == assessment.private_seed:
                 return (
                     f"this private run repeats the seed of run {approval.run_id}, and the "
                     "difference of their models could expose this bank's rows"
                 )
-        if len({approval.run_id for approval in approvals}) >= policy.max_private_runs:
+        if (
+            is_private
+            and len({approval.run_id for approval in approvals}) >= policy.max_private_runs
+        ):
             return f"this private run exceeds max_private_runs = {policy.max_private_runs}"
+        if policy.approval == "manual":
+            return "the policy's approval is manual"
+        if run.submission.party not in policy.submitters:
+            return f"{run.submission.party!r} is not in the policy's submitters"
         return ""
 
     def _list_private_approvals(self, excluded_run_id: str) -> list[Approval]:

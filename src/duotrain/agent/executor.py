@@ -46,6 +46,7 @@ class Executor:
         """By run ID, why this machine has not started a run that holds a slot."""
         self._settings, self._store, self._approver = settings, store, approver
         self._children: list[subprocess.Popen[bytes]] = []
+        self._occupied_slots: dict[str, int] = {}
         self._stop_times: dict[str, float] = {}
         self._start_times: dict[str, float] = {}
         self._current_consortium_ids: set[str] = set()
@@ -56,21 +57,22 @@ class Executor:
         self._children = [child for child in self._children if child.poll() is None]
         index = self._store.index
         slots = {run.id: slot for slot, run in get_slot_holders(index.list_runs()).items()}
-        used_slots, self.notes = set[int](), {}
+        self.notes = {}
         for run_id in sorted(self.running_ids):
             files, run = self._get_files(run_id), index.find_run(run_id)
             if not files.has_runner():
                 self.running_ids.remove(run_id)
                 self._stop_times.pop(run_id, None)
+                self._occupied_slots.pop(run_id, None)
                 self._start_times[run_id] = time.monotonic()
                 if run:
                     self._report_result(run)
             elif launch := files.read_launch():
-                used_slots.add(launch.slot)
+                self._occupied_slots[run_id] = launch.slot
                 if run:  # Otherwise the audit log has not caught up.
                     self._check_runner(run, launch, slots.get(run_id))
         for slot, run in get_slot_holders(index.list_runs()).items():
-            if run.id not in self.running_ids and slot not in used_slots:
+            if run.id not in self.running_ids and slot not in self._occupied_slots.values():
                 try:
                     self.notes[run.id] = self._start_run(run, slot)
                 except (OSError, DuotrainError) as error:

@@ -7,6 +7,7 @@ import msgspec
 
 from duotrain.agent.run_files import get_run_files, is_locked, read_json_file
 from duotrain.agent.runs import OPEN_STATES, Run, RunState
+from duotrain.agent.slots import SILO
 from duotrain.agent.statements import Amendment, Rewind
 from duotrain.errors import ConfigError
 from duotrain.monitoring.status_files import read_node_status
@@ -109,10 +110,13 @@ def read_run_list(state_directory: Path) -> RunList:
             info.committed_step = status.committed_step
             if info.state == "training":
                 info.waiting_for = sorted(status.waiting_since)
+                info.reason = info.reason or (status.detail if status.state == "failed" else "")
         if info.state == "finished":
             result = read_json_file(directory / "result.json", dict[str, Any]) or {}
             info.model_digest = result.get("model_digest")
             info.validation = result.get("validation") or {}
+            if directory.name == SILO and not result:
+                info.reason = "this machine lacks the result; `duotrain submit --amend` fetches it"
     return run_list
 
 

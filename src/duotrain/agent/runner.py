@@ -12,7 +12,12 @@ import psutil
 
 from duotrain.agent.run_files import Launch, RunFiles, RunnerResult, write_json_file
 from duotrain.atomic_file import is_open_file
-from duotrain.launcher.supervisor import Node, NodeFailedError, Supervisor
+from duotrain.launcher.supervisor import (
+    MAX_CRASHES_WITHOUT_COMMIT,
+    Node,
+    NodeFailedError,
+    Supervisor,
+)
 from duotrain.monitoring.status_files import read_node_status
 
 POLL_INTERVAL_SECONDS = 0.1
@@ -35,25 +40,39 @@ def supervise_run(files: RunFiles, lock_descriptor: int) -> None:
     ]
     supervisor = Supervisor(nodes, files.path / "processes.json")
     supervisor.suspended_parties = supervisor.finished_parties  # A finished node stays stopped.
-    step, result = 0, None
+    max_step, result = 0, None
     try:
         with supervisor.manage_processes(lock_descriptor):
             while is_current() and result is None:
                 supervisor.poll_nodes()
                 _check_memory(launch, supervisor)
-                statuses = filter(None, (read_node_status(node.state_directory) for node in nodes))
-                if (new_step := max((each.committed_step for each in statuses), default=0)) > step:
+                if (step := _read_step(nodes)) > max_step:
                     supervisor.record_progress()
-                step = new_step
+                    max_step = step
+                for node in nodes:  # As under systemd, a transient failure is retried without end.
+                    if node.earliest_start_time > time.monotonic():
+                        node.crash_count = min(node.crash_count, MAX_CRASHES_WITHOUT_COMMIT - 2)
                 if len(supervisor.finished_parties) == len(nodes):
                     result = RunnerResult(launch.revision, "finished", step)
                 else:
                     time.sleep(POLL_INTERVAL_SECONDS)
     except NodeFailedError as error:
-        result = RunnerResult(launch.revision, "failed", step, str(error))
+        result = RunnerResult(launch.revision, "failed", max_step, str(error))
         time.sleep(FAILURE_DELAY_SECONDS)
     if result and is_current():
         write_json_file(files.result_path, result)
+
+
+def _read_step(nodes: list[Node]) -> int:
+    """Ignore the status of an earlier process, which a rewind may have outdated."""
+    steps = [0]
+    for node in nodes:
+        status = read_node_status(node.state_directory)
+        if status and (
+            node.finished_at or (node.process and node.process.pid == status.process_id)
+        ):
+            steps.append(status.committed_step)
+    return max(steps)
 
 
 def _check_memory(launch: Launch, supervisor: Supervisor) -> None:

@@ -7,6 +7,7 @@ but cannot make up an approval or an end.
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
+from statistics import median
 from typing import Literal, TypeAlias, TypeVar
 
 from msgspec.structs import replace
@@ -72,8 +73,12 @@ class Run:
             if isinstance(each, Amendment)
         ]
         self.table, self.revision = RunTable(run_id), 0
-        for amendment in self.amendments:
-            if amendment.is_approved and isinstance(amendment.statement, Amendment):
+        # By the approvals' median time, which no single party's clock decides.
+        for amendment in sorted(
+            (each for each in self.amendments if each.is_approved),
+            key=lambda each: median(approval.time for approval in each.approvals.values()),
+        ):
+            if isinstance(amendment.statement, Amendment):
                 self.table = _amend_table(self.table, amendment.statement)
                 self.revision += 1
         self.outcomes = {

@@ -31,6 +31,7 @@ from duotrain.monitoring.status_files import write_atomically
 
 POLL_INTERVAL_SECONDS = 0.2
 LOCK_TIMEOUT_SECONDS = 2.0
+RELOAD_TIMEOUT_SECONDS = 2.0
 STOP_TIMEOUT_SECONDS = 15.0
 MIN_PREFIX_LENGTH = 6
 _LOGGER = logging.getLogger(__name__)
@@ -76,6 +77,10 @@ class Agent:
             await store.wait_for_change(POLL_INTERVAL_SECONDS)
 
     async def _decide(self, request: DecisionRequest) -> None:
+        if (
+            not self._settings.is_current()
+        ):  # A reload closes the connection, and the client retries.
+            await asyncio.sleep(RELOAD_TIMEOUT_SECONDS)
         ids = [await self._resolve_id(prefix) for prefix in request.ids]
         await self._approver.record_decision(request.decision, ids, request.reason)
         self._write_run_list()
@@ -125,7 +130,7 @@ class Agent:
 
 async def run_agent(options: AgentOptions) -> None:
     """Run until cancelled, which also stops the nodes. After an error, they keep running."""
-    file_versions, settings = options.get_file_versions(), Settings(options)
+    settings = Settings(options)
     create_directory(options.state_directory, PRIVATE_DIRECTORY_MODE)
     await _lock_state_directory(options)
     store = StatementStore(options.state_directory, settings.name)
@@ -135,7 +140,7 @@ async def run_agent(options: AgentOptions) -> None:
         try:
             async with asyncio.TaskGroup() as tasks:
                 task = tasks.create_task(agent.run_parts())
-                settings = await _wait_for_settings(settings, file_versions)
+                settings = await _wait_for_settings(settings)
                 task.cancel()
         except ExceptionGroup as group:
             raise get_first_error(group) from None
@@ -160,19 +165,17 @@ async def _lock_state_directory(options: AgentOptions) -> None:
         await asyncio.sleep(POLL_INTERVAL_SECONDS)
 
 
-async def _wait_for_settings(
-    settings: Settings, file_versions: list[tuple[int, int, int]]
-) -> Settings:
-    """Return the settings once their files have changed, and update `file_versions`.
+async def _wait_for_settings(settings: Settings) -> Settings:
+    """Return the settings once their files have changed and are valid.
 
     A change must last for one interval, because an editor may truncate a file before it writes.
     """
-    previous_versions = list(file_versions)
+    read_versions = previous_versions = settings.file_versions
     while True:
         await asyncio.sleep(POLL_INTERVAL_SECONDS)
         versions = settings.options.get_file_versions()
-        if versions != file_versions and versions == previous_versions:
-            file_versions[:] = versions
+        if versions != read_versions and versions == previous_versions:
+            read_versions = versions
             try:
                 new_settings = Settings(settings.options)
                 if new_settings.name != settings.name:

@@ -114,6 +114,7 @@ class Settings(Member):
     """Valid until one of its files changes."""
 
     def __init__(self, options: AgentOptions) -> None:
+        self.file_versions = options.get_file_versions()
         super().__init__(options.identity_directory, options.consortium_path)
         self.options = options
         self.policy: Policy = load_policy(options.policy_path)
@@ -124,6 +125,9 @@ class Settings(Member):
         if isinstance(self.party, Server):
             self.server_context = self.create_tls_context(is_server=True)
             check_slot_addresses(self.consortium, self.policy.max_concurrent_runs)
+
+    def is_current(self) -> bool:
+        return self.file_versions == self.options.get_file_versions()
 
     def _select_nodes(self) -> list[str]:
         """Return the nodes of this machine, a coordinator first."""

@@ -63,7 +63,9 @@ class StatementStore:
             return f"{statement.party!r} has no run {run_id}; see `duotrain runs --json`"
         if run.submission.verified_run_id:
             return f"run {run_id} is a verification; name the run that it verifies"
-        states = ("finished",) if isinstance(statement, Submission) else AMENDABLE_STATES
+        states = (
+            (*OPEN_STATES, "finished") if isinstance(statement, Submission) else AMENDABLE_STATES
+        )
         if run.state not in states:
             return f"run {run_id} is {run.state}; name a run that is {' or '.join(states)}"
         for other in self.index.list_runs():
