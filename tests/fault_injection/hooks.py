@@ -243,10 +243,12 @@ class Hooks:
             self._record_event("apply", step=step)
             original(state, released, step)
 
-        @wrap_function(model_file, "replace_file")
-        def replace_file(original, path, *arguments):
+        def write_file(original, path, *arguments):
             with self._surround_with_points(f"store {path.name}"):
                 original(path, *arguments)
+
+        for name in "replace_file", "write_tensor_file":
+            wrap_function(model_file, name)(write_file)
 
         self._add_points(SiloDisk, "write_slot", lambda: f"store head {self._record_kind}")
         self._add_points(os, "fsync", lambda: f"store fsync {self._record_kind}")

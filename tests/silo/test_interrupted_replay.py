@@ -19,7 +19,7 @@ def test_failed_rewrite_of_the_final_model_keeps_the_silo_finished(tmp_path):
 
     with chain.open_follower() as follower:
         chain.apply_records(follower, range(2))
-        failing_write = mock.patch("duotrain.model_file.write_model", side_effect=OSError("full"))
+        failing_write = mock.patch("duotrain.model_file.save_model", side_effect=OSError("full"))
         for _ in range(2):  # The silo retries while its disk is full.
             with failing_write, pytest.raises(OSError, match="full"):
                 chain.apply_records(follower, [2])
