@@ -160,7 +160,9 @@ class VerifyingBank:
             self._report_connecting()
             steps = self._snapshots.list_steps()
             has_result = self._result.state != "incomplete"
-            task = asyncio.create_task(session.serve_connections(endpoint, steps, has_result))
+            task = asyncio.create_task(
+                session.serve_connections(endpoint, steps, has_result, replay.seal)
+            )
             try:
                 with contextlib.suppress(ConnectionClosed):
                     await self._run_attempt(replay, session, await session.wait_for_start(steps))
@@ -235,6 +237,7 @@ class VerifyingBank:
             options.state_directory,
             self._process_count,
             self._report_step,
+            state.origin.seal if state.origin else None,
         )
 
     def _report_step(self, step: int) -> None:
