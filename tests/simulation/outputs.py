@@ -28,7 +28,7 @@ class OutputChecker:
     def __init__(self, checker):
         self._checker = checker
 
-    def observe_export(self, process, directory, weights, exported, step, *arguments, **options):
+    def observe_export(self, process, directory, weights, exported, step, *_):
         """A silo is about to write the model of `step`."""
         if process is not None and process.is_alive and self._checker.restored_hashes is None:
             message = f"{process.node.name} replaces its model with that of the earlier step {step}"

@@ -4,6 +4,7 @@ import asyncio
 
 from duotrain.runtime.options import DEFAULT_REJOIN_TIMEOUT_SECONDS
 from duotrain.silo import final_metrics
+from duotrain.training import silo_data
 from simulation.scripted import start_run
 
 CHUNK_COUNT = 2 * int(DEFAULT_REJOIN_TIMEOUT_SECONDS)
@@ -19,7 +20,7 @@ class SlowAsyncio:
 
 def test_orchestrator_awaits_a_bank_that_scores_beyond_the_linger_time(monkeypatch):
     monkeypatch.setattr(final_metrics, "asyncio", SlowAsyncio)
-    monkeypatch.setattr(final_metrics, "split_chunks", lambda *_: [slice(0, 1)] * CHUNK_COUNT)
+    monkeypatch.setattr(silo_data, "split_chunks", lambda *_: [slice(0, 1)] * CHUNK_COUNT)
     with start_run(step_count=2, validation_interval=2) as run:
         run.wait_until(lambda: run.nodes["orchestrator"].has_finished, 2 * CHUNK_COUNT)
         banks = [node for name, node in run.nodes.items() if name.startswith("bank-")]

@@ -6,10 +6,9 @@ import logging
 from collections.abc import Callable
 
 from duotrain.commit.errors import DiskFullError
-from duotrain.concurrency import run_in_daemon_thread
 from duotrain.model_file import MODEL_FILE_NAME, compute_model_digest, read_model
 from duotrain.silo.attempt import SiloContext
-from duotrain.training.bank_metrics import evaluate_bank, write_bank_metrics
+from duotrain.training.bank_metrics import BankEvaluation, write_bank_metrics
 from duotrain.training.released_scores import format_margin_warning
 
 
@@ -31,17 +30,12 @@ async def store_final_metrics(context: SiloContext, report_progress: Callable[[]
     if not len(indexes):
         return
     directory, name = context.options.state_directory, context.options.identity.name
-    released, loop = read_model(directory / MODEL_FILE_NAME), asyncio.get_running_loop()
-    metrics = await run_in_daemon_thread(
-        lambda: evaluate_bank(
-            context.model,
-            released,
-            name,
-            context.data,
-            indexes,
-            lambda: loop.call_soon_threadsafe(report_progress),
-        )
-    )
+    released = read_model(directory / MODEL_FILE_NAME)
+    evaluation = BankEvaluation(context.model, released, name, context.data, indexes)
+    for _ in evaluation.iterate_chunks():
+        report_progress()
+        await asyncio.sleep(0)
+    metrics = evaluation.metrics
     with contextlib.suppress(DiskFullError):  # The validation's own metrics remain.
         step = released.best_step or released.step
         context.follower.validations.replace_own_metrics(step, metrics.model)

@@ -4,8 +4,9 @@ The bank computes them alone, after the run, so they do not depend on what the p
 """
 
 import logging
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from concurrent.futures import Executor
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Literal
 
@@ -81,51 +82,59 @@ def evaluate_banks(
     """Write the metrics of the model in `directory`, given each bank's data and row indexes."""
     released = read_model(directory / MODEL_FILE_NAME)
     names = [name for name, (_, indexes) in banks.items() if len(indexes)]
-    metrics = executor.map(lambda name: evaluate_bank(model, released, name, *banks[name]), names)
-    digest = compute_model_digest(released.tensors)
-    write_bank_metrics(directory, digest, dict(zip(names, metrics, strict=True)))
+    evaluations = {name: BankEvaluation(model, released, name, *banks[name]) for name in names}
+    list(executor.map(lambda item: list(item.iterate_chunks()), evaluations.values()))
+    metrics = {name: item.metrics for name, item in evaluations.items()}
+    write_bank_metrics(directory, compute_model_digest(released.tensors), metrics)
 
 
-def evaluate_bank(
-    model: SplitModel,
-    released: Model,
-    name: str,
-    data: SiloData,
-    indexes: Words,
-    report_progress: Callable[[], object] = lambda: None,
-) -> BankMetrics:
-    """Score the rows at the ascending `indexes`. This blocks, so a node calls it in a thread."""
-    job, scores = model.job, ReleasedScores(model, released)
-    for chunk in data.iterate_chunks(indexes):
-        scores.add_chunk(chunk)
-        report_progress()
-    metrics = BankMetrics(scores.compute_metrics())
-    if not (column_name := job.validation.incumbent_score):
-        return metrics
-    try:
-        incumbent_scores = _read_column(job, data, column_name, indexes, report_progress)
-    except DataError as error:
-        logging.getLogger(__name__).warning("%s has no incumbent metrics: %s", name, error)
-        return metrics
-    if (has_score := ~np.isnan(incumbent_scores)).any():
-        scores, label_arrays, weight_arrays = ReleasedScores(model, released), [], []
-        for chunk in data.iterate_chunks(indexes[has_score]):
+@dataclass
+class BankEvaluation:
+    """Scores one bank's rows at the ascending `indexes`."""
+
+    model: SplitModel
+    released: Model
+    silo_name: str
+    data: SiloData
+    indexes: Words
+    metrics: BankMetrics = field(default_factory=lambda: BankMetrics({}))
+
+    def iterate_chunks(self) -> Iterator[None]:
+        """Fill `metrics`. This yields after each chunk, so that a node can serve its links."""
+        scores = ReleasedScores(self.model, self.released)
+        yield from map(scores.add_chunk, self.data.iterate_chunks(self.indexes))
+        self.metrics.model = scores.compute_metrics()
+        if not (column_name := self.model.job.validation.incumbent_score):
+            return
+        parts = []
+        try:
+            for part in _iterate_column(self.model.job, self.data, column_name, self.indexes):
+                parts.append(part)
+                yield
+        except DataError as error:
+            logger = logging.getLogger(__name__)
+            logger.warning("%s has no incumbent metrics: %s", self.silo_name, error)
+        else:
+            yield from self._compare_scores(np.concatenate(parts))
+
+    def _compare_scores(self, incumbent_scores: Floats) -> Iterator[None]:
+        if not (has_score := ~np.isnan(incumbent_scores)).any():
+            return
+        scores, label_arrays, weight_arrays = ReleasedScores(self.model, self.released), [], []
+        for chunk in self.data.iterate_chunks(self.indexes[has_score]):
             scores.add_chunk(chunk)
-            report_progress()
             label_arrays.append(chunk.rows.labels)
             weight_arrays += [] if chunk.rows.weights is None else [chunk.rows.weights]
+            yield
         weights = np.concatenate(weight_arrays) if weight_arrays else None
-        metrics.model_on_incumbent_rows = scores.compute_metrics()
-        metrics.incumbent = _compute_incumbent_metrics(
-            job, incumbent_scores[has_score], np.concatenate(label_arrays), weights
+        self.metrics.model_on_incumbent_rows = scores.compute_metrics()
+        self.metrics.incumbent = _compute_incumbent_metrics(
+            self.model.job, incumbent_scores[has_score], np.concatenate(label_arrays), weights
         )
-    return metrics
 
 
-def _read_column(
-    job: Job, data: SiloData, name: str, indexes: Words, report_progress: Callable[[], object]
-) -> Floats:
-    """Return a number column at the ascending `indexes`, with NaN for null."""
+def _iterate_column(job: Job, data: SiloData, name: str, indexes: Words) -> Iterator[Floats]:
+    """Yield the parts of a number column at the ascending `indexes`, with NaN for null."""
     from duotrain.data.reader import read_values
 
     column_job = Job(
@@ -133,13 +142,11 @@ def _read_column(
         model=ModelSpec(server=(LinearSpec(1),), loss=job.model.loss),
         training=TrainingSpec(batch_size=1, steps=1),
     )
-    parts, start = [], 0
+    start = 0
     for batch in (batch for path in data.list_paths() for batch in read_values(column_job, path)):
         first, last = np.searchsorted(indexes, [start, start + len(batch)])
-        parts.append(batch.values[0, indexes[first:last] - start])
+        yield batch.values[0, indexes[first:last] - start]
         start += len(batch)
-        report_progress()
-    return np.concatenate(parts)
 
 
 def _compute_incumbent_metrics(

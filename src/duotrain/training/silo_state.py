@@ -263,7 +263,7 @@ class SiloState:
         """Write the current silo weights and metrics, with an unsealed exported server state."""
         self.check_step(step)
         weights = self.export_weights()
-        return self.write_export(directory, weights, exported, step, self.metrics, seal=NO_SEAL)
+        return self.write_export(directory, weights, exported, step, self.metrics, None, NO_SEAL)
 
     def write_export(
         self,
