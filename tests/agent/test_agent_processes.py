@@ -179,6 +179,32 @@ def test_restored_agents_remember_private_seeds_and_train_nothing_twice(agents, 
     assert "same seed" in agents.wait_for_run("north", repeated_id, "rejected").reason
 
 
+def test_amendments_rewind_a_run_and_fetch_a_lost_model(agents):
+    agents.start_agents()
+    (run_id,) = agents.submit_job(ENDLESS_JOB)
+    agents.wait_for_run(ALPHA, run_id, "training", lambda run: run.committed_step > 10)
+    for name in SERVERS:
+        agents.stop_agent(name, signal.SIGTERM)
+        agents.replace_disk(name)
+    agents.start_agents()
+    assert f"--to {'0' * 64} --count 1" in agents.wait_for_run("north", run_id, "failed").reason
+    agents.wait_for_run("south", run_id, "failed")
+    agents.amend_run(run_id, rewind_hash="0" * 64, rewind_count=1, release_step=5)
+    expected_digest = agents.compute_reference_digest(agents.directory / "job.toml", steps=5)
+    for name in agents.processes:
+        directory = agents.get_state_directory(name)
+        wait_until(lambda path=directory: not api.list_runs(path)[0].amendments, "amendment")
+        agents.wait_for_run(name, run_id, "finished")
+    assert agents.wait_for_run(BETA, run_id, "finished").model_digest == expected_digest
+
+    agents.stop_agent(BETA)
+    agents.replace_disk(BETA)
+    agents.start_agents()
+    agents.wait_for_run(BETA, run_id, "finished", lambda run: "lacks the result" in run.reason)
+    agents.amend_run(run_id)
+    agents.wait_for_run(BETA, run_id, "finished", lambda run: run.model_digest == expected_digest)
+
+
 def test_second_month(agents, tmp_path):
     """Follows "The next month" in docs/agents.md, without a restart of any agent."""
     agents.start_agents()

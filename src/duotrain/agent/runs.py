@@ -66,6 +66,12 @@ class Run:
         # Every party sorts in the same way, so the order of arrival has no effect.
         ordered = sorted(others.items(), key=lambda item: (item[1].time, item[0]))
         self._statements = {key: each for key, each in ordered if each.party in parties}
+        self._approvals = defaultdict[str, dict[str, Approval]](dict)
+        self._rejections = defaultdict[str, dict[str, Rejection]](dict)
+        for approval in self._select(Approval):
+            self._approvals[approval.proposal_id][approval.party] = approval
+        for rejection in self._select(Rejection):
+            self._rejections[rejection.proposal_id][rejection.party] = rejection
         self.proposal = self._create_proposal(run_id, submission)
         self.amendments = [
             self._create_proposal(key, each)
@@ -101,8 +107,7 @@ class Run:
         return (each for each in self._statements.values() if isinstance(each, statement_type))
 
     def _create_proposal(self, proposal_id: str, statement: Submission | Amendment) -> Proposal:
-        approvals = {a.party: a for a in self._select(Approval) if a.proposal_id == proposal_id}
-        rejections = {r.party: r for r in self._select(Rejection) if r.proposal_id == proposal_id}
+        approvals, rejections = self._approvals[proposal_id], self._rejections[proposal_id]
         missing_parties = tuple(name for name in self.submission.parties if name not in approvals)
         return Proposal(proposal_id, statement, approvals, rejections, missing_parties)
 

@@ -18,6 +18,7 @@ MAX_SUBMISSION_BYTES = 2**18
 MAX_STATEMENT_BYTES = 2**13
 """The limit of every other statement."""
 MAX_TEXT_LENGTH = 1000
+MAX_SILO_COUNT = 2000
 MAX_SLOT_COUNT = 16
 ID_LENGTH = 40
 DATASET_PATTERN = r"\A[A-Za-z0-9][A-Za-z0-9._-]{0,63}\Z"
@@ -50,7 +51,7 @@ class Submission(_Statement, frozen=True, kw_only=True, tag="submission"):
 
     orchestrator: Text
     helper: Text
-    silos: Annotated[tuple[Text, ...], Meta(min_length=1)]
+    silos: Annotated[tuple[Text, ...], Meta(min_length=1, max_length=MAX_SILO_COUNT)]
     dataset: DatasetName | None = None
     verified_run_id: Id | None = None
     sweep_id: Id = field(default_factory=lambda: secrets.token_hex(ID_LENGTH // 2))
