@@ -26,6 +26,7 @@ LAYERS = [
     {"protocol"},
     {"training"},
     {"model_file"},
+    {"tensor_file"},
     {"output_file"},
     {"nn", "commit", "net"},
     {"data", "mpc"},
