@@ -60,9 +60,13 @@ Main job, 14 banks, 1.4 million rows, one 32-core host that other work kept at a
 |---|---|---|---|---|
 | 200 | 29.8 s | 19.1 s | 343 s | 127 s |
 | 500 | 174.7 s | 86.9 s | 819 s | 295 s |
-MOREROWS
+| 300 | 42.2 s | 19.7 s | 447 s | 176 s |
+| 300 | 44.4 s | 30.1 s | 451 s | 174 s |
+
 A step's longest chain is one bank's process, 35 ms of CPU, and then a server. The three largest banks use the reference's process pool. A run of 500 steps also passed
 through 12 kills of the servers and banks at random times. All 28 stored runs of earlier releases that have a released model at every bank passed, with their metrics.
+
+Of the 328 tampering cases that corrupt a payload or alter, add or move a task's message, 21 ended with another model. Every bank's verification of those failed.
 
 ## What failed
 
