@@ -157,7 +157,7 @@ The link of 15 Mbit/s had one of 3.1 to 6.2 s, against 3.1 to 3.3 with 6bd944d. 
 | `MemoryError` | The scheduler fails only the connection whose fragment was lost | Its thread would have ended, or raised the error in the sender of another connection |
 | Short chunks | `ChunkPlan.shorten_chunks` derives them from the plan of the [row budget](row-budget.md) | A fixed 48 rows could exceed that budget |
 | Parts of the sum | Embeddings are split like layers | Larger parts serve only sparse terms, which are not ported |
-| Congestion | The detector feeds `Pong.is_stalled`, with d26514a's timeouts | There are no link reports. [Its measurements](unreleased/streaming.md) are from 05ad4cc |
+| Congestion | The detector feeds `Pong.is_stalled`, with d26514a's timeouts | There are no link reports. [Its measurements](streaming.md) are from 05ad4cc |
 | First dealers | For 3 steps, a bank without a report and below the mean row count counts as slower, by the square of that ratio | It dealt until its first report. The rule is that of 05ad4cc's streamed jobs. Not timed by itself, and it does not help a large bank on a slow link |
 | Checkpoints | They go to the smallest bank with 200 Mbit/s, or else to the fastest | 05ad4cc chose the smallest if all were slow. Not timed |
 | `worker/sum_pacer.py` | Not ported | It gained 2% to 3% |

@@ -50,7 +50,7 @@ one-hot vector of 256 bytes. An additive one would take 16 KB. The comparisons w
 The hidden layer stays in the fused layers' narrow ring, and only the output is lifted to 64 bits. The narrow ring saves
 bytes, not much time: a product at 43 bits took 0.50 ms against 0.56 ms with AVX-512, and 1.38 against 1.69 ms with AVX2.
 The first version opened each hidden unit twice, for its sign and for its product. Opening the low bits once (324470a) cut
-the bytes between the servers from 9,117 to 7,933 per row, and [selecting by the signs](streaming.md#each-change-by-itself) to 6,557.
+the bytes between the servers from 9,117 to 7,933 per row, and [selecting by the signs](../streaming.md#each-change-by-itself) to 6,557.
 
 A deep model, 270-128-64-32-1, takes 38 rounds and 26.6 KB per row. Its last rounds are range checks, which the next step does not await.
 

@@ -51,7 +51,7 @@ No goal is met. The bold ratios miss what was required:
 - **One machine** is limited by processor time, at about 80% of its roofline. [Five variants](../fixed-chain.md#one-machine) gained nothing.
 - **Adam** waits for its slowest shard, which ends 127 ms into a step, against a roofline of 76. [The trace](../adam-chain.md#the-trace) has the rest.
 - **ADOPT** [is bounded by the banks' chain](../adopt.md): the same job with SGD is only 1.24 times Adam.
-- **The private job** has [26 rounds of about 7 ms](streaming.md#roofline). With 16 workers per server it made 253, 296 and 291, in turn with
+- **The private job** has [26 rounds of about 7 ms](../streaming.md#roofline). With 16 workers per server it made 253, 296 and 291, in turn with
   277, 254 and 288 for 8. So the gain that one earlier run had suggested is not confirmed.
 - **`constrained` and `intercontinental`** each had one pair at or above 1, so the loss is within the noise. The emulator also showed 1% to 3%
   on `intercontinental`, probably from [the round that direct reveals saved](../fixed-chain.md). On `constrained`, the two slower runs had three times
