@@ -27,7 +27,7 @@ from duotrain.errors import ConfigError, StorageError
 from duotrain.inspection.status import RunStatus
 from duotrain.inspection.step_log import read_plans, read_setup_version
 from duotrain.launcher.local import Launcher, LocalOptions
-from duotrain.launcher.run_directory import ORCHESTRATOR, RunDirectory
+from duotrain.launcher.run_directory import RunDirectory
 from duotrain.launcher.status import get_run_status
 from duotrain.launcher.verification import VerificationLauncher
 from duotrain.model_file import (
@@ -92,11 +92,13 @@ def train_local(
     steps: int | None = None,
     worker_count: int | None = None,
     replica_count: int = 1,
+    has_standbys: bool = False,
     on_status: Callable[[RunStatus], None] | None = None,
 ) -> dict[str, Any]:
     """Train or resume with every party in its own process. Return the content of result.json."""
     paths = Path(job_path), Path(data_directory), Path(run_directory)
-    return Launcher(LocalOptions(*paths, steps, worker_count, replica_count)).run(on_status)
+    options = LocalOptions(*paths, steps, worker_count, replica_count, has_standbys=has_standbys)
+    return Launcher(options).run(on_status)
 
 
 @isolate_module_state()
@@ -265,7 +267,11 @@ def verify_run(
 def find_log_directory(run_directory: PathLike) -> Path:
     """Return `run_directory` if it is a server's state directory, or else its orchestrator's."""
     path = Path(run_directory)
-    return path if (path / DATABASE_FILE_NAME).is_file() else path / ORCHESTRATOR
+    return (
+        path
+        if (path / DATABASE_FILE_NAME).is_file()
+        else RunDirectory(path).find_active_directory()
+    )
 
 
 @isolate_module_state()

@@ -87,11 +87,11 @@ def test_server_pause_during_a_probe_names_no_bank(monkeypatch, name):
         assert not has_deferred_rows(run)
 
 
-def test_training_resumes_once_a_partition_between_sibling_workers_ends():
+def test_training_resumes_once_a_partition_between_the_only_workers_ends():
     """tests/net/test_retransmission.py covers the delay that TCP adds."""
-    with start_run(worker_count=2, has_small_limits=True) as run:
+    with start_run(has_small_limits=True) as run:
         run.advance_by(5)
-        block_link(run, WORKER, "helper/worker-1", 4.1)
+        block_link(run, *WORKERS, 4.1)
         run.run_for(4.1)
         assert run.step <= 7
         run.advance_by(1, 0.5)

@@ -1,5 +1,6 @@
 """A coordinator's connections to its workers."""
 
+import math
 from collections.abc import Callable, Sequence
 from typing import Any
 
@@ -16,6 +17,9 @@ from duotrain.runtime.links import ExclusiveLink, refuse_message
 from duotrain.runtime.mailbox import Mailboxes
 from duotrain.training.programs import UPDATE_KINDS
 from duotrain.training.topology import Pair
+
+SHARED_SILENCE_SECONDS = 0.15
+"""Beside a silent worker, this counts as silence: one machine's Pings leave in different polls."""
 
 
 class WorkerPool:
@@ -158,7 +162,9 @@ class WorkerPool:
     def _update_report(self) -> None:
         """The link to a worker counts as closed until the worker has reported its own."""
         closed = [node for node in self._nodes if node.index not in self._worker_reports]
-        silent = [self._nodes[i] for i in sorted(self._worker_reports) if self.links[i].is_silent]
+        links = {self._nodes[index]: self.links[index] for index in sorted(self._worker_reports)}
+        limit = SHARED_SILENCE_SECONDS if any(x.is_silent for x in links.values()) else math.inf
+        silent = [node for node, link in links.items() if link.unanswered_seconds >= limit]
         if (report := messages.LinkReport(self._report.node, closed, silent)) != self._report:
             self._report = report
             self.balancer.absent_indexes = {node.index for node in closed + silent}

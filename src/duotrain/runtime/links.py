@@ -89,6 +89,10 @@ class ExclusiveLink:
         """Whether the party is connected but has left a Ping unanswered, as a paused one does."""
         return self._detector is not None and self._detector.is_unresponsive
 
+    @property
+    def unanswered_seconds(self) -> float:
+        return 0.0 if self._detector is None else self._detector.unanswered_seconds
+
     def check_silence(self) -> None:
         """Call this every SERVER_POLL_SECONDS to keep `is_silent` current."""
         if self.connection is None or self.connection.is_closed:
