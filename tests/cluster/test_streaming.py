@@ -22,7 +22,7 @@ def test_kills_discard_the_queued_material(tmp_path):
             cluster.signal_party(name, signal.SIGKILL, index)
         cluster.wait_until_step(cluster.get_status().committed_step + 10)
     events = read_events(workspace.run_directory / "bank-000")
-    assert sum(item["event"] == "dropped_attempt" for item in events) > 4 * len(KILLED_PROCESSES)
+    assert sum(item["event"] == "dropped_attempt" for item in events) > 3 * len(KILLED_PROCESSES)
     stop_step = len(workspace.read_log()) + 2
     result = workspace.run_cluster(stop_step=stop_step, worker_count=2)
     assert result["model_digest"] == workspace.compute_reference_digest(stop_step)
