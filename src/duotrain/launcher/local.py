@@ -111,6 +111,8 @@ class Launcher:
         """Validate the job and find the data files, without changing the run directory."""
         self.options = options
         job = load_job(options.job_path)
+        if job.training.trial:
+            raise ConfigError("training.trial releases no model, which `local` needs; remove it")
         self.job = resolve_run_rules(job, _find_setup_version(options.run_directory))
         model = SplitModel(self.job)  # Refuses a job that does not fit the 64-bit budget.
         if model.server.resolution_refusal:
@@ -166,6 +168,7 @@ class Launcher:
                     step = result["steps"]  # Only early stopping ends before the stop step.
                     if step == self.job.training.steps or step < self.stop_step:
                         store_run_end(self._run, consortium.run, step)
+                    self._run.mark_replaced_coordinators()
                     return result
             # The status file lags behind the log, and steps commit until the nodes have stopped.
             names = [*self.silo_files, *absent_names]
