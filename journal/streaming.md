@@ -1,6 +1,6 @@
 # Streaming a private job
 
-This entry describes commit 05ad4cc, which was never released. Its paths and links refer to that commit.
+The sections before [the port](#the-port-to-030) describe commit 05ad4cc, which was never released, and their paths refer to it.
 
 ## Problem
 
@@ -151,3 +151,53 @@ It was ended at step 400 of 450, so its digest was not checked. Each figure is t
 
 No gap comes near 2 s, but three exceed the target of 0.5 s, as gaps without a pause do. Most have the size of a step with a delay between
 siblings. The 0.70 s was in a series of 19 slow steps, which began after the bank had resumed and was not traced.
+
+## The port to 0.3.0
+
+[docs/streaming.md](../docs/streaming.md) describes the result. The release rules, the range checks and the limits on deferred plans had all
+changed since 05ad4cc, and each assumed that a bank sends rows only after the parent's commit.
+
+| Problem | Options | Choice |
+|---|---|---|
+| A bank enforces early stopping and consent by sending no rows | 05ad4cc streamed past validations, and had the helper refuse the step afterwards. That needs three special cases, and leaves the bank without a check of its own | Only steps and checkpoints go ahead, and never past a validation or an export that the bank has not applied. The cost is an empty buffer after each validation, which waits for every bank anyway |
+| A tiny bank is not told of every open attempt, so it cannot see a validation among them | Announce every attempt to every bank, or derive the kinds from the job | Derived: an unscheduled record shifts the attempt's index, so the bank then waits |
+| A bank's range error came seconds early, and forbade the retry of earlier steps | Allow retries below the failed index, which gives a server further guesses. Or report later | The bank reports once it has applied the parent. The error depends on no server's message, so an abort hides nothing. A validation's error is still reported at once, because with `export_interval` it can depend on a logit |
+| The servers' checks could likewise fail two steps ahead | Accept the short window, as other jobs do | The coordinators send their shares after the parent's commit. That puts the nearer opener's round trip between two commits: if all banks are 200 ms away, it allows under 300 steps per minute. This was not measured |
+| Under `defer`, the limit of two deferred plans holds per step and parent. With 3 running steps, a step could have sums under several parents | Do not stream under `defer`, or run one step at a time | One step at a time. Queued material has no sum |
+| A second export | 05ad4cc's attack offered the record of another accepted attempt. Record tags cover the parent's hash, which already prevents it. But a legitimate second export of one step follows an added validation, and was computed again, so an error in Adam's state could cancel the last update | The second export masks the first one's stored shares again. A server can still add an error that it knows. An export that a rewind lost is computed again |
+| Later uploads hid a stalled step from the watchdog | | A silo counts its oldest attempt, a worker its running ones, and the orchestrator the first |
+| `Done` ignored the bytes in the link scheduler, up to 256 KiB per connection | | They count now. This was found by reading, and not timed |
+| A middle attempt's `Close` let two others share the term memory | | An attempt waits for every earlier one, not only for its predecessor |
+
+`Pipeline` and `StepClock` were not ported with it, because streaming needs neither. The buffer now grows by at most one record per commit,
+also when the step time falls, because a worker keeps messages for only 16 attempts that it has not been assigned. Checkpoints no longer count
+toward the 3 s. The worker's memory estimate includes the buffer; that term is derived and not fitted.
+
+### Measurements
+
+`benchmarks/emulated_job.py` with `regional` links, 14 banks, batch 4,096, 4 workers per server, and the `private` profile without bins, which
+d26514a lacks. The runs alternated on one 32-core machine that was very busy, with a load average of 48 to 104. They had 50 steps, and those of
+d26514a 10. Every digest was right, and no run had an abort.
+
+| Tree | Steps per minute | Ratio to d26514a |
+|---|---|---|
+| d26514a | 12.7, 16.9, 9.1 | |
+| The integer loss, with `is_streamed` forced to false | 181, 136, 113 | 14.2, 8.0, 12.4 |
+| 05ad4cc | 200, 218, 165 | 15.8, 12.9, 18.1 |
+| The port | 348, 235, 238 | 27.4, 13.9, 26.1 |
+
+Streaming by itself gave 1.9, 1.7 and 2.1 times. The load differed between the runs of a round, so the lead over 05ad4cc is not established.
+d26514a makes 20 on separate machines, so the load probably raises the ratios.
+
+`benchmarks/stragglers.py local --profile private`, with 6 banks under `wait` and no replica, paused a bank for 2 s twice per row, at a load
+average of 69. The run had no abort and the right digest. Its rate fell from row to row, and the cause was not separated from the load.
+
+| Paused bank | Longest gap, s | Steps per minute |
+|---|---|---|
+| None | 0.39 | 264 |
+| Largest | 0.49 | 207 |
+| Random | 0.61 | 147 |
+
+In the simulation, 240 random schedules of streamed jobs passed. A first version of the pause test failed, with a gap of 0.3 s and an abort. The
+guess was pruning. In fact the simulated steps took 45 ms and a bank's upload about 30 ms, so the bank was only 1.4 s ahead after 45 steps. The buffer
+fills only as fast as the uplink exceeds the training's need.

@@ -3,7 +3,7 @@
 import asyncio
 import itertools
 import json
-from collections import Counter
+from collections import Counter, defaultdict
 
 import pytest
 
@@ -13,10 +13,11 @@ from duotrain.coordinator.progress_watchdog import MIN_ATTEMPT_TIMEOUT_SECONDS
 from duotrain.coordinator.range_checks import RangeChecks
 from duotrain.errors import RangeError
 from duotrain.silo.attempt import SiloAttempt
+from duotrain.silo.executor.attempt import ExecutorAttempt
 from duotrain.silo.release_reader import ReleaseReader
 from duotrain.silo.streamed_attempt import StreamedAttempt
 from duotrain.silo.term_sharing import TermSharing
-from duotrain.training import passes
+from duotrain.training import passes, row_memory
 from duotrain.worker.attempt_queue import MAX_RUNNING_STEP_COUNT
 from duotrain.worker.process import Worker
 from simulation.scenario import SERVER_NAMES, SILO_NAMES
@@ -92,6 +93,23 @@ def test_workers_run_few_steps_and_only_the_next_record_is_checked(monkeypatch, 
         run.advance_by(9)
     assert (max(running_counts), check_leads) == (max_count, {0})
     assert max(queued_counts) > MAX_RUNNING_STEP_COUNT
+
+
+@pytest.mark.parametrize("mode", ["secure", "plaintext"])
+def test_rows_beyond_the_budget_are_sent_only_while_their_step_runs(monkeypatch, mode):
+    run_row_task, leads = ExecutorAttempt._run_row_task, defaultdict(list)
+
+    async def record_lead(attempt, task, *arguments):
+        leads[task.index > 0].append(attempt.step - run.step)
+        await run_row_task(attempt, task, *arguments)
+
+    monkeypatch.setattr(row_memory, "get_row_budget", lambda model, kind: 6)
+    monkeypatch.setattr(row_memory, "MIN_CHUNK_ROW_COUNT", 1)
+    monkeypatch.setattr(ExecutorAttempt, "_run_row_task", record_lead)
+    delay_commits(monkeypatch, 0.4)
+    with start_run(model="private", mode=mode, step_count=8) as run:
+        run.check_end()
+    assert max(leads[True]) <= MAX_RUNNING_STEP_COUNT < max(leads[False])
 
 
 def test_range_error_of_a_queued_step_ends_the_run_after_its_parent(monkeypatch):

@@ -68,6 +68,8 @@ def _iterate_bounds(
             download_bytes = row_count * row.download_bytes + sum_bytes
             yield StepBound(upload_bytes / upload_rate, name, "uplink")
             yield StepBound(download_bytes / download_rate, name, "downlink")
+            if model.is_streamed:  # No step waits for a silo's round trip.
+                continue
             reveal_count = get_row_pass(model, "step").reveal_count * model.has_server_layers
             round_trip_count = participations[name] * (reveal_count + bool(sum_bytes))
         yield StepBound(round_trip_count * round_trip_seconds, name, "latency")
