@@ -146,6 +146,9 @@ def test_identity_that_the_consortium_does_not_list_fails(invoke, create_consort
 )
 def test_prediction_names_the_slow_party(predict_speed, job, slow_party, link, resource):
     baseline, prediction = predict_speed(job), predict_speed(job, **{slow_party: link})
+    if resource == "latency" and job.get("model") == {"silo": []}:
+        assert prediction == baseline  # A streamed step waits for no bank's round trip.
+        return
     assert (prediction.party, prediction.resource) == (slow_party, resource)
     assert prediction.seconds > baseline.seconds
 
@@ -155,7 +158,7 @@ def test_prediction_names_the_slow_party(predict_speed, job, slow_party, link, r
     [
         ({}, 2),
         ({"server": [{"type": "linear", "out_features": 1}]}, 3),
-        ({"silo": []}, 1),
+        ({"silo": []}, 0),  # It is streamed.
         ({"silo": [{"type": "linear", "out_features": 1}], "server": []}, 1),
     ],
     ids=["fused", "not-fused", "no-silo-layers", "no-server-layers"],
