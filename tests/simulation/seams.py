@@ -72,9 +72,9 @@ def _substitute_in_process(owner, name, substitute):
 def _observe_method(owner, name, observe):
     original = getattr(owner, name)
 
-    def call_method(self, *arguments):
+    def call_method(self, *arguments, **keywords):
         observe(get_current_process(), *arguments)
-        return original(self, *arguments)
+        return original(self, *arguments, **keywords)
 
     return owner, name, call_method
 
