@@ -219,6 +219,8 @@ def test_automatic_approval_counts_private_runs_and_checks_the_parties(files):
     assert RUN_ID in approver.find_disclosure_conflict(store.index.find_run(first_id))
 
 
+MODEL_COLUMNS = "amount", "f0", "f1", "f2", "is_fraud"
+MODEL_COLUMNS_ONLY = {"datasets": {"january": Dataset("x", columns=MODEL_COLUMNS)}}
 TORCH_LAYER = {"type": "torch", "factory": "this:create", "out_features": 4}
 
 
@@ -231,6 +233,8 @@ TORCH_LAYER = {"type": "torch", "factory": "this:create", "out_features": 4}
         ({}, {"max_steps": 19}, "max_steps is 19"),
         ({}, {"max_batch_size": 31}, "max_batch_size is 31"),
         ({}, {"datasets": {"january": Dataset("x", columns=("amount",))}}, "column 'f0'"),
+        ({"data": {"split_key": "card"}}, MODEL_COLUMNS_ONLY, "column 'card'"),
+        ({"validation": {"incumbent_score": "score"}}, MODEL_COLUMNS_ONLY, "column 'score'"),
         ({"model": {"warm_start": "../model.safetensors"}}, {}, "is a path"),
         ({"model": {"silo": [TORCH_LAYER]}}, {}, "imports this:create"),
         ({"training": {"steps": -1}}, {}, "training.steps"),

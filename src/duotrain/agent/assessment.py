@@ -136,7 +136,7 @@ def _check_dataset(job: "Job", request: AssessmentRequest) -> None:
             "a verification run shows every weight and summed gradient to the other banks; "
             "pass --allow-gradient-sharing if this bank accepts it"
         )
-    for name in *job.data.column_names, job.data.split_key:
+    for name in *job.data.column_names, job.data.split_key, job.validation.incumbent_score:
         if name and dataset.columns is not None and name not in dataset.columns:
             raise ConfigError(
                 f"the job reads the column {name!r}, which is not in the policy's columns for "

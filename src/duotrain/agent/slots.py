@@ -11,8 +11,7 @@ COORDINATOR, STANDBY, SILO = "coordinator", "standby", "silo"
 
 def get_node_addresses(server: Server) -> dict[str, Address]:
     """Return the address of each of the server's nodes, by the name that `agent --node` takes."""
-    addresses = server.get_process_addresses()
-    return {label.replace(" ", "-"): each for label, each in addresses.items() if label != "agent"}
+    return {label.replace(" ", "-"): each for label, each in server.get_node_addresses().items()}
 
 
 def get_slot_address(address: Address, slot: int) -> Address:

@@ -81,9 +81,12 @@ class Server(msgspec.Struct, frozen=True):
         return (self.address,) if self.standby is None else (self.address, self.standby)
 
     def get_process_addresses(self) -> dict[str, Address]:
-        """Return the address of every listening process, by a label such as "worker 0"."""
+        """Return the addresses of the nodes, and of the agent if there is one."""
+        return self.get_node_addresses() | ({"agent": self.agent} if self.agent else {})
+
+    def get_node_addresses(self) -> dict[str, Address]:
+        """Return the address of every listening node, by a label such as "worker 0"."""
         addresses = dict(zip(("coordinator", "standby"), self.coordinators, strict=False))
-        addresses |= {"agent": self.agent} if self.agent else {}
         return addresses | {f"worker {index}": item for index, item in enumerate(self.workers)}
 
 

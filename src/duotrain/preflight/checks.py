@@ -419,7 +419,7 @@ class Preflight:
         router = Router(self._consortium, self._role == "silo")
         for server in self._consortium.servers:
             worker_links = []
-            for process_name, address in server.get_process_addresses().items():
+            for process_name, address in server.get_node_addresses().items():
                 label = f"{server.name} {process_name}"
                 try:
                     link = uvloop.run(self._probe_link(server, address, deadline))
