@@ -69,3 +69,47 @@ the limit it has no margin below 2 GB.
 measured peaks. It ignores the batch, whose chunks already have a window, and a silo's child processes.
 An estimate on the high side would need an option to override it. A node that exceeds only the memory
 that is free at the moment exits with the status for a restart.
+
+## Fewer whole-model arrays
+
+This section describes commit 05ad4cc, which was never released. Six further commits removed copies. Their gains were not recorded one by one.
+
+| Commit | Change |
+|---|---|
+| 9ea6dab | A silo held eight copies of the exported state. It now requests and writes the export in parts |
+| 3959dc7, 815e22d | A worker frees each row of weights after its last chunk, and its gradient sum with the last part |
+| b997a23, 2a2dbd5 | A coordinator loads a state without a second copy, and holds one large state at a time |
+| 1b81004 | A silo keeps no copy of its term of the server sum |
+
+Slopes from 1 to 4 million parameters at 6fa47b9, in bytes:
+
+| Silos, workers | Fused | Deep | Fused with SGD | With ADOPT | With clipping |
+|---|---|---|---|---|---|
+| 3, 2 | 443 | 447 | 306 | 477 | 869 |
+| 8, 4 | 594 | 662 | | | |
+
+**Clipping had been overlooked.** A worker grew by 175 bytes per parameter, against 67 without it, which would be 3 GB at the limit.
+Each shard's task waited for the gradient inside the function that had run its update, so every shard's intermediate arrays stayed alive.
+With the update in a function of its own (461753b), a worker at 4 million fell from 854 to 638 MB, and needs 1.81 GB at the limit.
+
+At the limit, the totals are 509 bytes per parameter for 3 silos and 2 workers, 769 for 8 and 4, and 1,121 for 14 and 8.
+
+- Every silo and every worker with rows holds the whole masked weights, so the total grows with the number of processes, and 33
+  processes exceed 1 KB. Only row tasks that run block by block would change that.
+- A server's only worker holds the whole state of two steps, and needs 2.16 GB at the limit.
+
+## What the port changed
+
+An export grew from 2 to 5 words per parameter with Adam, for [continued runs](continued-runs.md). So a silo now requests it in parts of 4 MB, keeps
+it masked in an unnamed file, and unmasks and writes it span by span. Two changes of the row tasks followed: a worker keeps only the doubled share of the
+folded weights, and a dealer of a large model keeps its masks for one iteration of the event loop.
+
+One run each at 4 million parameters, 3 steps, 3 silos and 2 workers, on a machine with a load of about 60. Both gave the reference's digest.
+
+| MB | Total | Coordinator | Worker | Silo |
+|---|---|---|---|---|
+| Earlier measurement, with the 2-word export | 4,900 | 560 | 610 | 480 |
+| The 5-word export in parts | 4,834 | 512 | 608 | 494 |
+| Also the row tasks' changes | 4,494 | 530 | 565 | 444 |
+
+The coordinators' changes and the early release of a worker's weights were not ported, and the limit of 16 million parameters was not measured again.

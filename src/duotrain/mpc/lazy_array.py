@@ -39,6 +39,15 @@ class LazyArray:
         return self._value
 
 
+class LazyView(LazyArray):
+    """A `LazyArray` that keeps no reference to its result, and so evaluates it for each use."""
+
+    __slots__ = ()
+
+    def evaluate(self) -> Words:
+        return self._value if self._compute is None else self._compute()
+
+
 Part = Words | LazyArray
 """What one party holds of a tensor: an array at a server, a deferred array at the dealer."""
 
@@ -59,7 +68,9 @@ def apply_function(
 def apply_view(view: Callable[[Words], Words], part: Part) -> Part:
     """Apply an indexing, transposing or reshaping function."""
     if isinstance(part, LazyArray):
-        return LazyArray(view(_create_placeholder(part.shape)).shape, lambda: view(part.evaluate()))
+        return type(part)(
+            view(_create_placeholder(part.shape)).shape, lambda: view(part.evaluate())
+        )
     return view(part)
 
 

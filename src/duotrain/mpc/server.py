@@ -31,6 +31,7 @@ from duotrain.mpc.party import count_primary_rows
 from duotrain.mpc.plain import sum_products
 from duotrain.mpc.tensors import (
     Bits,
+    Doubled,
     Masked,
     Owned,
     OwnerMasked,
@@ -306,7 +307,7 @@ class ServerEngine(CompoundOperations):
             self._link.send_to_owner(self._ring.pack_exactly(padded))
 
     async def reveal_product(self, left: Secret, right: Secret, addend: Secret) -> None:
-        if not (isinstance(left, Masked) and isinstance(right, Masked)):
+        if not (isinstance(left, Masked) and isinstance(right, Masked | Doubled)):
             raise TypeError(f"a product needs masked operands, not {left!r} and {right!r}")
         # The servers' factors are x - d and x + d, where d is the difference of x's two masks. So
         # their products add up to twice the sum of left @ right and the product of the differences.

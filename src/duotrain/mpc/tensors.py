@@ -164,6 +164,25 @@ class Masked(Secret):
         return Masked(view(self.public), view(self.part), self.server_index)
 
 
+class Doubled(Secret):
+    """`Masked.get_doubled_share` without its operands, for `reveal_product` alone."""
+
+    __slots__ = ()
+    part: Words
+
+    def __init__(self, share: Words) -> None:
+        self.part = share
+
+    def get_doubled_share(self) -> Words:
+        return self.part
+
+    def to_shared(self) -> Shared:
+        raise TypeError(f"{self!r} can only be the right operand of reveal_product")
+
+    def apply_view(self, view: View) -> "Doubled":
+        return Doubled(view(self.part))
+
+
 class OwnerMasked(Secret):
     """A server's side of a masked tensor whose mask only the dealer knows: the public part."""
 

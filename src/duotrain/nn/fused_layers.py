@@ -34,6 +34,11 @@ class FusedLayers:
     output: Linear
     ring_bits: int
 
+    @property
+    def fits_doubled_u(self) -> bool:
+        """`reveal_product` needs one matrix product instead of two, and one more bit."""
+        return _count_u_bits(self.hidden, self.output) < self.ring_bits
+
     async def compute_signs(self, tape: Tape[T], inputs: T) -> T:
         """Return s, masked."""
         engine = tape.engine
@@ -72,7 +77,7 @@ class FusedLayers:
             self.hidden.get_matrix(folded_weights),
             tape.weights[-1:] * bias_factors,
         )
-        if _count_u_bits(self.hidden, self.output) < self.ring_bits:
+        if self.fits_doubled_u:
             await tape.engine.reveal_product(signs, matrix.T, bias_terms)
         else:
             await tape.engine.reveal(tape.engine.matmul(signs, matrix.T) + bias_terms)

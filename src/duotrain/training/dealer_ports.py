@@ -1,10 +1,11 @@
 """The dealer's side of the tasks' inputs and outputs. It follows masks and offsets, not values."""
 
+import asyncio
 import functools
 from collections.abc import Callable, Mapping, Sequence
 
 from duotrain.mpc.engine import Shape
-from duotrain.mpc.lazy_array import LazyArray, evaluate_part
+from duotrain.mpc.lazy_array import LazyArray, LazyView, evaluate_part
 from duotrain.mpc.tensors import DealerMasked, Secret, Shared
 from duotrain.ring.types import Words
 from duotrain.training.model import SplitModel, Sum
@@ -19,11 +20,23 @@ def create_row_masks(
     model: SplitModel, kind: str, draw_mask: DrawMask, draw_difference: Callable[[int], Words]
 ) -> list[Secret]:
     """Return the published weights as the dealer holds them, for all row tasks of an attempt."""
-    shape = (model.server.layout.size,)
+
+    def create_mask(draw: Callable[[], Words]) -> LazyArray:
+        if not model.has_shard_window:
+            return LazyArray((model.server.layout.size,), draw)
+
+        @functools.cache
+        def draw_cached() -> Words:
+            """Keep a large mask for one iteration of the event loop only."""
+            asyncio.get_running_loop().call_soon(draw_cached.cache_clear)
+            return draw()
+
+        return LazyView((model.server.layout.size,), draw_cached)
+
     return [
         DealerMasked(
-            LazyArray(shape, functools.partial(draw_mask, row_index, None)),
-            LazyArray(shape, functools.partial(draw_difference, row_index)).evaluate,
+            create_mask(functools.partial(draw_mask, row_index, None)),
+            create_mask(functools.partial(draw_difference, row_index)).evaluate,
         )
         for row_index in range(model.count_weight_rows(kind))
     ]

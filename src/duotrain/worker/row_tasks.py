@@ -7,7 +7,7 @@ from typing import Any
 import numpy as np
 
 from duotrain.concurrency import run_all, run_window
-from duotrain.mpc.tensors import Masked
+from duotrain.mpc.tensors import Doubled, Masked
 from duotrain.protocol.data_messages import TaskId
 from duotrain.protocol.sharing import draw_weight_mask
 from duotrain.ring.prg import Seed
@@ -48,14 +48,20 @@ class RowTasks:
         if work.model.has_shard_window:  # A large mask is not drawn steps ahead of its use.
             arrivals = await work.mailbox.get_all(("weights", row_index))
         mask = draw_weight_mask(work.model, [Seed(work.assignment.weight_seed)], row_index)
-        public = np.empty_like(mask)
+        fused = None if work.is_plaintext else work.model.fused
+        # The folded weights' only use needs public - 2 * mask, which takes half the memory.
+        is_doubled = row_index > 0 and fused is not None and fused.fits_doubled_u
+        words = np.multiply(mask, -2, out=mask) if is_doubled else np.empty_like(mask)
         while shards:
             arrivals = arrivals or await work.mailbox.get_all(("weights", row_index))
             while arrivals:
                 shard_index, packed = arrivals.pop()
                 shard = shards.pop(shard_index)
-                shard.put(public, self._ring.unpack(packed, (shard.size,)))
-        weights = Masked(public, mask, work.server_index)
+                if is_doubled:
+                    shard.put(words, self._ring.unpack_sum(packed, shard.take(words)))
+                else:
+                    shard.put(words, self._ring.unpack(packed, (shard.size,)))
+        weights: Any = Doubled(words) if is_doubled else Masked(words, mask, work.server_index)
         self._weights[row_index].set_result(weights.get_share() if work.is_plaintext else weights)
 
     async def _run_route(self, silo_index: int, route_index: int, row_count: int) -> None:
