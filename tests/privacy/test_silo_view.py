@@ -10,6 +10,7 @@ from duotrain.commit.history import read_history
 from duotrain.commit.payload_files import read_payload_file
 from duotrain.commit.record import EMPTY_CHAIN_HASH, SERVER_NAMES, compute_payload_digest
 from duotrain.config.job_file import load_job
+from duotrain.model_file import read_training_state
 from duotrain.training.model import STOPPING_WORDS
 from duotrain.training.setup_results import count_setup_words
 from privacy.capture import Capture, create_cluster_options
@@ -73,7 +74,7 @@ def test_banks_receive_only_check_bits_and_the_released_payloads(tmp_path, loss_
         "step": {0},
         "checkpoint": {STOPPING_WORDS},
         "validation": {5 * 7 if loss_type == "mse" else 2 * 7 + 256 + 9},
-        "export": {2 * PARAMETER_COUNTS[loss_type]},
+        "export": {5 * PARAMETER_COUNTS[loss_type]},  # Two weight rows, and three sealed ones.
     }
     assert len(payloads["export"]) == 1
     logged_words = {word for items in payloads.values() for item in items for word in item}
@@ -102,3 +103,15 @@ def test_recording_shows_the_logits_of_a_job_that_reveals_them(tmp_path):
     model = {"server": list_layers(4, 2), "loss": {"type": "cross_entropy"}}
     workspace = create_job_workspace(tmp_path, "no_silo_layers_adam", model=model)
     assert count_words(record_silo_messages(workspace))["TaskWords"] >= 2 * (3 * 192 + 200)
+
+
+def test_banks_get_the_optimizer_state_only_under_masks(tmp_path):
+    """Equal runs have equal states, so any word that the banks could read would repeat."""
+    states = []
+    for name in "first", "second":
+        workspace = create_job_workspace(tmp_path / name, "no_silo_layers_adam")
+        workspace.run_cluster()
+        state = read_training_state(workspace.run_directory / "continuation.safetensors")
+        states.append(state.vectors["server"].reshape(5, -1))
+    np.testing.assert_array_equal(states[0][:2], states[1][:2])
+    assert (np.abs(states[0][2:] - states[1][2:]) > 2**24).all()

@@ -81,7 +81,7 @@ class StateOrigin(msgspec.Struct, frozen=True):
             raise HaltError(f"the spans of state_origin do not have {slots.shape[1]} parameters")
         for seed in seeds:
             for row_index, row in enumerate(slots):
-                row_seed, offset = seed.derive(row_index), 0
+                row_seed, offset = seed.derive(f"row {row_index}"), 0
                 for start, count in self.spans:
                     row[offset : offset + count] -= Stream(row_seed, start).draw_words(count)
                     offset += count
@@ -92,7 +92,7 @@ class StateOrigin(msgspec.Struct, frozen=True):
 def seal_slots(slots: Words, seed: Seed) -> None:
     """Add one server's mask to its share of the exported slots, in place."""
     for row_index, row in enumerate(slots):
-        row += Stream(seed.derive(row_index)).draw_words(len(row))
+        row += Stream(seed.derive(f"row {row_index}")).draw_words(len(row))
 
 
 def get_attempt_origin(origin: StateOrigin | None, step: int) -> StateOrigin | None:
