@@ -76,6 +76,9 @@ class Deployment:
 
 
 def count_silo_parameters(job):
+    """Returns the number of trained silo weights."""
+    if job["model"].get("freeze_silo"):
+        return 0
     data, parameter_count = job["data"], 0
     width = len(data.get("numeric", []))
     for column in data.get("categorical", {}).values():

@@ -7,7 +7,6 @@ import socket
 import subprocess
 import sys
 
-import msgspec
 import psutil
 import pytest
 
@@ -55,12 +54,6 @@ def is_running(process):
 def test_default_worker_count(profile, silo_count, core_count, expected_count):
     job = parse_job(format_job(profile, PROFILES[profile], 7, 10))
     assert choose_worker_count(job, silo_count, core_count) == expected_count
-
-
-def test_default_worker_count_includes_the_loss_on_shares():
-    job = parse_job(format_job("benchmark", PROFILES["benchmark"], 7, 10))
-    job = msgspec.structs.replace(job, model=msgspec.structs.replace(job.model, silo=()))
-    assert choose_worker_count(job, 14, 32) == 9
 
 
 @pytest.mark.parametrize("excess_count", [0, 1])

@@ -364,7 +364,7 @@ def _find_setup_version(run_directory: Path) -> int:
 def choose_worker_count(job: Job, silo_count: int, core_count: int) -> int:
     """Return the workers per server that the job can keep busy, within the machine's cores."""
     width = job.get_cut_width()
-    products_per_row = 0 if job.model.silo else SplitModel(job).count_loss_products()
+    products_per_row = 0
     for layer in job.model.server:
         if isinstance(layer, LinearSpec):
             products_per_row += width * layer.out_features

@@ -155,10 +155,6 @@ class SplitModel:
             return 0
         return MATERIAL_BYTES_PER_ROW
 
-    def count_loss_products(self) -> int:
-        """Return the multiplications that take about as long as one row's loss on shares."""
-        return 2 * self.get_loss_material_bytes()
-
     def get_row_guards(self, kind: str) -> list[RangeCheck]:
         """Return the range checks whose values are Sum.ROW_CHECKS."""
         server = self.server
