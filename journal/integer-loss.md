@@ -82,6 +82,22 @@ Release 0.2.0 [emulated float64 on shares](loss-on-shares.md), in 377 rounds. Th
 - **Each chunk is still answered** with an empty message, so jobs that are not streamed keep their bound on a worker's memory.
 - **Validation** stays that of 0.2.0; see [private-validation.md](private-validation.md).
 
+### Rates
+
+`benchmarks/emulated_job.py` alternated between 0.2.0 and the port with [streaming](streaming.md), with the command of [performance.md](../docs/performance.md#the-loss-on-shares).
+The load average was 50 to 65 on 32 cores, and every digest was right.
+
+| Pair | 0.2.0, steps per minute | Port | Ratio | Processor seconds, 0.2.0 and port |
+|---|---|---|---|---|
+| 1 | 6.4 | 154 | 24 | 295, 63 |
+| 2 | 14.6 | 92 | 6.3 | 241, 59 |
+| 3 | Ended by the benchmark's timeout | 248 | | Port: 56 |
+| 4 | 18.2 | 190 | 10.4 | 230, 59 |
+
+The target is 12. The load decides these ratios, so they neither show nor refute it; that needs separate machines. The processor time includes the start-up.
+
+`local` no longer counts the loss in its numbers of workers and executors. With 2 workers, that job made 333 steps per minute, and with 5 it made 296 and 282; another run with 2 timed out at 60 s, with its data generation.
+
 ### The deep model's distance
 
 The cause is the rounding of the hidden activations to 2^-14 of the input's norm, which switches ReLUs. The table has the distance from float64 at step 100,
