@@ -13,10 +13,11 @@ from duotrain.coordinator.stream_planner import (
     StreamPlanner,
 )
 from duotrain.protocol.messages import Attempt
-from duotrain.protocol.streaming import MAX_OPEN_ATTEMPT_COUNT
+from duotrain.protocol.streaming import MAX_BUFFER_BYTES, MAX_OPEN_ATTEMPT_COUNT
+from duotrain.runtime.memory import estimate_process_bytes
 from duotrain.training.model import SplitModel
-from duotrain.training.step_cost import measure_row_cost
-from scale_harness import list_layers
+from duotrain.training.step_cost import measure_parameter_cost, measure_row_cost
+from scale_harness import create_job, list_layers
 from simulation.runtime import SimulatedLoop
 
 JOB = {
@@ -34,15 +35,16 @@ def announce_step(planner, step, row_counts=(1000, 1000, 1000)):
     return attempt
 
 
-async def count_open_attempts(step_seconds):
+async def count_open_attempts(step_seconds, model=MODEL):
     """Return the number of open attempts before each of 300 commits, and after an abort."""
-    planner, open_ids, counts = StreamPlanner(MODEL, lambda: step_seconds), [], []
+    planner, open_ids, counts = StreamPlanner(model, lambda: step_seconds), [], []
+    row_counts = [model.job.training.batch_size // 3] * 3
     for index in range(301):
         if index == 300:
             planner.record_abort()
             open_ids.clear()
         while planner.has_capacity():
-            open_ids.append(announce_step(planner, index + len(open_ids) + 1).id)
+            open_ids.append(announce_step(planner, index + len(open_ids) + 1, row_counts).id)
         counts.append(len(open_ids))
         planner.record_commit(open_ids.pop(0))
     return counts
@@ -63,6 +65,26 @@ def test_buffer_stays_within_the_memory_bound(monkeypatch, step_count, expected_
     row_bytes = 3000 * measure_row_cost(MODEL, "step").upload_bytes
     monkeypatch.setattr(stream_planner, "MAX_BUFFER_BYTES", step_count * row_bytes)
     assert max(asyncio.run(count_open_attempts(0.01))) in expected_counts
+
+
+@pytest.mark.parametrize(
+    "training",
+    [
+        {"max_grad_norm": 1.0},
+        {"optimizer": {"type": "adam"}},
+        {"optimizer": {"type": "adam", "eps": 1e-12}},
+        {"optimizer": {"type": "adopt"}},
+    ],
+    ids=["clipped_sgd", "adam", "wide_adam", "adopt"],
+)
+def test_queued_updates_fit_the_memory_bound_and_the_estimate_of_one_worker(training):
+    """The model has one shard, so one worker of the pair receives all of the updates' material."""
+    job = create_job(200, list_layers(128, 1), has_silo_layers=False, batch_size=30, **training)
+    model = SplitModel(job)
+    update_bytes = model.server.layout.size * measure_parameter_cost(model).upload_bytes
+    queued_bytes = max(asyncio.run(count_open_attempts(0.001, model))) * update_bytes
+    assert 0.8 * MAX_BUFFER_BYTES < queued_bytes <= MAX_BUFFER_BYTES
+    assert queued_bytes < estimate_process_bytes(model, "worker", 3)
 
 
 def test_silo_with_a_backlog_is_no_dealer():

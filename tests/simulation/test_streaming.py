@@ -6,12 +6,16 @@ import json
 from collections import Counter, defaultdict
 
 import pytest
+from msgspec.structs import replace
 
+from duotrain.config.run_rules import RunRules
 from duotrain.coordinator.attempt import CoordinatorAttempt
 from duotrain.coordinator.planner import StragglerPolicy
 from duotrain.coordinator.progress_watchdog import MIN_ATTEMPT_TIMEOUT_SECONDS
 from duotrain.coordinator.range_checks import RangeChecks
 from duotrain.errors import RangeError
+from duotrain.protocol import release_policy
+from duotrain.runtime.options import NodeOptions
 from duotrain.silo.attempt import SiloAttempt
 from duotrain.silo.executor.attempt import ExecutorAttempt
 from duotrain.silo.release_reader import ReleaseReader
@@ -20,6 +24,7 @@ from duotrain.silo.term_sharing import TermSharing
 from duotrain.training import passes, row_memory
 from duotrain.worker.attempt_queue import MAX_RUNNING_STEP_COUNT
 from duotrain.worker.process import Worker
+from simulation import world
 from simulation.scenario import SERVER_NAMES, SILO_NAMES
 from simulation.schedule import run_schedule
 from simulation.scripted import ViolationError, start_run
@@ -188,8 +193,16 @@ def test_later_uploads_do_not_hide_a_stalled_step_from_the_watchdog(monkeypatch)
         assert "no progress" in run.list_aborts()[0]
 
 
-def test_second_export_of_a_step_has_the_same_model_despite_a_wrong_share(monkeypatch):
+def read_result(run):
+    return json.loads(run.nodes["bank-000.0"].get_image().read_file("result.json") or "{}")
+
+
+@pytest.mark.parametrize("has_integer_loss", [True, False], ids=["new", "stored"])
+def test_second_export_of_a_step_has_the_same_model_despite_a_wrong_share(
+    monkeypatch, has_integer_loss
+):
     """--steps at an interval's export adds the validation, and then another export."""
+    monkeypatch.setattr(RunRules, "has_integer_loss", has_integer_loss)
     find_plan, collect_shares = StragglerPolicy.find_plan, CoordinatorAttempt._collect_shares
 
     def find_plan_except_after_export(policy, kind, position):
@@ -201,18 +214,46 @@ def test_second_export_of_a_step_has_the_same_model_despite_a_wrong_share(monkey
         if name == "export" and attempt._context.server_index == 0:
             share += 2**16
 
-    def read_result():
-        return json.loads(run.nodes["bank-000.0"].get_image().read_file("result.json") or "{}")
-
     monkeypatch.setattr(StragglerPolicy, "find_plan", find_plan_except_after_export)
     with start_run(model="private", export_interval=3, validation_interval=100) as run:
-        run.wait_until(read_result)
-        first_result = read_result()
+        run.wait_until(lambda: read_result(run))
+        first_result = read_result(run)
         monkeypatch.setattr(CoordinatorAttempt, "_collect_shares", add_error)
         run.world.stop_step = 3
         for name in SERVER_NAMES:
             run.restart_node(name)
-        run.wait_until(lambda: read_result().get("validation"))
+        run.wait_until(lambda: read_result(run).get("validation"))
         kinds = [record.kind for record in run.world.checker.reported_records]
         assert kinds[-3:] == ["export", "validation", "export"]
-        assert read_result()["model_digest"] == first_result["model_digest"]
+        assert read_result(run)["model_digest"] == first_result["model_digest"]
+
+
+@pytest.mark.parametrize("stop_step", [3, 4], ids=["between_validations", "at_a_validation"])
+def test_stored_run_with_validations_at_the_banks_ends_without_consent(monkeypatch, stop_step):
+    """Its last validation would give the banks logits, so the release omits it."""
+
+    def create_options(*arguments, **options):
+        options |= {"allows_gradient_sharing": False, "allows_intermediate_validation": True}
+        return NodeOptions(*arguments, **options)
+
+    async def commit_until_stop_step(attempt, record):
+        if is_held and (record.step, record.kind) > (stop_step, "step"):
+            await asyncio.Event().wait()
+        await commit_record(attempt, record)
+
+    commit_record, is_held = CoordinatorAttempt.commit_record, True
+    monkeypatch.setattr(CoordinatorAttempt, "commit_record", commit_until_stop_step)
+    monkeypatch.setattr(RunRules, "has_integer_loss", False)
+    monkeypatch.setattr(release_policy, "MIN_PRIVATE_STEP_COUNT", 0)
+    monkeypatch.setattr(release_policy, "MIN_PRIVATE_ROW_COUNT", 0)
+    with start_run(model="private", validation_interval=2) as run:
+        run.advance_by(stop_step)
+        monkeypatch.setattr(world, "NodeOptions", create_options)
+        is_held, run.world.stop_step = False, stop_step
+        for name, table in run.world.run_tables.items():
+            run.world.run_tables[name] = replace(table, release_step=stop_step)
+        for name in run.nodes:
+            run.restart_node(name)
+        run.wait_until(lambda: read_result(run))
+        last_records = [(item.kind, item.step) for item in run.world.checker.reported_records[-2:]]
+        assert last_records == [("step", stop_step), ("export", stop_step)]

@@ -292,14 +292,14 @@ class CoordinatorAttempt:
             context.monitor.record_event("warning", reason=reason)
 
     def _find_repeated_export(self) -> Record | None:
-        """Return the committed export of the attempt's step, if the loss runs on shares.
+        """Return the committed export of the attempt's step, if the model `repeats_exports`.
 
         A further export repeats its weights. In a second computation, a server's errors could
         cancel the last update, and the two models would show that update to the banks.
         """
         export = self._context.ledger.get_latest("export")
         is_repeated = export is not None and export.step == self.attempt.step
-        return export if is_repeated and self._context.model.shared_loss is not None else None
+        return export if is_repeated and self._context.model.repeats_exports else None
 
     async def _receive_opening(self, name: messages.OpeningName, size: int) -> Words:
         words: Words = await self._mailbox.get(("opening", name))

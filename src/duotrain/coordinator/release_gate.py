@@ -28,6 +28,7 @@ from duotrain.protocol.release_policy import (
     refuse_second_release,
     repeats_release,
     requires_consent,
+    sends_logits,
 )
 from duotrain.runtime.run_end import wait_until_idle
 from duotrain.training.passes import ROW_KINDS
@@ -105,9 +106,12 @@ class ReleaseGate:
             raise ConfigError(str(error)) from None
 
     def refuses_validation(self, step: int) -> bool:
-        """Return whether some bank contributes no rows at step, because another model exists."""
+        """Return whether some bank contributes no rows at step, because another model exists,
+        or because the validation of a stored run would give the banks their logits."""
         has_other_model = step > self._released_step or self._list_rewound_releases()
-        return bool(self._released_step and has_other_model and self._list_refusing_names())
+        has_logits = self._is_private and sends_logits(self._context.model, "validation")
+        needs_consent = has_logits or (self._released_step and has_other_model)
+        return bool(needs_consent and self._list_refusing_names())
 
     def list_required_names(self, step: int) -> list[str]:
         """Return the absent banks that an export at step waits for.

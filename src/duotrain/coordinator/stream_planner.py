@@ -16,8 +16,8 @@ from duotrain.protocol.messages import Attempt
 from duotrain.protocol.streaming import MAX_BUFFER_BYTES, MAX_OPEN_ATTEMPT_COUNT
 from duotrain.training.model import SplitModel
 from duotrain.training.passes import ROW_KINDS
-from duotrain.training.programs import list_parameter_tasks
-from duotrain.training.step_cost import count_term_bytes, measure_row_cost
+from duotrain.training.programs import list_parameter_tasks, run_shard
+from duotrain.training.step_cost import count_term_bytes, measure_parameter_cost, measure_row_cost
 from duotrain.training.topology import CHUNK_WINDOW, choose_dealers
 
 BUFFER_SECONDS = 3.0
@@ -43,6 +43,7 @@ class StreamPlanner:
         self._max_open_count = INITIAL_OPEN_COUNT
         self._row_bytes = {kind: measure_row_cost(model, kind).upload_bytes for kind in ROW_KINDS}
         self._term_bytes = {kind: count_term_bytes(model, kind) for kind in ROW_KINDS}
+        self._parameter_bytes = measure_parameter_cost(model).upload_bytes
         self._uploads: dict[bytes, _Upload] = {}
         self._commit_count = 0
         self._done_times: dict[int, float] = {}
@@ -95,6 +96,8 @@ class StreamPlanner:
                     worker_bytes[1, second] += int(size)
         for task, index in zip(list_parameter_tasks(model, kind), attempt.dealers, strict=True):
             silo_bytes[index] += (size := task.cost * ROW_COST_BYTES)
+            if task.program is run_shard:  # Clipping or a wide update can double the usual cost.
+                size = model.shards[task.part_index].size * self._parameter_bytes
             worker_bytes.update(
                 dict.fromkeys(enumerate(topology.owners[task.owner_index]), int(size))
             )

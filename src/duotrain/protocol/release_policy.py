@@ -260,13 +260,17 @@ def check_rows_after_release(
         )
 
 
+def sends_logits(model: SplitModel, kind: Kind) -> bool:
+    is_hidden = model.shared_loss is not None if kind == "step" else model.hides_logits
+    return kind in ("step", "validation") and not is_hidden
+
+
 def check_logits(model: SplitModel, kind: Kind, refusing_names: Sequence[str]) -> None:
     """Raise RunHalted if a private job sends logits, and some banks do not allow gradient sharing.
 
     Only a stored run does so. From its rows' logits, a bank can compute the updates.
     """
-    sends_logits = {"step": model.shared_loss is None, "validation": not model.hides_logits}
-    if sends_logits.get(kind) and refusing_names:
+    if sends_logits(model, kind) and refusing_names:
         raise RunHalted(
             f"this run began before release 0.3.0, so its next {kind} gives each bank its rows' "
             f"logits, which would expose rows of {', '.join(refusing_names[:5])} to the other "

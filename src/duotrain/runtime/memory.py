@@ -116,6 +116,7 @@ def check_local_memory(model: SplitModel, silo_count: int) -> None:
     """silo_count includes replicas."""
     worker_bytes = estimate_process_bytes(model, "worker", silo_count)
     byte_count = 2 * (estimate_process_bytes(model, "helper") + model.worker_count * worker_bytes)
+    byte_count -= model.worker_count * _estimate_queued_bytes(model)  # A pair has one buffer.
     byte_count += silo_count * _estimate_executor_bytes(model)
     # The silos together deal for the tasks that one server's workers run.
     byte_count += model.worker_count * _estimate_worker_row_bytes(model, silo_count)
@@ -139,12 +140,13 @@ def _estimate_worker_row_bytes(model: SplitModel, silo_count: int) -> int:
 
 
 def _estimate_queued_bytes(model: SplitModel) -> int:
-    """Return a worker's material for queued steps. It is the primary of half of its tasks."""
+    """Return a pair's material for queued steps. One worker can be the primary of nearly all."""
     if not model.is_streamed:
         return 0
-    step_bytes = model.job.training.batch_size * estimate_row_bytes(model, "step")
-    step_bytes += SHARD_TASK_WORDS * _get_record_bytes(model)
-    return min(MAX_BUFFER_BYTES, MAX_OPEN_ATTEMPT_COUNT * step_bytes // model.worker_count) // 2
+    row_bytes = model.job.training.batch_size * estimate_row_bytes(model, "step")
+    shard_bytes = SHARD_TASK_WORDS * _get_record_bytes(model)
+    step_bytes = row_bytes // model.worker_count + shard_bytes // model.owner_count
+    return min(MAX_BUFFER_BYTES, MAX_OPEN_ATTEMPT_COUNT * step_bytes)
 
 
 def _estimate_peak_bytes(model: SplitModel, kind: str, row_count: int) -> int:

@@ -99,6 +99,8 @@ class SplitModel:
         """Whether a new run of the job gives the silos no gradient, logit or intermediate model."""
         loss, has_integer_loss = job.model.loss, job.get_rules().has_integer_loss
         can_hide = self.has_server_layers and not self.trains_silo_weights
+        self.repeats_exports = can_hide and isinstance(loss, SharedLossSpec)
+        """Whether a step's further exports have the weights of its first, also in a stored run."""
         if can_hide and isinstance(loss, SharedLossSpec):
             self.shared_loss = create_shared_loss(self.server, loss) if has_integer_loss else None
             self.is_private = job.training.export_interval is None or job.training.is_evaluation

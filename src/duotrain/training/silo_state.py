@@ -199,8 +199,7 @@ class SiloState:
             )
 
     def apply_export(self) -> None:
-        """If the loss runs on shares, a step's further exports repeat the weights of its first."""
-        if self._model.shared_loss is not None:
+        if self._model.repeats_exports:
             self._exported_candidate = self.select_release(self.step)
 
     def replay_exports(self, kinds: Sequence[str]) -> None:
