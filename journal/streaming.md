@@ -201,3 +201,26 @@ average of 69. The run had no abort and the right digest. Its rate fell from row
 In the simulation, 240 random schedules of streamed jobs passed. A first version of the pause test failed, with a gap of 0.3 s and an abort. The
 guess was pruning. In fact the simulated steps took 45 ms and a bank's upload about 30 ms, so the bank was only 1.4 s ahead after 45 steps. The buffer
 fills only as fast as the uplink exceeds the training's need.
+
+### The cost of a pause, and of `defer`
+
+The falling rate above came from the load. One run of 6 banks and 2 workers per server alternated 6 s windows with and without a 2 s pause, on the same busy machine.
+The rate was between 80 and 330 in either kind of window, and followed the time that the processes waited for a core. No window had an abort.
+
+| 18 windows each | Steps per minute | CPU time per step, s | Wait for a core per step, s | Longest gap, s |
+|---|---|---|---|---|
+| No pause | 178 | 0.97 | 1.91 | 1.28 |
+| A pause | 169 | 0.95 | 2.04 | 1.24 |
+
+The simulation has no CPU time. With Adam and 2.5 ms per message, 6 s windows had these steps per minute:
+
+| Policy | No pause | Largest bank paused | Smallest bank paused |
+|---|---|---|---|
+| `wait` | 800, 810 | 810 | 810 |
+| `defer` | 520, 530 | 510 | 530 |
+
+So running one step at a time costs 35% where latency sets the rate. Two simultaneous local runs made 153 under `wait` and 138 under `defer`. Three pairs on
+the emulator, at a load average above 120, had ratios from 0.85 to 1.40, which shows nothing.
+
+The cluster test first counted dropped attempts: more than 12 in three kills, and later more than 9, because the count depends on the step time. A job
+that is not streamed can drop four per kill. The test now holds a commit until a bank has uploaded four further attempts, and fails without streaming.

@@ -96,6 +96,32 @@ def test_gradient_is_close_to_float64_and_unbiased(loss_name, plan_name):
         assert abs(errors.mean()) < 4 * errors.std() / len(errors) ** 0.5 + 1e-8 * largest.mean()
 
 
+@pytest.mark.parametrize(("loss_name", "plan_name"), [("focal", "fine_weights"), ("mse", "fused")])
+def test_rounded_logit_of_a_row_with_a_large_norm_stays_within_its_bound(loss_name, plan_name):
+    model, generator = (
+        SplitModel(create_private_job(loss_name, plan_name)),
+        np.random.default_rng(3),
+    )
+    rows, plan, unit = (
+        draw_rows(generator, 2000),
+        model.server.plan,
+        generator.integers(4, 20, 2000),
+    )
+    outputs = (generator.normal(size=len(rows)) * unit * 2.0**plan.output_bits).astype(np.int64)
+    words, _ = compute_gradient(model, rows, outputs, unit, generator.random((len(rows), 2)))
+    logits = model.server.decode_logits(outputs, unit)
+    distance = 1e-4 * (1 + np.abs(logits)) + 2.0**-20 * plan.input_norm / unit
+    lower, upper = (
+        compute_loss_gradient(model.job.model.loss, values[:, None], rows.labels, rows.weights)[
+            :, 0
+        ]
+        * (2.0**plan.loss_gradient_bits / unit)
+        for values in (logits - distance, logits + distance)
+    )
+    margin = 3 * max(1, plan.row_gradient_limit / 2**29) + 3e-4 * np.abs(words)
+    assert np.all((lower - margin <= words) & (words <= upper + margin))
+
+
 @each_loss
 def test_row_beyond_the_gradient_limit_is_refused(loss_name):
     model, generator = SplitModel(create_private_job(loss_name, "deep")), np.random.default_rng(2)
