@@ -77,7 +77,9 @@ class TorchModel(nn.Module):
         self.job, self.dtype = job, dtype
         self.embeddings = nn.ModuleDict(
             {
-                name: nn.Embedding(spec.category_count, spec.embedding_dim)
+                name: nn.Embedding(
+                    spec.category_count, spec.embedding_dim, sparse=bool(spec.sparse)
+                )
                 for name, spec in job.data.categorical.items()
                 if spec.embedding_dim
             }
@@ -190,8 +192,15 @@ class OracleRun:
     def __init__(self, job, data, dtype=torch.float64, tensors=None):
         self.job, self.data, self.step = job, data, 0
         self.model = TorchModel(job, tensors, dtype)
-        self._optimizer = _create_optimizer(job.training.optimizer, self.model.parameters())
-        self._scheduler = _create_scheduler(job.training, self._optimizer)
+        spec = job.training.optimizer
+        tables = [table.weight for table in self.model.embeddings.values() if table.sparse]
+        others = [item for item in self.model.parameters() if not any(item is t for t in tables)]
+        self._optimizers = [_create_optimizer(spec, others)]
+        if tables and isinstance(spec, SgdSpec):
+            self._optimizers.append(torch.optim.SGD(tables, spec.lr))
+        elif tables:
+            self._optimizers.append(torch.optim.SparseAdam(tables, spec.lr, spec.betas, spec.eps))
+        self._schedulers = [_create_scheduler(job.training, each) for each in self._optimizers]
 
     def train_until(self, last_step):
         """Return the tensors after `last_step`."""
@@ -201,14 +210,24 @@ class OracleRun:
             rows = data.training_rows[data.stream.get_stream_rows(self.step)]
             logits = model(data.numeric[rows], data.categories[rows], self.step, rows)
             labels = torch.as_tensor(data.labels[rows], dtype=model.dtype)
-            self._optimizer.zero_grad()
+            model.zero_grad()
             weights = labels.new_tensor(data.weights[rows])
             (compute_torch_losses(job.model.loss, logits, labels) * weights).mean().backward()
             if job.training.max_grad_norm is not None:
-                nn.utils.clip_grad_norm_(model.parameters(), job.training.max_grad_norm)
-            self._optimizer.step()
-            self._scheduler.step()
+                _clip_gradients(list(model.parameters()), job.training.max_grad_norm)
+            for each in self._optimizers + self._schedulers:
+                each.step()
         return model.get_tensors()
+
+
+def _clip_gradients(parameters, max_norm):
+    """`clip_grad_norm_` takes no sparse gradient, so it clips a dense copy."""
+    masks = {p: p.grad.coalesce() for p in parameters if p.grad is not None and p.grad.is_sparse}
+    for parameter, mask in masks.items():
+        parameter.grad = mask.to_dense()
+    nn.utils.clip_grad_norm_(parameters, max_norm)
+    for parameter, mask in masks.items():
+        parameter.grad = parameter.grad.sparse_mask(mask)
 
 
 class Adopt(torch.optim.Optimizer):

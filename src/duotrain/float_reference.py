@@ -55,6 +55,7 @@ class FloatRun(CentralRun):
         self._frozen_weights, trained_weights = np.split(weights, [self._frozen_size])
         self._state = self._optimizer.create_state(trained_weights)
         self._best_weights = weights
+        self._sparse_optimizer = SiloOptimizer(job, gradient_fraction_bits=0, is_sparse=True)
 
     def _get_weights(self) -> Floats:
         return np.append(self._frozen_weights, self._state[0])
@@ -76,8 +77,25 @@ class FloatRun(CentralRun):
             raise RangeError(f"the gradient of step {step} is not finite; lower lr")
         if training.max_grad_norm is not None:
             gradient_sum *= min(1.0, training.max_grad_norm / (norm + NORM_EPSILON))
-        self._optimizer.update(self._state, gradient_sum, step)
+        self._update_state(gradient_sum, chunk.rows.categories, step)
         self.silo_state.metrics = {}
+
+    def _update_state(self, gradient_sum: Floats, categories: Words, step: int) -> None:
+        """The update of all weights is replaced in each sparse table by that of its batch rows."""
+        tables = []
+        for index, (name, _, table) in enumerate(self._float_model.columns):
+            spec = self._job.data.categorical[name]
+            if table is not None and spec.sparse and self.model.has_sketches:
+                state = self._state[:, table].copy()
+                starts = spec.width * np.unique(categories[:, index])
+                indexes = (starts[:, None] + np.arange(spec.width)).ravel()
+                rows = state.take(indexes, axis=1)
+                self._sparse_optimizer.update(rows, gradient_sum[table][indexes], step)
+                state[:, indexes] = rows
+                tables.append((table, state))
+        self._optimizer.update(self._state, gradient_sum, step)
+        for table, state in tables:
+            self._state[:, table] = state
 
     async def validate(self, step: int) -> None:
         summary = np.zeros(get_summary_size(self._job), dtype=np.int64)

@@ -98,6 +98,7 @@ class CentralRun:
         """If set, it runs the chunks of rows instead of the executor's threads."""
         self.silo_state = SiloState(self.model, self.is_fixed_point)
         self._stored: dict[str, Words] = {"state": self.silo_state.create_server_state()}
+        self._silo_weights = np.empty(self.model.silo.layout.size, np.int64)
         self._next_batch: Chunk | None = None
         self.position = ChainHead(kind="setup")
         """The last record that `follow_schedule` has computed."""
@@ -190,7 +191,9 @@ class CentralRun:
         return rows
 
     async def _run_pass(self, kind: Kind, step: int, local_indexes: Sequence[Words]) -> PlainPort:
-        silo_weights, offsets = self.silo_state.encode_weights(), self.layout.table_offsets
+        silo_weights = self.row_pool.silo_weights if self.row_pool else self._silo_weights
+        self.silo_state.write_weights(silo_weights)
+        offsets = self.layout.table_offsets
         silo_indexes = np.repeat(np.arange(len(local_indexes)), list(map(len, local_indexes)))
         row_indexes = np.concatenate(local_indexes)
         key_arrays: list[Words] = []

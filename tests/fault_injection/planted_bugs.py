@@ -166,6 +166,18 @@ def run_ahead_on_stale_weights() -> None:
             weights[:] = state.encode_weights()
 
 
+def corrupt_sketch() -> None:
+    """The workers add 1 to a header word of the last cell of a sketch of width 4."""
+
+    @wrap_function(Sums, "release_part")
+    async def release_part(original, sums, part, share):
+        attempt, size = sums._work.attempt, sums._work.model.silo_sum_size
+        if (attempt.kind, attempt.step, part.span.stop) == ("step", AFFECTED_STEP, size):
+            share = share.copy()
+            share[-5] += 1
+        await original(sums, part, share)
+
+
 def upload_wrong_checkpoint() -> None:
     @wrap_function(SiloAttempt, "_get_term")
     def get_term(original, attempt, name):
@@ -222,6 +234,7 @@ PLANTED_BUGS = {
         send_wrong_sum,
         close_running_attempt,
         run_ahead_on_stale_weights,
+        corrupt_sketch,
         upload_wrong_checkpoint,
         ignore_consent_at_orchestrator,
         ignore_consent_at_servers,

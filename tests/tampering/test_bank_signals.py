@@ -67,7 +67,7 @@ def test_false_words_raise_no_exception_but_a_range_error(model, kind, seed, sum
         widths = [model.server.input_width + 1, 1]
     term = np.zeros(model.get_sum_sizes(kind)[Sum.SILO], np.int64)
     early_sum = draw_words(sum_bits, model.silo.layout.size + 1)
-    assert compute_silo_squares(model, early_sum[:-1]).size == model.clipper.summary_size
+    assert compute_silo_squares(model, early_sum[:-1], 1).size == model.clipper.summary_size
     with contextlib.suppress(RangeError), pytest.raises(StopIteration):  # noqa: PT012
         state.prepare_step(early_sum, 1, weights)
         owner = row_pass.own_rows(model, weights, Chunk(rows, np.arange(ROW_COUNT)), 2, term)

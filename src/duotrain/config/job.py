@@ -24,6 +24,7 @@ MAX_CATEGORY_COUNT = 2**20
 MAX_BIN_COUNT = 256
 MAX_LAYER_COUNT = 64
 MAX_PARAMETER_COUNT = 2**24
+MAX_SPARSE_PARAMETER_COUNT = 2**26
 MAX_BATCH_SIZE = 65536
 MAX_STEP_COUNT = 10**8
 MAX_ROOT_INTERVAL = 16
@@ -32,6 +33,8 @@ MAX_CLASS_WEIGHT = 10_000
 DEFAULT_MAX_ROW_WEIGHT, MAX_ROW_WEIGHT = 16.0, 256
 CHECKPOINT_RETAINED_WORD_COUNT = 2**21
 MIN_DEFAULT_CHECKPOINT_INTERVAL, MAX_DEFAULT_CHECKPOINT_INTERVAL = 8, 50
+SPARSE_CHECKPOINT_RATIO = 2
+"""By default, the sums between two checkpoints have this many times the sparse tables' words."""
 
 Name = Annotated[str, Meta(min_length=1, max_length=256)]
 Width = Annotated[int, Meta(ge=1, le=MAX_WIDTH)]
@@ -61,16 +64,27 @@ class _Spec(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 class CategoricalSpec(_Spec, frozen=True):
     """A hashed (`buckets`) or listed (`values`) column; one-hot unless `embedding_dim` is set."""
 
-    buckets: Annotated[int, Meta(ge=2, le=MAX_CATEGORY_COUNT)] | None = None
+    buckets: Annotated[int, Meta(ge=2, le=MAX_SPARSE_PARAMETER_COUNT)] | None = None
     values: Annotated[tuple[str | int, ...], Meta(min_length=1)] | None = None
     embedding_dim: Width | None = None
     # UNSET keeps a default out of the job hash.
     type: CategoryType | msgspec.UnsetType = msgspec.UNSET
     case_sensitive: bool | msgspec.UnsetType = msgspec.UNSET
+    sparse: bool | msgspec.UnsetType = msgspec.UNSET
 
     def __post_init__(self) -> None:
         _require_true(
             (self.buckets is None) != (self.values is None), "set exactly one of buckets and values"
+        )
+        if self.sparse is False:
+            msgspec.structs.force_setattr(self, "sparse", msgspec.UNSET)
+        _require_true(
+            not self.sparse or self.embedding_dim is not None,
+            "sparse selects the lazy update of an embedding; set embedding_dim or remove sparse",
+        )
+        _require_true(
+            bool(self.sparse) or (self.buckets or 0) <= MAX_CATEGORY_COUNT,
+            f"buckets is {self.buckets}; use at most {MAX_CATEGORY_COUNT}, or set sparse = true",
         )
         if self.case_sensitive is False:
             msgspec.structs.force_setattr(self, "case_sensitive", msgspec.UNSET)
@@ -94,6 +108,10 @@ class CategoricalSpec(_Spec, frozen=True):
     def width(self) -> int:
         """The number of model inputs that the column becomes."""
         return self.embedding_dim or self.category_count
+
+    def count_updated_rows(self, batch_size: int) -> int:
+        """Return the most rows of the embedding table that one step changes."""
+        return min(batch_size, self.category_count) if self.sparse else self.category_count
 
 
 class DataSpec(_Spec, frozen=True):
@@ -167,6 +185,11 @@ class DataSpec(_Spec, frozen=True):
     def numeric_width(self) -> int:
         """The number of model inputs that the numeric columns become."""
         return len(self.numeric) * (1 + self.bin_count)
+
+    @property
+    def sparse_parameter_count(self) -> int:
+        specs = self.categorical.values()
+        return sum(spec.category_count * spec.width for spec in specs if spec.sparse)
 
     @property
     def input_width(self) -> int:
@@ -482,12 +505,15 @@ class Job(_Spec, frozen=True, kw_only=True):
                     f"set out_features = {width} in its last linear layer",
                 )
         server_layers = iterate_layer_list("server", self.model.server, self.get_cut_width())
-        parameter_count = self._count_silo_parameters() + _count_layer_parameters(server_layers)
+        parameter_count = self.count_updated_silo_parameters() + _count_layer_parameters(
+            server_layers
+        )
         _require_true(
             parameter_count <= MAX_PARAMETER_COUNT,
             f"the model has {parameter_count} parameters and the limit is {MAX_PARAMETER_COUNT}; "
-            "reduce out_features, buckets or embedding_dim",
+            "reduce out_features, buckets or embedding_dim, or set sparse = true",
         )
+        self._check_sparse_tables()
         _require_true(
             self._get_max_class_weight() * self.data.max_row_weight <= MAX_CLASS_WEIGHT,
             f"data.max_weight ({self.data.max_row_weight:g}) times the largest class weight "
@@ -502,6 +528,27 @@ class Job(_Spec, frozen=True, kw_only=True):
                 not is_set or self.model.warm_start is not None,
                 f"training.{key} needs the model of an earlier run; set model.warm_start",
             )
+
+    def _check_sparse_tables(self) -> None:
+        count, optimizer = self.data.sparse_parameter_count, self.training.optimizer
+        _require_true(
+            count <= MAX_SPARSE_PARAMETER_COUNT,
+            f"the sparse embeddings have {count} parameters and the limit is "
+            f"{MAX_SPARSE_PARAMETER_COUNT}; reduce buckets or embedding_dim",
+        )
+        if not count or self.model.freeze_silo or self.training.is_evaluation:
+            return
+        has_momentum = isinstance(optimizer, SgdSpec) and optimizer.momentum > 0
+        _require_true(
+            not has_momentum and not isinstance(optimizer, AdoptSpec),
+            "a column sets sparse = true, but PyTorch has no lazy update for adopt or for sgd with "
+            "momentum; use adam, adamw or momentum = 0, or remove sparse",
+        )
+        _require_true(
+            self.training.straggler_policy == "wait",
+            "a column sets sparse = true, so the banks must decode each sum before its commit, "
+            'which "defer" forbids; set training.straggler_policy = "wait", or remove sparse',
+        )
 
     def _check_validation(self) -> None:
         stopping = self.validation.early_stopping
@@ -553,12 +600,16 @@ class Job(_Spec, frozen=True, kw_only=True):
 
     def get_checkpoint_interval(self) -> int:
         """The default bounds the summed silo gradients that an empty server has to copy."""
-        trained_count = 0 if self.model.freeze_silo else self._count_silo_parameters()
+        trained_count = 0 if self.model.freeze_silo else self.count_updated_silo_parameters()
         step_count = CHECKPOINT_RETAINED_WORD_COUNT // max(1, trained_count)
         default = min(
             max(step_count, MIN_DEFAULT_CHECKPOINT_INTERVAL), MAX_DEFAULT_CHECKPOINT_INTERVAL
         )
-        return self.training.checkpoint_interval or default
+        if trained_count:  # A checkpoint's cost per step must not grow with the sparse tables.
+            slot_count = 1 if isinstance(self.training.optimizer, SgdSpec) else 3
+            word_count = slot_count * self.data.sparse_parameter_count
+            default = max(default, SPARSE_CHECKPOINT_RATIO * word_count // trained_count)
+        return self.training.checkpoint_interval or min(default, MAX_STEP_COUNT)
 
     def iterate_silo_layers(self) -> Iterator[tuple[str, LayerSpec, int]]:
         """Like `iterate_layer_list`, with the layers of each residual block after that block."""
@@ -568,9 +619,12 @@ class Job(_Spec, frozen=True, kw_only=True):
             if isinstance(layer, ResidualSpec):
                 yield from iterate_branch(name, layer, width)
 
-    def _count_silo_parameters(self) -> int:
-        categoricals = self.data.categorical.values()
-        count = sum(spec.category_count * (spec.embedding_dim or 0) for spec in categoricals)
+    def count_updated_silo_parameters(self) -> int:
+        """Return the most that one step changes, without those of `torch` layers."""
+        count = sum(
+            spec.count_updated_rows(self.training.batch_size) * (spec.embedding_dim or 0)
+            for spec in self.data.categorical.values()
+        )
         return count + _count_layer_parameters(self.iterate_silo_layers())
 
     def get_cut_width(self) -> int:

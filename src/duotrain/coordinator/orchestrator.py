@@ -110,7 +110,7 @@ class Orchestrator:
         )
         self._membership.on_loss = self._handle_worker_loss
         self._stragglers.silo_loads.configure_links(
-            WORD_BYTES * self._context.model.trained_silo_size, is_remote(options.consortium)
+            WORD_BYTES * self._context.model.silo_sum_size, is_remote(options.consortium)
         )
         self._stream: StreamPlanner | None = None
         if is_streamed:

@@ -25,6 +25,7 @@ class Profile:
     validation_fraction: float = 0.0
     has_raw_columns: bool = False
     merchant_bucket_count: int = 12288
+    has_sparse_merchants: bool = False
     max_grad_norm: float | None = None
     bin_count: int = 0
 
@@ -54,14 +55,18 @@ PROFILES = {
     "private": Profile(64, (), (128,), optimizer='{ type = "adam", lr = 0.001 }', bin_count=7),
 }
 PROFILES["wide"] = replace(PROFILES["fraud-team"], merchant_bucket_count=125_000, max_grad_norm=1.0)
+PROFILES["large-table"] = replace(
+    PROFILES["fraud-team"], merchant_bucket_count=1_000_000, has_sparse_merchants=True
+)
 
 
 def _format_raw_columns(profile: Profile) -> str:
+    sparse = ", sparse = true" if profile.has_sparse_merchants else ""
     return f"""\
 log1p = ["amount"]
 
 [data.categorical]
-merchant = {{ buckets = {profile.merchant_bucket_count}, embedding_dim = 8 }}
+merchant = {{ buckets = {profile.merchant_bucket_count}, embedding_dim = 8{sparse} }}
 country = {{ buckets = 512, embedding_dim = 4 }}
 channel = {{ values = {json.dumps(CHANNELS)} }}
 """

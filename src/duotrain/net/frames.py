@@ -29,7 +29,8 @@ from duotrain.ring.types import WORD_BYTES, Words
 
 PROTOCOL_VERSION = 11
 MAX_HEADER_BYTES = 64 * 2**20
-MAX_PAYLOAD_BYTES = 2**30
+MAX_PAYLOAD_BYTES = 3 * 2**30
+"""Servers copy a checkpoint in one message, and it includes the sparse embedding tables."""
 MAX_REASON_LENGTH = 1000
 MAX_INCOMPLETE_COUNT = 4
 PREFIX = struct.Struct("<BBII")

@@ -61,6 +61,7 @@ class FloatModel:
     def __init__(self, job: Job) -> None:
         self.layout = ParameterLayout()
         self._encoder = InputEncoder(job.data, self.layout)
+        self.columns = self._encoder.columns
         self._bin_count = job.data.bin_count
         self._layers = self._create_layers(job, iterate_layers(job), 0)
 

@@ -10,6 +10,7 @@ from duotrain import exact_math
 from duotrain.config.job import DataSpec
 from duotrain.nn.parameters import ParameterLayout
 from duotrain.ring.keyed import draw_row_uniforms
+from duotrain.ring.lazy_words import iterate_spans
 from duotrain.ring.types import Floats, Words
 
 Scalar = TypeVar("Scalar", np.int64, np.float64)
@@ -31,19 +32,29 @@ def get_embedding_name(column_name: str) -> str:
 class InputEncoder:
     """Selects and copies values without arithmetic, so it serves words and floats alike."""
 
-    def __init__(self, data: DataSpec, layout: ParameterLayout) -> None:
-        """Append the embedding tables to `layout`."""
+    def __init__(self, data: DataSpec, layout: ParameterLayout, omits_sparse: bool = False) -> None:
+        """Append the embedding tables to `layout`. With omits_sparse, call `add_table` for those
+        with `sparse = true`; `add_gradient` then skips them."""
+        self._data = data
+        self._omitted_names = {n for n, s in data.categorical.items() if s.sparse and omits_sparse}
         self.columns: list[CategoricalInput] = []
         self.width = data.numeric_width
         for name, spec in sorted(data.categorical.items()):
-            table = None
-            if spec.embedding_dim is not None:
-                shape = (spec.category_count, spec.embedding_dim)
-                table = layout.add_parameter(get_embedding_name(name), shape, _draw_normals)
             positions = slice(self.width, self.width + spec.width)
-            self.columns.append(CategoricalInput(name, positions, table))
+            self.columns.append(CategoricalInput(name, positions, None))
             self.width = positions.stop
-        self.has_embeddings = any(column.table for column in self.columns)
+            if spec.embedding_dim is not None and name not in self._omitted_names:
+                self.add_table(layout, len(self.columns) - 1)
+        self.has_embeddings = any(spec.embedding_dim for spec in data.categorical.values())
+
+    def add_table(self, layout: ParameterLayout, column_index: int) -> slice:
+        """Append a column's embedding table to `layout`, and return its indexes."""
+        column = self.columns[column_index]
+        spec = self._data.categorical[column.name]
+        shape = spec.category_count, spec.width
+        table = layout.add_parameter(get_embedding_name(column.name), shape, _draw_normals)
+        self.columns[column_index] = column._replace(table=table)
+        return table
 
     def encode_categories(
         self, weights: NDArray[Scalar], categories: Words, one: int
@@ -65,7 +76,7 @@ class InputEncoder:
     ) -> None:
         """Add the rows' `input_gradient` to the tables' part of the flat `gradient`."""
         for column, indexes in zip(self.columns, categories.T, strict=True):
-            if column.table is not None:
+            if column.table is not None and column.name not in self._omitted_names:
                 terms = input_gradient[:, column.positions]
                 width = terms.shape[1]
                 # Flat indexes select the fast path of `at`.
@@ -75,5 +86,9 @@ class InputEncoder:
 
 def _draw_normals(key: int, count: int) -> Floats:
     """Return standard normal values, PyTorch's default for embeddings, by Box-Muller."""
-    radii, angles = draw_row_uniforms(key, np.arange(count), 2).T
-    return np.sqrt(-2.0 * exact_math.log(1.0 - radii)) * exact_math.cos(2.0 * math.pi * angles)
+    values = np.empty(count)
+    for span in iterate_spans(count):
+        radii, angles = draw_row_uniforms(key, np.arange(span.start, span.stop), 2).T
+        cosines = exact_math.cos(2.0 * math.pi * angles)
+        values[span] = np.sqrt(-2.0 * exact_math.log(1.0 - radii)) * cosines
+    return values

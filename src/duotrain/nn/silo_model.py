@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable
 from dataclasses import replace
+from typing import NamedTuple
 
 import numpy as np
 
@@ -21,7 +22,7 @@ from duotrain.config.job import (
 from duotrain.data.rows import Rows
 from duotrain.nn.bins import append_bins
 from duotrain.nn.gelu import Gelu
-from duotrain.nn.inputs import InputEncoder
+from duotrain.nn.inputs import InputEncoder, get_embedding_name
 from duotrain.nn.layers import add_linear_parameters
 from duotrain.nn.parameters import ParameterLayout
 from duotrain.nn.pytorch.layer import TorchLayer, TorchModule
@@ -45,25 +46,61 @@ from duotrain.nn.silo_limits import (
     check_activations,
     check_weights,
 )
+from duotrain.nn.sketch import Sketch
 from duotrain.ring.fixed import encode_fixed
 from duotrain.ring.kernels import get_row_maxima, round_shift
 from duotrain.ring.types import Floats, Words
 
 
+class _SparseColumn(NamedTuple):
+    """`table` indexes the weights, and `span` the words of the sketch in a gradient sum."""
+
+    column_index: int
+    table: slice
+    span: slice
+    sketch: Sketch
+
+
 class SiloModel:
-    """Stateless: the weights are an argument, and a tape carries one chunk between its passes."""
+    """Stateless: the weights are an argument, and a tape carries one chunk between its passes.
+
+    The weights and a gradient sum both begin with `dense_size` elements. The sparse embedding
+    tables follow in the weights, and their sketches in the sum, which has `term_size` words.
+    """
 
     def __init__(self, job: Job) -> None:
         self._job = job
         self._plan = BackwardPlan(job)
         self.gradient_fraction_bits = self._plan.sum_bits
         self.layout = ParameterLayout()
-        self._encoder = InputEncoder(job.data, self.layout)
+        self._encoder = InputEncoder(job.data, self.layout, omits_sparse=True)
         self.output_width = job.get_cut_width()
         # Without embeddings, the backward pass ends at the first layer that has parameters.
         self._first_backward_index = 0
         specs = iterate_layer_list("silo", job.model.silo, self._encoder.width)
         self._layers = self._create_layers(specs, is_branch=False)
+        self.dense_size = self.term_size = self.layout.size
+        self.gradient_size = self.dense_size
+        """The most elements that have a gradient in one step."""
+        self._sparse_columns = [
+            self._add_sparse_column(index, column.name)
+            for index, column in enumerate(self._encoder.columns)
+            if job.data.categorical[column.name].sparse
+        ]
+
+    def _add_sparse_column(self, column_index: int, name: str) -> _SparseColumn:
+        job, spec = self._job, self._job.data.categorical[name]
+        capacity = spec.count_updated_rows(job.training.batch_size)
+        shape = spec.category_count, spec.width
+        sketch = Sketch(get_embedding_name(name), shape, capacity, job.seed)
+        span = slice(self.term_size, self.term_size + sketch.size)
+        self.term_size = span.stop
+        self.gradient_size += capacity * spec.width
+        table = self._encoder.add_table(self.layout, column_index)
+        return _SparseColumn(column_index, table, span, sketch)
+
+    def _has_earlier_parameters(self) -> bool:
+        return self.layout.size > 0 or self._encoder.has_embeddings
 
     def _create_layers(
         self, specs: Iterable[tuple[str, LayerSpec, int]], is_branch: bool
@@ -73,7 +110,7 @@ class SiloModel:
             if isinstance(spec, ReluSpec) and layers and isinstance(layers[-1], SiloLinear):
                 layers[-1] = replace(layers[-1], has_relu=True)
                 continue
-            if not self.layout.size and not is_branch:
+            if not self._has_earlier_parameters() and not is_branch:
                 self._first_backward_index = len(layers)
             layers.append(self._create_layer(name, spec, width, is_branch))
         return layers
@@ -81,7 +118,7 @@ class SiloModel:
     def _create_layer(self, name: str, spec: LayerSpec, width: int, is_branch: bool) -> SiloLayer:
         match spec:
             case LinearSpec(out_features=out_features, bias=has_bias):
-                needs_input_gradient = is_branch or self.layout.size > 0
+                needs_input_gradient = is_branch or self._has_earlier_parameters()
                 indexes = add_linear_parameters(self.layout, name, width, out_features, has_bias)
                 return SiloLinear(name, indexes, out_features, has_bias, needs_input_gradient)
             case ReluSpec():
@@ -104,10 +141,15 @@ class SiloModel:
         return self.layout.create_initial_weights(self._job.seed)
 
     def encode_weights(self, master: Floats) -> Words:
-        """Return the rounded copy that both passes use. Raise RangeError past the norm limits."""
+        """Return the rounded copy that both passes use. Raise RangeError past the norm limits.
+
+        `master` may end at `dense_size`.
+        """
         weights = encode_fixed(master, WEIGHT_FRACTION_BITS)
         if get_row_maxima(weights[None, :])[0] > SAFE_WEIGHT_MAGNITUDE:
             for parameter in self.layout.parameters:
+                if parameter.indexes.stop > len(weights):
+                    break
                 values = weights[parameter.indexes]
                 if parameter.is_transposed:
                     matrix = values.reshape(parameter.shape[::-1])
@@ -141,9 +183,7 @@ class SiloModel:
         zero if omitted. After a RangeError it holds a part of the terms.
         """
         plan, tape.weights = self._plan, weights
-        tape.gradient = (
-            np.zeros(self.layout.size, np.int64) if gradient_sum is None else gradient_sum
-        )
+        tape.gradient = np.zeros(self.term_size, np.int64) if gradient_sum is None else gradient_sum
         if self.layout.size:
             gradient = tape.encode_gradient("cut", cut_gradient, plan.row_bits)
             layers = self._layers[self._first_backward_index :]
@@ -153,7 +193,23 @@ class SiloModel:
                 plan.check_products("embeddings", plan.activation_one, maxima)
                 terms = gradient * plan.activation_one
                 self._encoder.add_gradient(tape.gradient, tape.categories, terms)
+                for column_index, _, span, sketch in self._sparse_columns:
+                    indexes = tape.categories[:, column_index]
+                    rows = terms[:, self._encoder.columns[column_index].positions]
+                    sketch.add_rows(tape.gradient[span], tape.step or 0, indexes, rows)
         return tape.gradient
+
+    def decode_sparse_gradient(self, gradient_sum: Words, step: int) -> tuple[Words, Words]:
+        """Return the elements of the sparse tables' rows that occur, counted from `dense_size`,
+        and their gradients. Raise RangeError if a sketch does not decode."""
+        indexes, values = [np.empty(0, np.int64)], [np.empty(0, np.int64)]
+        for _, table, span, sketch in self._sparse_columns:
+            rows = sketch.decode_rows(gradient_sum[span], self._job.training.get_total_step(step))
+            width = rows.gradients.shape[1]
+            starts = table.start - self.dense_size + width * rows.indexes
+            indexes.append((starts[:, None] + np.arange(width)).ravel())
+            values.append(rows.gradients.ravel())
+        return np.concatenate(indexes), np.concatenate(values)
 
     def _encode_rows(self, weights: Words, rows: Rows) -> Words:
         numeric = append_bins(rows.numeric, self._job.data.bin_count)

@@ -395,7 +395,7 @@ class Preflight:
         if self._role == "silo":
             return self._prepared_bytes + 100 * training.steps
         retained_steps = min(training.steps, 2 * self._job.get_checkpoint_interval())
-        payload_bytes = WORD_BYTES * self._model.trained_silo_size * retained_steps
+        payload_bytes = WORD_BYTES * self._model.silo_sum_size * retained_steps
         chain_bytes = training.steps * (500 + 4 * len(self._consortium.silos))
         return payload_bytes + 6 * self._largest_bytes + chain_bytes
 

@@ -43,7 +43,7 @@ def _iterate_bounds(
 ) -> Iterator[StepBound]:
     row, parameter = measure_row_cost(model), measure_parameter_cost(model)
     batch_size, parameter_count = model.job.training.batch_size, model.server.layout.size
-    sum_bytes = WORD_BYTES * model.trained_silo_size
+    sum_bytes = WORD_BYTES * model.silo_sum_size
     term_bytes = count_term_bytes(model)
     # A tiny silo takes part in only some of the steps.
     participations = {name: min(1, batch_size * share) for name, share in row_shares.items()}

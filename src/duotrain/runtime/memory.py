@@ -37,6 +37,7 @@ SHARD_TASK_WORDS = 50
 """A worker's material and tensors for the updates in progress, per word of one shard's record."""
 METRIC_TASK_BYTES = 24 * 10**6
 """For the task that reduces a validation's sums, at its workers and its dealer."""
+SILO_STATE_COPY_COUNT = 4
 _UNKNOWN_TABLE_SIZE = 2**32
 
 
@@ -62,7 +63,8 @@ def estimate_process_bytes(model: SplitModel, role: str, silo_count: int = 1) ->
 def estimate_silo_bytes(model: SplitModel, process_count: int, row_bytes: int = 0) -> int:
     """process_count includes the main process. row_bytes is from `estimate_silo_row_bytes`."""
     dealing_bytes = min(process_count, model.owner_count) * _estimate_shard_bytes(model) // 2
-    return process_count * _estimate_executor_bytes(model) + dealing_bytes + row_bytes
+    byte_count = process_count * _estimate_executor_bytes(model) + dealing_bytes + row_bytes
+    return byte_count + SILO_STATE_COPY_COUNT * _get_sparse_state_bytes(model)
 
 
 def estimate_silo_row_bytes(model: SplitModel, table_sizes: Sequence[int], silo_index: int) -> int:
@@ -117,6 +119,7 @@ def check_local_memory(model: SplitModel, silo_count: int) -> None:
     worker_bytes = estimate_process_bytes(model, "worker", silo_count)
     byte_count = 2 * (estimate_process_bytes(model, "helper") + model.worker_count * worker_bytes)
     byte_count += silo_count * _estimate_executor_bytes(model)
+    byte_count += silo_count * SILO_STATE_COPY_COUNT * _get_sparse_state_bytes(model)
     # The silos together deal for the tasks that one server's workers run.
     byte_count += model.worker_count * _estimate_worker_row_bytes(model, silo_count)
     byte_count += model.owner_count * _estimate_shard_bytes(model) // 2
@@ -161,7 +164,10 @@ def _estimate_tape_bytes(model: SplitModel) -> int:
 
 def _estimate_executor_bytes(model: SplitModel) -> int:
     mask_bytes = 15 * WORD_BYTES * model.server.layout.size
-    return _get_interpreter_bytes(model) + mask_bytes + 4 * _get_silo_state_bytes(model)
+    dense_bytes = _get_silo_state_bytes(model) - _get_sparse_state_bytes(model)
+    sketch_bytes = WORD_BYTES * (model.silo.term_size - model.silo.dense_size)
+    state_bytes = SILO_STATE_COPY_COUNT * (dense_bytes + sketch_bytes)
+    return _get_interpreter_bytes(model) + mask_bytes + state_bytes
 
 
 def _estimate_shard_bytes(model: SplitModel) -> int:
@@ -181,6 +187,12 @@ def _get_record_bytes(model: SplitModel) -> int:
 def _get_silo_state_bytes(model: SplitModel) -> int:
     slot_words = model.silo_optimizer.slot_count * model.trained_silo_size
     return WORD_BYTES * (slot_words + model.silo.layout.size)
+
+
+def _get_sparse_state_bytes(model: SplitModel) -> int:
+    """Return the part of the silo's state for which child processes allocate nothing."""
+    row_count = 1 + model.sparse_optimizer.slot_count * model.has_sketches
+    return WORD_BYTES * row_count * model.job.data.sparse_parameter_count
 
 
 def _check_memory(needed_bytes: int, subject: str, remedy: str) -> str:

@@ -176,6 +176,8 @@ class SiloAttempt:
         context.changes.notify()
         if "silo_squares" in self._input_tasks:
             await self._send_silo_squares()
+        if context.model.has_sketches and attempt.kind == "step":  # No commit without this check.
+            context.follower.state.check_sum(await self._wait_for_sum(), attempt.step)
         await self._finish_upload(state_digest, [*itertools.chain(*collectors)])
         rate = context.executors.link.rates.upload / BYTES_PER_MBIT
         upload_mbit = math.ceil(rate) if rate < math.inf else 0
@@ -212,7 +214,7 @@ class SiloAttempt:
         self._check_parent()
         if not self._has_run_ahead:
             return
-        if self._compute_state_digest(follower.state.encode_weights()) != state_digest:
+        if self._compute_state_digest(None) != state_digest:
             raise RuntimeError(f"step {self.attempt.step} did not use the weights of its parent")
 
     async def _start_rows(self) -> None:
@@ -229,7 +231,7 @@ class SiloAttempt:
             return
         masked = context.sums.find_sum(parent_id) if follower.index < start_index else None
         if masked is None:
-            context.executors.memory.weights[:] = follower.state.encode_weights()
+            follower.state.write_weights(context.executors.memory.weights)
         else:
             follower.prepare_step(parent_id, masked, context.executors.memory.weights)
             self._has_run_ahead = True
@@ -254,14 +256,17 @@ class SiloAttempt:
 
     async def _send_silo_squares(self) -> None:
         """Give the dealer of the clip factor its input."""
+        model, step = self._context.model, self.attempt.step
+        squares = compute_silo_squares(model, await self._wait_for_sum(), step)
+        self._send_task_input("silo_squares", squares.tolist())
+
+    async def _wait_for_sum(self) -> Words:
+        """Return this step's silo sum, before its commit."""
         context, attempt_id = self._context, self.attempt.id
         while not (masked := context.sums.find_sum(attempt_id)) or not masked.can_unmask(False):
             await context.changes.wait_for_change()
-        words = masked.words[: context.model.trained_silo_size]
-        silo_sum = context.follower.unmask_payload(words, masked.get_seeds())
-        self._send_task_input(
-            "silo_squares", compute_silo_squares(context.model, silo_sum).tolist()
-        )
+        words = masked.words[: context.model.silo_sum_size]
+        return context.follower.unmask_payload(words, masked.get_seeds())
 
     def _send_task_input(self, name: DealerInput, words: list[int]) -> None:
         for task_index, executor_index in self._input_tasks[name].items():
@@ -412,12 +417,16 @@ class SiloAttempt:
         ciphertext = encrypt_metrics(context.options.identity.storage_key, self.attempt.id, metrics)
         context.broadcast(messages.OwnMetrics(self.attempt.id, ciphertext))
 
-    def _compute_state_digest(self, weights: Words) -> bytes:
-        """Equal at all silos that hold the same weights. The key needs both servers' keys."""
+    def _compute_state_digest(self, written: Words | None) -> bytes:
+        """Equal at all silos that hold the same weights. The key needs both servers' keys.
+
+        written is the executors' copy of the weights, or None for the committed weights.
+        """
         follower = self._context.follower
         if not self._row_executors:
             return b""
         first_key, second_key = self._context.silo_keys
         key = first_key.derive("state digest", second_key.key, self.attempt.id).key
-        digest = blake3(follower.state.warm_start_digest, key=key)
+        weights, table_checksum = follower.state.summarize_weights(written)
+        digest = blake3(follower.state.warm_start_digest + table_checksum, key=key)
         return digest.update(weights.view(np.uint8).data).digest()

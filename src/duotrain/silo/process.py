@@ -423,7 +423,7 @@ class Silo:
             self._handle_executor_event,
             self._handle_sum,
         )
-        timer = DealingTimer(self._endpoint.link, WORD_BYTES * self._model.trained_silo_size)
+        timer = DealingTimer(self._endpoint.link, WORD_BYTES * self._model.silo_sum_size)
         return SiloContext(
             silo_index,
             self._model,

@@ -86,9 +86,14 @@ class SplitModel:
         self.job = job
         self.silo = create_silo_model(job)
         self.silo_optimizer = SiloOptimizer(job, self.silo.gradient_fraction_bits)
+        self.sparse_optimizer = SiloOptimizer(job, self.silo.gradient_fraction_bits, is_sparse=True)
         is_frozen = job.model.freeze_silo or job.training.is_evaluation
         self.trained_silo_size = 0 if is_frozen else self.silo.layout.size
-        """The number of silo weights that a step updates, which is the size of its silo sum."""
+        """The number of silo weights that training updates."""
+        self.silo_sum_size = 0 if is_frozen else self.silo.term_size
+        """The words of a step's silo sum."""
+        self.has_sketches = not is_frozen and job.data.sparse_parameter_count > 0
+        """Whether that sum ends with sketches, whose words are uniform in the whole ring."""
         self.trains_silo_weights = self.trained_silo_size > 0
         """If false, no silo gets a cut gradient, a summed gradient or a clip factor."""
         self.server = ServerModel(job, self.silo.output_width, self.trains_silo_weights)
@@ -116,7 +121,8 @@ class SplitModel:
         self.fused = fuse_layers(self.server.plan) if uses_fusing else None
         self.clipper = None
         if job.training.max_grad_norm is not None:
-            self.clipper = GradientClipper(job, self.trained_silo_size + self.server.layout.size)
+            silo_size = 0 if is_frozen else self.silo.gradient_size
+            self.clipper = GradientClipper(job, silo_size + self.server.layout.size)
         self.releases_clip_factor = self.clipper is not None and self.trains_silo_weights
         """The factor reveals the gradient's norm, so only silos with weights to update get it."""
         self.has_final_plans = job.training.straggler_policy == "wait"
@@ -125,7 +131,7 @@ class SplitModel:
         min_size = MIN_SHARD_SIZE if is_sgd else MIN_ADAM_SHARD_SIZE
         shard_count = self._count_parts(self.server.layout.size, min_size, MAX_SHARD_SIZE)
         self.shards = create_shards(self.server.plan.linears, self.fused, shard_count)
-        part_count = max(1, len(self.shards), self._count_silo_parts(self.trained_silo_size))
+        part_count = max(1, len(self.shards), self._count_silo_parts(self.silo_sum_size))
         self.owner_count = min(part_count, max(1, worker_count))
         """The number of owners of shards or parts, at most one per worker. The last runs checks."""
         max_shard_count = 1 if self.shared_loss is None else MAX_STREAMED_SHARD_COUNT
@@ -182,7 +188,7 @@ class SplitModel:
             sizes[Sum.GRADIENT_SQUARES] = len(self.get_sum_guards(kind))
         match kind:
             case "step":
-                sizes[Sum.SERVER], sizes[Sum.SILO] = parameter_count, self.trained_silo_size
+                sizes[Sum.SERVER], sizes[Sum.SILO] = parameter_count, self.silo_sum_size
                 if self.clipper is not None and (self.shards or not self.has_final_plans):
                     sizes[Sum.CLIP_SQUARES] = self.clipper.summary_size
             case "validation":

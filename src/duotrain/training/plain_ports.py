@@ -60,7 +60,7 @@ class PlainPort:
         """Run the pass, or raise RangeError. is_best is the input of `select_best_rows`."""
         for task in list_parameter_tasks(self._model, self._kind):
             input_name = find_dealer_input(self._model, self._kind, step, task)
-            owner = self._own_input(input_name, is_best) if input_name else None
+            owner = self._own_input(input_name, step, is_best) if input_name else None
             context = TaskContext(self._model, self._kind, step, task.part_index)
             await task.program(context, PlainEngine(owner), self)
         self._add_rows()
@@ -135,9 +135,9 @@ class PlainPort:
         parts = np.split(total[:-1], np.cumsum(list(map(len, sums[:-1]))))
         self._sums.update(zip(SILO_TERM_SUMS, parts, strict=True))
 
-    def _own_input(self, name: DealerInput, is_best: bool) -> Owner:
+    def _own_input(self, name: DealerInput, step: int, is_best: bool) -> Owner:
         if name == "is_best":
             yield [np.array([is_best], np.int64)]
         else:
             self._add_rows()
-            yield [compute_silo_squares(self._model, self._sums[Sum.SILO])]
+            yield [compute_silo_squares(self._model, self._sums[Sum.SILO], step)]

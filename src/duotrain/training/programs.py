@@ -253,8 +253,11 @@ def find_dealer_input(
     return None
 
 
-def compute_silo_squares(model: SplitModel, silo_sum: Words) -> Words:
+def compute_silo_squares(model: SplitModel, silo_sum: Words, step: int) -> Words:
     """Return the dealer's input to `compute_clip_factor`."""
+    if model.has_sketches:
+        _, values = model.silo.decode_sparse_gradient(silo_sum, step)
+        silo_sum = np.append(silo_sum[: model.silo.dense_size], values)
     return _get_clipper(model).sum_plain_squares(silo_sum, model.silo.gradient_fraction_bits)
 
 

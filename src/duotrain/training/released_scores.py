@@ -39,7 +39,8 @@ class ReleasedScores:
     def __init__(self, model: SplitModel, released: Model) -> None:
         self._model, self._job, self._float_model = model, model.job, FloatModel(model.job)
         self._weights = self._float_model.layout.from_tensors(released.tensors)
-        silo_weights, server_weights = np.split(self._weights, [model.silo.layout.size])
+        silo_weights = model.silo.layout.from_tensors(released.tensors)
+        server_weights = self._weights[model.silo.layout.size :]
         self._silo_weights = model.silo.encode_weights(silo_weights)
         self._server_weights = model.server.optimizer.create_state(server_weights)[0]
         self._summary = np.zeros(get_summary_size(model.job), np.int64)

@@ -128,6 +128,8 @@ class RowPool:
         self._process_count = process_count
         self._descriptor = create_memory_file("duotrain-reference")
         self._memory = _PoolMemory(model, process_count, self._descriptor)
+        self.silo_weights = self._memory.silo_weights
+        """`start_rows` need not copy the weights if they are this array."""
         self._children: list[tuple[subprocess.Popen[bytes], Connection]] = []
 
     def close(self) -> None:
@@ -141,7 +143,8 @@ class RowPool:
     def start_rows(self, inputs: RowInputs, chunk: Chunk) -> None:
         """Start the work on at most `batch_size` rows. Call `finish_rows` before the next."""
         memory = self._memory
-        memory.silo_weights[:] = inputs.silo_weights
+        if inputs.silo_weights is not memory.silo_weights:
+            memory.silo_weights[:] = inputs.silo_weights
         for target, weights in zip(memory.server_weights, inputs.server_weights, strict=False):
             target[:] = weights
         for target, values in zip(memory.chunk.list_arrays(), chunk.list_arrays(), strict=True):

@@ -42,6 +42,7 @@ from duotrain.training.setup_results import (
     decode_weight_totals,
 )
 from duotrain.training.silo_data import DataSummary
+from duotrain.training.sparse_tables import SparseTables, TableUpdate
 from duotrain.training.warm_start import (
     complete_statistics,
     find_holdout_refusal,
@@ -91,20 +92,24 @@ class SiloState:
         if job.model.warm_start is not None and is_fixed_point and not self.model_refusal:
             self.model_refusal = model.server.find_warm_start_refusal(server_weights)
         self._initial_server_weights = server_weights
-        trained_weights, self._frozen_weights = np.split(silo_weights, [model.trained_silo_size])
-        self._optimizer_state = model.silo_optimizer.create_state(trained_weights)
+        trained_weights, frozen_weights = np.split(silo_weights, [model.trained_silo_size])
+        self._frozen_weights = frozen_weights if frozen_weights.size else np.empty(0)
+        dense_size = model.silo.dense_size
+        self._optimizer_state = model.silo_optimizer.create_state(trained_weights[:dense_size])
+        """Of the trained weights outside the sparse tables."""
+        self._tables = SparseTables(model, silo_weights[dense_size:])
         self._continued_server_state = continuation.server_state if continuation else None
         self.origin = continuation.origin if continuation else None
         if continuation:
-            self._optimizer_state[1:] = continuation.silo_slots
+            self._load_trained_state(np.vstack([trained_weights, continuation.silo_slots]))
         self.best = Candidate(0, {}, np.zeros(trained_weights.size * bool(count_best_rows(job))))
         """With `release_best`, the best validation at the job's interval."""
         self._exported_candidate: Candidate | None = None
         self.step = 0
         """The last step that the weights include."""
         self._next_state = np.empty_like(self._optimizer_state)
-        self._prepared_sum: Words | None = None
-        """The array from which `_next_state` was computed."""
+        self._prepared: tuple[Words, TableUpdate] | None = None
+        """The array from which `_next_state` was computed, and the tables' part of that step."""
         self._stopping_state = create_early_stopping_state()
         self.has_stopped = False
         self.statistics: Statistics
@@ -141,23 +146,48 @@ class SiloState:
             raise RuntimeError(f"the weights have step {self.step}, expected {expected_step}")
 
     def encode_weights(self) -> Words:
+        """Return a new array. With sparse tables, `write_weights` is much faster."""
+        self.write_weights(weights := np.empty(self._model.silo.layout.size, np.int64))
+        return weights
+
+    def write_weights(self, weights: Words) -> None:
+        """Set weights to the encoded weights. Pass the same array in each step."""
+        weights[: self._model.silo.dense_size] = self._encode_dense_weights()
+        self._tables.write_weights(weights)
+
+    def summarize_weights(self, written: Words | None = None) -> tuple[Words, bytes]:
+        """Return the encoded weights outside the sparse tables, and a checksum of those tables.
+
+        Pass the array of the last `write_weights` or `prepare_step` to get those of that call.
+        """
+        if written is None:
+            return self._encode_dense_weights(), self._tables.checksum.to_bytes(8)
+        return written[: self._model.silo.dense_size], self._tables.written_checksum.to_bytes(8)
+
+    def check_sum(self, released: Words, step: int) -> None:
+        """Raise RangeError unless the sketches in a step's sum decode."""
+        self._tables.decode_gradient(released, step)
+
+    def _encode_dense_weights(self) -> Words:
         if not self._model.trains_silo_weights:
             return self._encoded_frozen_weights
         return self._model.silo.encode_weights(self._optimizer_state[0])
 
     @functools.cached_property
     def _encoded_frozen_weights(self) -> Words:
-        return self._model.silo.encode_weights(self._frozen_weights)
+        return self._model.silo.encode_weights(self._frozen_weights[: self._model.silo.dense_size])
 
     def prepare_step(self, released: Words, step: int, weights: Words) -> None:
         """Set weights to the encoded weights after a step that has not committed.
 
         No state changes. `apply_step` reuses the result if it gets the same array.
         """
-        is_encoded = self._update_state(released, step, self._next_state, weights)
-        self._prepared_sum = released
+        dense_weights = weights[: self._model.silo.dense_size]
+        update, is_encoded = self._update_state(released, step, self._next_state, dense_weights)
+        self._prepared = released, update
         if not is_encoded:
-            weights[:] = self._model.silo.encode_weights(self._next_state[0])
+            dense_weights[:] = self._model.silo.encode_weights(self._next_state[0])
+        self._tables.write_weights(weights, update)
 
     def apply_setup(self, released: Words) -> None:
         """Raise ConfigError if the row weights are too small, or the held-out rows are not those
@@ -171,21 +201,38 @@ class SiloState:
         self.statistics = decode_statistics(job, released, self._warm_statistics)
 
     def apply_step(self, released: Words, step: int) -> None:
-        if self._prepared_sum is released:
+        if self._prepared is not None and self._prepared[0] is released:
+            update = self._prepared[1]
             self._optimizer_state, self._next_state = self._next_state, self._optimizer_state
         else:
-            self._update_state(released, step, self._optimizer_state, None)
-        self.step, self._prepared_sum, self.metrics = step, None, {}
+            update, _ = self._update_state(released, step, self._optimizer_state, None)
+        self._tables.apply_update(update)
+        self.step, self._prepared, self.metrics = step, None, {}
         self._exported_candidate = None
 
     def _update_state(
         self, released: Words, step: int, next_state: Floats, weights: Words | None
-    ) -> bool:
-        size = self._model.trained_silo_size
-        clip_factor = released[size:] if self._model.releases_clip_factor else None
-        return self._model.silo_optimizer.update(
-            self._optimizer_state, released[:size], step, clip_factor, next_state, weights
+    ) -> tuple[TableUpdate, bool]:
+        """Return the update of the sparse tables, and the result of `SiloOptimizer.update`."""
+        model, state = self._model, self._optimizer_state
+        clip_factor = released[model.silo_sum_size :] if model.releases_clip_factor else None
+        update = self._tables.compute_update(released, step, clip_factor)
+        gradient_sum = released[: state.shape[1]]
+        return update, model.silo_optimizer.update(
+            state, gradient_sum, step, clip_factor, next_state, weights
         )
+
+    def _list_trained_states(self) -> list[Floats]:
+        """Return the optimizer's state of the trained weights, in consecutive ranges of columns."""
+        return [self._optimizer_state, *[self._tables.state] * self._model.has_sketches]
+
+    def _copy_trained_weights(self) -> Floats:
+        return np.concatenate([state[0] for state in self._list_trained_states()])
+
+    def _load_trained_state(self, state: Floats) -> None:
+        self._optimizer_state[:], table_state = np.hsplit(state, [self._optimizer_state.shape[1]])
+        if self._model.has_sketches:
+            self._tables.load_state(table_state)
 
     def apply_validation(self, summary: Words, step: int) -> None:
         """Only validations at the job's interval count, so where a run pauses changes nothing."""
@@ -193,7 +240,7 @@ class SiloState:
         self.metrics = compute_metrics(job, summary)
         if job.validation.is_interval_step(step):
             if self.best.is_exceeded_by(job, self.metrics):
-                self.best = Candidate(step, self.metrics, self._optimizer_state[0].copy())
+                self.best = Candidate(step, self.metrics, self._copy_trained_weights())
             self._stopping_state, self.has_stopped = update_early_stopping(
                 job, self._stopping_state, self.metrics
             )
@@ -220,7 +267,7 @@ class SiloState:
         if self._exported_candidate is not None:
             return self._exported_candidate
         if self.best.step in (0, step) or self.best.is_exceeded_by(self._model.job, self.metrics):
-            return Candidate(step, {}, self._optimizer_state[0])
+            return Candidate(step, {}, self._copy_trained_weights())
         return self.best
 
     def selects_current_weights(self, kind: str, step: int) -> bool:
@@ -231,24 +278,25 @@ class SiloState:
 
     def create_checkpoint(self) -> Words:
         parts = [
-            self._optimizer_state.ravel(),
+            *(row for rows in zip(*self._list_trained_states(), strict=True) for row in rows),
             self._stopping_state,
             np.array([self.has_stopped], float),
         ]
         if self._model.job.validation.release_best:
-            parts.insert(1, self.best.encode_words())
+            parts.insert(-2, self.best.encode_words())
         return np.concatenate([part.view(np.int64) for part in parts])
 
     def load_checkpoint(self, checkpoint: Words, step: int) -> None:
         values: Floats = checkpoint.view(np.float64)
+        shape = len(self._optimizer_state), self._model.trained_silo_size
         size = len(values) - STOPPING_WORDS
         if self._model.job.validation.release_best:
-            size = self._optimizer_state.size
+            size = shape[0] * shape[1]
             self.best = Candidate.decode_words(checkpoint[size:-STOPPING_WORDS])
-        self._optimizer_state[:] = values[:size].reshape(self._optimizer_state.shape)
+        self._load_trained_state(values[:size].reshape(shape))
         self._stopping_state = values[-STOPPING_WORDS:-1].copy()
         self.has_stopped = bool(values[-1])
-        self.step, self._prepared_sum, self.metrics = step, None, {}
+        self.step, self._prepared, self.metrics = step, None, {}
         self._exported_candidate = None
 
     def export_weights(self) -> Words:
@@ -283,7 +331,8 @@ class SiloState:
         job = self._model.job
         is_exported = job.get_rules().exports_optimizer_state and not job.training.is_evaluation
         if seal and is_exported and model.best_step in (None, step):
-            state = encode_training_state(self._model, self._optimizer_state, exported, seal)
+            silo_state = np.hstack(self._list_trained_states())
+            state = encode_training_state(self._model, silo_state, exported, seal)
         model = dataclasses.replace(model, split_history=self.split.history)
         metrics = self.get_released_metrics(weights, step, metrics)
         return write_outputs(directory, model, metrics, state)

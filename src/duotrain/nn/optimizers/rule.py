@@ -99,6 +99,22 @@ class UpdateRule:
         return Root(root_step, step_count, max(1.0, count), decay, math.sqrt(math.sqrt(root_step)))
 
 
+class SparseUpdateRule(UpdateRule):
+    """PyTorch's SparseAdam, or its SGD on a sparse gradient. Neither has weight decay.
+
+    It applies only to the rows that occur in the batch. The bias corrections count all steps, and
+    SparseAdam adds eps before the correction of the squares.
+    """
+
+    def __init__(self, training: TrainingSpec) -> None:
+        super().__init__(training)
+        self.decoupled_decay = self.gradient_decay = 0.0
+
+    def compute_rates(self, step: int) -> StepRates:
+        epsilon = self.eps / math.sqrt(1 - self.square_momentum)
+        return super().compute_rates(step)._replace(epsilon=epsilon)
+
+
 def sum_powers(base: float, count: int) -> float:
     """Return 1 + base + ... + base**(count - 1), without the platform's `pow`."""
     total, power = 0.0, 1.0

@@ -4,7 +4,7 @@ import numpy as np
 
 from duotrain.config.job import Job
 from duotrain.nn.optimizers.gradient import get_clip_factor_bits
-from duotrain.nn.optimizers.rule import UpdateRule
+from duotrain.nn.optimizers.rule import SparseUpdateRule, UpdateRule
 from duotrain.nn.silo_limits import SAFE_WEIGHT_MAGNITUDE, WEIGHT_FRACTION_BITS
 from duotrain.ring.silo_kernels import update_weights
 from duotrain.ring.types import Floats, Words
@@ -18,8 +18,8 @@ FLUSH_THRESHOLD = 1e-100
 class SiloOptimizer:
     """The state's rows are the weights, then `velocity`, `squares` and `divisor` if needed."""
 
-    def __init__(self, job: Job, gradient_fraction_bits: int) -> None:
-        self._rule = rule = UpdateRule(job.training)
+    def __init__(self, job: Job, gradient_fraction_bits: int, is_sparse: bool = False) -> None:
+        self._rule = rule = (SparseUpdateRule if is_sparse else UpdateRule)(job.training)
         self._gradient_unit = 2.0**-gradient_fraction_bits / job.training.batch_size
         self._factor_bits = get_clip_factor_bits(job.training.max_grad_norm or 1)
         self.slot_count = 3 if rule.is_adaptive else 2 if rule.momentum else 1

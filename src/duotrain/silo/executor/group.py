@@ -52,7 +52,7 @@ class ExecutorGroup:
         self.route_count = len(worker_indexes)
         self.link = endpoint.link
         share = layout.table_sizes[settings.silo_index] / sum(layout.table_sizes)
-        row_products = model.silo.layout.size + model.server.layout.size
+        row_products = model.silo.dense_size + model.server.layout.size
         row_count = share * model.job.training.batch_size
         product_count = row_count * row_products
         useful_count = min(math.ceil(product_count / PRODUCTS_PER_EXECUTOR), get_core_count())

@@ -1,0 +1,116 @@
+"""The embedding tables with `sparse = true`. A step reads and writes only the rows of its batch."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from duotrain.nn.silo_limits import WEIGHT_FRACTION_BITS, check_weights
+from duotrain.ring.fixed import encode_fixed
+from duotrain.ring.kernels import get_row_maxima
+from duotrain.ring.keyed import hash_words
+from duotrain.ring.lazy_words import iterate_spans
+from duotrain.ring.types import Floats, Words
+from duotrain.training.model import SplitModel
+
+MAX_STALE_UPDATE_COUNT = 64
+"""After a longer replay, `write_weights` encodes all rows instead of listing the changed ones."""
+
+
+class SparseGradient(NamedTuple):
+    """The gradient of the rows that occur in a batch. indexes are elements of all tables."""
+
+    indexes: Words
+    values: Words
+
+
+class TableUpdate(NamedTuple):
+    """The state of some elements after a step, and the tables' checksum then."""
+
+    indexes: Words
+    state: Floats
+    checksum: int
+
+
+class SparseTables:
+    """`state` has the optimizer's rows for all tables, flattened in the order of the layout."""
+
+    def __init__(self, model: SplitModel, weights: Floats) -> None:
+        self._model = model
+        self.state = weights[None]
+        if model.trains_silo_weights:
+            self.state = model.sparse_optimizer.create_state(weights)
+        self.checksum = self.written_checksum = 0
+        """A sum of hashes of the weights, and that of the weights of the last `write_weights`."""
+        self._target: Words | None = None
+        self._stale_indexes: list[Words] = []  # Where `_target` differs from `state`.
+        self._decoded: tuple[int, Words, SparseGradient] | None = None
+        self.load_state(self.state)
+
+    def load_state(self, state: Floats) -> None:
+        self.state[:] = state
+        self._target = None
+        spans = iterate_spans(self.state.shape[1])
+        terms = (_sum_hashes(np.arange(s.start, s.stop), self.state[0, s]) for s in spans)
+        self.checksum = sum(terms) % 2**64
+
+    def decode_gradient(self, silo_sum: Words, step: int) -> SparseGradient:
+        """Raise RangeError if a sketch does not decode. Repeating a call costs a comparison."""
+        silo = self._model.silo
+        if not self._model.has_sketches:
+            return SparseGradient(silo_sum[:0], silo_sum[:0])
+        words = silo_sum[silo.dense_size : silo.term_size]
+        if self._decoded and self._decoded[0] == step and np.array_equal(self._decoded[1], words):
+            return self._decoded[2]
+        gradient = SparseGradient(*silo.decode_sparse_gradient(silo_sum, step))
+        self._decoded = step, words.copy(), gradient
+        return gradient
+
+    def compute_update(self, silo_sum: Words, step: int, clip_factor: Words | None) -> TableUpdate:
+        """No state changes."""
+        indexes, values = self.decode_gradient(silo_sum, step)
+        state, checksum = self.state.take(indexes, axis=1), self.checksum
+        if indexes.size:
+            checksum -= _sum_hashes(indexes, state[0])
+            self._model.sparse_optimizer.update(state, values, step, clip_factor)
+            checksum += _sum_hashes(indexes, state[0])
+        return TableUpdate(indexes, state, checksum % 2**64)
+
+    def apply_update(self, update: TableUpdate) -> None:
+        if update.indexes.size:
+            self.state[:, update.indexes], self.checksum = update.state, update.checksum
+            self._mark_stale(update.indexes)
+
+    def write_weights(self, weights: Words, update: TableUpdate | None = None) -> None:
+        """Set the tables in the silo's encoded `weights`, with any update that is not applied.
+
+        If `weights` is the array of the previous call, only the changed elements are written, so
+        nothing else may write to its tables. Raise RangeError past the limit on a weight.
+        """
+        tables, masters = weights[self._model.silo.dense_size :], self.state[0]
+        if weights is not self._target:
+            for span in iterate_spans(len(masters)):
+                tables[span] = _encode_weights(masters[span])
+        else:
+            for indexes in self._stale_indexes:
+                tables[indexes] = _encode_weights(masters[indexes])
+        self._target, self._stale_indexes, self.written_checksum = weights, [], self.checksum
+        if update is not None and update.indexes.size:
+            tables[update.indexes] = _encode_weights(update.state[0])
+            self._stale_indexes, self.written_checksum = [update.indexes], update.checksum
+
+    def _mark_stale(self, indexes: Words) -> None:
+        if len(self._stale_indexes) >= MAX_STALE_UPDATE_COUNT:
+            self._target, self._stale_indexes = None, []
+        elif not any(indexes is other for other in self._stale_indexes):
+            self._stale_indexes.append(indexes)
+
+
+def _encode_weights(masters: Floats) -> Words:
+    words = encode_fixed(masters, WEIGHT_FRACTION_BITS)
+    check_weights("a sparse embedding", get_row_maxima(words[None, :])[:, None])
+    return words
+
+
+def _sum_hashes(indexes: Words, weights: Floats) -> int:
+    """Detects faults, not forgeries. A silo's digest covers it under a key that no server has."""
+    return int(hash_words(1, hash_words(0, indexes) + weights.view(np.int64)).sum())

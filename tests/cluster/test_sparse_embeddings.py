@@ -1,0 +1,57 @@
+"""Clusters with sparse embeddings give the reference's digest, and commit no invalid sketch."""
+
+import shutil
+
+import pytest
+
+from cluster_harness import DIVIDED_LAYERS, create_workspace
+from duotrain import api
+from fault_injection.planted_bugs import AFFECTED_STEP
+from fault_injection.runner import start_run
+
+pytestmark = pytest.mark.cluster
+
+DATA = {
+    "validation_fraction": 0.1,
+    "categorical": {
+        "channel": {"values": ["pos", "web"], "embedding_dim": 2},
+        "merchant": {"buckets": 50_000, "embedding_dim": 4, "sparse": True},
+    },
+}
+TRAINING = {"steps": 24, "optimizer": {"type": "adam", "lr": 0.01}}
+
+
+def test_restarts_a_lost_worker_and_an_empty_silo_match_the_reference(tmp_path):
+    job = {
+        "data": DATA,
+        "model": DIVIDED_LAYERS,
+        "validation": {"interval": 7, "release_best": "loss"},
+        "training": TRAINING | {"max_grad_norm": 0.1, "checkpoint_interval": 5},
+    }
+    with start_run(create_workspace(tmp_path, job=job), worker_count=2) as run:
+        run.advance_to(13)
+        with run.take_offline("orchestrator", "helper", "bank-000", "bank-001"):
+            shutil.rmtree(run.get_state_directory("bank-000"))
+        run.advance_to(16)
+        with run.take_offline("helper/worker-1"):
+            run.advance_to(20)
+        run.finish_and_verify()
+
+
+def test_standbys_child_executors_and_the_verification_run_match_the_reference(tmp_path):
+    job = {"data": DATA, "training": TRAINING | {"batch_size": 1024, "steps": 6}}
+    workspace = create_workspace(tmp_path, (1500, 300, 2), job=job)
+    result = workspace.run_cluster(worker_count=2, silo_process_count=2, has_standbys=True)
+    assert result["model_digest"] == workspace.compute_reference_digest()
+    paths = workspace.job_path, workspace.data_directory, workspace.run_directory
+    assert {item.state for item in api.verify_distributed(*paths)} == {"passed"}
+
+
+def test_sketch_that_does_not_decode_is_not_committed(tmp_path):
+    workspace = create_workspace(tmp_path, job={"data": DATA, "training": TRAINING})
+    with start_run(workspace, planted_bug="corrupt_sketch") as run:
+        run.control.set_step_limit(None)
+        for line in run.expect_failures(*run.nodes):
+            assert "embeddings.merchant.weight does not decode" in line
+    for server_name in "orchestrator", "helper":
+        assert workspace.read_log(server_name)[-1]["step"] == AFFECTED_STEP - 1
