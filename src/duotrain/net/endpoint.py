@@ -94,6 +94,8 @@ class Endpoint:
         self.heartbeats = HeartbeatMonitor()
         self.other_table_names: set[str] = set()
         """The clients whose newest connection had another `[run]` table."""
+        self.extra_queued_bytes = 0
+        """Raises each new connection's limit on unread output, for a job with large records."""
         self._consortium = consortium
         self.certificates = PinnedCertificates(identity, consortium)
         is_silo = consortium.get_party(identity.name)[1] == "silo"
@@ -394,6 +396,7 @@ class Endpoint:
             self._report_refusal,
             tls_name,
         )
+        connection.stream.max_queued_bytes += self.extra_queued_bytes
         self.heartbeats.add_stream(connection.stream)
         return connection
 

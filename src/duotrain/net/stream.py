@@ -56,6 +56,7 @@ class TlsStream:
         self.sender = TlsSender(
             sock, self.session, send_thread, lambda: self._call_in_loop(self._read_socket)
         )
+        self.max_queued_bytes = MAX_QUEUED_BYTES
         self.bytes_received = 0
         self.is_established = False
         self.is_reading = False
@@ -111,9 +112,9 @@ class TlsStream:
                 self._call_in_loop(self._finish_write)
 
     def admit_write(self, waiting_bytes: int = 0) -> bool:
-        """Return whether the stream is open. Abort it above MAX_QUEUED_BYTES of output."""
-        if self.sender.backlog_bytes + waiting_bytes > MAX_QUEUED_BYTES and not self.error:
-            self.abort(f"it left more than {MAX_QUEUED_BYTES} bytes unread")
+        """Return whether the stream is open. Abort it above `max_queued_bytes` of output."""
+        if self.sender.backlog_bytes + waiting_bytes > self.max_queued_bytes and not self.error:
+            self.abort(f"it left more than {self.max_queued_bytes} bytes unread")
         return self.error is None
 
     def measure_input(self, count_input: Callable[[int], None]) -> None:

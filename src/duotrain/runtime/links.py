@@ -15,10 +15,13 @@ from duotrain.net.liveness import REPLACEMENT_TIMEOUT_SECONDS, SERVER_PING_LIMIT
 from duotrain.nn.module_fingerprint import compute_module_fingerprint
 from duotrain.protocol.data_messages import Message
 from duotrain.protocol.messages import Ping, Pong
-from duotrain.ring.types import Words
+from duotrain.ring.types import WORD_BYTES, Words
 from duotrain.runtime.certificate_reload import watch_certificates
 from duotrain.runtime.options import NodeOptions
 from duotrain.runtime.ping_detector import PingDetector
+
+QUEUED_TABLE_COPY_COUNT = 5
+"""A checkpoint has up to four copies of the sparse tables, and an export after it has one."""
 
 
 @contextlib.asynccontextmanager
@@ -52,6 +55,8 @@ async def open_endpoint(
         fingerprint,
         worker_index,
     )
+    sparse_bytes = WORD_BYTES * options.job.data.sparse_parameter_count
+    endpoint.extra_queued_bytes = QUEUED_TABLE_COPY_COUNT * sparse_bytes
     endpoint.link.limit_upload_rate(options.max_upload_mbit * BYTES_PER_MBIT)
     try:
         with watch_certificates(options, endpoint, report_reload):

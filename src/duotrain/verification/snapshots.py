@@ -33,9 +33,9 @@ class SnapshotStore:
     def __init__(self, directory: Path, job: Job, head_hash: bytes) -> None:
         self._paths = [directory / f"snapshot-{index}.v1" for index in range(SLOT_COUNT)]
         self._head_hash = head_hash
-        self._interval = min(
-            job.get_checkpoint_interval() or MAX_INTERVAL_STEPS, MAX_INTERVAL_STEPS
-        )
+        self._interval = job.get_checkpoint_interval()
+        if not job.data.sparse_parameter_count:  # Otherwise, it grows with a snapshot's size.
+            self._interval = min(self._interval, MAX_INTERVAL_STEPS)
 
     def list_steps(self) -> list[int]:
         return [item.position.step for item in map(self._read_content, self._paths) if item]

@@ -18,6 +18,9 @@ from duotrain.worker.links import send_to_silo
 from duotrain.worker.state_cache import ShardValues
 from duotrain.worker.work import Work
 
+MAX_PARTS_PER_ITERATION = 64
+"""A sum with more parts, such as a checkpoint of sparse tables, expands one per iteration."""
+
 
 class Sums:
     """A part is finished only once it has every expected term, so no batch is ever partial."""
@@ -32,6 +35,7 @@ class Sums:
         self._has_task_terms: dict[Sum, asyncio.Event] = defaultdict(asyncio.Event)
         self._seeds: dict[int, Seed] = {}
         self._has_seeds = asyncio.Event()
+        self._iteration_lock = asyncio.Lock()
         self._masks: dict[int, Words] = {}
         self._last_silos: dict[int, Connection] = {}
         self._serves_last_silo = (
@@ -153,6 +157,9 @@ class Sums:
             await self._add_messages("term", part, silo_indexes, total)
         elif silo_indexes:
             await self._has_seeds.wait()
+            if len(work.model.list_parts(attempt.kind, part.name)) > MAX_PARTS_PER_ITERATION:
+                async with self._iteration_lock:  # Pings and steps are served between two parts.
+                    await asyncio.sleep(0)
             for silo_index in silo_indexes:
                 total += draw_term_pad(self._seeds[silo_index], part)
         if has_tasks:
