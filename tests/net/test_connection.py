@@ -91,8 +91,8 @@ async def test_invalid_payloads_raise_at_the_sender_and_keep_the_connection(netw
     client, server = await network.create_pair()
     with pytest.raises(TypeError, match="int64"):
         client.send(Tensor(), np.zeros(4))
-    with pytest.raises(NetworkError, match=f"limit of {2**30} bytes"):
-        client.send(Tensor(), *[np.zeros(MEBIBYTE_WORDS, np.int64)] * 1025)
+    with pytest.raises(NetworkError, match=f"limit of {3 * 2**30} bytes"):
+        client.send(Tensor(), *[np.zeros(MEBIBYTE_WORDS, np.int64)] * 3073)
     client.send(Tensor(1))
     assert (await server.receive())[0] == Tensor(1)
 
@@ -225,6 +225,16 @@ async def test_backlog_past_the_limit_closes_the_connection(network, monkeypatch
     await client.drain()
 
 
+@run_on_network
+async def test_endpoint_raises_the_backlog_limit_of_its_connections(network):
+    address = await network.listen()
+    endpoint = network.create_endpoint("bank")
+    endpoint.extra_queued_bytes = 5
+    client = await endpoint.connect(address, "orchestrator", Hello(7))
+    assert client.stream.admit_write(stream.MAX_QUEUED_BYTES + 5)
+    assert not client.stream.admit_write(stream.MAX_QUEUED_BYTES + 6)
+
+
 @pytest.mark.parametrize("is_listener_sending", [False, True])
 @run_on_network
 async def test_connection_closes_at_the_key_usage_limit(network, monkeypatch, is_listener_sending):
@@ -259,7 +269,7 @@ def create_message_frame(header):
             "malformed frame: invalid payload length",
         ),
         (
-            PREFIX.pack(PROTOCOL_VERSION, FrameKind.MESSAGE, 0, 2**30 + 8),
+            PREFIX.pack(PROTOCOL_VERSION, FrameKind.MESSAGE, 0, 3 * 2**30 + 8),
             "oversized frame: the payload",
         ),
         (PREFIX.pack(PROTOCOL_VERSION, FrameKind.MESSAGE, 2**31, 0), "oversized frame: the header"),

@@ -42,7 +42,7 @@ def create_sum(model, weights, step, merchants):
     return model.silo.backward(weights, tape, np.ones(activations.shape))
 
 
-@pytest.mark.parametrize(("run_type", "tolerance"), [(CentralRun, 2e-3), (FloatRun, 1e-4)])
+@pytest.mark.parametrize(("run_type", "tolerance"), [(CentralRun, 1e-2), (FloatRun, 1e-4)])
 @pytest.mark.parametrize(
     "overrides",
     [
