@@ -54,6 +54,8 @@ All 16 runs finished, with the reference's digest at both banks.
 - Reading the code found that a policy edit takes up to 0.4 s to load, in which the old policy could reject a run for good. The agent now decides only while its files are the loaded ones.
 - `Supervisor` gives up after five transient failures, which suits `local`. Under agents, ten seconds of a full disk would have cost a manual approval by every party.
 
+An independent check later found [faults](bugs/agent-faults.md) and [misuses of statements](bugs/agent-statements.md) that this design had missed.
+
 ## Limits
 
 - The rate limit does not bind a server, or two members that relay for each other. Only the limit per party does, so they can fill the other agents' disks and memory up to it.

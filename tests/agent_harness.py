@@ -13,6 +13,7 @@ from cluster_harness import TIMEOUT_SECONDS, create_table, wait_until, write_job
 from duotrain import api
 from duotrain.agent.local import reserve_slot_addresses
 from duotrain.agent.run_files import RunFiles
+from duotrain.agent.settings import AgentOptions, Settings
 from duotrain.config.consortium import Consortium, Server, Silo, write_consortium
 from duotrain.errors import ConfigError
 from duotrain.net.identity import generate_identity, has_identity, load_identity
@@ -67,6 +68,10 @@ class AgentConsortium:
         policy = {"approval": "automatic", "submitters": [ALPHA], "allow_gradient_sharing": True}
         policy["datasets"] = {dataset: {"data": f"all/{name}.parquet"}}
         (self.directory / f"{name}.toml").write_text(tomli_w.dumps(policy | keys))
+
+    def load_settings(self, name, **options):
+        paths = self.get_identity_directory(name), self.directory, self.directory / f"{name}.toml"
+        return Settings(AgentOptions(*paths, self.consortium_path, **options))
 
     def start_agent(self, machine, *options):
         name = machine.partition(".")[0]

@@ -1,7 +1,9 @@
 """Statements, the state that they give, policies and sweeps, without processes."""
 
+import asyncio
 import itertools
 import random
+import socket
 import sys
 import tomllib
 
@@ -10,12 +12,14 @@ import numpy as np
 import pytest
 
 from agent_harness import ALPHA, BETA, GAMMA, AgentConsortium
-from cluster_harness import write_job
+from cluster_harness import TIMEOUT_SECONDS, write_job
 from duotrain.agent.approver import Approver
 from duotrain.agent.assessment import Assessment, AssessmentRequest, assess_job
+from duotrain.agent.executor import Executor
 from duotrain.agent.policy import Dataset, Policy, load_policy
+from duotrain.agent.replication import Replicator
+from duotrain.agent.run_files import RunnerResult, write_json_file
 from duotrain.agent.runs import RunIndex, get_slot_holders, plan_assignments
-from duotrain.agent.settings import AgentOptions, Settings
 from duotrain.agent.statements import (
     Amendment,
     Approval,
@@ -45,11 +49,6 @@ def files(tmp_path):
     return AgentConsortium(tmp_path, [Address("127.0.0.1", 7400 + index) for index in range(8)])
 
 
-def load_settings(files, name, **options):
-    paths = files.get_identity_directory(name), files.directory, files.directory / f"{name}.toml"
-    return Settings(AgentOptions(*paths, files.consortium_path, **options))
-
-
 def create_approvals(names=PARTIES, run_id=RUN_ID, proposal_id=None):
     fields = {"run_id": run_id, "proposal_id": proposal_id or run_id, "slot_count": 2}
     return [Approval(party=name, **fields) for name in names]
@@ -64,7 +63,7 @@ def create_outcomes(*names, state="finished"):
 
 
 def create_index(files, statements, **fields):
-    index, submission = RunIndex(ALPHA), create_submission(load_settings(files, ALPHA), **fields)
+    index, submission = RunIndex(ALPHA), create_submission(files.load_settings(ALPHA), **fields)
     items = [(RUN_ID, submission), (OTHER_ID, submission)]
     items += [(f"{number:040}", each) for number, each in enumerate(statements)]
     random.Random(len(items)).shuffle(items)
@@ -127,7 +126,7 @@ def test_slot_that_was_assigned_twice_has_one_holder(files):
 
 
 def test_invalid_statements_are_refused(files):
-    alpha, beta = load_settings(files, ALPHA), load_settings(files, BETA)
+    alpha, beta = files.load_settings(ALPHA), files.load_settings(BETA)
     submission = create_submission(alpha, dataset="january")
     signed = sign_statement(alpha.credential, submission)
     assert verify_statement(signed, beta.certificates) == submission
@@ -147,7 +146,7 @@ def test_invalid_statements_are_refused(files):
 
 
 def test_rate_limit_refuses_a_whole_sweep_but_no_relayed_submission(files):
-    alpha, store = load_settings(files, ALPHA), StatementStore(files.directory, "north")
+    alpha, store = files.load_settings(ALPHA), StatementStore(files.directory, "north")
     submissions = [create_submission(alpha) for _ in range(MAX_PROPOSALS_PER_HOUR + 1)]
     items = [(sign_statement(alpha.credential, each), each) for each in submissions]
     store.add_statements(items[2:], ALPHA)
@@ -159,7 +158,7 @@ def test_rate_limit_refuses_a_whole_sweep_but_no_relayed_submission(files):
 
 
 def test_audit_log_skips_damaged_lines_and_only_grows(files):
-    alpha, path = load_settings(files, ALPHA), files.directory / "audit.jsonl"
+    alpha, path = files.load_settings(ALPHA), files.directory / "audit.jsonl"
     submissions = [create_submission(alpha, job=job) for job in ("first", "second", "third")]
     StatementStore(files.directory, ALPHA).publish_statements(alpha, submissions)
     path.write_bytes(damaged := path.read_bytes().replace(b"first", b"First")[:-30])
@@ -176,20 +175,20 @@ def test_audit_log_skips_damaged_lines_and_only_grows(files):
 
 
 def test_statements_stay_verifiable_after_a_rotation(files):
-    alpha, store = load_settings(files, ALPHA), StatementStore(files.directory, ALPHA)
+    alpha, store = files.load_settings(ALPHA), StatementStore(files.directory, ALPHA)
     store.publish_statements(alpha, approvals := create_approvals([ALPHA]))
     rotate_certificate(files.get_identity_directory(ALPHA))
     files.write_consortium([ALPHA, BETA])
-    store.renew_signatures(alpha := load_settings(files, ALPHA))
+    store.renew_signatures(alpha := files.load_settings(ALPHA))
     old, new = map(store.log.read_statement, store.log.keys)
-    assert verify_statement(old, alpha.certificates) == approvals[0]
-    assert verify_statement(new, load_settings(files, BETA).certificates) == approvals[0]
+    assert verify_statement(old, {ALPHA: alpha.own_certificates}) == approvals[0]
+    assert verify_statement(new, files.load_settings(BETA).certificates) == approvals[0]
     assert store.index.own_approvals == approvals
 
 
 def test_automatic_approval_counts_private_runs_and_checks_the_parties(files):
     files.write_policy(ALPHA, max_private_runs=2)
-    alpha, store = load_settings(files, ALPHA), StatementStore(files.directory, ALPHA)
+    alpha, store = files.load_settings(ALPHA), StatementStore(files.directory, ALPHA)
     approver = Approver(alpha, store)
 
     def decide(seed, submitter=alpha, **fields):
@@ -203,7 +202,7 @@ def test_automatic_approval_counts_private_runs_and_checks_the_parties(files):
     assert "has not reached the agent of south" in decide(1)
     store.synchronized_servers.add("south")
     assert "omits the bank" in decide(1, silos=(ALPHA,))
-    assert "not in the policy's submitters" in decide(1, load_settings(files, BETA))
+    assert "not in the policy's submitters" in decide(1, files.load_settings(BETA))
     assert decide(1) == ""
     first_id = store.index.list_runs()[-1].id
     assert "repeats the seed" in decide(1)
@@ -217,6 +216,52 @@ def test_automatic_approval_counts_private_runs_and_checks_the_parties(files):
     )
     store.publish_statements(alpha, [withheld])
     assert RUN_ID in approver.find_disclosure_conflict(store.index.find_run(first_id))
+
+
+@pytest.mark.parametrize(
+    ("node_names", "state", "is_published"),
+    [
+        (["standby"], "finished", True),
+        (["standby", "worker-0"], "finished", True),
+        (["worker-0"], "finished", False),
+        (["standby"], "failed", False),
+    ],
+)
+def test_standby_machine_reports_the_end_of_a_run(files, node_names, state, is_published):
+    files.write_consortium([ALPHA, BETA], has_standby=True)
+    north = files.load_settings("north", node_names=node_names)
+    store = StatementStore(files.directory, "north")
+    store.publish_statements(north, [create_submission(north)])
+    (run,) = store.index.list_runs()
+    executor = Executor(north, store, Approver(north, store))
+    (result_path := executor._get_files(run.id).result_path).parent.mkdir(parents=True)
+    write_json_file(result_path, RunnerResult(0, state))
+    executor._report_result(run)
+    assert ("north" in store.index.find_run(run.id).outcomes) == is_published
+
+
+def test_reload_closes_a_connection_whose_handshake_is_open(files, monkeypatch):
+    north, alpha = files.load_settings("north"), files.load_settings(ALPHA)
+    replicator = Replicator(north, StatementStore(files.directory, "north"), lambda: None)
+
+    async def connect_during_reload(listener):
+        async def get_listener(_):
+            return listener
+
+        monkeypatch.setattr("duotrain.agent.replication.bind_socket", get_listener)
+        address, task = listener.getsockname(), asyncio.create_task(replicator._accept_clients())
+        reader, writer = await asyncio.open_connection(*address)
+        # Connections are accepted in order, so this handshake shows that the first one was.
+        _, later_writer = await asyncio.open_connection(*address, ssl=alpha.client_context)
+        task.cancel()
+        await asyncio.wait([task])
+        await writer.start_tls(alpha.client_context)
+        assert await asyncio.wait_for(reader.read(), TIMEOUT_SECONDS) == b""
+        writer.close()
+        later_writer.close()
+
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        asyncio.run(connect_during_reload(listener))
 
 
 MODEL_COLUMNS = "amount", "f0", "f1", "f2", "is_fraud"
@@ -262,7 +307,7 @@ def test_ports_of_two_slots_must_differ(files):
     files.addresses[4] = Address("127.0.0.1", 8400)
     files.write_consortium([ALPHA])
     with pytest.raises(ConfigError, match=r"run 2 would use 127\.0\.0\.1:8400"):
-        load_settings(files, "north")
+        files.load_settings("north")
 
 
 def test_sweep_has_every_combination_and_a_seed_per_private_run(tmp_path):

@@ -4,7 +4,10 @@ import logging
 import time
 from typing import Literal, NoReturn, TypeAlias
 
+from msgspec.structs import replace
+
 from duotrain.agent.assessment import Assessment, AssessmentRequest, request_assessment
+from duotrain.agent.disclosure import PrivateRuns
 from duotrain.agent.runs import OPEN_STATES, Proposal, Run
 from duotrain.agent.settings import Settings
 from duotrain.agent.statements import Approval, Cancellation, Rejection, Statement, sanitize_text
@@ -43,14 +46,11 @@ class Approver:
         return self._store.index.find_run(run.submission.verified_run_id or run.id)
 
     def find_disclosure_conflict(self, run: Run) -> str:
-        """Return why an automatic approval is void: a server withheld an earlier one."""
+        """Return why this party's approval of `run` is void, or an empty string."""
         own = run.proposal.approvals[self._settings.name]
-        for other in self._list_private_approvals(run.id) if own.is_automatic else ():
-            if other.private_seed == own.private_seed and (
-                other.is_automatic or other.time < own.time
-            ):
-                return f"this private run repeats the seed of run {other.run_id}"
-        return ""
+        return self._get_private_runs(run, own.private_seed).find_conflict(
+            own.is_automatic, self._settings.policy.max_private_runs
+        )
 
     async def record_decision(self, decision: Decision, ids: list[str], reason: str) -> None:
         """Sign the operator's decision on all of `ids`, or raise ConfigError and sign none."""
@@ -58,8 +58,26 @@ class Approver:
             run, _ = self._find_proposal(each)
             if (assessment := self.get_assessment(run.id)) is None or assessment.blocker:
                 await self._assess_run(run)
-        statements = [self._create_decision(decision, each, reason) for each in dict.fromkeys(ids)]
-        self._store.publish_statements(self._settings, list(filter(None, statements)))
+        statements: list[Statement] = []
+        for each in dict.fromkeys(ids):
+            if statement := self._create_decision(decision, each, reason):
+                statements.append(self._count_repeats(statement, statements))
+        self._store.publish_statements(self._settings, statements)
+
+    def _count_repeats(self, statement: Statement, unpublished: list[Statement]) -> Statement:
+        """Set an approval's `repeat_count`, unless `duotrain runs` has not shown the repetition."""
+        if not isinstance(statement, Approval):
+            return statement
+        key, published = (statement.run_id, statement.private_seed), self._store.index.own_approvals
+        approvals = [*published, *(each for each in unpublished if isinstance(each, Approval))]
+        repeated_ids = PrivateRuns(approvals, *key).repeated_ids
+        if repeated_ids and not PrivateRuns(published, *key).repeated_ids:
+            raise ConfigError(
+                f"the private runs {repeated_ids[0]} and {statement.run_id} have the same seed, "
+                "and the difference of their models could expose this bank's rows; to accept "
+                "that, approve the first one by itself, and then the others"
+            )
+        return replace(statement, repeat_count=len(repeated_ids))
 
     def _find_proposal(self, proposal_id: str) -> tuple[Run, Proposal]:
         for run in self._store.index.list_runs():
@@ -108,12 +126,12 @@ class Approver:
     def _decide_by_policy(self, run: Run) -> str:
         """Sign the policy's decision, or return why the run waits for this party."""
         settings, store, assessment = self._settings, self._store, self.get_assessment(run.id)
-        if not (
-            assessment and settings.is_primary and settings.name in run.proposal.missing_parties
-        ):
+        if not (assessment and settings.name in run.proposal.missing_parties):
             return ""
-        if names := store.list_unsynchronized_servers(settings):
-            return f"this agent has not reached the agent of {' or '.join(names)}"
+        if problem := store.describe_synchronization(settings):
+            return problem
+        if not settings.is_primary:
+            return self._find_disclosure(run, assessment)
         if not settings.is_current():
             return "this agent's files have changed, and it has not loaded them; see its log"
         decision: Statement
@@ -157,6 +175,7 @@ class Approver:
                 run.id != job_run.id,
                 settings.policy,
                 str(settings.options.state_directory),
+                job_run.submission.parameters,
             )
             assessment = await request_assessment(request) or Assessment(
                 blocker="the assessment of the job failed; see the agent's log"
@@ -169,35 +188,26 @@ class Approver:
         job_run = self.get_job_run(run)
         if job_run and job_run.id != run.id and job_run.state != "finished":
             return f"run {job_run.id} has not finished"
-        return difference or assessment.blocker
+        problem = self._store.describe_synchronization(self._settings)
+        return problem or difference or assessment.blocker
 
     def _find_manual_reason(self, run: Run, assessment: Assessment) -> str:
         """A disclosure comes first, because an operator must know it before `approve`."""
-        policy, is_private = self._settings.policy, assessment.private_seed is not None
-        approvals = self._list_private_approvals(run.id) if is_private else []
-        for approval in approvals:
-            if approval.private_seed == assessment.private_seed:
-                return (
-                    f"this private run repeats the seed of run {approval.run_id}, and the "
-                    "difference of their models could expose this bank's rows"
-                )
-        if (
-            is_private
-            and len({approval.run_id for approval in approvals}) >= policy.max_private_runs
-        ):
-            return f"this private run exceeds max_private_runs = {policy.max_private_runs}"
+        if disclosure := self._find_disclosure(run, assessment):
+            return disclosure
+        policy = self._settings.policy
         if policy.approval == "manual":
             return "the policy's approval is manual"
         if run.submission.party not in policy.submitters:
             return f"{run.submission.party!r} is not in the policy's submitters"
         return ""
 
-    def _list_private_approvals(self, excluded_run_id: str) -> list[Approval]:
-        return [
-            approval
-            for approval in self._store.index.own_approvals
-            if approval.private_seed is not None and approval.run_id != excluded_run_id
-        ]
+    def _find_disclosure(self, run: Run, assessment: Assessment) -> str:
+        private_runs = self._get_private_runs(run, assessment.private_seed)
+        return private_runs.find_manual_reason(self._settings.policy.max_private_runs)
+
+    def _get_private_runs(self, run: Run, seed: int | None) -> PrivateRuns:
+        return PrivateRuns(self._store.index.own_approvals, run.id, seed)
 
     def _create_approval(
         self, run: Run, proposal: Proposal, assessment: Assessment, is_automatic: bool

@@ -15,6 +15,8 @@ from typing import TYPE_CHECKING
 
 import msgspec
 
+from duotrain.agent.parameters import check_parameters
+from duotrain.agent.parse_limits import exceeds_parse_limits
 from duotrain.agent.policy import Policy
 from duotrain.agent.run_files import RUNS_DIRECTORY_NAME
 from duotrain.agent.runner import PYTHON_COMMAND
@@ -36,6 +38,7 @@ class AssessmentRequest(msgspec.Struct, frozen=True):
     is_verification: bool
     policy: Policy
     state_directory: str
+    parameters: dict[str, str] = {}
 
 
 class Assessment(msgspec.Struct, frozen=True):
@@ -80,6 +83,7 @@ def assess_job(request: AssessmentRequest) -> Assessment:
     policy = request.policy
     try:
         job = parse_job(request.job)
+        check_parameters(request.job, request.parameters)
         _check_limits(job, policy)
         if request.is_verification and job.training.trial:
             raise ConfigError("a trial run has no model to verify; verify another run")
@@ -182,7 +186,12 @@ def _answer_request() -> None:
     request = msgspec.json.decode(sys.stdin.buffer.read(), type=AssessmentRequest)
     with os.fdopen(os.dup(1), "wb") as output:
         os.dup2(2, 1)  # A listed module may print.
-        output.write(msgspec.json.encode(assess_job(request)))
+        if exceeds_parse_limits(request.job):
+            refusal = "parsing the job takes too much time or memory; shorten its dotted keys"
+            assessment = Assessment(refusal=refusal)
+        else:
+            assessment = assess_job(request)
+        output.write(msgspec.json.encode(assessment))
 
 
 if __name__ == "__main__":

@@ -12,6 +12,7 @@ from typing import NoReturn
 import msgspec
 
 from duotrain.agent.approver import Decision
+from duotrain.agent.listener import serve_connections
 from duotrain.atomic_file import PRIVATE_MODE
 from duotrain.errors import ConfigError, DuotrainError
 
@@ -30,10 +31,9 @@ async def serve_decisions(
     state_directory: Path, record_decision: Callable[[DecisionRequest], Awaitable[None]]
 ) -> NoReturn:
     """Answer each request with the message of its ConfigError, or with an empty one."""
-    clients = asyncio.Queue[tuple[asyncio.StreamReader, asyncio.StreamWriter]]()
 
     async def answer_client(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-        with contextlib.closing(writer), contextlib.suppress(ConnectionError, msgspec.DecodeError):
+        with contextlib.suppress(ConnectionError, msgspec.DecodeError):
             request, refusal = msgspec.json.decode(await reader.read(), type=DecisionRequest), ""
             try:
                 await record_decision(request)
@@ -46,13 +46,7 @@ async def serve_decisions(
     with _open_socket_path(state_directory) as path:
         listener.bind(path)
         Path(path).chmod(PRIVATE_MODE)  # No client can connect before `listen`.
-    server = await asyncio.start_unix_server(
-        lambda reader, writer: clients.put_nowait((reader, writer)), sock=listener
-    )
-    with contextlib.closing(server):
-        async with asyncio.TaskGroup() as tasks:
-            while True:
-                tasks.create_task(answer_client(*await clients.get()))
+    await serve_connections(listener, answer_client)
 
 
 def send_decision(state_directory: Path, request: DecisionRequest) -> None:

@@ -121,9 +121,9 @@ class Executor:
         delay_seconds = FINISH_TIMEOUT_SECONDS if result else RESTART_DELAY_SECONDS
         if time.monotonic() < self._start_times.get(run.id, -delay_seconds) + delay_seconds:
             return ""
-        names = self._store.list_unsynchronized_servers(settings)
-        if names and not files.job_path.exists():
-            return f"this agent has not reached the agent of {' or '.join(names)}"
+        problem = self._store.describe_synchronization(settings)
+        if problem and not files.job_path.exists():
+            return problem
         if difference := settings.describe_party_difference(run.submission, is_exact=False):
             return difference
         assessment = self._approver.get_assessment(run.id)
@@ -165,10 +165,13 @@ class Executor:
     def _report_result(self, run: Run) -> RunnerResult | None:
         """Publish the result of the last runner. A run continues without a spare node."""
         settings, result = self._settings, self._get_files(run.id).read_result(run.revision)
-        is_spare = bool(settings.options.replica) or settings.node_names == [STANDBY]
-        if result is None or is_spare or settings.name in run.outcomes:
+        if result is None or settings.name in run.outcomes:
             return result
-        if settings.is_primary or result.state == "failed":
+        if result.state == "finished":  # A standby's first coordinator may be lost for good.
+            is_reported = settings.is_primary or STANDBY in settings.node_names
+        else:
+            is_reported = not (settings.options.replica or settings.node_names == [STANDBY])
+        if is_reported:
             reason = result.reason
             if reason and self._settings.role == "silo":
                 reason = "the silo failed; `duotrain runs` at this bank shows the cause"

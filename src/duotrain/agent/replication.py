@@ -22,6 +22,7 @@ from duotrain.agent.channel import (
     SubmitRequest,
     open_channel,
 )
+from duotrain.agent.listener import serve_connections
 from duotrain.agent.settings import Settings
 from duotrain.agent.statements import InvalidStatementError, verify_statement
 from duotrain.agent.store import StatementStore
@@ -72,21 +73,16 @@ class Replicator:
     async def _accept_clients(self) -> NoReturn:
         settings = self._settings
         host, port = settings.agent_addresses[settings.name]
-        channels = asyncio.Queue[Channel]()
-        server = await asyncio.start_server(
-            lambda reader, writer: channels.put_nowait(Channel(settings, reader, writer)),
-            sock=await bind_socket(Address(settings.options.listen_host or host, port)),
+        await serve_connections(
+            await bind_socket(Address(settings.options.listen_host or host, port)),
+            lambda reader, writer: self._serve_client(Channel(settings, reader, writer)),
             ssl=settings.server_context,
             ssl_handshake_timeout=TIMEOUT_SECONDS,
             limit=MAX_LINE_BYTES,
         )
-        with contextlib.closing(server):
-            async with asyncio.TaskGroup() as tasks:
-                while True:
-                    tasks.create_task(self._serve_client(await channels.get()))
 
     async def _serve_client(self, channel: Channel) -> None:
-        with contextlib.closing(channel), contextlib.suppress(NetworkError, InvalidStatementError):
+        with contextlib.suppress(NetworkError, InvalidStatementError):
             name, counts = channel.peer_name, self._connection_counts
             is_server = name in self._settings.agent_addresses
             if name and (is_server or counts[name] < MAX_CONNECTIONS_PER_BANK):
@@ -157,17 +153,9 @@ class Replicator:
             batch = await channel.receive_message()
             if not isinstance(batch, Batch) or len(batch.statements) > MAX_BATCH_LENGTH:
                 raise PeerRefused("it sent an invalid batch; check that it is a duotrain agent")
-            items = []
-            for signed in batch.statements:
-                peer_keys.add(key := signed.compute_key())
-                # The peer may know a certificate that this party's file lacks. A change of the
-                # file ends the connection, and the next one sends the statement again.
-                with contextlib.suppress(InvalidStatementError):
-                    if key not in store.log:
-                        items.append(
-                            (signed, verify_statement(signed, self._settings.certificates))
-                        )
-            store.add_statements(items, "" if is_client else channel.peer_name)
+            peer_keys.update(signed.compute_key() for signed in batch.statements)
+            sender_name = "" if is_client else channel.peer_name
+            store.add_replicated_statements(self._settings, batch.statements, sender_name)
             if is_client and batch.is_last and channel.peer_name not in store.synchronized_servers:
                 _LOGGER.info("synchronized with the agent of %s", channel.peer_name)
                 store.synchronized_servers.add(channel.peer_name)

@@ -111,6 +111,9 @@ def read_run_list(state_directory: Path) -> RunList:
             if info.state == "training":
                 info.waiting_for = sorted(status.waiting_since)
                 info.reason = info.reason or (status.detail if status.state == "failed" else "")
+            elif info.state == status.state == "failed":
+                # Another party's outcome may have stopped the runner before it stored this cause.
+                info.reason = status.detail
         if info.state == "finished":
             result = read_json_file(directory / "result.json", dict[str, Any]) or {}
             info.model_digest = result.get("model_digest")

@@ -46,7 +46,8 @@ class Proposal:
 
     @property
     def is_approved(self) -> bool:
-        return not self.missing_parties and not self.rejections
+        """A rejection does not revert this, or one party could restart an amended run."""
+        return not self.missing_parties
 
     @property
     def is_pending(self) -> bool:
@@ -79,6 +80,7 @@ class Run:
             if isinstance(each, Amendment)
         ]
         self.table, self.revision = RunTable(run_id), 0
+        self._amendment_rejections: dict[str, Rejection] = {}
         # By the approvals' median time, which no single party's clock decides.
         for amendment in sorted(
             (each for each in self.amendments if each.is_approved),
@@ -87,9 +89,10 @@ class Run:
             if isinstance(amendment.statement, Amendment):
                 self.table = _amend_table(self.table, amendment.statement)
                 self.revision += 1
-        self.outcomes = {
-            each.party: each for each in self._select(Outcome) if each.revision == self.revision
-        }
+                self._amendment_rejections = amendment.rejections
+        # A party's "finished" is final, so it is sorted last.
+        outcomes = sorted(self._select(Outcome), key=lambda each: each.state == "finished")
+        self.outcomes = {each.party: each for each in outcomes if each.revision == self.revision}
         self.slot_count = min((a.slot_count for a in self.proposal.approvals.values()), default=0)
         assignments = (
             each
@@ -127,6 +130,8 @@ class Run:
             return "cancelled", quote_claim(cancellation.party, cancellation.reason or "cancelled")
         if self.proposal.missing_parties:
             return "pending", ""
+        for rejection in self._amendment_rejections.values():
+            return "failed", quote_claim(rejection.party, rejection.reason)
         for outcome in self.outcomes.values():
             if outcome.state == "failed":
                 return "failed", quote_claim(outcome.party, outcome.reason)

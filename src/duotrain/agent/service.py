@@ -82,6 +82,9 @@ class Agent:
         ):  # A reload closes the connection, and the client retries.
             await asyncio.sleep(RELOAD_TIMEOUT_SECONDS)
         ids = [await self._resolve_id(prefix) for prefix in request.ids]
+        deadline = time.monotonic() + ARRIVAL_TIMEOUT_SECONDS * (request.decision == "approve")
+        while self._store.describe_synchronization(self._settings) and time.monotonic() < deadline:
+            await self._store.wait_for_change(POLL_INTERVAL_SECONDS)
         await self._approver.record_decision(request.decision, ids, request.reason)
         self._write_run_list()
 

@@ -57,8 +57,8 @@ class Member:
         self.certificates: dict[str, Sequence[str]] = {
             party.name: party.certificates for party, _ in self.consortium.iterate_parties()
         }
-        # A party recognizes its own statements also after it has retired their certificate.
-        self.certificates[self.name] = [each.certificate for each in identity.credentials]
+        self.own_certificates = [each.certificate for each in identity.credentials]
+        """Includes those that the consortium file no longer lists."""
         self.agent_addresses: dict[str, Address] = {
             server.name: server.agent for server in self.consortium.servers if server.agent
         }
@@ -120,7 +120,7 @@ class Settings(Member):
         self.policy: Policy = load_policy(options.policy_path)
         self.node_names = self._select_nodes()
         self.is_primary = self.node_names[0] in (COORDINATOR, SILO) and not options.replica
-        """Only one agent of a party decides by its policy, listens and reports a finished run."""
+        """Only one agent of a party decides by its policy and listens."""
         self.server_context = None
         if isinstance(self.party, Server):
             self.server_context = self.create_tls_context(is_server=True)

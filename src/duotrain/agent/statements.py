@@ -46,7 +46,7 @@ class Submission(_Statement, frozen=True, kw_only=True, tag="submission"):
     """Proposes a run, whose ID is the hash of this statement.
 
     A verification run has no job or dataset of its own, and names `verified_run_id` instead.
-    `parameters` is the submitter's description of what distinguishes the run within its sweep.
+    `parameters` has the job's values that distinguish the run within its sweep.
     """
 
     orchestrator: Text
@@ -82,6 +82,7 @@ class Approval(_Statement, frozen=True, kw_only=True, tag="approval"):
 
     The run may use a slot below `slot_count`. A bank states its `consents`, and the seed of a
     private run, so that its own approvals are the complete record of what it has disclosed.
+    `repeat_count` is the number of other runs with that seed of which its operator knew.
     """
 
     run_id: Id
@@ -90,6 +91,7 @@ class Approval(_Statement, frozen=True, kw_only=True, tag="approval"):
     slot_count: SlotCount = 1
     consents: tuple[Text, ...] = ()
     private_seed: int | None = None
+    repeat_count: Count = 0
 
 
 class Rejection(_Statement, frozen=True, kw_only=True, tag="rejection"):

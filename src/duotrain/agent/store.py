@@ -1,6 +1,8 @@
 """The verified statements of one agent: their admission, their file and their index."""
 
 import asyncio
+import contextlib
+import logging
 import time
 from collections import Counter, defaultdict, deque
 from collections.abc import Sequence
@@ -11,17 +13,20 @@ from duotrain.agent.runs import AMENDABLE_STATES, OPEN_STATES, RunIndex
 from duotrain.agent.settings import Member
 from duotrain.agent.statements import (
     Amendment,
+    Approval,
     InvalidStatementError,
     SignedStatement,
     Statement,
     Submission,
     sign_statement,
+    verify_statement,
 )
 from duotrain.net.signatures import compute_fingerprint
 
 MAX_PROPOSALS_PER_HOUR = 256
 MAX_STATEMENTS_PER_PARTY = 100_000
 _HOUR_SECONDS = 3600
+_LOGGER = logging.getLogger(__name__)
 
 
 class StatementStore:
@@ -37,6 +42,7 @@ class StatementStore:
         self._own_ids: list[str] = []
         self._counts_by_party = Counter[str]()
         self._proposal_times: defaultdict[str, deque[float]] = defaultdict(deque)
+        self._logged_warnings: set[str] = set()
         self._change_event = asyncio.Event()
         for signed in self.log.load_statements():
             self._index_statement(signed, signed.decode_statement())
@@ -45,6 +51,11 @@ class StatementStore:
         """Until this is empty, the disk may lack a statement of this party's own."""
         names = member.agent_addresses.keys() - self.synchronized_servers - {member.name}
         return sorted(names)
+
+    def describe_synchronization(self, member: Member) -> str:
+        """Return which servers' statements are still missing, or an empty string."""
+        names = " or ".join(self.list_unsynchronized_servers(member))
+        return names and f"this agent has not reached the agent of {names}"
 
     def find_refusal(self, member: Member, statement: Statement) -> str:
         """Return why a server's agent does not confirm `statement`, or an empty string."""
@@ -95,6 +106,26 @@ class StatementStore:
             self._index_statement(signed, statement)
         self.notify_change()
 
+    def add_replicated_statements(
+        self, member: Member, batch: Sequence[SignedStatement], sender_name: str = ""
+    ) -> None:
+        """Skip each statement that is invalid or past its party's limit, and store the others.
+
+        The peer may know a certificate that this party's file lacks. A change of the file ends
+        the connection, and the next one sends the statement again.
+        """
+        items, counts = [], self._counts_by_party.copy()
+        for signed in batch:
+            is_new = signed.compute_key() not in self.log
+            if not (is_new and (each := self._verify_statement(member, signed))):
+                continue
+            counts[each.party] += signed.compute_id() not in self._keys_by_id
+            if counts[each.party] <= MAX_STATEMENTS_PER_PARTY:
+                items.append((signed, each))
+            else:
+                self._warn_once(_describe_party_limit(each.party))
+        self.add_statements(items, sender_name)
+
     def publish_statements(self, member: Member, statements: Sequence[Statement]) -> None:
         """Sign and store statements of this party."""
         signed = (sign_statement(member.credential, each) for each in statements)
@@ -124,6 +155,29 @@ class StatementStore:
         except TimeoutError:
             return
 
+    def _verify_statement(self, member: Member, signed: SignedStatement) -> Statement | None:
+        """A retired key may be stolen, so with it this party proposes and approves nothing."""
+        with contextlib.suppress(InvalidStatementError):
+            return verify_statement(signed, member.certificates)
+        try:
+            statement = verify_statement(signed, {member.name: member.own_certificates})
+        except InvalidStatementError:
+            with contextlib.suppress(InvalidStatementError):
+                if (name := signed.decode_statement().party) in member.certificates:
+                    self._warn_once(
+                        f"ignoring statements of {name!r} that no certificate in the consortium "
+                        "file has signed; if it has a newer certificate, add that to the file"
+                    )
+            return None
+        if isinstance(statement, Approval) and statement not in self.index.own_approvals:
+            self.index.own_approvals.append(statement)  # Its disclosure still counts.
+        return None if isinstance(statement, Submission | Amendment | Approval) else statement
+
+    def _warn_once(self, message: str) -> None:
+        if message not in self._logged_warnings:
+            self._logged_warnings.add(message)
+            _LOGGER.warning("%s", message)
+
     def _index_statement(self, signed: SignedStatement, statement: Statement) -> None:
         if (statement_id := signed.compute_id()) not in self._keys_by_id:
             self._keys_by_id[statement_id] = signed.compute_key()
@@ -135,10 +189,7 @@ class StatementStore:
     def _check_limits(self, statements: Sequence[Statement], sender_name: str) -> None:
         for name, count in Counter(each.party for each in statements).items():
             if self._counts_by_party[name] + count > MAX_STATEMENTS_PER_PARTY:
-                raise InvalidStatementError(
-                    f"{name!r} has reached the limit of {MAX_STATEMENTS_PER_PARTY:,} statements; "
-                    "set up the consortium's agents with new identities and state directories"
-                )
+                raise InvalidStatementError(_describe_party_limit(name))
         now, times = time.monotonic(), self._proposal_times[sender_name]
         while times and times[0] < now - _HOUR_SECONDS:
             times.popleft()
@@ -152,3 +203,10 @@ class StatementStore:
                 "per hour; submit fewer runs, or wait"
             )
         times.extend([now] * proposal_count)
+
+
+def _describe_party_limit(party_name: str) -> str:
+    return (
+        f"{party_name!r} has reached the limit of {MAX_STATEMENTS_PER_PARTY:,} statements; "
+        "set up the consortium's agents with new identities and state directories"
+    )

@@ -3,20 +3,17 @@
 import copy
 import itertools
 import math
-import re
 import secrets
 import tomllib
 from collections.abc import Mapping, Sequence, Sized
 from pathlib import Path
-from typing import Any
 
-import msgspec
 import numpy as np
 import tomli_w
 
 from duotrain.agent.assessment import check_warm_start
 from duotrain.agent.channel import MAX_BATCH_LENGTH
-from duotrain.agent.statements import sanitize_text
+from duotrain.agent.parameters import read_parameters, set_parameter
 from duotrain.config.job_file import parse_job
 from duotrain.config.job_parser import read_job_text
 from duotrain.errors import ConfigError
@@ -69,16 +66,16 @@ def expand_sweep(
             for key, value in zip(values_by_key, combination, strict=True)
         }
         for key, value in values.items():
-            _set_value(document, key, value)
+            set_parameter(document, key, value)
         try:
             text = tomli_w.dumps(document)
         except TypeError as error:
             raise ConfigError(f"a value of the sweep is invalid: {error}; use TOML types") from None
-        description = ", ".join(map("=".join, _format_values(values).items()))
+        description = ", ".join(map("=".join, read_parameters(text, values).items()))
         is_private = _validate_job(text, f"{job_path} with {description}")
         if is_private and run_count > 1 and "seed" not in values:
             document["seed"] = values["seed"] = secrets.randbits(53)
-        jobs.append((tomli_w.dumps(document), _format_values(values)))
+        jobs.append((text := tomli_w.dumps(document), read_parameters(text, values)))
     return jobs
 
 
@@ -93,28 +90,3 @@ def _parse_value(text: str) -> object:
         return tomllib.loads(f"value = {text}")["value"]
     except (ValueError, RecursionError):
         return text
-
-
-def _format_values(values: Mapping[str, object]) -> dict[str, str]:
-    return {
-        sanitize_text(key): sanitize_text(
-            value if isinstance(value, str) else msgspec.json.encode(value).decode()
-        )
-        for key, value in values.items()
-    }
-
-
-def _set_value(document: dict[str, Any], key: str, value: object) -> None:
-    """`key` is a dotted path, in which an array's index is written as ".0" or "[0]"."""
-    *parents, name = re.sub(r"\[(\d+)\]", r".\1", key).split(".")
-    container: Any = document
-    try:
-        for part in parents:
-            is_array = isinstance(container, list)
-            container = container[int(part)] if is_array else container.setdefault(part, {})
-        container[int(name) if isinstance(container, list) else name] = copy.deepcopy(value)
-    except (ValueError, IndexError, TypeError, AttributeError):
-        raise ConfigError(
-            f"the job has no key {key!r}; write a path such as training.optimizer.lr or "
-            "model.server.0.out_features"
-        ) from None

@@ -1,5 +1,7 @@
 """The commands that talk to agents: `submit`, `runs`, `approve`, `reject` and `cancel`."""
 
+import re
+import shlex
 import sys
 import time
 from collections.abc import Iterator
@@ -127,8 +129,10 @@ def print_runs(
         runs = client.wait_for_runs([run.id for run in runs], state_directory)
     if shows_job:
         for run in runs:
-            lines = client.read_submitted_job(run.id, state_directory).splitlines()
-            print(f"# Run {run.id}", *map(replace_unprintable_characters, lines), sep="\n")
+            lines = [f"# Run {run.id}", *([f"# {run.reason}"] if run.reason else [])]
+            # str.splitlines also splits at characters that end no TOML comment, such as U+2028.
+            lines += re.split(r"\r?\n", client.read_submitted_job(run.id, state_directory).rstrip())
+            print(*map(replace_unprintable_characters, lines), sep="\n")
     elif is_json:
         for run in runs:
             print_json(run)
@@ -175,7 +179,7 @@ def _select_runs(state_directory: Path, prefixes: list[str] | None) -> list[RunI
 
 def _create_rows(run: RunInfo) -> Iterator[tuple[object, ...]]:
     """Yield the row of `run`, and one for each of its pending amendments."""
-    words = [run.dataset, *(f"{key}={value}" for key, value in run.parameters.items())]
+    words = [run.dataset, *(f"{k}={shlex.quote(value)}" for k, value in run.parameters.items())]
     if run.verified_run_id:
         words = [f"verifies {run.verified_run_id[:SHORT_ID_LENGTH]}"]
     start = run.id[:SHORT_ID_LENGTH], run.state, run.committed_step, run.submitter
