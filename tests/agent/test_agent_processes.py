@@ -229,3 +229,22 @@ def test_second_month(agents, tmp_path):
     for name in ALPHA, GAMMA:
         assert agents.wait_for_run(name, second_id, "finished").model_digest == expected_digest
     assert [run.id for run in api.list_runs(agents.get_state_directory(GAMMA))] == [second_id]
+
+
+def test_continued_run_and_evaluation_without_consent(agents, tmp_path):
+    agents.start_agents()
+    (first_id,) = agents.submit_job({"training": {"steps": 4}})
+    model = {"warm_start": agents.wait_for_run(ALPHA, first_id, "finished").model_digest}
+    (second_id,) = agents.submit_job({"model": model, "training": {"step_offset": 4, "steps": 3}})
+    write_job(tmp_path / "central.toml", {"training": {"steps": 7}})
+    digest = agents.wait_for_run(ALPHA, second_id, "finished").model_digest
+    assert digest == agents.compute_reference_digest(tmp_path / "central.toml")
+    write_silos(tmp_path / "all", create_table(600, seed=2), (250, 50, 300))
+    for name in ALPHA, BETA:
+        agents.wait_for_run(name, second_id, "finished")
+        agents.stop_agent(name, signal.SIGTERM)
+        agents.write_policy(name, "february", allow_gradient_sharing=False)
+        agents.start_agent(name)
+    changes = {"data": {"validation_fraction": 1}, "training": {"steps": 0}}
+    (third_id,) = agents.submit_job(changes | {"model": {"warm_start": digest}}, "february")
+    assert agents.wait_for_run(ALPHA, third_id, "finished").model_digest == digest
