@@ -16,7 +16,7 @@ LAYERS = [
     {"cli"},
     {"api"},
     {"report"},
-    {"agent"},
+    {"agent", "audit"},
     {"launcher", "preflight", "inference", "float_reference"},
     {"target_trial", "verification"},
     {"inspection", "reference"},

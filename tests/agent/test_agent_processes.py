@@ -14,8 +14,10 @@ from duotrain import api
 from duotrain.agent.settings import Member
 from duotrain.agent.statements import Approval, Assignment, sign_statement
 from duotrain.agent.store import StatementStore
+from duotrain.commit.files import LOCK_FILE_NAME
 from duotrain.errors import ConfigError
 from duotrain.net.identity import rotate_certificate
+from evidence_harness import audit_through_files
 
 pytestmark = pytest.mark.cluster
 
@@ -63,6 +65,15 @@ def test_sweep_trains_concurrently_and_is_verified(agents, tmp_path):
     agents.wait_for_run(BETA, verification_id.strip(), "finished")
     result = json.loads(Path(runs[0].state_dir, "verification", "verification.json").read_text())
     assert result["result"]["state"] == "passed"
+    directories = {
+        name: [
+            path.parent
+            for path in agents.get_run_files(name, run_ids[0]).path.glob(f"*/{LOCK_FILE_NAME}")
+        ]
+        for name in (*SERVERS, ALPHA, BETA)
+    }
+    options = "--model", Path(runs[0].state_dir, "model.safetensors")
+    assert audit_through_files(directories, agents.consortium_path, *options)["is_verified"]
 
     lines = run_cli("runs", "--state-dir", agents.get_state_directory(BETA), "--json").stdout
     assert [json.loads(line)["id"] for line in lines.splitlines()][1:4] == run_ids

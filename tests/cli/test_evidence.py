@@ -23,6 +23,7 @@ from duotrain.net.identity import load_identity
 from ledger_pair import JOB_HASH, execute_sql, run_with_pair
 
 PARTIES = ("orchestrator", "helper", "bank-000", "bank-001", "bank-002", "bank-003")
+OUTPUT_NAMES = ("model.safetensors", "result.json")
 
 
 @pytest.fixture
@@ -51,25 +52,37 @@ def list_failed_checks(invoke, paths):
     return checks
 
 
+def read_passing_audit(invoke, *arguments):
+    """Return the result, without whether each party's evidence was a file or a directory."""
+    outcome = invoke("audit", *arguments, "--json")
+    assert (outcome.exit_status, outcome.stderr) == (0, "")
+    result = json.loads(outcome.stdout)
+    assert all({*party.pop("sources")} <= {"signed", "directory"} for party in result["parties"])
+    return result
+
+
 def test_files_give_the_result_of_the_state_directories(invoke, run_directory, write_files):
-    expected = invoke("audit", "--run-dir", run_directory, "--json")
-    assert (expected.exit_status, json.loads(expected.stdout)["committed_step"]) == (0, 40)
+    expected = read_passing_audit(invoke, "--run-dir", run_directory)
+    assert expected["committed_step"] == 40
     paths = write_files()
-    assert invoke("audit", *paths[:-1], run_directory / PARTIES[-1], "--json") == expected
+    assert read_passing_audit(invoke, *paths[:-1], run_directory / PARTIES[-1]) == expected
     assert invoke("report", run_directory / "bank-000", "--with", paths[0]).exit_status == 0
     assert "Checked 1 server log(s)" in Path("report.html").read_text()
+    options = "--consortium", shutil.copy(run_directory / "consortium.toml", ".")
     shutil.rmtree(run_directory)
-    assert invoke("audit", *paths, paths[0], "--json") == expected
+    assert read_passing_audit(invoke, *paths, paths[0], *options) == expected
 
 
 def test_files_contain_no_secret(run_directory, write_files):
     nodes = [node for path in write_files() for node in json.loads(Path(path).read_text())["nodes"]]
     expected_keys = {"name", "silo_head", "chain", "payload_count", "fingerprints", "findings"}
-    expected_keys |= {"directory_id", "collected_at"}
+    expected_keys |= {"directory_id", "collected_at", "statement", "signatures"}
     assert all(node.keys() - {"head_time"} == expected_keys for node in nodes)
     chains = [node["chain"] for node in nodes if node["chain"]]
     records = [base64.b64decode(text) for chain in chains for text in chain["records"]]
     content = b"".join([*records, *(base64.b64decode(node["fingerprints"]) for node in nodes)])
+    content += json.dumps([node["statement"] for node in nodes]).encode()
+    assert b"PRIVATE KEY" not in content
     keys = [load_identity(run_directory / "identities" / name).storage_key for name in PARTIES]
     attempt_ids = [decode_record(record).attempt for record in records]
     seeds = [derive_mask_seed(key, attempt).key for key in keys[:2] for attempt in attempt_ids]
@@ -77,17 +90,17 @@ def test_files_contain_no_secret(run_directory, write_files):
     assert len(payloads) > 2
     assert not any(secret[:16] in content for secret in keys + seeds + payloads if secret)
 
-    # A bank's file depends on nothing but its head and its fingerprint log.
+    # A bank's file depends on nothing but its head, its fingerprint log and its outputs.
     def read_without_time():
         file = json.loads(Path("bank-000.json").read_text())
         return file | {
             "checksum": "",
-            "nodes": [item | {"collected_at": 0} for item in file["nodes"]],
+            "nodes": [item | {"collected_at": 0, "signatures": []} for item in file["nodes"]],
         }
 
     expected = read_without_time()
     for path in (run_directory / "bank-000").rglob("*"):
-        if path.is_file() and path.name not in ("head.v1", "fingerprints.v1.log"):
+        if path.is_file() and path.name not in ("head.v1", "fingerprints.v1.log", *OUTPUT_NAMES):
             path.unlink()
     write_files()
     assert read_without_time() == expected
@@ -138,8 +151,8 @@ def test_the_auditor_verifies_the_chain_itself(invoke, run_directory, change, ex
 
 def test_invalid_arguments_are_refused(invoke, run_directory, write_files):
     path = Path(write_files()[0])
-    path.write_text(json.dumps(json.loads(path.read_text()) | {"version": 4, "nodes": None}))
-    assert "format version 4" in invoke("audit", path).get_error()
+    path.write_text(json.dumps(json.loads(path.read_text()) | {"version": 5, "nodes": None}))
+    assert "format version 5" in invoke("audit", path).get_error()
     head_path = run_directory / "bank-000" / "head.v1"
     assert "not an intact evidence file" in invoke("audit", head_path).get_error()
     assert "has no chain" in invoke("evidence", "data", "-o", "data.json").get_error()
@@ -190,10 +203,10 @@ def test_empty_chains_and_heads_fail_the_audit(invoke, run_directory):
 
 
 def test_a_node_that_is_given_twice_counts_once(invoke, run_directory, write_files):
-    expected = invoke("audit", "--run-dir", run_directory, "--json")
+    expected = read_passing_audit(invoke, "--run-dir", run_directory)
     invoke("evidence", "--run-dir", run_directory, "-o", "all.json")
     paths = ["all.json", *write_files(), "--run-dir", run_directory]
-    assert invoke("audit", *paths, "--json") == expected
+    assert read_passing_audit(invoke, *paths) == expected
     with closing(FingerprintLog(run_directory / "bank-000")) as log:
         seed = log.generate_seed()
         invoke("report", run_directory / "bank-000", "--with", "all.json")

@@ -13,6 +13,7 @@ from duotrain.exit_status import EXIT_TRANSIENT_FAILURE
 from duotrain.launcher.ports import reserve_addresses
 from duotrain.net.identity import load_identity
 from duotrain.net.passphrase import PASSPHRASE_VARIABLE
+from evidence_harness import audit_through_files
 from fault_injection import runner
 from s3_server import put_object, run_s3_server
 
@@ -133,3 +134,6 @@ def test_bank_rotates_its_certificate_without_any_restart(run):
     shutil.copy(path, run.get_consortium_path("bank-000"))
     assert all(process.poll() is None for process in processes)
     run.finish_and_verify()
+    directories = {name: [run.get_state_directory(name)] for name in run.nodes if "/" not in name}
+    options = "--model", run.get_state_directory("bank-000") / "model.safetensors"
+    assert audit_through_files(directories, path, *options)["findings"] == []

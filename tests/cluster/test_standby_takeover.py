@@ -49,6 +49,8 @@ def test_local_run_loses_both_active_coordinators_twice_and_passes_every_command
     for arguments in (
         ("verify", *workspace.get_arguments()),
         ("audit", "--run-dir", workspace.run_directory),
+        ("evidence", "--run-dir", workspace.run_directory, "-o", tmp_path / "all.json"),
+        ("audit", tmp_path / "all.json", "--consortium", tmp_path / "run" / "consortium.toml"),
     ):
         output = run_cli(*arguments)
         assert output.returncode == 0, output.stdout + output.stderr

@@ -27,7 +27,7 @@ from tampering.deployments import DIVIDED, SMALL
 from tampering.deviation import Deviation
 from tampering.node import UNCHECKED_FILE_NAME, get_party_name
 from tampering.runner import RESUMED_STEP
-from tampering.verification import verify_cluster
+from tampering.verification import audit_cluster, verify_cluster
 
 pytestmark = pytest.mark.cluster
 
@@ -145,6 +145,7 @@ def test_deviation_is_harmless_or_reported(get_runner, tmp_path, case):
     if any(r not in expected.results for r in outcome.results if r["steps"] > RESUMED_STEP):
         for name, state in zip(runner.silo_names, verify_cluster(cluster), strict=True):
             assert state != "passed" or read_result(tmp_path / name) in expected.results
+        assert "verification" in audit_cluster(cluster)[0]
     kinds = {event["index"]: event["position"][0] for event in expected.find_events("record")}
     pruned_indexes = {event["index"] for event in outcome.find_events("prune")} - {0}
     assert {kinds.get(index) for index in pruned_indexes} <= {"checkpoint"}

@@ -28,7 +28,7 @@ from tampering.node import Interceptor
 from tampering.runner import compute_once
 from tampering.test_failed_checks import PauseAtCheckShare
 from tampering.test_undetected_deviations import CorruptGradient, DisableHiddenUnits
-from tampering.verification import open_verification, verify_cluster
+from tampering.verification import audit_cluster, open_verification, verify_cluster
 
 pytestmark = pytest.mark.cluster
 
@@ -59,6 +59,7 @@ def test_honest_run_passes_with_a_signed_result(get_runner, tmp_path):
         cluster.start_parties()
         assert set(cluster.wait_for_exits([*SERVER_NAMES, *runner.silo_names])) == {0}
     assert len({result.head_hash for result in cluster.list_results()}) == 1
+    assert audit_cluster(cluster) == (set(), True)
     for name in runner.silo_names:
         signed = read_signed_result(tmp_path / name)
         result = signed.result
@@ -115,6 +116,7 @@ def test_deviation_in_training_fails_every_bank(
         assert (result.state, expected_reason in result.reason) == ("failed", True)
         assert result.replay_digest == runner.workspace.compute_reference_digest()
         assert result.reason in cluster.read_output(result.silo_name).splitlines()[-1]
+    assert audit_cluster(cluster) == ({"verification"}, False)
 
 
 class AlterVerification(Interceptor):
@@ -161,6 +163,7 @@ def test_altered_sum_is_detected_before_its_use(get_runner, tmp_path, server_nam
         states = cluster.wait_for_states()
     assert "failed" in states
     assert "passed" not in states
+    assert audit_cluster(cluster) == ({"verification"}, False)
     expected = f"does not match its tag after step {int(action != 'other key')}"
     assert all(expected in r.reason for r in cluster.list_results() if r.state == "failed")
 
@@ -168,7 +171,9 @@ def test_altered_sum_is_detected_before_its_use(get_runner, tmp_path, server_nam
 def test_false_end_leaves_the_result_incomplete_and_a_rerun_passes(get_runner, tmp_path):
     trained = copy_trained_run(get_runner(SMALL), tmp_path)
     assert verify_cluster(trained, {HELPER: AlterVerification("early end")}) == ["incomplete"] * 2
+    assert audit_cluster(trained) == ({"verification"}, False)
     assert verify_cluster(trained) == ["passed"] * 2
+    assert audit_cluster(trained) == (set(), True)
 
 
 class RepeatGradientError(Interceptor):
@@ -212,6 +217,7 @@ def test_server_cannot_hide_its_deviation_by_repeating_it(get_runner, tmp_path, 
     interceptors |= {} if has_tags else dict.fromkeys(runner.silo_names, IgnoreTags())
     trained = copy_trained_run(runner, tmp_path, HELPER, CorruptGradient)
     assert ("passed" in verify_cluster(trained, interceptors)) != has_tags
+    assert not has_tags or audit_cluster(trained) == ({"verification"}, False)
 
 
 class MoveRow(Interceptor):

@@ -5,6 +5,7 @@ from collections.abc import Iterator, Mapping
 
 from duotrain.commit.record import SERVER_NAMES
 from duotrain.verification.result import VERIFY_OPTION, read_result
+from evidence_harness import audit_through_files
 from tampering.node import Interceptor
 from tampering.runner import Cluster
 
@@ -42,3 +43,11 @@ def verify_cluster(cluster: Cluster, interceptors=None) -> list[str | None]:
     with open_verification(cluster) as verification:
         verification.start_parties(interceptors)
         return verification.wait_for_states()
+
+
+def audit_cluster(cluster: Cluster) -> tuple[set[str], bool]:
+    """Return the failed checks of all parties' signed evidence, and whether it is verified."""
+    names = *SERVER_NAMES, *cluster.runner.silo_names
+    directories = {name: [cluster.directory / name] for name in names}
+    result = audit_through_files(directories, cluster.directory / "consortium.toml")
+    return {finding["check"] for finding in result["findings"]}, result["is_verified"]

@@ -1,5 +1,6 @@
 """The commands on state directories: `log`, `evidence`, `audit`, `report`, `clear-failure`."""
 
+import sys
 from datetime import UTC, datetime
 from pathlib import Path
 from typing import Annotated
@@ -7,21 +8,37 @@ from typing import Annotated
 from typer import Argument, Option
 
 from duotrain.cli.display import print_json
+from duotrain.cli.models import FactoriesOption
 from duotrain.cli.parameters import JsonOption
-from duotrain.commit.audit import audit_directories
-from duotrain.commit.evidence import collect_evidence, has_evidence
-from duotrain.commit.evidence_file import encode_evidence
+from duotrain.commit.audit import read_evidence
+from duotrain.commit.evidence import Finding, has_evidence
 from duotrain.errors import ConfigError, HaltError
-from duotrain.inspection.formatting import describe_audit_evidence
+from duotrain.inspection.formatting import format_names
 from duotrain.inspection.step_log import iterate_steps
 from duotrain.launcher.run_directory import RunDirectory
-from duotrain.output_file import replace_file
 
 StateDirectoriesArgument = Annotated[
     list[Path] | None, Argument(metavar="STATE_DIR...", help="State directories of one run.")
 ]
 AllPartiesOption = Annotated[
     Path | None, Option("--run-dir", help="Use every state directory of this local run.")
+]
+TrustedConsortiumOption = Annotated[
+    Path | None,
+    Option(
+        "--consortium",
+        help="Require every evidence file to be signed with a certificate of this consortium file.",
+    ),
+]
+ModelOption = Annotated[
+    Path | None,
+    Option(
+        "--model",
+        metavar="FILE",
+        exists=True,
+        dir_okay=False,
+        help="Check that this .safetensors or .onnx file is the run's released model.",
+    ),
 ]
 
 
@@ -50,8 +67,17 @@ def write_evidence(
     run_directory: AllPartiesOption = None,
     *,
     output: Annotated[Path, Option("--output", "-o", help="The JSON file to write.")],
+    identity: Annotated[
+        Path | None, Option(help="The identity that signs. Default: the one that each node used.")
+    ] = None,
+    consortium: Annotated[
+        Path | None, Option(help="The consortium file. Default: the one that each node used.")
+    ] = None,
+    factories: FactoriesOption = None,
 ) -> None:
-    """Write what `audit` needs from these nodes: no key, seed, share, weight or row."""
+    """Write and sign what `audit` needs from these nodes: no key, seed, share, weight or row."""
+    from duotrain.audit.signing import write_evidence_file
+
     directories = select_directories(state_directories, run_directory)
     for directory in directories:
         if directory in (state_directories or ()) and not has_evidence(directory):
@@ -63,9 +89,13 @@ def write_evidence(
             raise ConfigError(
                 f"--output would replace {output} in a state directory; choose another path"
             )
-    nodes = collect_evidence(directories)
-    replace_file(output, encode_evidence(nodes))
-    print(f"Wrote the evidence of {len(nodes)} node(s) to {output}")
+    nodes, signer_names, warnings = write_evidence_file(
+        directories, output, identity, consortium, factories or ()
+    )
+    for warning in warnings:
+        print(f"warning: {warning}", file=sys.stderr)
+    signers = f", signed by {format_names(signer_names)}" if signer_names else ""
+    print(f"Wrote the evidence of {len(nodes)} node(s) to {output}{signers}")
     if finding_count := sum(len(node.findings) for node in nodes):
         print(f"It records {finding_count} finding(s), which `duotrain audit` lists.")
 
@@ -76,18 +106,26 @@ def audit_logs(
         Argument(metavar="PATH...", help="Evidence files or state directories of one run."),
     ] = None,
     run_directory: AllPartiesOption = None,
+    consortium: TrustedConsortiumOption = None,
+    model: ModelOption = None,
+    factories: FactoriesOption = None,
+    requires_verification: Annotated[
+        bool, Option("--require-verification", help="Fail unless the model is verified.")
+    ] = False,
     as_json: JsonOption = False,
 ) -> None:
-    """Check the hash chains, compare the servers' logs, and check that no seed repeats."""
-    result = audit_directories(select_directories(paths, run_directory))
+    """Check the signatures, the servers' logs, the seeds, the model and its verification."""
+    from duotrain.audit.run_audit import audit_run
+    from duotrain.audit.summary import list_summary_lines
+
+    evidence = read_evidence(select_directories(paths, run_directory))
+    result = audit_run(evidence, consortium, model, factories or ())
+    if requires_verification and result.is_passing and not result.is_verified:
+        result.add_findings([Finding("verification", result.unverified_reason)])
     if as_json:
         print_json(result)
     else:
-        print(describe_audit_evidence(result))
-        for finding in result.findings:
-            print(f"FAILED {finding.check}: {finding.message}")
-        if result.is_passing:
-            print("Audit passed.")
+        print(*list_summary_lines(result, model), sep="\n")
     if not result.is_passing:
         raise HaltError(
             f"the audit has {len(result.findings)} finding(s); keep the state directories "
@@ -107,19 +145,26 @@ def write_report(
             "--with",
             metavar="PATH",
             help="Another party's evidence file for the audit, or its state directory for the "
-            "audit and the stalls. Repeatable. Default: the servers of a local run.",
+            "audit and the stalls. Repeatable. Default: the parties of a local run.",
         ),
     ] = None,
+    consortium: TrustedConsortiumOption = None,
+    model: ModelOption = None,
+    factories: FactoriesOption = None,
 ) -> None:
-    """Write a self-contained HTML page: metrics, throughput, stalls, recoveries and the audit."""
+    """Write a self-contained HTML page: the audit, metrics, throughput, stalls and recoveries."""
     from duotrain.agent.run_list import is_agent_directory
     from duotrain.report.comparison import write_comparison_page
     from duotrain.report.page import write_report_page
 
     if is_agent_directory(state_directory):
+        if model or consortium:
+            raise ConfigError(
+                "--model and --consortium need one run; pass its state_dir from `duotrain runs`"
+            )
         write_comparison_page(state_directory, output)
     else:
-        write_report_page(state_directory, output, others)
+        write_report_page(state_directory, output, others, consortium, model, factories or ())
     print(f"Wrote {output}")
 
 

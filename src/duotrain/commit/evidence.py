@@ -5,7 +5,7 @@ import time
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import Literal
+from typing import Any, Literal
 
 import msgspec
 import numpy as np
@@ -16,15 +16,16 @@ from duotrain.commit.database import DATABASE_FILE_NAME, read_chain, wait_for_ba
 from duotrain.commit.files import DirectoryLock, translate_os_errors
 from duotrain.commit.fingerprints import FINGERPRINT_FILE_NAME, read_fingerprints
 from duotrain.commit.payload_files import read_payload_file
-from duotrain.commit.record import compute_payload_digest
+from duotrain.commit.record import compute_payload_digest, decode_record
 from duotrain.commit.silo_head import HEAD_FILE_NAME, SiloHead, find_current_slot
 from duotrain.commit.standby_marker import is_standby_directory
 from duotrain.errors import StorageError
 from duotrain.ring.types import Words
 
 CheckName = Literal[
-    "directory", "chain", "payload", "agreement", "silo_head", "randomness", "model"
-]
+    "directory", "chain", "payload", "agreement", "silo_head", "randomness", "model",
+    "signature", "verification",
+]  # fmt: skip
 
 
 class Finding(msgspec.Struct, frozen=True):
@@ -48,6 +49,9 @@ class NodeEvidence:
         is_running: The node is a server, and ran at that time.
         head_time: The Unix time of its newest confirmed record or its silo head, or 0 if unknown.
         setup_hash: The hash of the first record of a silo's chain, or empty if unknown.
+        job_hash, run_id: Known only for a directory. A file has them in `statement`.
+        statement: The fields of `audit.statement.Statement`. Empty before version 4.
+        signed_hash: What `signatures` must cover, if the evidence comes from a file.
     """
 
     name: str
@@ -62,6 +66,11 @@ class NodeEvidence:
     is_running: bool = False
     head_time: float = 0.0
     setup_hash: bytes = b""
+    job_hash: bytes = b""
+    run_id: str | None = None
+    statement: dict[str, Any] = field(default_factory=dict)
+    signatures: list[bytes] = field(default_factory=list)
+    signed_hash: bytes = b""
 
 
 def remove_duplicate_paths(paths: Iterable[Path]) -> list[Path]:
@@ -145,7 +154,7 @@ def _read_silo_head(path: Path, node: NodeEvidence) -> None:
         content = path.read_bytes()
     if (slot := find_current_slot(content)) is not None:
         node.silo_head, node.head_time = slot.head, slot.written_at
-        node.setup_hash = slot.setup_hash
+        node.setup_hash, node.job_hash, node.run_id = slot.setup_hash, slot.job_hash, slot.run_id
     elif content:
         node.findings.append(Finding("silo_head", f"{path} is corrupt"))
 
@@ -156,6 +165,8 @@ def _read_server_chain(directory: Path, node: NodeEvidence) -> None:
     node.is_running = DirectoryLock.find_holder(directory) is not None
     if chain.confirmed_count:
         node.head_time = chain.entries[chain.confirmed_count - 1].committed_at
+        setup = decode_record(chain.entries[0].encoded)
+        node.job_hash, node.run_id = setup.job_hash, setup.run_id
 
 
 def _check_payloads(directory: Path, chain: StoredChain, node: NodeEvidence) -> None:

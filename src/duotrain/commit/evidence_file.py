@@ -2,7 +2,7 @@
 
 from collections.abc import Sequence
 from pathlib import Path
-from typing import Annotated, Literal
+from typing import Annotated, Any, Literal
 
 import msgspec
 import numpy as np
@@ -15,7 +15,7 @@ from duotrain.commit.files import translate_os_errors
 from duotrain.commit.silo_head import SiloHead
 from duotrain.errors import ConfigError
 
-FORMAT_VERSION = 3
+FORMAT_VERSION = 4
 _Count = Annotated[int, msgspec.Meta(ge=0)]
 
 
@@ -46,6 +46,9 @@ class _Node(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=True):
     is_running: bool = False
     head_time: float = 0.0
     setup_hash: bytes = b""
+    # Version 3 lacks these two.
+    statement: dict[str, Any] = {}
+    signatures: list[bytes] = []
 
 
 class _Header(msgspec.Struct):
@@ -54,7 +57,7 @@ class _Header(msgspec.Struct):
 
 
 class _File(_Header, forbid_unknown_fields=True):
-    """`checksum` detects accidental damage. It is no signature."""
+    """`checksum` detects accidental damage. Each node has its own signatures."""
 
     checksum: str
     nodes: Annotated[list[_Node], msgspec.Meta(min_length=1)]
@@ -89,6 +92,16 @@ def read_evidence_file(path: Path) -> list[NodeEvidence]:
         ) from error
 
 
+def compute_node_hash(node: NodeEvidence) -> bytes:
+    """Return the hash that a party signs. It covers every stored field but the signatures."""
+    return _hash_stored_node(_encode_node(node))
+
+
+def _hash_stored_node(stored: _Node) -> bytes:
+    unsigned = msgspec.structs.replace(stored, signatures=[])
+    return blake3(msgspec.json.encode(unsigned, order="sorted")).digest()
+
+
 def _compute_checksum(nodes: list[_Node]) -> str:
     return blake3(msgspec.json.encode(nodes)).hexdigest()
 
@@ -110,6 +123,8 @@ def _encode_node(node: NodeEvidence) -> _Node:
         node.is_running,
         node.head_time,
         node.setup_hash,
+        node.statement,
+        node.signatures,
     )
 
 
@@ -126,6 +141,9 @@ def _decode_node(path: Path, stored: _Node) -> NodeEvidence:
         is_running=stored.is_running,
         head_time=stored.head_time,
         setup_hash=stored.setup_hash,
+        statement=stored.statement,
+        signatures=stored.signatures,
+        signed_hash=_hash_stored_node(stored),
     )
     if stored.chain is not None:
         try:

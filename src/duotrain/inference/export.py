@@ -21,7 +21,12 @@ def export_model(model_path: Path, output_path: Path, factories: Collection[str]
             warn_about_undetected_columns(model.job)
         save_model(output_path, model)
     else:
-        from duotrain.inference.onnx_graph import build_onnx_model
+        replace_file(output_path, encode_onnx_model(model_path, factories))
 
-        model = neutralize_untrained_columns(read_runnable_model(model_path, factories))
-        replace_file(output_path, build_onnx_model(model).SerializeToString())
+
+def encode_onnx_model(model_path: Path, factories: Collection[str] = ()) -> bytes:
+    """Return the content of the ONNX export. Evidence names its hash, so it must not vary."""
+    from duotrain.inference.onnx_graph import build_onnx_model
+
+    model = neutralize_untrained_columns(read_runnable_model(model_path, factories))
+    return bytes(build_onnx_model(model).SerializeToString())

@@ -112,6 +112,7 @@ class Monitor:
         metrics_address: Address | None = None,
         write_interval_seconds: float = 0.1,
         consortium_path: Path | None = None,
+        identity_path: Path | None = None,
     ) -> None:
         self.party_name = party_name
         self.role = role
@@ -124,6 +125,7 @@ class Monitor:
         self.get_uncopied_record_count: Callable[[], int] = lambda: 0
         self._metrics_address = metrics_address
         self._consortium_path = encode_relative_path(consortium_path, state_directory)
+        self._identity_path = encode_relative_path(identity_path, state_directory)
         self._write_interval_seconds = write_interval_seconds
         self._started_at = time.time()
         self._clock_offset = self._started_at - time.monotonic()
@@ -359,6 +361,7 @@ class Monitor:
             dropped_attempt_count=self._dropped_attempt_count,
             uncopied_record_count=self.get_uncopied_record_count(),
             consortium_path=self._consortium_path,
+            identity_path=self._identity_path,
             stalled_since=None if stall_time is None else stall_time + self._clock_offset,
         )
 

@@ -64,6 +64,8 @@ class NodeStatus(msgspec.Struct, kw_only=True):
     """The time of the last commit, once the next one is overdue."""
     consortium_path: str = ""
     """The node's consortium file, relative to its state directory."""
+    identity_path: str = ""
+    """Likewise its identity directory, with which `duotrain evidence` signs."""
 
 
 def encode_relative_path(path: Path | None, directory: Path) -> str:

@@ -2,14 +2,16 @@
 
 import itertools
 from collections import Counter, defaultdict
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from datetime import UTC, datetime
 from pathlib import Path
 from typing import Any
 from xml.etree.ElementTree import Element, tostring
 
 from duotrain.atomic_file import PUBLIC_MODE
-from duotrain.commit.audit import AuditResult, audit_evidence, read_evidence
+from duotrain.audit.run_audit import audit_run
+from duotrain.commit.audit import AuditResult, read_evidence
+from duotrain.commit.evidence import has_evidence
 from duotrain.commit.record import SERVER_NAMES
 from duotrain.inspection.formatting import describe_audit_evidence, format_metric
 from duotrain.inspection.status import RunStatus, get_party_status
@@ -19,6 +21,7 @@ from duotrain.monitoring.status_files import PROGRESS_FILE, read_events, read_js
 from duotrain.nn.metric_bounds import BOUND_NAMES
 from duotrain.output_file import replace_file
 from duotrain.report.charts import Points, create_line_chart
+from duotrain.report.conclusion import create_conclusion, list_party_rows, list_run_identifiers
 from duotrain.report.data_profile import create_profile_section
 from duotrain.report.markup import create_element, create_note, create_table
 from duotrain.report.released_model import confirm_validations, describe_released_model
@@ -26,6 +29,7 @@ from duotrain.silo.validation_log import VALIDATION_FILE_NAME
 from duotrain.training.bank_metrics import read_bank_metrics
 
 MAX_TABLE_ROWS = 40
+_PARTY_HEADERS = ("Party", "Role", "Evidence", "Verification")
 
 # With a replica or `defer`, a silo can be late without being awaited.
 _STALL_KINDS = {"stall": "awaited", "caught_up": "late"}
@@ -53,6 +57,9 @@ svg polyline { fill: none; stroke-width: 1.8; stroke-linejoin: round }
 .bar { background: #d1600f; height: .8em; margin-top: .35em }
 .passed { color: #17743a; font-weight: 600 }
 .failed { color: #b3261e; font-weight: 600 }
+.open { color: #8a5a00; font-weight: 600 }
+.conclusion { font-size: 1.15em; border-left: 4px solid; padding: .4em .8em; background: #f5f7fa }
+td span { white-space: nowrap }
 """
 
 Events = dict[str, list[dict[str, Any]]]
@@ -60,33 +67,43 @@ Events = dict[str, list[dict[str, Any]]]
 
 
 def write_report_page(
-    state_directory: Path, output_path: Path, other_directories: Sequence[Path] | None = None
+    state_directory: Path,
+    output_path: Path,
+    other_directories: Sequence[Path] | None = None,
+    consortium_path: Path | None = None,
+    model_path: Path | None = None,
+    factories: Collection[str] = (),
 ) -> None:
-    """Write the report. `other_directories` defaults to the servers of a surrounding local run."""
+    """Write the report. `other_directories` defaults to the parties of a surrounding local run."""
     status = get_party_status(state_directory)
+    bank_directories: list[Path] = []
     if other_directories is None:
         run = RunDirectory(state_directory.resolve().parent)
         is_local_run = run.lock_path.exists()
         other_directories = [*map(run.find_active_directory, SERVER_NAMES)] if is_local_run else []
+        if is_local_run:
+            bank_directories = [path.resolve() for path in run.list_party_directories()]
     directories = list(dict.fromkeys(p.resolve() for p in [state_directory, *other_directories]))
     events = _read_node_events([path for path in directories if not path.is_file()])
     validations = _read_validations(state_directory)  # A chain that is read later has them all.
-    nodes = read_evidence(directories)
-    audit = audit_evidence(nodes)
+    nodes = read_evidence([*directories, *filter(has_evidence, bank_directories)])
+    audit = audit_run(nodes, consortium_path, model_path, factories)
     model_rows, model_findings = describe_released_model(state_directory, nodes)
     confirmed, validation_findings = confirm_validations(state_directory, nodes, validations)
-    audit.findings += model_findings + validation_findings
+    audit.add_findings(model_findings + validation_findings)
     setup_hashes = (node.setup_hash for node in nodes if node.directory == directories[0])
     title = f"Training report for {status.party}"
     sections = {
-        "Run": _create_summary(status, model_rows),
+        "Conclusion": create_conclusion(audit, model_path),
+        "Run": _create_summary(status, model_rows + list_run_identifiers(audit)),
+        "Parties": _create_long_table(_PARTY_HEADERS, list_party_rows(audit)),
+        "Audit": _create_audit(audit),
         "Data": create_profile_section(state_directory, next(setup_hashes, b"")),
         "Validation": _create_validation(validations, confirmed, status.party),
         "Released model": _create_bank_metrics(state_directory),
         "Throughput": _create_throughput(state_directory),
         "Stalls by party": _create_stalls(events),
         "Recoveries": _create_recoveries(events),
-        "Audit": _create_audit(audit),
     }
     write_page(output_path, title, sections)
 

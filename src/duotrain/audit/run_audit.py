@@ -1,0 +1,214 @@
+"""The whole audit of a run: its logs, who signed them, its model and the model's verification."""
+
+import contextlib
+from collections.abc import Collection, Iterator, Sequence
+from pathlib import Path
+
+import msgspec
+
+from duotrain.audit.model_summary import (
+    SHORT_HASH_LENGTH,
+    ModelReader,
+    ModelSummary,
+    describe_mismatch,
+    is_onnx_path,
+)
+from duotrain.audit.signing import AuditedNode, Source, authenticate_node, find_party
+from duotrain.audit.statement import find_party_files, load_statement
+from duotrain.audit.verification_check import BankState, check_verification
+from duotrain.commit.audit import AuditResult, audit_evidence
+from duotrain.commit.evidence import Finding, NodeEvidence
+from duotrain.commit.record import decode_record
+from duotrain.config.consortium import Consortium, Role, load_consortium
+from duotrain.errors import ConfigError
+
+_NO_MODEL_MESSAGE = (
+    "no evidence names a model that a record of this run released; finish the run, and add a "
+    "bank's state directory or its evidence of version 4"
+)
+
+
+class PartyAudit(msgspec.Struct):
+    """`sources` is empty if the audit has no evidence of the party."""
+
+    name: str
+    role: Role | None
+    sources: list[Source]
+    verification: BankState | None
+
+
+class RunAudit(AuditResult):
+    """Hashes are hexadecimal, and empty if no evidence names them.
+
+    Attributes:
+        model: The newest model that a record of the run released.
+        matches_model_file: None unless a file was given.
+        is_verified: The audit passes, and every bank has signed `passed` for `model`.
+    """
+
+    job_hash: str = ""
+    run_id: str | None = None
+    setup_hash: str = ""
+    model: ModelSummary | None = None
+    matches_model_file: bool | None = None
+    is_verified: bool = False
+    unverified_reason: str = ""
+    parties: list[PartyAudit] = msgspec.field(default_factory=list)
+
+    def add_findings(self, findings: Sequence[Finding]) -> None:
+        self.findings += findings
+        if self.findings and not self.unverified_reason:
+            self.unverified_reason = "the audit has findings"
+        self.is_verified = not self.unverified_reason
+
+
+def audit_run(
+    evidence: Sequence[NodeEvidence],
+    consortium_path: Path | None = None,
+    model_path: Path | None = None,
+    factories: Collection[str] = (),
+) -> RunAudit:
+    """With `consortium_path`, an unsigned file is a finding.
+
+    Without it, the certificates are those in the consortium file of the first state directory.
+    """
+    consortium = load_consortium(consortium_path) if consortium_path else _find_consortium(evidence)
+    models = ModelReader(bool(model_path and is_onnx_path(model_path)), factories)
+    nodes = [authenticate_node(x, load_statement(x, models), consortium) for x in evidence]
+    chains = [{x.record_hash.hex() for x in node.chain.entries} for node in evidence if node.chain]
+    holders = _find_model_holders(nodes, chains)
+    bank_names = _list_bank_names(nodes, consortium)
+    verification = check_verification(nodes, bank_names, consortium, chains)
+    audit = RunAudit(**msgspec.structs.asdict(audit_evidence(evidence)))
+    audit.parties = _list_parties(nodes, bank_names, consortium, verification.states)
+    if named := [node.statement for node in nodes if node.statement.job_hash]:
+        audit.job_hash, audit.run_id = named[0].job_hash, named[0].run_id
+        audit.setup_hash = max((statement.setup_hash for statement in named), key=bool)
+
+    findings = [*_check_sources(nodes, consortium_path is not None), *_check_runs(nodes)]
+    findings += _check_models(holders)
+    # Where a trusted node has a model, no other node may name the model or its ONNX export.
+    summaries = [model for node, model in holders if node.is_trusted] or [x for _, x in holders]
+    summaries = _select_newest_models(summaries)
+    if summaries:
+        audit.model = msgspec.structs.replace(summaries[0], onnx_hash="")
+    if model_path is not None:
+        mismatch = describe_mismatch(model_path, summaries) if summaries else _NO_MODEL_MESSAGE
+        audit.matches_model_file = mismatch is None
+        findings += [Finding("model", mismatch)] if mismatch else []
+    audit.unverified_reason = verification.unverified_reason
+    trusted_nodes = [node for node in nodes if node.is_trusted]
+    if not audit.unverified_reason and not _has_passed_for(trusted_nodes, audit.model):
+        audit.unverified_reason = "the verification is of an earlier model"
+    audit.add_findings(findings + verification.findings)
+    return audit
+
+
+def _find_consortium(evidence: Sequence[NodeEvidence]) -> Consortium | None:
+    for node in evidence:
+        if node.directory and (path := find_party_files(node.directory).consortium_path):
+            with contextlib.suppress(ConfigError):
+                return load_consortium(path)
+    return None
+
+
+def _list_bank_names(nodes: Sequence[AuditedNode], consortium: Consortium | None) -> list[str]:
+    """A run may have fewer banks than the consortium, but only a server's log can show that."""
+    names = set[str]()
+    for node in nodes:
+        if (node.is_trusted or consortium is None) and (chain := node.evidence.chain):
+            names.update(x.name for e in chain.entries[:1] for x in decode_record(e.encoded).roster)
+    if not names and consortium:
+        names.update(silo.name for silo in consortium.silos)
+    for node in nodes:
+        if signed := node.statement.verification:
+            names.update(signed.result.silo_names)
+    return sorted(names)
+
+
+def _list_parties(
+    nodes: Sequence[AuditedNode],
+    bank_names: Sequence[str],
+    consortium: Consortium | None,
+    states: dict[str, BankState],
+) -> list[PartyAudit]:
+    server_names = [server.name for server in consortium.servers] if consortium else []
+    sources: dict[str, set[Source]] = {name: set() for name in (*server_names, *bank_names)}
+    for node in nodes:
+        sources.setdefault(node.statement.party or node.evidence.name, set()).add(node.source)
+    return [
+        PartyAudit(name, find_party(consortium, name)[0], sorted(items), states.get(name))
+        for name, items in sources.items()
+    ]
+
+
+def _check_sources(nodes: Sequence[AuditedNode], requires_signatures: bool) -> Iterator[Finding]:
+    owners: dict[str, str] = {}
+    for node in nodes:
+        name, party_name = node.evidence.name, node.statement.party
+        if node.problem:
+            yield Finding("signature", f"{name} {node.problem}")
+        elif node.source == "unsigned" and requires_signatures:
+            remedy = "have its party run `duotrain evidence` with --identity"
+            yield Finding("signature", f"{name} is unsigned; {remedy}")
+        # The audit of the logs lets later evidence of a directory replace earlier evidence.
+        if party_name and owners.setdefault(node.evidence.directory_id, party_name) != party_name:
+            yield Finding("signature", f"{name} has the directory_id of another party's evidence")
+
+
+def _check_runs(nodes: Sequence[AuditedNode]) -> Iterator[Finding]:
+    """With a server's log, the comparison of the heads finds every node of another run."""
+    if any(node.evidence.chain for node in nodes):
+        return
+    nodes_by_run = {
+        (node.statement.job_hash, node.statement.run_id or node.statement.setup_hash): node
+        for node in nodes
+        if node.statement.setup_hash
+    }
+    if len(nodes_by_run) > 1:
+        first, second, *_ = (node.evidence.name for node in nodes_by_run.values())
+        yield Finding("agreement", f"{first} and {second} are of different runs")
+
+
+def _find_model_holders(
+    nodes: Sequence[AuditedNode], chains: Sequence[set[str]]
+) -> list[tuple[AuditedNode, ModelSummary]]:
+    """Return the nodes whose model is from their own head, or from a record of its chain."""
+    holders = []
+    for node in nodes:
+        model, head_hash = node.statement.model, node.statement.head_hash
+        if model is None or not head_hash or node.source == "rejected":
+            continue
+        hashes = {model.export_hash, head_hash}
+        is_of_run = len(hashes) == 1 or any(hashes <= chain for chain in chains)
+        if is_of_run or _has_passed_for([node], model):  # Early releases stored no export_hash.
+            holders.append((node, model))
+    return holders
+
+
+def _has_passed_for(nodes: Sequence[AuditedNode], model: ModelSummary | None) -> bool:
+    return model is not None and any(
+        (signed.result.state, signed.result.head_hash, signed.result.model_file_hash)
+        == ("passed", node.statement.head_hash, model.file_hash)
+        for node in nodes
+        if (signed := node.statement.verification)
+    )
+
+
+def _select_newest_models(summaries: Sequence[ModelSummary]) -> list[ModelSummary]:
+    newest = max(summaries, key=lambda summary: summary.step, default=None)
+    return [item for item in summaries if newest and item.scoring_digest == newest.scoring_digest]
+
+
+def _check_models(holders: Sequence[tuple[AuditedNode, ModelSummary]]) -> Iterator[Finding]:
+    first_by_step: dict[int, tuple[AuditedNode, ModelSummary]] = {}
+    for node, model in holders:
+        first_node, first = first_by_step.setdefault(model.step, (node, model))
+        if model.scoring_digest != first.scoring_digest:
+            digests = " and ".join(x.digest[:SHORT_HASH_LENGTH] for x in (first, model))
+            difference = "statistics or job" if model.digest == first.digest else digests
+            yield Finding(
+                "model",
+                f"{first_node.evidence.name} and {node.evidence.name} hold different models for "
+                f"step {model.step} ({difference}); use neither before a verification run",
+            )

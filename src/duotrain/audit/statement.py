@@ -1,0 +1,115 @@
+"""What a node's evidence states about its party, its run and its model."""
+
+import contextlib
+import hashlib
+from pathlib import Path
+from typing import NamedTuple
+
+import msgspec
+
+from duotrain.audit.model_summary import ModelReader, ModelSummary
+from duotrain.commit.evidence import NodeEvidence
+from duotrain.config.consortium import load_consortium
+from duotrain.errors import ConfigError
+from duotrain.launcher.run_directory import RunDirectory
+from duotrain.monitoring.status_files import read_node_status
+from duotrain.verification.result import SignedResult, read_signed_result
+
+
+class ConsortiumSummary(msgspec.Struct, frozen=True):
+    """The party's consortium file when it wrote the evidence. The setup record names the banks."""
+
+    orchestrator: str
+    helper: str
+    silo_count: int
+    file_hash: str
+
+
+class Statement(msgspec.Struct, frozen=True):
+    """Hashes are hexadecimal. A field is empty if the node does not know it.
+
+    Attributes:
+        certificates: Of the keys that sign the node's evidence, in PEM format.
+        version: Of the duotrain package that wrote the evidence.
+        setup_hash: The run's first record, which identifies a run without a run_id.
+        head_hash: The newest record that the node knows to be committed.
+    """
+
+    party: str = ""
+    version: str = ""
+    consortium: ConsortiumSummary | None = None
+    job_hash: str = ""
+    run_id: str | None = None
+    setup_hash: str = ""
+    head_hash: str = ""
+    model: ModelSummary | None = None
+    verification: SignedResult | None = None
+    certificates: tuple[str, ...] = ()
+
+
+class PartyFiles(NamedTuple):
+    """The party of a state directory, and the files that its node last used, if they exist."""
+
+    name: str
+    consortium_path: Path | None
+    identity_directory: Path | None
+
+
+def find_party_files(state_directory: Path) -> PartyFiles:
+    """Prefer the layout of a local run, because the status of earlier releases has no paths."""
+    directory, status = state_directory.resolve(), read_node_status(state_directory)
+    for path in (directory, directory.parent):  # A worker's directory is in its server's.
+        if (run := RunDirectory(path.parent)).lock_path.exists():
+            name = status.party if status else path.name
+            paths = run.consortium_path, run.get_identity_directory(name)
+            return PartyFiles(name, *map(_keep_existing_path, paths))
+    if status is None:
+        return PartyFiles("", None, None)
+    texts = status.consortium_path, status.identity_path
+    return PartyFiles(
+        status.party, *(_keep_existing_path(directory / text) if text else None for text in texts)
+    )
+
+
+def _keep_existing_path(path: Path) -> Path | None:
+    with contextlib.suppress(OSError):
+        return path.resolve(strict=True)
+    return None
+
+
+def summarize_consortium(path: Path) -> ConsortiumSummary:
+    consortium = load_consortium(path)
+    names = consortium.orchestrator.name, consortium.helper.name
+    file_hash = hashlib.sha256(path.read_bytes()).hexdigest()
+    return ConsortiumSummary(*names, len(consortium.silos), file_hash)
+
+
+def create_statement(
+    node: NodeEvidence, directory: Path, party_name: str, models: ModelReader
+) -> Statement:
+    """`node` is the evidence of `directory`."""
+    setup_hash, head_hash = node.setup_hash, node.silo_head.record_hash if node.silo_head else b""
+    if (chain := node.chain) and chain.confirmed_count:
+        setup_hash = chain.entries[0].record_hash
+        head_hash = chain.entries[chain.confirmed_count - 1].record_hash
+    return Statement(
+        party=party_name,
+        job_hash=node.job_hash.hex(),
+        run_id=node.run_id,
+        setup_hash=setup_hash.hex(),
+        head_hash=head_hash.hex(),
+        model=models.read_summary(directory),
+        verification=read_signed_result(directory),
+    )
+
+
+def load_statement(node: NodeEvidence, models: ModelReader) -> Statement:
+    """Return an empty statement for an evidence file of version 3 or earlier."""
+    if (directory := node.directory) is not None:
+        return create_statement(node, directory, find_party_files(directory).name, models)
+    try:
+        return msgspec.convert(node.statement, Statement)
+    except msgspec.ValidationError as error:
+        raise ConfigError(
+            f"{node.name} has an invalid statement ({error}); write it with `duotrain evidence`"
+        ) from error

@@ -1,0 +1,45 @@
+"""The text of `duotrain audit`."""
+
+from pathlib import Path
+
+from duotrain.audit.run_audit import RunAudit
+from duotrain.audit.signing import Source
+from duotrain.inspection.formatting import describe_audit_evidence, format_names
+
+SOURCE_LABELS: dict[Source | None, str] = {
+    "directory": "State directory",
+    "signed": "Signed evidence",
+    "unchecked": "Signed evidence, not checked against a consortium file",
+    "unsigned": "Unsigned evidence",
+    "rejected": "Rejected evidence",
+    None: "No evidence",
+}
+
+
+def describe_run(audit: RunAudit) -> str:
+    names = [f"ID {audit.run_id}"] if audit.run_id else []
+    names += [f"setup record {audit.setup_hash}"] if audit.setup_hash else []
+    return ", ".join(names) or "unknown"
+
+
+def list_summary_lines(audit: RunAudit, model_path: Path | None) -> list[str]:
+    lines = [describe_audit_evidence(audit)]
+    if audit.job_hash:
+        lines += [f"Job: {audit.job_hash}", f"Run: {describe_run(audit)}"]
+    for source, label in SOURCE_LABELS.items():
+        if names := [
+            x.name for x in audit.parties if source in x.sources or not (source or x.sources)
+        ]:
+            lines.append(f"{label}: {format_names(names)}")
+    if model := audit.model:
+        lines.append(f"Released model: {model.job_name}, step {model.step}, digest {model.digest}")
+    if audit.matches_model_file:
+        lines.append(f"{model_path} is the released model.")
+    if audit.is_verified:
+        lines.append("The model is verified: every bank signed `passed` for one head and digest.")
+    elif model:
+        lines.append(f"The model is not verified: {audit.unverified_reason}.")
+    lines += [f"FAILED {finding.check}: {finding.message}" for finding in audit.findings]
+    lines += ["Audit passed."] * audit.is_passing
+    # Another party wrote the names and reasons, which must not forge a line or move the cursor.
+    return ["".join(x if x.isprintable() else " " for x in line) for line in lines]
