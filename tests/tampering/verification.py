@@ -48,6 +48,8 @@ def verify_cluster(cluster: Cluster, interceptors=None) -> list[str | None]:
 def audit_cluster(cluster: Cluster) -> tuple[set[str], bool]:
     """Return the failed checks of all parties' signed evidence, and whether it is verified."""
     names = *SERVER_NAMES, *cluster.runner.silo_names
-    directories = {name: [cluster.directory / name] for name in names}
-    result = audit_through_files(directories, cluster.directory / "consortium.toml")
+    arguments = {
+        x: [cluster.directory / x, "--identity", cluster.runner.directory / x] for x in names
+    }
+    result = audit_through_files(arguments, cluster.directory / "consortium.toml")
     return {finding["check"] for finding in result["findings"]}, result["is_verified"]

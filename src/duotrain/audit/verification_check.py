@@ -59,7 +59,7 @@ def check_verification(
     elif consortium is None:
         reason = "the signatures need --consortium"
     elif names := [name for name in bank_names if states.get(name) != "passed"]:
-        reason = f"there is no authenticated `passed` of {format_names(names)}"
+        reason = f"there is no authenticated pass of {format_names(names)}"
     else:
         reason = ""
     return VerificationCheck(states, findings, reason)

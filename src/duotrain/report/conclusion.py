@@ -3,6 +3,7 @@
 from pathlib import Path
 from xml.etree.ElementTree import Element
 
+from duotrain.audit.model_summary import SHORT_HASH_LENGTH
 from duotrain.audit.run_audit import RunAudit
 from duotrain.audit.summary import SOURCE_LABELS, describe_run
 from duotrain.audit.verification_check import BankState
@@ -22,7 +23,7 @@ _STATE_LABELS: dict[BankState | None, str] = {
 _LIMITS = (
     "These checks trust the banks, and assume that the two servers' operators do not collude. They "
     "do not show that the banks' data is correct, or that the model is accurate or fair. This page "
-    "is not signed: `duotrain audit` repeats the checks from the parties' signed evidence."
+    "is not signed: duotrain's audit command repeats the checks from the parties' signed evidence."
 )
 
 _Answer = tuple[str, str]
@@ -78,10 +79,11 @@ def list_party_rows(audit: RunAudit) -> list[tuple[str, ...]]:
 
 def _judge_verification(audit: RunAudit) -> _Answer:
     states = [party.verification for party in audit.parties if party.verification]
-    if audit.is_verified:
+    if audit.is_verified and (model := audit.model):
         return "Yes", (
             f"All {len(states):,} banks repeated the training in a verification run. Each signed "
-            "that the result equals its model exactly."
+            f"that the result is exactly the model of step {model.step:,}, digest "
+            f"{model.digest[:SHORT_HASH_LENGTH]}."
         )
     if "failed" in states:
         return "No", f"The verification failed at {states.count('failed'):,} bank(s)."
@@ -90,7 +92,7 @@ def _judge_verification(audit: RunAudit) -> _Answer:
 
 def _judge_model_file(audit: RunAudit, model_path: Path | None) -> _Answer:
     if model_path is None:
-        return "Not shown", "No file was given. `--model FILE` checks the file that you deploy."
+        return "Not shown", "No file was given. The option --model checks the file that you deploy."
     if audit.matches_model_file and audit.model:
         return "Yes", (
             f"{model_path.name} has the weights and the preprocessing of the model of step "
@@ -102,7 +104,8 @@ def _judge_model_file(audit: RunAudit, model_path: Path | None) -> _Answer:
 def _judge_logs(audit: RunAudit) -> _Answer:
     if any(finding.check in _LOG_CHECKS for finding in audit.findings):
         return "No", "The logs have findings."
-    if audit.chain_count < 2:
+    servers = [party for party in audit.parties if party.role not in ("silo", None)]
+    if audit.chain_count < 2 or not all(party.sources for party in servers):
         return "Not shown", "That needs the evidence of both servers."
     return "Yes", (
         f"Both logs have the same {audit.committed_step:,} steps, with none skipped or doubled, "
