@@ -170,7 +170,12 @@ def test_altered_sum_is_detected_before_its_use(get_runner, tmp_path, server_nam
 
 def test_false_end_leaves_the_result_incomplete_and_a_rerun_passes(get_runner, tmp_path):
     trained = copy_trained_run(get_runner(SMALL), tmp_path)
-    assert verify_cluster(trained, {HELPER: AlterVerification("early end")}) == ["incomplete"] * 2
+    with open_verification(trained) as cluster:
+        cluster.start_parties({HELPER: AlterVerification("early end")})
+        # The first exit can end the attempt before the other bank gets the message. It then waits.
+        banks = [cluster.processes[name] for name in cluster.runner.silo_names]
+        cluster.wait_until(lambda: any(x.exitcode == EXIT_FINAL_FAILURE for x in banks), "exit")
+    assert [result.state for result in cluster.list_results()] == ["incomplete"] * 2
     assert audit_cluster(trained) == ({"verification"}, False)
     assert verify_cluster(trained) == ["passed"] * 2
     assert audit_cluster(trained) == (set(), True)

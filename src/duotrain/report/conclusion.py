@@ -22,8 +22,9 @@ _STATE_LABELS: dict[BankState | None, str] = {
 }
 _LIMITS = (
     "These checks trust the banks, and assume that the two servers' operators do not collude. They "
-    "do not show that the banks' data is correct, or that the model is accurate or fair. This page "
-    "is not signed: duotrain's audit command repeats the checks from the parties' signed evidence."
+    "do not show that the banks' data is correct, or that the model is accurate or fair. If the "
+    "run starts from an earlier one, they do not cover the state that it starts from. This page is "
+    "not signed: duotrain's audit command repeats the checks from the parties' signed evidence."
 )
 
 _Answer = tuple[str, str]
