@@ -9,6 +9,7 @@ import pyarrow.parquet
 import pytest
 
 from cluster_harness import create_table, create_workspace, run_cli
+from continuation_harness import create_evaluation_workspace
 from data_fixtures import create_job, load_rows
 from duotrain import api
 from duotrain.config.job_file import get_job_hash, load_job
@@ -20,6 +21,7 @@ from duotrain.errors import ConfigError, DataError
 from duotrain.inference.export import export_model
 from duotrain.inference.predict import predict_file
 from duotrain.model_file import MODEL_FILE_NAME, read_model
+from duotrain.mpc.plain import PlainEngine, run_immediately
 from duotrain.nn.metrics import compute_metrics, summarize_scores
 from duotrain.nn.resolution import count_lost_bits
 from duotrain.nn.silo_limits import BackwardPlan
@@ -27,6 +29,11 @@ from duotrain.protocol.failures import RunHalted
 from duotrain.protocol.release_policy import check_weighted_minimum, is_release_step
 from duotrain.training.plain_rows import RowInputs, add_chunk_terms, create_central_model
 from duotrain.training.row_pool import RowPool
+from duotrain.training.setup_results import (
+    count_setup_words,
+    decode_weight_totals,
+    reduce_setup_sum,
+)
 from duotrain.training.silo_data import Chunk
 from duotrain.training.silo_profile import create_silo_profile
 
@@ -126,6 +133,26 @@ def test_one_bank_may_have_only_zero_weights_and_is_warned(tmp_path):
         )
         warnings = create_silo_profile(job, summary).warnings
         assert sum("only weights below 0.0625" in each for each in warnings) == warning_count
+
+
+@pytest.mark.parametrize("row_count", [600, 2**39])
+@pytest.mark.parametrize(("excess", "expected_excess"), [(-1, -1), (0, 0), (1, 0), (2**61, 0)])
+def test_banks_learn_no_weight_sum_above_the_minimum(row_count, excess, expected_excess):
+    """With weights of 1 for fraud and 10 for other rows, the sum would count the fraud rows."""
+    job, min_sum = create_job(data={"weight": "w"}), row_count << 14
+    words = np.zeros(count_setup_words(job), np.int64)
+    words[-4:-1] = row_count, row_count, min_sum + excess
+    released = run_immediately(reduce_setup_sum(PlainEngine(), job, words))
+    assert decode_weight_totals(job, released) == (row_count, row_count, min_sum + expected_excess)
+
+
+@pytest.mark.parametrize("data", [{}, {"weight": "w"}])
+def test_evaluation_recognizes_the_training_rows_with_other_weights(tmp_path, data):
+    workspace = create_weighted_workspace(tmp_path, np.ones(600))
+    api.train_reference(workspace.job_path, workspace.data_directory, workspace.run_directory)
+    create_weighted_workspace(tmp_path, np.full(600, 2))
+    with pytest.raises(ConfigError, match="was trained on these data files"):
+        create_evaluation_workspace(workspace, {"data": data}).run_reference()
 
 
 def test_totals_omit_the_held_out_rows(tmp_path):

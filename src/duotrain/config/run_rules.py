@@ -37,6 +37,11 @@ class RunRules(msgspec.Struct, frozen=True):
         return self.category_version >= 4
 
     @property
+    def compares_date_forms(self) -> bool:
+        """Whether the setup refuses a column with dates in some rows and counts in the others."""
+        return self.setup_version >= 6
+
+    @property
     def has_integer_loss(self) -> bool:
         """Whether a job without trained silo weights has its loss on shares, not at the banks."""
         return self.setup_version >= 6

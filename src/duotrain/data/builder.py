@@ -4,6 +4,7 @@ import os
 from pathlib import Path
 from typing import BinaryIO
 
+import msgspec
 import numpy as np
 from blake3 import blake3
 
@@ -101,7 +102,7 @@ def _scan_file(request: BuildRequest, path: Path) -> Scan:
         *findings,
         values,
         row_numbers,
-        inputs=inputs,
+        inputs=msgspec.structs.replace(inputs, column_forms=profiler.get_column_forms()),
         holdout_bitmap=selector.create_bitmap() if selector else b"",
         holdout_profile=selector.create_profile() if selector else None,
     )

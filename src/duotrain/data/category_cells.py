@@ -14,6 +14,7 @@ from duotrain.config.job import CategoricalSpec
 from duotrain.data.categories import CategoryEncoder
 from duotrain.data.category_forms import find_rounded_cells
 from duotrain.data.cells import simplify_type
+from duotrain.data.date_counts import CellForm, classify_cell
 from duotrain.data.date_formats import convert_date
 from duotrain.data.features import ColumnLocation
 from duotrain.data.profiler import CategoryCounter
@@ -115,9 +116,9 @@ class CategoryDecoder:
         rounded_positions = find_rounded_cells(distinct.cells, distinct.stored_type)
         self._check_declared_type(distinct, rounded_positions, location)
         encode_text = self._select_encoding(distinct.stored_type, decimal_mark == ",")
-        texts = _convert_to_texts(distinct)
-        indexes = np.empty(len(texts), np.int64)
-        for position, text in enumerate(texts):
+        raw_texts = _convert_to_texts(distinct)
+        texts, indexes = raw_texts.copy(), np.empty(len(raw_texts), np.int64)
+        for position, text in enumerate(raw_texts):
             try:
                 indexes[position], texts[position] = encode_text(text)
             except CategoryError as error:
@@ -127,10 +128,21 @@ class CategoryDecoder:
             self._check_merged_codes(distinct, texts, location)
         if self._counter is not None:
             self._counter.add_cells(texts.__getitem__, indexes, distinct.positions)
+            self._add_cell_forms(self._counter.cell_forms, raw_texts, texts)
             if rounded_positions and self._spec.buckets:  # A listed column counts unlisted cells.
                 is_rounded = np.isin(distinct.positions, rounded_positions)
                 self._counter.form_counts["rounded"] += int(is_rounded.sum())
         return indexes[distinct.positions]
+
+    def _add_cell_forms(
+        self, forms: set[CellForm], texts: list[str], canonical_texts: list[str]
+    ) -> None:
+        """After a cell of the form "other", no further cell changes the setup's result."""
+        for text, canonical_text in zip(texts, canonical_texts, strict=True):
+            if "other" in forms:
+                break
+            if form := classify_cell(text, canonical_text, bool(self._date_format)):
+                forms.add(form)
 
     def _select_encoding(
         self, stored_type: pa.DataType, has_decimal_commas: bool

@@ -6,6 +6,7 @@ from numpy.typing import NDArray
 
 from duotrain.compatibility.row_fingerprints import count_fingerprints, extend_row_hash
 from duotrain.config.job import Job
+from duotrain.data.date_counts import ColumnForm
 from duotrain.data.weight_totals import WeightTotals
 from duotrain.ring.types import Floats
 
@@ -17,12 +18,14 @@ class InputSummary(msgspec.Struct, frozen=True):
         populated_columns: Those in which some cell gives the model another input than null does.
         row_hash: From `extend_row_hash`, or 0 if the run has no row fingerprint.
         weight_totals: Of the rows that are not held out. All are 0 without `data.weight`.
+        column_forms: The forms of the categorical columns' cells, which their indexes lack.
     """
 
     populated_columns: frozenset[str] = frozenset()
     row_hash: int = 0
     row_count: int = 0
     weight_totals: WeightTotals = WeightTotals()
+    column_forms: frozenset[ColumnForm] = frozenset()
 
     def add_values(
         self, job: Job, values: Floats, is_held_out: NDArray[np.bool_] | None = None
@@ -36,7 +39,8 @@ class InputSummary(msgspec.Struct, frozen=True):
         )
         row_hash = 0
         if count_fingerprints(job):
-            row_hash = extend_row_hash(self.row_hash, self.row_count, values[:-1])
+            inputs = values[: len(job.data.input_names)]
+            row_hash = extend_row_hash(self.row_hash, self.row_count, inputs)
         totals = self.weight_totals
         if job.data.weight:
             weights = columns[job.data.weight]

@@ -6,6 +6,7 @@ from collections.abc import Callable
 import numpy as np
 
 from duotrain.config.job import CategoricalSpec, Job, MseSpec
+from duotrain.data.date_counts import CellForm, ColumnForm
 from duotrain.data.extreme_values import ExtremeValueFinder
 from duotrain.data.profile import (
     CategoryProfile,
@@ -31,6 +32,7 @@ class CategoryCounter:
 
     def __init__(self, spec: CategoricalSpec) -> None:
         self.form_counts: Counter[SuspectForm] = Counter()
+        self.cell_forms: set[CellForm] = set()
         self._is_listed = spec.values is not None
         self._null_index = spec.category_count - 1 if self._is_listed else 0
         self._null_count = self._null_index_count = 0
@@ -94,6 +96,10 @@ class TableProfiler:
             {name: counter.create_profile() for name, counter in self.category_counters.items()},
             self._label_counts.tolist(),
         )
+
+    def get_column_forms(self) -> frozenset[ColumnForm]:
+        counters = self.category_counters.items()
+        return frozenset((name, form) for name, counter in counters for form in counter.cell_forms)
 
     def find_suspect_cells(
         self, holdout_entry: str | None, repetition: RepeatedPart | RepeatedRange | None

@@ -11,13 +11,14 @@ from duotrain.config.job import MAX_ROW_WEIGHT, Job
 from duotrain.errors import ConfigError
 from duotrain.ring.types import Floats
 
-_FRACTION_BITS = 14  # A term is at most 2**22, which suffices for 2**40 rows.
+FRACTION_BITS = 14  # A term is at most 2**22, which suffices for 2**40 rows.
 
 
 class WeightTotals(NamedTuple):
-    """`weight_sum` is in units of `get_min_weight` / 2**_FRACTION_BITS.
+    """`weight_sum` is in units of `get_min_weight` / 2**FRACTION_BITS.
 
-    `significant_count` counts the rows with at least that weight.
+    `significant_count` counts the rows with at least that weight. In the totals of all banks,
+    `weight_sum` is capped at the minimum that `check_mean` accepts.
     """
 
     row_count: int = 0
@@ -29,15 +30,15 @@ class WeightTotals(NamedTuple):
         return WeightTotals(
             self.row_count + len(weights),
             self.significant_count + int(np.count_nonzero(ratios >= 1)),
-            self.weight_sum + int(np.ceil(np.ldexp(ratios, _FRACTION_BITS)).astype(np.int64).sum()),
+            self.weight_sum + int(np.ceil(np.ldexp(ratios, FRACTION_BITS)).astype(np.int64).sum()),
         )
 
     def check_mean(self, job: Job) -> None:
         """Raise ConfigError if rounding would be a large part of the gradients."""
-        if self.weight_sum >= self.row_count << _FRACTION_BITS:
+        if self.weight_sum >= self.row_count << FRACTION_BITS:
             return
         minimum = get_min_weight(job)
-        mean = minimum * self.weight_sum / (self.row_count << _FRACTION_BITS)
+        mean = minimum * self.weight_sum / (self.row_count << FRACTION_BITS)
         cause = "is 0 in every bank's training rows; give some rows a positive weight"
         if mean:
             cause = (

@@ -1,4 +1,4 @@
-"""The words of the setup sum: the moments, column flags, any weight totals and fingerprints.
+"""The words of the setup sum: moments, column flags, cell forms, weight totals and fingerprints.
 
 The servers reduce the summed flags and hashes on shares, so the silos receive only values that do
 not depend on how the table is cut. Runs of setup versions 1 and 2 have only the moments.
@@ -6,6 +6,7 @@ not depend on how the table is cut. Runs of setup versions 1 and 2 have only the
 
 from collections.abc import Mapping
 from dataclasses import replace
+from itertools import compress
 
 import numpy as np
 
@@ -17,6 +18,7 @@ from duotrain.compatibility.row_fingerprints import (
     list_fingerprint_terms,
 )
 from duotrain.config.job import Job
+from duotrain.data.date_counts import CELL_FORMS, create_mixed_forms_error, list_compared_columns
 from duotrain.data.input_summary import get_null_values
 from duotrain.data.statistics import (
     Statistics,
@@ -24,7 +26,7 @@ from duotrain.data.statistics import (
     get_released_moment_count,
     mark_untrained_columns,
 )
-from duotrain.data.weight_totals import WeightTotals
+from duotrain.data.weight_totals import FRACTION_BITS, WeightTotals
 from duotrain.errors import ConfigError
 from duotrain.mpc.engine import Engine, T
 from duotrain.ring.types import Words
@@ -43,6 +45,8 @@ def create_setup_term(
     job: Job, silo_name: str, summary: DataSummary, row_counts: Mapping[str, int]
 ) -> Words:
     flags = [name in summary.inputs.populated_columns for name in _list_flagged_columns(job)]
+    forms, names = summary.inputs.column_forms, list_compared_columns(job)
+    flags += [(name, form) in forms for form in CELL_FORMS for name in names]
     hashes = list_fingerprint_terms(job, silo_name, summary.inputs.row_hash, row_counts)
     totals = summary.inputs.weight_totals if job.data.weight else ()
     words = np.array([*flags, *totals, *hashes], np.int64)
@@ -54,16 +58,40 @@ async def reduce_setup_sum(engine: Engine[T], job: Job, summed_terms: T) -> T:
     span = _get_flag_span(job)
     parts = [await normalize_moments(engine, summed_terms[: span.start])]
     if span:
-        counts = summed_terms[span.start : span.stop]
-        # `truncate` rounds to nearest, and this makes it round up.
-        raised_counts = engine.add_constant(counts, 2 ** (_FLAG_SUM_BITS - 1) - 1)
-        parts.append(await engine.truncate(raised_counts, _FLAG_SUM_BITS))
+        parts.append(await _reduce_flags(engine, summed_terms[span.start : span.stop]))
+    if span := _get_form_span(job):
+        flags = await _reduce_flags(engine, summed_terms[span.start : span.stop])
+        size = len(span) // len(CELL_FORMS)
+        has_date, has_count, has_other = flags[:size], flags[size : 2 * size], flags[2 * size :]
+        # Only the sum 2 rounds to 1. The copies keep the size of the released sum.
+        parts += [await engine.truncate(has_date + has_count - has_other, 2)] * len(CELL_FORMS)
     if span := _get_weight_span(job):
-        parts.append(summed_terms[span.start : span.stop])
+        parts += await _cap_weight_sum(engine, summed_terms[span.start : span.stop])
     if count_fingerprints(job):
         quotients = await engine.truncate(summed_terms[span.stop :], DISCARDED_BITS)
         parts.append(quotients * 2 ** (64 - FINGERPRINT_BITS))  # The carries overflow.
     return engine.concatenate(parts)
+
+
+async def _reduce_flags(engine: Engine[T], counts: T) -> T:
+    # `truncate` rounds to nearest, and this makes it round up.
+    raised_counts = engine.add_constant(counts, 2 ** (_FLAG_SUM_BITS - 1) - 1)
+    return await engine.truncate(raised_counts, _FLAG_SUM_BITS)
+
+
+async def _cap_weight_sum(engine: Engine[T], totals: T) -> list[T]:
+    """Where a row's weight follows from its label, the exact sum would count the fraud rows."""
+    row_count, weight_sum = totals[:1], totals[2:]
+    excess = await engine.mask(weight_sum - row_count * 2**FRACTION_BITS)
+    is_sufficient = await engine.is_positive(excess, 63)
+    return [totals[:2], weight_sum - await engine.select(is_sufficient, excess)]
+
+
+def check_date_forms(job: Job, released: Words) -> None:
+    """Raise ConfigError if a column has dates and counts, and no other cell that suggests codes."""
+    if len(released) == count_setup_words(job):
+        for name in compress(list_compared_columns(job), released[_get_form_span(job).start :]):
+            raise create_mixed_forms_error(name)
 
 
 def decode_statistics(job: Job, released: Words, earlier: Statistics | None) -> Statistics:
@@ -114,6 +142,11 @@ def _get_flag_span(job: Job) -> range:
     return range(start, start + len(_list_flagged_columns(job)))
 
 
-def _get_weight_span(job: Job) -> range:
+def _get_form_span(job: Job) -> range:
     start = _get_flag_span(job).stop
+    return range(start, start + len(CELL_FORMS) * len(list_compared_columns(job)))
+
+
+def _get_weight_span(job: Job) -> range:
+    start = _get_form_span(job).stop
     return range(start, start + len(WeightTotals._fields) * bool(job.data.weight))

@@ -37,6 +37,7 @@ from duotrain.training.model import STOPPING_WORDS, SplitModel
 from duotrain.training.run_layout import RunLayout
 from duotrain.training.sealed_state import NO_SEAL, Seal
 from duotrain.training.setup_results import (
+    check_date_forms,
     create_setup_term,
     decode_statistics,
     decode_weight_totals,
@@ -160,9 +161,10 @@ class SiloState:
             weights[:] = self._model.silo.encode_weights(self._next_state[0])
 
     def apply_setup(self, released: Words) -> None:
-        """Raise ConfigError if the row weights are too small, or the held-out rows are not those
-        of the warm-start file."""
+        """Raise ConfigError if the row weights are too small, a column mixes dates and counts, or
+        the held-out rows are not those of the warm-start file."""
         job = self._model.job
+        check_date_forms(job, released)
         self.weight_totals = decode_weight_totals(job, released)
         if self.weight_totals is not None:
             self.weight_totals.check_mean(job)
