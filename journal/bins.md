@@ -118,3 +118,16 @@ The table has a 16-1 model on 4 columns, 20 steps of 512 rows, and the range ove
 | `bce`, 32 bins, Adam warm start | 5.7e-4 to 4.3e-2 | 2.4e-4 to 3.3e-4 | 2.5e-4 to 2.8e-2 | 1.5e-3 to 2.4e-3 |
 
 The margins in the previous section were measured before this change.
+
+### An independent check of that explanation
+
+The jobs have 256 bins, Adam, 20 steps, five seeds and no row weights. Each figure is a distance from float64 PyTorch.
+
+| Model | Fixed point | With equal signs | Float32 | Float64, rounded once |
+|---|---|---|---|---|
+| Private, `mse`, ReLU | 7.0e-4 to 0.10 | 1.2e-4 to 4.0e-3 | 2.6e-7 to 1.0e-4 | 7.9e-4 to 0.10 |
+| The same without the ReLU | 1.7e-4 to 6.2e-4 | | 4.8e-7 to 3.0e-6 | 1.1e-3 to 1.7e-3 |
+| Silo layer, `bce`, ReLU | 7.9e-5 to 2.5e-3 | 3.4e-5 to 2.1e-4 | 2.7e-7 to 1.2e-6 | 7.2e-3 to 7.3e-2 |
+| The same with GELU | 6.5e-5 to 9.4e-4 | | 3.8e-7 to 1.5e-5 | 5.8e-4 to 2.6e-3 |
+
+Switches explain every distance above 4e-3. They are not ordinary float noise: float32 rounds too finely to cause them in 20 steps.

@@ -123,6 +123,8 @@ commit 14da092. Distances are from PyTorch, relative to the weights' movement in
 The setup has committed when a bank sees the totals, so a refusal needs a new run. The servers never see them. So each bank checks the minimum
 before its first step, for the step that its `[run]` table approves, and the servers cannot choose an earlier one while it is absent.
 
+The servers now [cap the sum](bugs/weight-sum-counts-fraud-rows.md) before the banks receive it.
+
 ### The plan
 
 Counting the bits of `max_weight` as lost did not always select the truncating plan, as I had assumed: `bce` with one hidden layer and

@@ -16,7 +16,7 @@ needs a rewrite in ONNX, or else those codes get NaN there.
 | `1-6` for 18 months | A refusal: it is also a range | Merge. With months up to 11 and no padding, no two ranges collide |
 | pandas' year 294247 for infinity | | Merge the eight texts that pandas 3.1 wrote for DuckDB 2.0's four units |
 | SQLite's 15 digits | Rounding all numbers to 15 digits: it merges codes like `12345678.00000001`, and the graph has no rewrite for it | A limit |
-| Bare counts | Guessing from the range: 45352 is also a postal code | A limit. `type = "date"` refuses them |
+| Bare counts | Guessing from the range: 45352 is also a postal code | A limit. `type = "date"` refuses them. The setup now [compares the banks](dates-as-counts.md) |
 
 **Measurements.** Of the [227 exported files](database-category-notations.md), 8 still differ without a message: SQLite's
 rounded floats (2) and microsecond counts (3), and pandas' months of 30 days (3). On 339,570 generated texts in 14 kinds of

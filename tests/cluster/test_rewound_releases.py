@@ -121,6 +121,23 @@ def test_unnoticed_loss_of_a_release_by_steps_option_gives_no_second_model(tmp_p
         assert not request_model(run, 8, OTHER_NAME)
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the halt message knows only one replica's release"
+)
+def test_rewind_that_a_spare_replica_caused_does_not_retrain_a_release_under_defer(tmp_path):
+    with create_private_run(tmp_path, steps=6, **DEFER_SETTINGS) as run:
+        train_until_step(run, 2)
+        back_up_servers(run)
+        train_until_step(run, 4)
+        for name in run.silo_names:
+            shutil.copytree(run.get_state_directory(name), tmp_path / "spares" / name)
+        release_model(run, None)
+        delete_state(run, *run.silo_names)
+        shutil.copytree(tmp_path / "spares", run.workspace.run_directory, dirs_exist_ok=True)
+        rewind_run(run)
+        assert not request_model(run, 6, OTHER_NAME)
+
+
 def test_release_step_outlives_the_loss_of_every_state_directory(tmp_path):
     with create_private_run(tmp_path) as run:
         run.set_run_table(release_step=6)
