@@ -24,9 +24,11 @@ from duotrain.training.silo_profile import read_silo_profile
 
 # Commit 6bd944d gives the same file.
 JOBS = json.loads((FIXTURE_DIRECTORY / "2c5c32f" / "jobs.json").read_text())
-# Both releases rounded this job's learning rate by 1e-4. Only a stored run keeps that result.
+# Both releases rounded the first job's learning rate by 1e-4, and computed the second job's loss in
+# float64. Only a stored run keeps those results.
 NEW_RUN_DIGESTS = {
-    "sgd_nesterov_clipping": "ba559ecd66c57f3e76fe4fdd038046887f07ab1bae40249d261aea3a436b39fb"
+    "sgd_nesterov_clipping": "ba559ecd66c57f3e76fe4fdd038046887f07ab1bae40249d261aea3a436b39fb",
+    "no_silo_layers": "177eb0f3aa312b9b9ff28226b39715c3b409f37a326ee6ce6f08bbdd16309b89",
 }
 each_run = pytest.mark.parametrize("name", RUNS)
 each_run_with_a_model = pytest.mark.parametrize(
