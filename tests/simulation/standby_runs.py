@@ -50,6 +50,9 @@ class StandbyRun(scripted.ScriptedRun):
     def get_active_names(self):
         return sorted(n.name for n, failover in self._list_failovers() if failover._terms.is_active)
 
+    def has_replica_link(self, name):
+        return dict(self._list_failovers())[self.nodes[name]]._link is not None
+
     def lose_node(self, name, fault="power loss"):
         """Return the function that ends the fault."""
         node = self.nodes[name]

@@ -198,6 +198,59 @@ def test_bank_remembers_its_vote_after_a_restart():
         assert run.get_active_names() == sorted(SERVER_NAMES)
 
 
+@pytest.mark.parametrize("disk", ["old", "empty"])
+def test_banks_that_lose_their_votes_elect_no_second_coordinator(disk):
+    """Only with empty disks is the standby also unaware of the first election."""
+    with start_run() as run:
+        begin_training(run)
+        images = {node.name: node.get_image() for node in run.world.silos}
+        run.advance_by(1)
+        run.cut_links(["helper"], ["helper.1"])
+        heal_links = run.cut_links(["helper.1"], images if disk == "empty" else [])
+        run.advance_by(5)
+        run.run_for(0.5)
+        heal_active_links = run.cut_links(["helper"], images)
+        for name, image in images.items():
+            run.replace_disk(name, image if disk == "old" else DiskImage())
+        heal_links()
+        run.restart_node("helper.1")
+        run.run_for(3)
+        assert run.get_active_names() == sorted(SERVER_NAMES)
+        heal_active_links()
+        run.advance_by(3)
+
+
+def test_banks_vote_once_their_disks_have_space_again():
+    with start_run() as run:
+        begin_training(run)
+        end_faults = [run.lose_node(node.name, "full disk") for node in run.world.silos]
+        run.lose_node("helper")
+        run.expect_stall(3)
+        for end_fault in end_faults:
+            end_fault()
+        assert run.measure_gap() < MAX_GAP_SECONDS
+
+
+def test_coordinator_that_confirms_records_while_the_two_compare_their_chains_stays_active():
+    """Its first message has the length of its chain before it copies the other server's."""
+    with start_run() as run:
+        begin_training(run)
+        run.lose_node("helper")
+        run.advance_by(3)
+        end_fault = run.lose_node("orchestrator", "pause")
+        run.lose_node("orchestrator.1")
+        run.forget_confirmations()
+        run.replace_disk("helper.1", DiskImage())
+        run.wait_until(lambda: run.get_active_names() == ["helper.1", "orchestrator"])
+        run.restart_node("helper")
+        run.wait_until(lambda: run.has_replica_link("helper.1"))
+        link = run.nodes["helper"], run.nodes["helper.1"]
+        run.world.network.blocked_until[link] = run.world.scheduler.now + 0.6
+        end_fault()
+        run.wait_for_standbys("helper")
+        assert run.get_active_names() == ["helper.1", "orchestrator"]
+
+
 def test_split_banks_elect_one_coordinator():
     with start_run() as run:
         begin_training(run)
@@ -210,6 +263,7 @@ def test_split_banks_elect_one_coordinator():
 def test_standby_that_has_not_caught_up_asks_for_no_votes():
     with start_run() as run:
         begin_training(run)
+        images = {node.name: node.get_image() for node in run.world.silos}
         run.lose_node("helper.1")
         run.advance_by(3)
         for node in run.world.silos:
@@ -219,8 +273,8 @@ def test_standby_that_has_not_caught_up_asks_for_no_votes():
         run.run_for(0.01)
         run.wait_until(lambda: run.get_status("helper.1").state == "recovering")
         run.lose_node("helper")
-        for node in run.world.silos:  # Without their heads, the banks cannot tell.
-            run.replace_disk(node.name, DiskImage())
+        for name, image in images.items():  # With their old heads, the banks cannot tell.
+            run.replace_disk(name, image)
         run.expect_stall(8)
         assert run.get_active_names() == ["orchestrator"]
 
@@ -406,7 +460,7 @@ FENCING_MUTANTS = {
         "are alone",
     ),
     "a bank ignores its head": (
-        [Edit(f"{_VOTER}._has_every_record", "head is None or", "True or")],
+        [Edit(f"{_VOTER}._has_every_record", "return self._heads.is_rewinding", "return True")],
         lambda: test_restored_disks_form_no_stale_pair("old"),
         "without a confirmed record",
     ),

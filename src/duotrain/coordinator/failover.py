@@ -299,6 +299,8 @@ class Failover:
             terms.begin_term(number)
             self._apply_terms()
             work = self._sender.serve_standby(link, request)
+        elif ledger.record_count != own.record_count:
+            raise SessionError("This coordinator has confirmed a record since it sent its state.")
         else:
             try:
                 terms.follow_replica(number)

@@ -93,7 +93,8 @@ class TermMachine:
     def count_votes(self) -> None:
         """Call only while the two coordinators are not connected.
 
-        An elected coordinator that has lost its disk learns its term from the votes.
+        An elected coordinator that has lost its disk learns its term from the votes. One that has
+        lost the election stops being a candidate, because banks can lose their votes too.
         """
         min_number = self.term.number + (not self.term.is_candidate)
         for vote in set(self.votes.values()):
@@ -106,7 +107,7 @@ class TermMachine:
             return
         number, other_vote = self.term.number, Vote(self.term.number, 1 - self._replica_index)
         if self._has_majority(lambda vote: vote.term_number > number or vote == other_vote):
-            self.is_active = self.is_alone = self.is_elected = False
+            self.follow_replica(number)
 
     def _set_term(self, term: StoredTerm) -> None:
         if term != self.term:

@@ -15,6 +15,7 @@ from duotrain.ring.types import Words
 from duotrain.runtime.links import refuse_message
 
 RECONNECTION_DELAY_SECONDS = 0.05
+VOTE_RETRY_SECONDS = 0.5
 
 
 def _get_rank(role: CoordinatorRole) -> tuple[float, bool]:
@@ -49,7 +50,8 @@ class CoordinatorFinder:
     def list_loops(self) -> list[Awaitable[None]]:
         """Return the coroutines that must run beside `connect_active`."""
         addresses = () if self._server.standby is None else self._server.coordinators
-        return [self._watch_role(address) for address in addresses]
+        loops: list[Awaitable[None]] = [self._watch_role(address) for address in addresses]
+        return loops if self._update_vote is None else [*loops, self._retry_votes()]
 
     async def connect_active(self, hello: BaseMessage) -> Connection:
         """Return a connection that closes once the server's other coordinator has taken over."""
@@ -120,12 +122,21 @@ class CoordinatorFinder:
         if previous is not None and role.is_active and role.term_number != previous.term_number:
             for other_address in self._redial_events.keys() - {address}:
                 self._redial_events[other_address].set()
-        if self._update_vote is not None:
-            self._send_vote(self._update_vote(role))
+        self._send_vote(role)
         self._close_if_replaced()
         self._changes.notify()
 
-    def _send_vote(self, vote: Vote) -> None:
+    async def _retry_votes(self) -> None:
+        """A silo cannot vote while its disk is full, or until it has a head again."""
+        while True:
+            await asyncio.sleep(VOTE_RETRY_SECONDS)
+            for role in self._roles.values():
+                self._send_vote(role)
+
+    def _send_vote(self, role: CoordinatorRole) -> None:
+        if self._update_vote is None:
+            return
+        vote = self._update_vote(role)
         for connection, sent_vote in self._sent_votes.items():
             if vote != sent_vote:
                 self._sent_votes[connection] = vote

@@ -45,8 +45,12 @@ class Voter:
         return self._file.value
 
     def _has_every_record(self, role: CoordinatorRole) -> bool:
-        """A candidate cannot know that its disk is an old backup, but the silo's head shows it."""
+        """A candidate cannot know that its disk is an old backup, but the silo's head shows it.
+
+        After the setup, a silo without a head has lost its disk, and perhaps a vote with it.
+        """
         if (record_count := role.candidate_record_count) is None:
             return False
-        head = self._heads.head
-        return head is None or self._heads.is_rewinding or head.index < record_count
+        if (head := self._heads.head) is None:
+            return record_count <= 1
+        return self._heads.is_rewinding or head.index < record_count
