@@ -57,17 +57,17 @@ CONTROL_ROUTES = {
     Link(ORCHESTRATOR, HELPER): {
         **BETWEEN_COORDINATORS,
         **dict.fromkeys(["PeerHello", "Propose", "Begin", "ChainCommit", "Finish"], "new"),
-        **dict.fromkeys(["Close", "CopyHello"]),
+        **dict.fromkeys(["Close", "CopyHello", "ProbeLinks"]),
     },
     Link(HELPER, ORCHESTRATOR): {
         **BETWEEN_COORDINATORS,
-        **dict.fromkeys(["KnownReplicas", "Accept", "ChainAcknowledgement"], "new"),
+        **dict.fromkeys(["KnownReplicas", "Accept", "ChainAcknowledgement", "LinkReport"], "new"),
         **dict.fromkeys(["Failure", "WorkerWeights"]),
     },
     Link(ORCHESTRATOR, SILO): {
         **COORDINATOR_TO_SILO,
         **dict.fromkeys(["Announce", "Finish"], "new"),
-        **dict.fromkeys(["Close"]),
+        **dict.fromkeys(["Close", "Members"]),
     },
     Link(HELPER, SILO): COORDINATOR_TO_SILO,
     Link(ORCHESTRATOR, HELPER, is_worker=True): {"WorkerHello": "new"},
