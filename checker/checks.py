@@ -31,6 +31,7 @@ EVENT_FIELDS = {
     "refusal": {"reason"},
     "warning": {"reason"},
     "recovery": {"action", "detail"},
+    "membership": {"version", "excluded"},
 }
 
 
@@ -86,9 +87,17 @@ def check_reported_steps(history, limits):
                 yield f"record {index}, which {entry['node']} saw, was lost or changed"
 
 
+def is_sole_coordinator(history, name):
+    deployment = history.deployment
+    return deployment.list_coordinators(deployment.nodes[name].party) == [name]
+
+
 def check_durability(history, limits):
-    """A server that is down holds every reported step on disk, and serves only when current."""
-    for server in SERVERS:
+    """A server that is down holds every reported step on disk, and serves only when current.
+
+    A coordinator that another one can replace must hold the steps that it has reported itself.
+    """
+    for server in history.deployment.list_coordinators():
         starts = history.get_node_entries("start", server)
         replacements = [e["time"] for e in history.get_node_entries("state_replaced", server)]
         # A record begins anew on a replaced host, whose disk is empty.
@@ -105,7 +114,15 @@ def check_durability(history, limits):
                 yield f"{server} served at step {serving[0]['step']}, after step {reported_step}"
             replaced_at = max((t for t in replacements if t <= time), default=-math.inf)
             caught_up = history.find_state_events(server, ("training", "waiting"), replaced_at)
-            if caught_up and caught_up[0]["time"] < time and start["disk_step"] < reported_step:
+            if not is_sole_coordinator(history, server):
+                own_reports = (item for item in history.reports if item[1] == server)
+                steps = (step for t, _, step in own_reports if replaced_at < t < time)
+                caught_up += history.find_state_events(server, ("standby",), replaced_at)
+                reported_step = max(steps, default=0)
+            if (
+                any(event["time"] < time for event in caught_up)
+                and start["disk_step"] < reported_step
+            ):
                 yield (
                     f"{server} restarted at {time} with step {start['disk_step']} on disk, "
                     f"after step {reported_step} was reported"
@@ -229,7 +246,7 @@ def check_absences(history, limits):
         if len(steps) > 1:
             yield f"steps {steps[:5]} committed while {party} was absent from {start} to {end}"
         for outage in history.find_outages(start, end) if party in history.silos else []:
-            if outage.node in SERVERS and outage.cause == "restart":
+            if outage.cause == "restart" and is_sole_coordinator(history, outage.node):
                 commit_time = history.find_next_commit_time(outage.end)
                 is_awaited = not history.was_deferred_before(party, commit_time)
                 if is_awaited and start + skew < outage.end and commit_time < end - skew:
@@ -291,7 +308,10 @@ def check_states(history, limits):
 
 def check_late_parties(history, limits):
     """The orchestrator names a party that blocks training in time, and never a working silo."""
-    health = history.get_node_entries("health", "orchestrator")
+    names = history.deployment.list_coordinators("orchestrator")
+    health = [
+        e for e in history.entries["health"] if e["node"] in names and e["state"] != "standby"
+    ]
     times = sorted(history.commit_times.values())
     for party, start, end in history.find_absences():
         stall_start = max([start, *(time for time in times if time < end)])

@@ -4,6 +4,7 @@ import hashlib
 import json
 import re
 import tomllib
+from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import asdict, dataclass, field
 
@@ -29,6 +30,7 @@ class Options:
     steps: int = 600
     workers: int = 2
     replicas: int = 1
+    coordinators: int = 1
     base_port: int = 7400
     bind_host: str = ""
     settings: list = field(default_factory=list)
@@ -66,6 +68,9 @@ class Deployment:
         """The job's value, or the default of job-file.md."""
         default = min(max(2**21 // max(self.count_silo_parameters(), 1), 8), 50)
         return self.job["training"].get("checkpoint_interval", default)
+
+    def list_coordinators(self, *servers):
+        return [name for name, node in self.nodes.items() if node.role in (servers or SERVERS)]
 
     def get_host_nodes(self, host):
         nodes = [node for node in self.nodes.values() if node.host == host]
@@ -141,13 +146,13 @@ def is_below_minimums(job, row_count):
 
 
 def assign_nodes(options, silo_names, job):
-    """Returns the nodes and each server's addresses. Node i uses ports base + 2i and the next."""
-    nodes, addresses = [], {server: [] for server in SERVERS}
+    """Returns the nodes and the addresses by option. Node i uses ports base + 2i and the next."""
+    nodes, addresses = [], defaultdict(list)
 
-    def add_node(name, party, role, host, arguments):
+    def add_node(name, party, role, host, arguments, option_suffix=""):
         port = options.base_port + 2 * len(nodes)
         if party in SERVERS:
-            addresses[party].append(f"{host}:{port}")
+            addresses[party + option_suffix].append(f"{host}:{port}")
             arguments += ["--bind", f"{options.bind_host}:{port}"] if options.bind_host else []
         arguments += ["--identity", f"identities/{party}", "--metrics", str(port + 1)]
         nodes.append(Node(name, party, role, host, port + 1, [role, *arguments]))
@@ -158,6 +163,8 @@ def assign_nodes(options, silo_names, job):
         for index in range(options.workers):
             host = hosts[(index + 1) % len(hosts)]
             add_node(f"{server}-worker-{index}", server, "worker", host, ["--index", str(index)])
+        if options.coordinators > 1:
+            add_node(f"{server}.1", server, server, hosts[-1], ["--replica", "1"], "-standby")
     for index, silo in enumerate(silo_names):
         for replica in range(options.replicas):
             host = options.silo_hosts[(index + replica) % len(options.silo_hosts)]
@@ -196,6 +203,7 @@ def prepare_deployment(directory, options):
         "consortium",
         *(f"identities/{party}/certificate.pem" for party in parties),
         *(f"--{server}={server}={','.join(addresses[server])}" for server in SERVERS),
+        *(f"--{option}={addresses[option][0]}" for option in addresses.keys() - SERVERS),
     )
     batches = product.iterate_batches(directory / "job.toml", "--data-dir", directory / "data")
     content = {

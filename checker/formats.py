@@ -18,7 +18,7 @@ Name = Annotated[str, msgspec.Meta(pattern=r"^[\w./-]{1,80}$")]
 
 # The checksum, the job hash, the record hash, the keys and a 64-bit step.
 MAX_RUN_END_BYTES = 160
-FIXED_SIZES_BYTES = {"state.lock": (0,)}
+FIXED_SIZES_BYTES = {"state.lock": (0,), "standby.v1": (0,)}
 DATABASE_COLUMNS = {
     "records": ["record_index", "record", "record_hash", "committed_at", "is_confirmed"],
     "retention": ["prune_index"],
@@ -132,6 +132,9 @@ def find_format_errors(path, content):
             decode_run_end(content)
         elif path.name in CHECKED_FILE_TYPES:
             decode_checked(content, CHECKED_FILE_TYPES[path.name])
+        elif path.name == "term.v1":
+            _, term = decode_checked(content, tuple[Digest, bytes])
+            msgspec.msgpack.decode(term, type=tuple[int, bool])
         elif path.name == "module-fingerprint":
             if not FINGERPRINT_LINE.fullmatch(remove_checksum(content)):
                 yield "does not hold a fingerprint"

@@ -130,18 +130,14 @@ class History:
     def find_absences(self):
         """Yields (party, start, end) for each interval in which a party certainly cannot work."""
         for party in (*SERVERS, *self.silos):
-            node_intervals = [
-                [outage.certain for outage in self.outages if outage.node == name]
-                for name, node in self.deployment.nodes.items()
-                if node.party == party
-            ]
-            if party in SERVERS:  # A server needs all of its nodes, a silo any one replica.
-                intervals = [interval for group in node_intervals for interval in group]
-            else:
-                intervals = node_intervals[0]
-                for group in node_intervals[1:]:
-                    intervals = [(max(a, c), min(b, d)) for a, b in intervals for c, d in group]
-            yield from ((party, start, end) for start, end in intervals if start < end)
+            intervals_by_role = {}  # A party needs any one node of each of its roles.
+            for name, node in self.deployment.nodes.items():
+                if node.party == party:
+                    own = [outage.certain for outage in self.outages if outage.node == name]
+                    others = intervals_by_role.get(node.role, [(-math.inf, math.inf)])
+                    intervals = ((max(a, c), min(b, d)) for a, b in others for c, d in own)
+                    intervals_by_role[node.role] = [(a, b) for a, b in intervals if a < b]
+            yield from ((party, *item) for item in itertools.chain(*intervals_by_role.values()))
 
     def find_outages(self, start, end):
         return [outage for outage in self.outages if outage.start < end and outage.end > start]

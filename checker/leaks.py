@@ -30,11 +30,11 @@ TEXT_FILE = re.compile(
 )
 BINARY_FILE = re.compile(
     r"chain\.sqlite(-wal|-shm)?|(finished|deferred-plans|pending-nodes)\.v1|state\.lock"
-    r"|module-fingerprint"
+    r"|module-fingerprint|(term|standby)\.v1"
 )
 SILO_FILE = re.compile(
     r"(head|snapshot-[01]|table-digest|finished|deferred-plans)\.v1|state\.lock|cache"
-    r"|(profile|result)\.json|(release|own-metrics)\.v1"
+    r"|(profile|result)\.json|(release|own-metrics|orchestrator-vote|helper-vote)\.v1"
     r"|model(-before-rewind(-\d+){1,2})?\.safetensors|validation(-before-rewind)?\.jsonl"
 )
 

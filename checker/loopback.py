@@ -18,7 +18,9 @@ def draw_faults(deployment, seed, fault_count):
     """Returns (node name, action, seconds) triples. Half of them hit a coordinator."""
     generator, backed_up, faults = random.Random(seed), set(), []
     for _ in range(fault_count):
-        name = generator.choice(generator.choice([SERVERS, list(deployment.nodes)]))
+        name = generator.choice(
+            generator.choice([deployment.list_coordinators(), [*deployment.nodes]])
+        )
         action = generator.choice(ACTIONS)
         if action == "backup" or (action == "restore" and name not in backed_up):
             action = "backup"
@@ -28,13 +30,14 @@ def draw_faults(deployment, seed, fault_count):
 
 
 def get_committed_step(deployment):
-    """Returns the step that both coordinators serve, or -1."""
-    steps = []
-    for server in SERVERS:
-        health = product.read_health(deployment.nodes[server].metrics_port)
+    """Returns the step that both servers serve, or -1."""
+
+    def read_served_step(name):
+        health = product.read_health(deployment.nodes[name].metrics_port)
         is_serving = health and health["state"] in ("training", "waiting")
-        steps.append(health["committed_step"] if is_serving else -1)
-    return min(steps)
+        return health["committed_step"] if is_serving else -1
+
+    return min(max(map(read_served_step, deployment.list_coordinators(s))) for s in SERVERS)
 
 
 def run_loopback(deployment, directory, faults, timeout_seconds):
