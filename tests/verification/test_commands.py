@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from cluster_harness import create_table, create_workspace, run_cli, write_silos
+from cluster_harness import create_table, create_workspace, run_cli, write_job, write_silos
 from compatibility.archives import extract_run
 from duotrain import api
 from duotrain.cli.main import run_command
@@ -36,6 +36,19 @@ def workspace(trained_directory, tmp_path):
 def verify_distributed(workspace):
     paths = workspace.job_path, workspace.data_directory, workspace.run_directory
     return api.verify_distributed(*paths)
+
+
+def run_bank(workspace, has_consent):
+    """Return the error of a bank that refuses to verify."""
+    run = workspace.run_directory
+    process = run_cli(
+        *("silo", "--verify", "--job", workspace.job_path, "--consortium", run / "consortium.toml"),
+        *("--identity", run / "identities" / SILO, "--state-dir", run / SILO),
+        *("--data", workspace.data_directory / f"{SILO}.parquet"),
+        *["--allow-gradient-sharing"] * has_consent,
+    )
+    assert process.returncode == 2
+    return process.stderr.splitlines()[-1]
 
 
 def change_mean(path):
@@ -73,15 +86,15 @@ def test_bank_with_other_data_sends_no_term(workspace):
 def test_bank_needs_consent_and_a_model(workspace, has_consent, expected_text):
     run = workspace.run_directory
     (run / SILO / MODEL_FILE_NAME).unlink()
-    process = run_cli(
-        *("silo", "--verify", "--job", workspace.job_path, "--consortium", run / "consortium.toml"),
-        *("--identity", run / "identities" / SILO, "--state-dir", run / SILO),
-        *("--data", workspace.data_directory / f"{SILO}.parquet"),
-        *["--allow-gradient-sharing"] * has_consent,
-    )
-    assert process.returncode == 2
-    assert expected_text in process.stderr.splitlines()[-1]
+    assert expected_text in run_bank(workspace, has_consent)
     assert not (get_verification_directory(run / SILO) / "verification.json").exists()
+
+
+def test_bank_refuses_to_compute_the_model_of_a_trial_run(workspace):
+    write_job(
+        workspace.job_path, {"data": {"validation_fraction": 0.1}, "training": {"trial": True}}
+    )
+    assert "a trial run has no model to verify" in run_bank(workspace, has_consent=True)
 
 
 def test_early_stop_must_follow_from_the_replay(workspace):

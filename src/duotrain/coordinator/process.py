@@ -59,6 +59,7 @@ from duotrain.runtime.links import ExclusiveLink, open_endpoint
 from duotrain.runtime.mailbox import Mailboxes
 from duotrain.runtime.module_record import check_module_record
 from duotrain.runtime.options import NodeOptions
+from duotrain.training.continuation import create_seal
 from duotrain.training.model import SplitModel
 from duotrain.training.schedule import describe_last_model
 
@@ -432,8 +433,9 @@ class Coordinator:
             self._monitor.record_head(head.index)
         storage_key = self._options.identity.storage_key
         has_silo_weights = self._model.trains_silo_weights
+        seal = create_seal(self._model, b"", (), (x.name for x in self._options.consortium.silos))
         source = ReleaseSource(
-            self._ledger, storage_key, self._server_index, has_silo_weights, self._metrics
+            self._ledger, storage_key, self._server_index, has_silo_weights, self._metrics, seal
         )
         self._silos = silos = SiloRegistry(self._options, source, self._changes)
         self._shutdown.silos = silos

@@ -18,6 +18,7 @@ from duotrain.protocol import messages
 from duotrain.protocol.failures import ProtocolViolation
 from duotrain.protocol.sharing import EXPORT_PART_WORD_COUNT, get_half
 from duotrain.ring.types import Words
+from duotrain.training.sealed_state import NO_SEAL, Seal
 
 WINDOW_RECORD_COUNT = 8
 """The most records in flight to one silo, so a stalled silo holds a bounded amount of memory."""
@@ -37,7 +38,10 @@ class ReleaseSource:
         server_index: int,
         workers_send_sums: bool,
         metrics: MetricsStore,
+        seal: Seal = NO_SEAL,
     ) -> None:
+        """seal is that of the run's exports, without an attempt ID."""
+        self._seal = seal
         self.ledger = ledger
         self.metrics = metrics
         self.workers_send_sums = workers_send_sums
@@ -77,7 +81,11 @@ class ReleaseSource:
         seed = find_release_seed(self._storage_key, record, self._server_index)
         if seed is None:
             raise ProtocolViolation(f"record {index} does not name this server's release seed")
-        return messages.Release(record, seed.key, has_payload=False)
+        fingerprint = b""
+        if record.kind == "export":
+            seal = msgspec.structs.replace(self._seal, attempt_id=record.attempt)
+            fingerprint = seal.derive_seed(self._storage_key).get_fingerprint()
+        return messages.Release(record, seed.key, has_payload=False, seal_fingerprint=fingerprint)
 
 
 class SiloLink:

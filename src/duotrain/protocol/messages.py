@@ -14,7 +14,7 @@ from duotrain.commit.silo_head import SiloHead
 from duotrain.compatibility.positional_split import SplitHistory
 from duotrain.config.run_rules import SETUP_VERSION, SetupVersionNumber
 from duotrain.protocol.nodes import NodeId
-from duotrain.ring.prg import SEED_BYTES
+from duotrain.ring.prg import FINGERPRINT_BYTES, SEED_BYTES
 from duotrain.training.plan_history import PlanReport
 from duotrain.training.schedule import Kind
 from duotrain.training.sealed_state import StateOrigin
@@ -414,12 +414,14 @@ class Release(BaseMessage, frozen=True):
 
     Payload: this server's half of that, unless the silo can compute it or gets it from the workers.
     encrypted_metrics is this server's copy, if any, of the bank's OwnMetrics for a validation.
+    seal_fingerprint is that of the seed with which this server sealed an export's optimizer state.
     """
 
     record: Record
     mask_seed: SeedKey
     has_payload: bool
     encrypted_metrics: bytes = b""
+    seal_fingerprint: Annotated[bytes, msgspec.Meta(max_length=FINGERPRINT_BYTES)] = b""
 
 
 class OwnMetrics(BaseMessage, frozen=True):

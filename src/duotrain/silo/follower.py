@@ -24,7 +24,7 @@ from duotrain.nn.metrics import compute_metrics
 from duotrain.protocol import messages
 from duotrain.protocol.failures import ProtocolViolation
 from duotrain.protocol.release_policy import Ancestors, is_release
-from duotrain.protocol.sharing import draw_released_mask, get_computing_servers
+from duotrain.protocol.sharing import draw_released_mask
 from duotrain.ring.lazy_words import LazyWords, iterate_parts, slice_lazily
 from duotrain.ring.prg import Seed
 from duotrain.ring.types import WORD_BYTES, Words
@@ -35,7 +35,7 @@ from duotrain.silo.release_store import ReleaseStore, read_verified_result
 from duotrain.silo.released_sums import MaskedSum
 from duotrain.silo.snapshots import Snapshot, SnapshotStore
 from duotrain.silo.validation_log import ValidationLog
-from duotrain.training.continuation import create_seal
+from duotrain.training.continuation import create_export_seal
 from duotrain.training.model import SplitModel, Sum
 from duotrain.training.silo_state import SiloState
 
@@ -203,6 +203,7 @@ class SiloFollower:
                 LazyWords(
                     len(masked), lambda span: self.unmask_payload(masked[span], seeds, span.start)
                 ),
+                [release.seal_fingerprint for release in releases],
             )
         else:
             released = self._get_released(record, masked, seeds)
@@ -273,7 +274,7 @@ class SiloFollower:
             snapshot = Snapshot(self.record, self.setup_sum, checkpoint, self.heads.setup_hash)
             self._snapshots.start_write(snapshot)
 
-    def _apply_export(self, record: Record, released: LazyWords) -> None:
+    def _apply_export(self, record: Record, released: LazyWords, fingerprints: list[bytes]) -> None:
         """Only the chain's newest export is written, so no replay takes the files back."""
         if self._is_next_record(record):
             self.state.apply_export()
@@ -293,20 +294,21 @@ class SiloFollower:
             self.validations.move_entries_after(record.step)
         keeps_trained_model = is_protected and not record.step
         if not keeps_trained_model and not self.releases.has_outputs(record_hash):
-            self._write_outputs(record, released)
+            self._write_outputs(record, released, fingerprints)
         if self._is_next_record(record) or record.index == self.index:
             self.export_hash = record_hash
             if record.step == self._job.training.steps or self.state.has_stopped:
                 self._end_file.store(messages.RunEnded(record_hash, record.step, is_final=True))
 
-    def _write_outputs(self, record: Record, released: LazyWords) -> None:
+    def _write_outputs(
+        self, record: Record, released: LazyWords, fingerprints: list[bytes]
+    ) -> None:
         """An export of release 0.1.0 lacks the silo weights, so it needs this silo's own."""
         model = self._model
         silo_size = len(released) - self._exported_server_size
         weights, exported, seal = released[:silo_size], slice_lazily(released, silo_size), None
         if self._is_next_record(record) or record.index == self.index:
-            seed_hashes = [record.seed_hashes[index] for index in get_computing_servers(self._job)]
-            seal = create_seal(model, record.attempt, seed_hashes, self._silo_names)
+            seal = create_export_seal(model, record, self._silo_names, fingerprints)
         if self._is_next_record(record):
             self.state.check_step(record.step)
             logged_weights, weights = weights, self.state.export_weights()

@@ -7,7 +7,7 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
-from duotrain.commit.record import SERVER_NAMES
+from duotrain.commit.record import SERVER_NAMES, Record
 from duotrain.config.job import Job, SgdSpec
 from duotrain.errors import ConfigError
 from duotrain.model_file import (
@@ -21,6 +21,7 @@ from duotrain.mpc.plain import PlainEngine, run_immediately
 from duotrain.net.identity import has_identity, load_identity
 from duotrain.nn.added_categories import list_source_indexes
 from duotrain.nn.optimizers.server import WEIGHT_ROW_COUNT, StateScales
+from duotrain.protocol.sharing import get_computing_servers
 from duotrain.ring.lazy_words import LazyWords
 from duotrain.ring.prg import Seed
 from duotrain.ring.types import Floats, Words
@@ -50,10 +51,28 @@ class Continuation(NamedTuple):
 
 
 def create_seal(
-    model: SplitModel, attempt_id: bytes, seed_hashes: Sequence[bytes], silo_names: Iterable[str]
+    model: SplitModel,
+    attempt_id: bytes,
+    seed_hashes: Sequence[bytes],
+    silo_names: Iterable[str],
+    seed_fingerprints: Sequence[bytes] = (),
 ) -> Seal:
     """A job that trains silo weights needs no names: every bank has allowed gradient sharing."""
-    return Seal(attempt_id, tuple(seed_hashes), () if model.trains_silo_weights else (*silo_names,))
+    names = () if model.trains_silo_weights else (*silo_names,)
+    return Seal(attempt_id, tuple(seed_hashes), names, tuple(seed_fingerprints))
+
+
+def create_export_seal(
+    model: SplitModel, export: Record, silo_names: Iterable[str], fingerprints: Sequence[bytes] = ()
+) -> Seal:
+    """fingerprints has each server's `Release.seal_fingerprint`, or is empty."""
+    indexes = get_computing_servers(model.job)
+    seed_hashes = [export.seed_hashes[index] for index in indexes]
+    return create_seal(model, export.attempt, seed_hashes, silo_names, fingerprints[: len(indexes)])
+
+
+def decode_seal(state: TrainingState) -> Seal:
+    return msgspec.convert(state.header, _Header).seal
 
 
 def encode_training_state(

@@ -28,12 +28,14 @@ _Index = Annotated[int, msgspec.Meta(ge=0, le=MAX_PARAMETER_COUNT)]
 class Seal(msgspec.Struct, frozen=True):
     """An export's attempt ID, and the `Record.seed_hashes` of the servers that added a mask.
 
-    silo_names are the silos without which no run may use the state.
+    silo_names are the silos without which no run may use the state. seed_fingerprints are those
+    servers' commitments to `derive_seed`, so the state has only one opening.
     """
 
     attempt_id: bytes = b""
     seed_hashes: tuple[bytes, ...] = ()
     silo_names: tuple[str, ...] = ()
+    seed_fingerprints: tuple[bytes, ...] = ()
 
     def list_missing_names(self, silo_names: Collection[str]) -> list[str]:
         return [name for name in self.silo_names if name not in silo_names]

@@ -14,7 +14,12 @@ from duotrain.commit.silo_head import HeadSlot, read_current_slot
 from duotrain.concurrency import discard_futures, run_first, run_in_daemon_thread
 from duotrain.config.job_file import get_job_hash
 from duotrain.errors import ConfigError, DataError, HaltError, RangeError
-from duotrain.model_file import MODEL_FILE_NAME, compute_model_digest, resolve_run_rules
+from duotrain.model_file import (
+    CONTINUATION_FILE_NAME,
+    MODEL_FILE_NAME,
+    compute_model_digest,
+    resolve_run_rules,
+)
 from duotrain.monitoring.monitor import Monitor
 from duotrain.net.endpoint import Endpoint
 from duotrain.net.errors import ConnectionClosed
@@ -39,6 +44,7 @@ from duotrain.verification.result import (
     read_result,
     write_result,
 )
+from duotrain.verification.sealed_states import SealedStates, WrongSeedError
 from duotrain.verification.session import RunEndedError, Session
 from duotrain.verification.snapshots import SnapshotStore
 from duotrain.verification.tags import AlteredSumError
@@ -106,9 +112,7 @@ class VerifyingBank:
 
     def _load_result(self) -> VerificationResult:
         """A stored `passed` stands. After `failed`, which stays on disk, the replay runs again."""
-        path = self._training_directory / MODEL_FILE_NAME
-        with translate_os_errors(path):
-            file_hash = hashlib.sha256(path.read_bytes()).hexdigest()
+        directory, warm_start = self._training_directory, self._options.job.model.warm_start
         self._result = result = VerificationResult(
             "incomplete",
             UNFINISHED_REASON,
@@ -120,7 +124,9 @@ class VerifyingBank:
             self._head.record_hash.hex(),
             self._head.step,
             compute_model_digest(self._outputs.model.tensors),
-            file_hash,
+            _compute_file_hash(directory / MODEL_FILE_NAME),
+            continuation_file_hash=_compute_file_hash(directory / CONTINUATION_FILE_NAME),
+            warm_start_file_hash=_compute_file_hash(Path(warm_start)) if warm_start else "",
         )
         stored = read_result(self._training_directory)
         if stored is not None and stored.state == "passed" and stored.has_same_subject(result):
@@ -161,7 +167,7 @@ class VerifyingBank:
             steps = self._snapshots.list_steps()
             has_result = self._result.state != "incomplete"
             task = asyncio.create_task(
-                session.serve_connections(endpoint, steps, has_result, replay.seal)
+                session.serve_connections(endpoint, steps, has_result, replay.sealed_states.seals)
             )
             try:
                 with contextlib.suppress(ConnectionClosed):
@@ -179,28 +185,33 @@ class VerifyingBank:
 
     async def _run_attempt(self, replay: Replay, session: Session, snapshot_step: int) -> None:
         self._monitor.set_state("training")
-        has_bad_tag = False
+        has_deviation = False
         try:
             replayed = await run_in_daemon_thread(
                 lambda: replay.run_attempt(session, snapshot_step)
             )
         except AlteredSumError as error:
-            has_bad_tag = True
+            has_deviation = True
             reason = f"{error} after step {session.completed_step}, so a server has altered it"
             self._store_result(state="failed", reason=reason)
+        except WrongSeedError as error:
+            has_deviation = True
+            self._store_result(state="failed", reason=str(error))
         except RangeError:
             reason = f"the replay exceeds a fixed-point limit after step {session.completed_step}"
             self._store_result(state="failed", reason=reason)
         else:
-            self._store_comparison(replayed)
-        session.broadcast(messages.ResultStored(has_bad_tag))
-        if has_bad_tag:
+            difference = self._outputs.describe_difference(replayed) or await run_in_daemon_thread(
+                lambda: replay.describe_continuation_difference(session, replayed)
+            )
+            self._store_comparison(replayed, difference)
+        session.broadcast(messages.ResultStored(has_deviation))
+        if has_deviation:
             raise RunEndedError(self._options.identity.name, self._result.reason)
         self._monitor.set_state("finishing")
         await session.wait_for_end()
 
-    def _store_comparison(self, replayed: Outputs) -> None:
-        difference = self._outputs.describe_difference(replayed)
+    def _store_comparison(self, replayed: Outputs, difference: str | None) -> None:
         self._store_result(
             state="failed" if difference else "passed",
             reason=difference or "",
@@ -217,7 +228,7 @@ class VerifyingBank:
             )
         job = resolve_run_rules(options.job, get_setup_version(chain.setup))
         data = SiloData(job, *self._data_paths, self._training_directory / CACHE_DIRECTORY_NAME)
-        state = SiloState(create_central_model(job))
+        state = SiloState(model := create_central_model(job))
         if state.module_refusal:
             raise ConfigError(state.module_refusal)
         digests = data.scan_files().content_digest, state.warm_start_digest
@@ -237,14 +248,23 @@ class VerifyingBank:
             options.state_directory,
             self._process_count,
             self._report_step,
-            state.origin.seal if state.origin else None,
+            SealedStates(model, state.origin, chain, self._training_directory),
         )
 
     def _report_step(self, step: int) -> None:
         self._loop.call_soon_threadsafe(self._monitor.record_commit, step)
 
 
+def _compute_file_hash(path: Path) -> str:
+    """Return the hexadecimal SHA-256, or "" if the file does not exist."""
+    with translate_os_errors(path), contextlib.suppress(FileNotFoundError), path.open("rb") as file:
+        return hashlib.file_digest(file, "sha256").hexdigest()
+    return ""
+
+
 def _read_head(options: NodeOptions, training_directory: Path) -> HeadSlot:
+    if options.job.training.trial:
+        raise ConfigError("a trial run has no model to verify; verify another run")
     slot = read_current_slot(training_directory)
     if slot is None or not (training_directory / MODEL_FILE_NAME).exists():
         raise ConfigError(

@@ -19,11 +19,12 @@ PART_RECORD_COUNT = 1024
 
 
 class Chain(NamedTuple):
-    """The setup record, each step's row count per silo, and the last step's record kinds."""
+    """The setup record, each step's row count per silo, and the last step's kinds and export."""
 
     setup: Record
     plans: list[tuple[int, ...]]
     last_kinds: Sequence[str] = ()
+    export: Record | None = None
 
 
 def read_encoded_records(state_directory: Path) -> list[bytes]:
@@ -60,15 +61,17 @@ async def _request_chain(endpoint: Endpoint, server: Server, head: SiloHead) -> 
 async def _receive_chain(connection: Connection, expected_hash: bytes) -> Chain | None:
     plans: list[tuple[int, ...]] = []
     last_kinds: list[str] = []
+    export = None
     while isinstance(part := (await connection.receive())[0], ChainPart) and part.records:
         for encoded in part.records:
             if hash_encoded_record(encoded) != expected_hash:
                 return None
             record = decode_record(encoded)
             if record.kind == "setup":
-                return Chain(record, plans[::-1], last_kinds[::-1])
+                return Chain(record, plans[::-1], last_kinds[::-1], export)
             if not plans:
                 last_kinds.append(record.kind)
+                export = export or (record if record.kind == "export" else None)
             if record.kind == "step":
                 plans.append(record.row_counts)
             expected_hash = record.parent_hash

@@ -11,7 +11,7 @@ import msgspec
 from duotrain.protocol import messages
 from duotrain.protocol.messages import BaseMessage
 from duotrain.ring.prg import SEED_BYTES
-from duotrain.training.sealed_state import Seal
+from duotrain.training.sealed_state import NO_SEAL, Seal
 
 Key = Annotated[bytes, msgspec.Meta(min_length=SEED_BYTES, max_length=SEED_BYTES)]
 Count = Annotated[int, msgspec.Meta(ge=0, lt=2**40)]
@@ -29,6 +29,13 @@ class ChainPart(BaseMessage, frozen=True):
     records: list[bytes]
 
 
+class Seals(msgspec.Struct, frozen=True):
+    """Of the optimizer state that a continued run starts from, and of the run's last export."""
+
+    initial: Seal = NO_SEAL
+    final: Seal = NO_SEAL
+
+
 class SessionHello(BaseMessage, frozen=True):
     """A bank's hello. Both servers get the same nonce, and each its own pad_seed."""
 
@@ -37,8 +44,7 @@ class SessionHello(BaseMessage, frozen=True):
     head_hash: bytes
     snapshot_steps: list[Count]
     has_result: bool
-    seal: Seal | None = None
-    """That of the warm-start file, in a continued run."""
+    seals: Seals = Seals()
 
 
 class ServerHello(BaseMessage, frozen=True):
@@ -56,8 +62,9 @@ class AttemptStart(BaseMessage, frozen=True):
 
     key: Key
     snapshot_step: Count
-    unsealing_seed: Key | None = None
-    """Sent only if every bank has presented the same seal."""
+    initial_seed: Key | None = None
+    final_seed: Key | None = None
+    """This server's seeds of the `Seals`, only if every bank has presented the same."""
 
 
 class TermHalf(BaseMessage, frozen=True):
@@ -80,9 +87,9 @@ class TotalHalf(BaseMessage, frozen=True):
 
 
 class ResultStored(BaseMessage, frozen=True):
-    """Bank to servers: it needs no further sum. With has_bad_tag, it also sends no further term."""
+    """Bank to servers: it needs no further sum. After a wrong tag or seed, it sends no term."""
 
-    has_bad_tag: bool = False
+    has_detected_deviation: bool = False
 
 
 VerificationMessage = (

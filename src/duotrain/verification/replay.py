@@ -11,6 +11,7 @@ from duotrain.config.job import Job
 from duotrain.config.job_file import get_job_hash
 from duotrain.inspection.formatting import format_names
 from duotrain.model_file import (
+    CONTINUATION_FILE_NAME,
     MODEL_FILE_NAME,
     Model,
     compute_model_digest,
@@ -21,10 +22,10 @@ from duotrain.mpc.plain import run_immediately
 from duotrain.reference import MAX_THREAD_COUNT, CentralRun, RemoteSilos, follow_schedule
 from duotrain.resources import get_core_count
 from duotrain.training.row_pool import RowPool, choose_process_count
-from duotrain.training.sealed_state import Seal
 from duotrain.training.silo_data import SiloData
 from duotrain.verification.chain import Chain
 from duotrain.verification.comparison import find_differing_columns
+from duotrain.verification.sealed_states import SealedStates
 from duotrain.verification.session import Session
 from duotrain.verification.snapshots import SnapshotStore
 
@@ -74,15 +75,16 @@ class Replay:
     directory: Path
     process_count: int | None
     on_step: Callable[[int], None]
-    seal: Seal | None = None
+    sealed_states: SealedStates
 
     def run_attempt(self, session: Session, snapshot_step: int) -> Outputs:
         """Replay the chain from the snapshot. This blocks, so call it in a thread."""
+        self.sealed_states.check_seeds(session.initial_seeds, session.final_seeds)
         names = [entry.name for entry in self.chain.setup.roster if entry.name != self.silo_name]
         with contextlib.ExitStack() as resources:
             thread_count = min(self.process_count or MAX_THREAD_COUNT, get_core_count())
             executor = resources.enter_context(ThreadPoolExecutor(thread_count))
-            remote_silos = RemoteSilos(names, session.add_terms, session.unsealing_seeds)
+            remote_silos = RemoteSilos(names, session.add_terms, session.initial_seeds)
             run = CentralRun(self.job, {self.silo_name: self.data}, executor, remote_silos)
             if process_count := self._choose_process_count(run):
                 run.row_pool = RowPool(run.model, process_count)
@@ -103,6 +105,16 @@ class Replay:
             )
         run.write_outputs(self.directory, last_step)
         return read_outputs(self.directory, run.silo_state.has_stopped)
+
+    def describe_continuation_difference(self, session: Session, replayed: Outputs) -> str | None:
+        """A server can alter the exported state, and so the next run's model, but not this one."""
+        states = self.sealed_states
+        if states.final_model is None:
+            return None
+        difference = Outputs(states.final_model, {}, False).describe_difference(replayed)
+        if not difference and not states.has_replayed_state(self.directory, session.final_seeds):
+            difference = "the optimizer state differs from the replay's"
+        return difference and f"in {CONTINUATION_FILE_NAME}, {difference}"
 
     def _choose_process_count(self, run: CentralRun) -> int:
         names = [entry.name for entry in self.chain.setup.roster]

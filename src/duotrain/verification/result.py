@@ -33,6 +33,9 @@ class VerificationResult(msgspec.Struct, frozen=True, forbid_unknown_fields=True
         model_file_hash: The SHA-256 of that file, which also covers the column statistics.
         replay_digest: Of the replay's weights. Empty unless the replay has ended.
         validation: The replay's final metrics.
+        continuation_file_hash: The SHA-256 of the bank's continuation file, which `state` also
+            covers. Empty if the bank has none.
+        warm_start_file_hash: The SHA-256 of the file that the run started from, if any.
     """
 
     state: State
@@ -48,10 +51,12 @@ class VerificationResult(msgspec.Struct, frozen=True, forbid_unknown_fields=True
     model_file_hash: str
     replay_digest: str = ""
     validation: dict[str, Any] = {}
+    continuation_file_hash: str = ""
+    warm_start_file_hash: str = ""
 
     def has_same_subject(self, other: "VerificationResult") -> bool:
-        """Return whether both results are one bank's, for one head and one model file."""
-        names = "silo_name", "head_hash", "model_file_hash"
+        """Return whether both results are one bank's, for one head and the same output files."""
+        names = "silo_name", "head_hash", "model_file_hash", "continuation_file_hash"
         return all(getattr(self, name) == getattr(other, name) for name in names)
 
 

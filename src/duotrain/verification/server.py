@@ -1,6 +1,7 @@
 """A server's process in a verification run. It stores nothing, and only reads its training log."""
 
 import asyncio
+import contextlib
 import functools
 import statistics
 from pathlib import Path
@@ -140,11 +141,11 @@ class VerifyingServer:
             case messages.SessionsReady(attempt_id), False:
                 self._peer_attempt_id = attempt_id
                 self._update_attempt()
-            case messages.ResultStored(has_bad_tag=False), True:
+            case messages.ResultStored(has_detected_deviation=False), True:
                 self._names_with_result.add(name)
                 self._update_attempt()
             case messages.ResultStored(), True:
-                self._end_run(f"{name} received a sum that does not match its tag")
+                self._end_run(f"{name} received a wrong sum or seed; see its result")
             case Finish(), False:
                 self._uninformed_names.discard(name)
                 self._end_run(message.reason and quote_claim(name, message.reason))
@@ -177,21 +178,23 @@ class VerifyingServer:
         if attempt_id == self._peer_attempt_id:
             try:
                 self._attempt = ServerAttempt(
-                    attempt_id, banks, peer, self._find_unsealing_seed(banks)
+                    attempt_id, banks, peer, self._find_unsealing_seeds(banks)
                 )
             except HaltError as error:
                 self._end_run(str(error))
 
-    def _find_unsealing_seed(self, banks: dict[str, Connection]) -> Seed | None:
+    def _find_unsealing_seeds(self, banks: dict[str, Connection]) -> list[Seed | None]:
         """One bank alone must not obtain the seed of another run's state."""
-        seal, *others = {connection.hello.seal for connection in banks.values()}
+        seals, *others = {connection.hello.seals for connection in banks.values()}
         if others:
             raise HaltError("the banks have different warm-start files; give each the run's file")
-        if seal is None or not self._options.job.training.is_continuation:
-            return None
-        storage_key = self._options.identity.storage_key
-        seed: Seed | None = seal.find_unsealing_seed(storage_key, self._server_index, banks)
-        return seed
+        arguments = self._options.identity.storage_key, self._server_index, banks
+        initial_seed = final_seed = None
+        if self._options.job.training.is_continuation:
+            initial_seed = seals.initial.find_unsealing_seed(*arguments)
+        with contextlib.suppress(HaltError):  # Only a bank with a continuation file needs it.
+            final_seed = seals.final.find_unsealing_seed(*arguments)
+        return [initial_seed, final_seed]
 
     def _end_run(self, reason: str | None) -> None:
         """Tell every connected party. The first call's reason counts."""

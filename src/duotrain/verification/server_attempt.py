@@ -1,6 +1,6 @@
 """A server's side of one attempt: it adds up its half of every sum, one sum after the other."""
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 
 from duotrain.net.connection import Connection
@@ -27,7 +27,7 @@ class ServerAttempt:
         attempt_id: bytes,
         banks: Mapping[str, Connection],
         peer: Connection,
-        unsealing_seed: Seed | None = None,
+        unsealing_seeds: Sequence[Seed | None],
     ) -> None:
         self.id = attempt_id
         self.banks = banks
@@ -37,9 +37,8 @@ class ServerAttempt:
         self._sum_index = 0
         self._sum: _OpenSum | None = None
         snapshot_steps = set.intersection(*({0, *hello.snapshot_steps} for hello in hellos))
-        start = messages.AttemptStart(
-            Seed.generate().key, max(snapshot_steps), unsealing_seed.key if unsealing_seed else None
-        )
+        keys = (seed.key if seed else None for seed in unsealing_seeds)
+        start = messages.AttemptStart(Seed.generate().key, max(snapshot_steps), *keys)
         for connection in banks.values():
             connection.send(start)
 

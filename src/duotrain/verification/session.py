@@ -14,7 +14,6 @@ from duotrain.net.errors import ConnectionClosed
 from duotrain.protocol.messages import Finish, Ping, Pong
 from duotrain.ring.prg import SEED_BYTES, Seed
 from duotrain.ring.types import Words
-from duotrain.training.sealed_state import Seal
 from duotrain.verification import messages
 from duotrain.verification.tags import TaggedSum, derive_attempt_key
 
@@ -41,7 +40,8 @@ class Session:
     ) -> None:
         self.connections: dict[str, Connection] = {}
         self.completed_step = 0
-        self.unsealing_seeds: list[Seed] = []
+        self.initial_seeds: list[Seed] = []
+        self.final_seeds: list[Seed] = []
         self._on_connect = on_connect
         self._servers = consortium.servers
         self._silo_index = [silo.name for silo in consortium.silos].index(silo_name)
@@ -59,7 +59,7 @@ class Session:
         endpoint: Endpoint,
         snapshot_steps: list[int],
         has_result: bool,
-        seal: Seal | None = None,
+        seals: messages.Seals,
     ) -> None:
         """Run until either connection ends. The session's other methods then raise the cause."""
         nonce = secrets.token_bytes(SEED_BYTES)
@@ -67,7 +67,7 @@ class Session:
         async def serve_connection(index: int, server: Server) -> None:
             seed = self._pad_seeds[index].key
             hello = messages.SessionHello(
-                nonce, seed, self._head_hash, snapshot_steps, has_result, seal
+                nonce, seed, self._head_hash, snapshot_steps, has_result, seals
             )
             connection = await endpoint.connect(server.address, server.name, hello)
             self.connections[server.name] = connection
@@ -104,7 +104,8 @@ class Session:
         if step != starts[1].snapshot_step or step not in (0, *snapshot_steps):
             raise HaltError("a server chose a snapshot that this bank lacks; verify again")
         self._attempt_key = derive_attempt_key([start.key for start in starts], self._head_hash)
-        self.unsealing_seeds = [Seed(key) for start in starts if (key := start.unsealing_seed)]
+        self.initial_seeds = [Seed(key) for start in starts if (key := start.initial_seed)]
+        self.final_seeds = [Seed(key) for start in starts if (key := start.final_seed)]
         return step
 
     def broadcast(self, message: messages.ResultStored) -> None:
