@@ -72,3 +72,21 @@ Of the 328 tampering cases that corrupt a payload or alter, add or move a task's
 
 The first signed results could not be read back for any job with validation: decoding turned the metrics' integer counts into floats, so the signed JSON changed.
 The main job has no validation, and hid it. The metrics now keep their JSON types.
+
+## Independent review of the tags
+
+A reviewer who had not written them derived the bound again, and found the construction sound. For an error E in the words and D in the tag, a bank accepts if
+(A E) C = D. The pads hide A and C completely. A E is zero with probability at most 2^-64, and otherwise each of C's 64 columns matches with probability at most 1/2.
+
+| Attack | Why it fails |
+|---|---|
+| Errors only in the highest bits | They reach the bound and do not exceed it: the products are then those of bit matrices |
+| A replayed sum, or a server's repeated key | The other server's key is new in each attempt, and the seed also has the sum's index, name, step and length |
+| Other keys, heads or plans for a group of banks | Each group expects the tag pads of all banks under its own key, and those of the other group were never sent |
+| A removed bank | The same, for that bank's tag pad. No sum has a term per row, so a server cannot remove rows |
+| Pads of a subset, or twice | A server sends one sum of all banks' pads per index, and closes the sessions with the attempt |
+| Another snapshot for a group | A bank needs the same step from both servers |
+
+The stated bound was too strong in one respect. The banks share the keys, so a server can try an error at every other bank and then use one that passed. One given bank
+of n thus accepts with probability up to n * 2^-63. Each rejected try leaves a `failed`, so 2^-63 holds for a pass of all banks. The threat model now says that.
+The review's other finding was outside the tags: [the sealed optimizer state](bugs/unauthenticated-sealed-state.md).

@@ -66,6 +66,30 @@ def test_other_sums_are_rejected():
             sums[0].decode_total(altered)
 
 
+def test_banks_with_different_keys_accept_no_sum():
+    """A server gives the last bank another key, and offers each group its own terms or all."""
+    terms, pad_seeds = create_terms(300), [create_seed("pad")] * 2
+    sums = [TaggedSum(create_seed(i // 2), 300, i, SILO_COUNT) for i in range(SILO_COUNT)]
+    uploads = [
+        np.concatenate([half + draw_pad_sum(pad_seeds[:1], 0, len(half)) for half in halves])
+        for halves in map(TaggedSum.encode_term, sums, terms, [pad_seeds] * 3, [0] * 3)
+    ]
+    for group in uploads, uploads[:2], uploads[2:]:
+        for item in sums:
+            with pytest.raises(AlteredSumError):
+                item.decode_total([np.sum(group, axis=0)])
+
+
+@pytest.mark.parametrize("size", [300, 215_001])
+def test_tag_is_the_product_modulo_2_to_the_64(size):
+    """A kernel that dropped high bits would still be linear, and so pass every honest sum."""
+    item, words = TaggedSum(create_seed(), size, 0, 1), create_terms(size)[0]
+    row_keys, column_keys = item._row_keys, item._column_keys
+    matrix = np.pad(words, (0, row_keys.shape[1] * item._column_count - size))
+    expected = (row_keys @ matrix.reshape(-1, item._column_count)).ravel() @ column_keys
+    np.testing.assert_array_equal(item._compute_tag(words), expected)
+
+
 def test_short_tags_meet_the_bound_for_the_worst_error(monkeypatch):
     """The highest bit passes each of the two products with probability 2**-3."""
     monkeypatch.setattr(tags, "TAG_WORD_COUNT", 3)
