@@ -14,8 +14,10 @@ from duotrain import api
 from duotrain.agent.settings import Member
 from duotrain.agent.statements import Approval, Assignment, sign_statement
 from duotrain.agent.store import StatementStore
+from duotrain.commit.files import LOCK_FILE_NAME
 from duotrain.errors import ConfigError
 from duotrain.net.identity import rotate_certificate
+from evidence_harness import audit_through_files
 
 pytestmark = pytest.mark.cluster
 
@@ -63,6 +65,15 @@ def test_sweep_trains_concurrently_and_is_verified(agents, tmp_path):
     agents.wait_for_run(BETA, verification_id.strip(), "finished")
     result = json.loads(Path(runs[0].state_dir, "verification", "verification.json").read_text())
     assert result["result"]["state"] == "passed"
+    directories = {
+        name: [
+            path.parent
+            for path in agents.get_run_files(name, run_ids[0]).path.glob(f"*/{LOCK_FILE_NAME}")
+        ]
+        for name in (*SERVERS, ALPHA, BETA)
+    }
+    options = "--model", Path(runs[0].state_dir, "model.safetensors")
+    assert audit_through_files(directories, agents.consortium_path, *options)["is_verified"]
 
     lines = run_cli("runs", "--state-dir", agents.get_state_directory(BETA), "--json").stdout
     assert [json.loads(line)["id"] for line in lines.splitlines()][1:4] == run_ids
@@ -187,7 +198,8 @@ def test_amendments_rewind_a_run_and_fetch_a_lost_model(agents):
         agents.stop_agent(name, signal.SIGTERM)
         agents.replace_disk(name)
     agents.start_agents()
-    assert f"--to {'0' * 64} --count 1" in agents.wait_for_run("north", run_id, "failed").reason
+    rewind_options = f"--to {'0' * 64} --count 1"
+    agents.wait_for_run("north", run_id, "failed", lambda run: rewind_options in run.reason)
     agents.wait_for_run("south", run_id, "failed")
     agents.amend_run(run_id, rewind_hash="0" * 64, rewind_count=1, release_step=5)
     expected_digest = agents.compute_reference_digest(agents.directory / "job.toml", steps=5)
@@ -229,3 +241,22 @@ def test_second_month(agents, tmp_path):
     for name in ALPHA, GAMMA:
         assert agents.wait_for_run(name, second_id, "finished").model_digest == expected_digest
     assert [run.id for run in api.list_runs(agents.get_state_directory(GAMMA))] == [second_id]
+
+
+def test_continued_run_and_evaluation_without_consent(agents, tmp_path):
+    agents.start_agents()
+    (first_id,) = agents.submit_job({"training": {"steps": 4}})
+    model = {"warm_start": agents.wait_for_run(ALPHA, first_id, "finished").model_digest}
+    (second_id,) = agents.submit_job({"model": model, "training": {"step_offset": 4, "steps": 3}})
+    write_job(tmp_path / "central.toml", {"training": {"steps": 7}})
+    digest = agents.wait_for_run(ALPHA, second_id, "finished").model_digest
+    assert digest == agents.compute_reference_digest(tmp_path / "central.toml")
+    write_silos(tmp_path / "all", create_table(600, seed=2), (250, 50, 300))
+    for name in ALPHA, BETA:
+        agents.wait_for_run(name, second_id, "finished")
+        agents.stop_agent(name, signal.SIGTERM)
+        agents.write_policy(name, "february", allow_gradient_sharing=False)
+        agents.start_agent(name)
+    changes = {"data": {"validation_fraction": 1}, "training": {"steps": 0}}
+    (third_id,) = agents.submit_job(changes | {"model": {"warm_start": digest}}, "february")
+    assert agents.wait_for_run(ALPHA, third_id, "finished").model_digest == digest
