@@ -8,6 +8,7 @@ import pytest
 
 from duotrain.commit.record import SERVER_NAMES
 from duotrain.launcher.verification import VerificationLauncher
+from duotrain.model_file import CONTINUATION_FILE_NAME
 from privacy import checks
 from privacy.capture import Capture, create_cluster_options
 from privacy.jobs import ROW_COUNTS, create_job_workspace
@@ -45,6 +46,9 @@ def list_findings(capture, server_name, plaintext):
 
 def capture_verification(workspace, *modifications):
     workspace.run_cluster()
+    if modifications:  # With zero streams, no bank could open the sealed state.
+        for path in workspace.run_directory.glob(f"*/{CONTINUATION_FILE_NAME}"):
+            path.unlink()
     prefix = create_cluster_options(workspace, *modifications)["command_prefix"]
     paths = workspace.job_path, workspace.data_directory, workspace.run_directory
     results = VerificationLauncher(*paths, prefix).run()

@@ -22,6 +22,7 @@ from duotrain.config.run_rules import RunRules
 from duotrain.errors import HaltError
 from duotrain.nn.metrics import compute_metrics
 from duotrain.protocol import messages
+from duotrain.protocol.export_seal import create_export_seal
 from duotrain.protocol.failures import ProtocolViolation
 from duotrain.protocol.release_policy import Ancestors, is_release
 from duotrain.protocol.sharing import draw_released_mask
@@ -35,7 +36,6 @@ from duotrain.silo.release_store import ReleaseStore, read_verified_result
 from duotrain.silo.released_sums import MaskedSum
 from duotrain.silo.snapshots import Snapshot, SnapshotStore
 from duotrain.silo.validation_log import ValidationLog
-from duotrain.training.continuation import create_export_seal
 from duotrain.training.model import SplitModel, Sum
 from duotrain.training.silo_state import SiloState
 

@@ -7,7 +7,7 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
-from duotrain.commit.record import SERVER_NAMES, Record
+from duotrain.commit.record import SERVER_NAMES
 from duotrain.config.job import Job, SgdSpec
 from duotrain.errors import ConfigError
 from duotrain.model_file import (
@@ -21,7 +21,6 @@ from duotrain.mpc.plain import PlainEngine, run_immediately
 from duotrain.net.identity import has_identity, load_identity
 from duotrain.nn.added_categories import list_source_indexes
 from duotrain.nn.optimizers.server import WEIGHT_ROW_COUNT, StateScales
-from duotrain.protocol.sharing import get_computing_servers
 from duotrain.ring.lazy_words import LazyWords
 from duotrain.ring.prg import Seed
 from duotrain.ring.types import Floats, Words
@@ -60,15 +59,6 @@ def create_seal(
     """A job that trains silo weights needs no names: every bank has allowed gradient sharing."""
     names = () if model.trains_silo_weights else (*silo_names,)
     return Seal(attempt_id, tuple(seed_hashes), names, tuple(seed_fingerprints))
-
-
-def create_export_seal(
-    model: SplitModel, export: Record, silo_names: Iterable[str], fingerprints: Sequence[bytes] = ()
-) -> Seal:
-    """fingerprints has each server's `Release.seal_fingerprint`, or is empty."""
-    indexes = get_computing_servers(model.job)
-    seed_hashes = [export.seed_hashes[index] for index in indexes]
-    return create_seal(model, export.attempt, seed_hashes, silo_names, fingerprints[: len(indexes)])
 
 
 def decode_seal(state: TrainingState) -> Seal:

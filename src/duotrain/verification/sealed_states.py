@@ -12,8 +12,9 @@ import numpy as np
 from duotrain.errors import HaltError
 from duotrain.model_file import CONTINUATION_FILE_NAME, read_model, read_training_state
 from duotrain.nn.optimizers.server import WEIGHT_ROW_COUNT
+from duotrain.protocol.export_seal import create_export_seal
 from duotrain.ring.prg import Seed
-from duotrain.training.continuation import create_export_seal, decode_seal
+from duotrain.training.continuation import decode_seal
 from duotrain.training.model import SplitModel
 from duotrain.training.sealed_state import NO_SEAL, Seal, StateOrigin, seal_slots
 from duotrain.verification.chain import Chain

@@ -1,0 +1,18 @@
+"""The seal of an export's optimizer state, as a silo derives it from the record."""
+
+from collections.abc import Iterable, Sequence
+
+from duotrain.commit.record import Record
+from duotrain.protocol.sharing import get_computing_servers
+from duotrain.training.continuation import create_seal
+from duotrain.training.model import SplitModel
+from duotrain.training.sealed_state import Seal
+
+
+def create_export_seal(
+    model: SplitModel, export: Record, silo_names: Iterable[str], fingerprints: Sequence[bytes] = ()
+) -> Seal:
+    """fingerprints has each server's `Release.seal_fingerprint`, or is empty."""
+    indexes = get_computing_servers(model.job)
+    seed_hashes = [export.seed_hashes[index] for index in indexes]
+    return create_seal(model, export.attempt, seed_hashes, silo_names, fingerprints[: len(indexes)])
