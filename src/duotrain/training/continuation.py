@@ -50,10 +50,19 @@ class Continuation(NamedTuple):
 
 
 def create_seal(
-    model: SplitModel, attempt_id: bytes, seed_hashes: Sequence[bytes], silo_names: Iterable[str]
+    model: SplitModel,
+    attempt_id: bytes,
+    seed_hashes: Sequence[bytes],
+    silo_names: Iterable[str],
+    seed_fingerprints: Sequence[bytes] = (),
 ) -> Seal:
     """A job that trains silo weights needs no names: every bank has allowed gradient sharing."""
-    return Seal(attempt_id, tuple(seed_hashes), () if model.trains_silo_weights else (*silo_names,))
+    names = () if model.trains_silo_weights else (*silo_names,)
+    return Seal(attempt_id, tuple(seed_hashes), names, tuple(seed_fingerprints))
+
+
+def decode_seal(state: TrainingState) -> Seal:
+    return msgspec.convert(state.header, _Header).seal
 
 
 def encode_training_state(
