@@ -205,12 +205,12 @@ fills only as fast as the uplink exceeds the training's need.
 ### The cost of a pause, and of `defer`
 
 The falling rate above came from the load. One run of 6 banks and 2 workers per server alternated 6 s windows with and without a 2 s pause, on the same busy machine.
-The rate was between 80 and 330 in either kind of window, and followed the time that the processes waited for a core. No window had an abort.
+The rate was between 70 and 330, and followed the time that the processes waited for a core. No window had an abort.
 
-| 18 windows each | Steps per minute | CPU time per step, s | Wait for a core per step, s | Longest gap, s |
+| 20 windows each | Steps per minute | CPU time per step, s | Wait for a core per step, s | Longest gap, s |
 |---|---|---|---|---|
-| No pause | 178 | 0.97 | 1.91 | 1.28 |
-| A pause | 169 | 0.95 | 2.04 | 1.24 |
+| No pause | 169 | 0.96 | 2.09 | 1.28 |
+| A pause | 161 | 0.95 | 2.23 | 1.24 |
 
 The simulation has no CPU time. With Adam and 2.5 ms per message, 6 s windows had these steps per minute:
 
