@@ -195,4 +195,5 @@ def _answer_request() -> None:
 
 
 if __name__ == "__main__":
-    _answer_request()
+    with contextlib.suppress(BrokenPipeError):  # The agent was killed.
+        _answer_request()
