@@ -55,6 +55,8 @@ All 16 runs finished, with the reference's digest at both banks.
 - `Supervisor` gives up after five transient failures, which suits `local`. Under agents, ten seconds of a full disk would have cost a manual approval by every party.
 
 An independent check later found [faults](bugs/agent-faults.md) and [misuses of statements](bugs/agent-statements.md) that this design had missed.
+After their fixes, two consortia with a standby and a bank's replica took 60 faults during 52 submissions: kills, stops, pauses, reloads, a lost link to the helper's agent, and old or empty disks.
+No submission was lost. The 23 approved runs finished, with the reference's digest at every bank machine that still had the result, and the other 29 started no node.
 
 ## Limits
 
