@@ -88,3 +88,38 @@ def test_invalid_id_column_writes_no_file(model_directory, tmp_path, id_columns,
     with pytest.raises(DuotrainError, match=message):
         predict_table(model_directory, tmp_path, table, id_columns, "csv")
     assert [path.name for path in tmp_path.iterdir()] == ["in.parquet"]
+
+
+def write_parts(directory, *id_arrays):
+    directory.mkdir()
+    for index, ids in enumerate(id_arrays):
+        pyarrow.parquet.write_table(TABLE.append_column("id", ids), directory / f"{index}.parquet")
+    return directory
+
+
+@pytest.mark.parametrize(
+    ("first_ids", "ids", "expected"),
+    [
+        (pa.array([1, 2, 3]), pa.array(["007"] * 3), "007"),
+        (pa.array([1, 2, 3], pa.float32()), pa.array([123456789.0] * 3), "123456789"),
+        (pa.nulls(3), pa.array([12345678901.0, None, 12345678901.0]), "12345678901"),
+        (pa.array([1, 2, 3]), pa.array([b"=A1"] * 3, pa.binary(3)), "'=A1"),
+    ],
+)
+def test_part_file_with_another_type_changes_no_id(
+    model_directory, tmp_path, first_ids, ids, expected
+):
+    data_path = write_parts(tmp_path / "parts", first_ids, ids)
+    api.predict_file(model_directory, data_path, tmp_path / "out.csv", id_columns="id")
+    rows = list(csv.DictReader((tmp_path / "out.csv").read_text().splitlines()))
+    assert (len(rows), rows[-1]["id"]) == (6, expected)
+    with pytest.raises(DuotrainError, match="one type in all part files"):
+        api.predict_file(model_directory, data_path, tmp_path / "out.parquet", id_columns="id")
+
+
+def test_parquet_output_accepts_parts_whose_values_fit_the_first_type(model_directory, tmp_path):
+    id_arrays = pa.array([1, 2, 3]), pa.array([4, 5, 6], pa.int8()), pa.nulls(3)
+    data_path = write_parts(tmp_path / "parts", *id_arrays)
+    api.predict_file(model_directory, data_path, tmp_path / "out.parquet", id_columns="id")
+    ids = pyarrow.parquet.read_table(tmp_path / "out.parquet")["id"]
+    assert ids.to_pylist() == [1, 2, 3, 4, 5, 6, None, None, None]

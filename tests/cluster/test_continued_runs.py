@@ -41,6 +41,12 @@ def get_paths(workspace):
 def test_continued_run_has_the_digest_of_the_uninterrupted_run(tmp_path, name):
     job = merge_jobs(JOBS[name], {"model": DIVIDED_LAYERS} if name == "adam" else {})
     first = stop_cluster(tmp_path, job)
+    if name == "plaintext":  # `local` must not publish a bank's damaged file.
+        paths = [first.run_directory / x / "continuation.safetensors" for x in ("", "bank-000")]
+        content = paths[0].read_bytes()
+        paths[1].write_bytes(content[:-8])
+        first.run_cluster(stop_step=STOP_STEP)
+        assert [path.read_bytes() for path in paths] == [content] * 2
     second = create_next_workspace(first, job, first.run_directory / "bank-001")
     result = second.run_cluster(worker_count=1 + (name == "adam"))
     assert result["model_digest"] == first.compute_reference_digest()

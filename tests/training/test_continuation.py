@@ -193,6 +193,13 @@ def test_evaluation_refuses_the_rows_of_any_earlier_run(tmp_path, name):
         train_centrally(create_evaluation_workspace(evaluation, job, fraction=0.5))
 
 
+def test_added_value_does_not_hide_the_rows_of_training_from_an_evaluation(tmp_path):
+    first = stop_centrally(tmp_path, JOBS["private"])
+    job = merge_jobs(JOBS["private"], {"data": {"categorical": MORE_CHANNELS}})
+    with pytest.raises(ConfigError, match="was trained on these data files"):
+        train_centrally(create_evaluation_workspace(first, job))
+
+
 def test_bank_metrics_match_scikit_learn_and_omit_rows_without_an_incumbent_score(tmp_path):
     first = stop_centrally(tmp_path, {})
     table = create_table(400, seed=1)

@@ -39,7 +39,7 @@ class InputSummary(msgspec.Struct, frozen=True):
         )
         row_hash = 0
         if count_fingerprints(job):
-            inputs = values[: len(job.data.input_names)]
+            inputs = values[_list_hashed_columns(job)]
             row_hash = extend_row_hash(self.row_hash, self.row_count, inputs)
         totals = self.weight_totals
         if job.data.weight:
@@ -48,6 +48,16 @@ class InputSummary(msgspec.Struct, frozen=True):
                 job, weights if is_held_out is None else weights[~is_held_out]
             )
         return InputSummary(populated_columns, row_hash, self.row_count + values.shape[1], totals)
+
+
+def _list_hashed_columns(job: Job) -> list[int]:
+    """Omit listed columns, whose indexes change with an added value, unless no other exists."""
+    names, specs = job.data.input_names, job.data.categorical
+    indexes = list(range(len(names)))
+    if not job.get_rules().hashes_holdout:
+        return indexes
+    listed_names = {name for name, spec in specs.items() if spec.values}
+    return [index for index in indexes if names[index] not in listed_names] or indexes
 
 
 def get_null_values(job: Job) -> dict[str, int]:

@@ -1,8 +1,9 @@
 """Writes `predict`'s output as CSV or Parquet."""
 
 import contextlib
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
+from typing import IO
 
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -16,23 +17,24 @@ from duotrain.output_file import open_output
 # A spreadsheet evaluates such a cell even if it is quoted. A sign before only the characters of
 # numbers, phone numbers and Base64 cannot call a function.
 _FORMULA_PATTERN = r"^(\s*[=@]|\s*[+-][\w +/=.,-]*[^\w +/=.,-])"
+_BINARY_TYPE_TESTS = pa.types.is_binary, pa.types.is_large_binary, pa.types.is_fixed_size_binary
+
+_WriteTable = Callable[[pa.Table], None]
 
 
 def write_tables(path: Path, tables: Iterable[pa.Table]) -> int:
-    """Replace `path` with all rows, in the first table's types, and return their count."""
+    """Replace `path` with all rows, and return their count. Part files' types may differ."""
     is_parquet = path.suffix.lower() in PARQUET_SUFFIXES
     if not is_parquet and path.suffix.lower() != ".csv":
         raise ConfigError(f"cannot write scores to {path}; end its name in .csv or .parquet")
-    create_writer = pyarrow.parquet.ParquetWriter if is_parquet else pyarrow.csv.CSVWriter
-    row_count = 0
+    open_writer, row_count = _open_parquet if is_parquet else _open_csv, 0
     with open_output(path) as file, contextlib.ExitStack() as stack:
         for table in tables:
             try:
+                schema = pa.schema([_get_output_field(field) for field in table.schema])
                 if not row_count:
-                    schema = pa.schema([_get_output_field(field) for field in table.schema])
-                    writer = stack.enter_context(create_writer(file, schema))
-                converted = table.cast(schema)
-                writer.write_table(converted if is_parquet else _escape_formulas(converted))
+                    write_table = stack.enter_context(open_writer(file, schema))
+                write_table(table.cast(schema))
             except (pa.ArrowInvalid, pa.ArrowNotImplementedError, pa.ArrowTypeError) as error:
                 remedy = "give it one type in all part files" if is_parquet else "write .parquet"
                 raise DataError(
@@ -42,19 +44,51 @@ def write_tables(path: Path, tables: Iterable[pa.Table]) -> int:
     return row_count
 
 
+@contextlib.contextmanager
+def _open_parquet(file: IO[bytes], schema: pa.Schema) -> Iterator[_WriteTable]:
+    def write_table(table: pa.Table) -> None:
+        for source, target in zip(table.schema.types, schema.types, strict=True):
+            if not _is_exact_cast(source, target):
+                raise pa.ArrowTypeError(f"it has the types {target} and {source}")
+        writer.write_table(table.cast(schema))
+
+    with pyarrow.parquet.ParquetWriter(file, schema) as writer:
+        yield write_table
+
+
+def _is_exact_cast(source: pa.DataType, target: pa.DataType) -> bool:
+    """Arrow's other casts accept "007" as 7, and round a float64 to float32."""
+    both_types = {source, target}
+    return (
+        source in (target, pa.null())
+        or all(map(pa.types.is_integer, both_types))
+        or both_types == {pa.string(), pa.large_string()}
+    )
+
+
+@contextlib.contextmanager
+def _open_csv(file: IO[bytes], schema: pa.Schema) -> Iterator[_WriteTable]:
+    def write_table(table: pa.Table) -> None:
+        formatted = pa.table(list(map(_format_column, table.columns)), table.column_names)
+        pyarrow.csv.write_csv(formatted, file, pyarrow.csv.WriteOptions(include_header=False))
+
+    pyarrow.csv.write_csv(schema.empty_table(), file)
+    yield write_table
+
+
 def _get_output_field(field: pa.Field) -> pa.Field:
     if pa.types.is_string_view(field.type):
         return field.with_type(pa.string())
     return field.with_type(field.type.value_type) if pa.types.is_dictionary(field.type) else field
 
 
-def _escape_formulas(table: pa.Table) -> pa.Table:
-    """Put an apostrophe before each text that a spreadsheet would run."""
-    text_types = pa.string(), pa.large_string(), pa.binary(), pa.large_binary()
-    columns = [
-        pc.replace_substring_regex(column, _FORMULA_PATTERN, r"'\1")
-        if column.type in text_types
-        else column
-        for column in table.columns
-    ]
-    return pa.table(columns, schema=table.schema)
+def _format_column(column: pa.ChunkedArray) -> pa.ChunkedArray:
+    """Put an apostrophe before each formula, and write whole numbers without an exponent."""
+    if pa.types.is_floating(column.type):  # pandas stores an integer column with nulls as floats.
+        with contextlib.suppress(pa.ArrowInvalid):
+            return column.cast(pa.int64())
+    if any(has_type(column.type) for has_type in _BINARY_TYPE_TESTS):
+        column = column.cast(pa.large_string())
+    if column.type in (pa.string(), pa.large_string()):
+        return pc.replace_substring_regex(column, _FORMULA_PATTERN, r"'\1")
+    return column

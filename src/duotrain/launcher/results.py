@@ -64,10 +64,13 @@ def collect_result(
     export_hash = entries[-1].record_hash if entries else b""
     is_new_export = final_step >= first_step  # Then outputs without a release file are stale.
     for group in replica_names:
+        stores = {name: ReleaseStore(run.path / name) for name in group}
         names = [
             name
-            for name in group
-            if not is_new_export or ReleaseStore(run.path / name).has_outputs(export_hash)
+            for name, store in stores.items()
+            if (
+                store.has_outputs(export_hash) if is_new_export else store.has_intact_continuation()
+            )
         ]
         silo_results = {name: read_verified_result(run.path / name, export_hash) for name in names}
         current_names = [name for name in names if silo_results[name].get("steps") == final_step]

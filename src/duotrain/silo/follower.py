@@ -111,7 +111,7 @@ class SiloFollower:
             return b""
         is_head = head.record_hash == run_end.record_hash
         result = read_verified_result(self._state_directory, run_end.record_hash) if is_head else {}
-        is_intact = result.get("steps") == run_end.step
+        is_intact = result.get("steps") == run_end.step and self.releases.has_intact_continuation()
         return run_end.record_hash if is_intact else b""
 
     @property

@@ -1,6 +1,7 @@
 """A silo's durable memory of the released model, and the verification of its output files."""
 
 import contextlib
+import hashlib
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
@@ -15,6 +16,7 @@ from duotrain.config.job_file import get_job_hash
 from duotrain.config.run_table import RunId
 from duotrain.errors import ConfigError
 from duotrain.model_file import (
+    CONTINUATION_FILE_NAME,
     MODEL_FILE_NAME,
     Model,
     compute_model_digest,
@@ -34,7 +36,7 @@ class _Content(msgspec.Struct, frozen=True):
     """The output files were written from the record export_hash, and result.json has result.
 
     validation_count is the number of validations before the newest export. job_hash and run_hash
-    form a RunId.
+    form a RunId. continuation_hash is empty if the export has no continuation file.
     """
 
     release: ModelRelease | None = None
@@ -43,6 +45,7 @@ class _Content(msgspec.Struct, frozen=True):
     validation_count: int = 0
     job_hash: bytes = b""
     run_hash: bytes = b""
+    continuation_hash: bytes = b""
 
 
 class ReleaseStore:
@@ -103,8 +106,16 @@ class ReleaseStore:
 
     def has_outputs(self, export_hash: bytes) -> bool:
         """Return whether the output files are intact, and were written from that record."""
-        is_same_export = self._content.export_hash == export_hash
-        return is_same_export and bool(read_verified_result(self._state_directory, export_hash))
+        return (
+            self._content.export_hash == export_hash
+            and bool(read_verified_result(self._state_directory, export_hash))
+            and self.has_intact_continuation()
+        )
+
+    def has_intact_continuation(self) -> bool:
+        """Return whether the export's continuation file, if it has one, is as it was written."""
+        expected_hash = self._content.continuation_hash
+        return not expected_hash or _hash_continuation(self._state_directory) == expected_hash
 
     def has_unconfirmed_categories(self) -> bool:
         """Return whether the model file may have another category version than its run.
@@ -126,8 +137,11 @@ class ReleaseStore:
             if old_model.step >= model.step and not _is_same_model(old_model, model):
                 _copy_model(directory, old_model.step)
         yield
-        result = msgspec.json.encode(read_result(directory))
-        self._store_fields(export_hash=export_hash, result=result)
+        self._store_fields(
+            export_hash=export_hash,
+            result=msgspec.json.encode(read_result(directory)),
+            continuation_hash=_hash_continuation(directory),
+        )
 
     def write_trial_result(self, export_hash: bytes, step: int, metrics: dict[str, float]) -> None:
         """A trial run's only output is a result file without a digest."""
@@ -146,6 +160,12 @@ class ReleaseStore:
         self._set_fields(**fields)
         self._is_dirty |= not (self._state_directory / RELEASE_FILE_NAME).exists()
         self.write_changes()
+
+
+def _hash_continuation(directory: Path) -> bytes:
+    with contextlib.suppress(OSError), (directory / CONTINUATION_FILE_NAME).open("rb") as file:
+        return hashlib.file_digest(file, "sha256").digest()
+    return b""
 
 
 def _is_same_model(first_model: Model, second_model: Model) -> bool:
