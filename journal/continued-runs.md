@@ -91,3 +91,16 @@ test now builds that case.
 | A verification run's banks compute the whole state, and have no server key | The servers send the seal's seed, only if every bank presents the same seal. One bank's request could name another run's export |
 | The state was one msgpack blob with a hand-written length | Two int64 tensors, with a header and a digest in the metadata |
 | Runs of earlier releases | Their exports keep two rows, so they have no continuation file |
+
+## Independent tests
+
+Six steps, then six continued steps with one changed setting, on 64 rows, against one PyTorch optimizer that keeps its state.
+The figure is the largest error over the largest change of the continued steps.
+
+| Change | Without ReLU (SGD, Adam) | With ReLU (SGD, Adam, AdamW) |
+|---|---|---|
+| `lr`, `weight_decay`, `eps`, `nesterov`, `pos_weight`, the scales, `max_grad_norm` of 0.3 or 1 | SGD below 1e-3, Adam up to 5.6e-3 | SGD below 1e-3, Adam up to 7e-2 |
+| A new `max_grad_norm = 0.01`, which clamps the state | 0.73 to 0.86 | 0.76 to 0.89 |
+
+At this batch size, 34 of the 242 pairs of jobs were refused because one needs the wide arithmetic. The cause of the larger errors
+with ReLU was not isolated; most of them came with a finer unit, which shrinks small velocities.

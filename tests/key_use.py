@@ -12,6 +12,7 @@ from duotrain.ring.prg import SEED_BYTES, Seed, Stream
 UNMASKING_FUNCTIONS = (
     "CoordinatorAttempt._read_share",
     "RowTasks._receive_weights",
+    "StateOrigin.unseal_slots",
 )
 """The only functions that may repeat a server's mask. None opens a value under it."""
 

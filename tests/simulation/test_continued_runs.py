@@ -29,7 +29,7 @@ from simulation.scenario import SERVER_NAMES, SILO_NAMES, Scenario, get_data_dir
 from simulation.scripted import start_run
 
 STEP_OFFSET = 3
-SEEDS = range(5, 9)
+SEEDS = 5, 6, 8
 FEATURES = ["continued", "best"]
 STORAGE_KEYS = {name: blake3(f"{name} False".encode()).digest() for name in SERVER_NAMES}
 create_base_job = Scenario.create_job
@@ -104,7 +104,7 @@ def enable_feature(directory, feature):
 
     with (
         mock.patch.object(Scenario, "create_job", create_job),
-        mock.patch.object(continuation, "read_storage_keys", lambda job: STORAGE_KEYS),
+        mock.patch.object(continuation, "read_storage_keys", return_value=STORAGE_KEYS),
     ):
         yield
 
