@@ -6,6 +6,8 @@ tests/tampering/test_verification.py audits the results of real verification run
 import dataclasses
 import hashlib
 import json
+import os
+import re
 import shutil
 from pathlib import Path
 
@@ -16,8 +18,13 @@ import pytest
 
 from cluster_harness import run_cli
 from compatibility.archives import FIXTURE_DIRECTORY, RUNS, extract_archive
+from duotrain.audit.signing import SIGNATURE_PURPOSE
+from duotrain.commit.chain import create_entry
+from duotrain.commit.evidence_file import compute_node_hash, encode_evidence, read_evidence_file
+from duotrain.commit.record import decode_record, encode_record
 from duotrain.commit.silo_head import read_current_slot
 from duotrain.config.consortium import Silo, load_consortium, write_consortium
+from duotrain.config.run_table import RunTable
 from duotrain.model_file import MODEL_FILE_NAME, read_model, save_model
 from duotrain.net.identity import (
     encrypt_identity,
@@ -26,6 +33,7 @@ from duotrain.net.identity import (
     rotate_certificate,
 )
 from duotrain.net.passphrase import PASSPHRASE_VARIABLE
+from duotrain.net.signatures import sign_message
 from duotrain.nn.module_fingerprint import list_factories
 from duotrain.verification.result import VerificationResult, write_result
 
@@ -329,3 +337,113 @@ def test_report_concludes_only_what_the_evidence_shows(run, invoke):
         False,
         [2, 2, 0],
     )
+
+
+def write_edited_evidence(name, output_path, edit):
+    """Write what a party signs after it has changed its own evidence."""
+    (node,) = read_evidence_file(Path(f"{name}.json"))
+    edit(node)
+    credential = load_identity(RUN / "identities" / name).credentials[0]
+    node.signatures = [sign_message(credential, SIGNATURE_PURPOSE, compute_node_hash(node))]
+    Path(output_path).write_bytes(encode_evidence([node]))
+    return output_path
+
+
+def read_answers(invoke, state_directory, paths, *options):
+    arguments = [item for path in paths for item in ("--with", path)]
+    assert invoke("report", state_directory, *arguments, *options).exit_status == 0
+    return re.findall(r">(Yes|No|Not shown)</span>", Path("report.html").read_text())
+
+
+@pytest.mark.parametrize("key", ["job_hash", "setup_hash", "run_id"])
+def test_server_cannot_name_another_job_or_run(run, key):
+    run.store_results()
+    paths = run.write_files()
+    write_edited_evidence("orchestrator", paths[0], lambda x: x.statement.update({key: "00"}))
+    for arguments in paths, paths[:1]:
+        result = run.read_audit(*arguments, *TRUST_OPTIONS)
+        assert (result["checks"], result["is_verified"]) == ({"agreement"}, False)
+
+
+def test_evidence_of_another_run_than_the_consortium_file_fails(run):
+    run.store_results()
+    paths, consortium = run.write_files(), load_consortium(CONSORTIUM_PATH)
+    write_consortium(CONSORTIUM_PATH, msgspec.structs.replace(consortium, run=RunTable("next")))
+    for arguments in paths, paths[2:]:
+        assert run.read_audit(*arguments, *TRUST_OPTIONS)["checks"] == {"agreement"}
+
+
+def test_earlier_release_is_not_the_newest_model(run, invoke):
+    run.store_results()
+    paths = run.write_files()
+
+    def append_records(node):
+        entries = node.chain.entries
+        for kind in "step", "export":
+            template = next(x for x in reversed(entries) if x.header.kind == kind)
+            record = msgspec.structs.replace(
+                decode_record(template.encoded),
+                index=len(entries),
+                step=entries[-1].header.step + (kind == "step"),
+                parent_hash=entries[-1].record_hash,
+                attempt=os.urandom(16),
+                seed_hashes=tuple(os.urandom(len(x)) for x in template.header.seed_hashes),
+            )
+            entries.append(create_entry(encode_record(record), 0.0))
+        node.chain = node.chain._replace(confirmed_count=len(entries))
+
+    paths = [write_edited_evidence("helper", "later.json", append_records), *paths[2:]]
+    result = run.read_audit(*paths, *TRUST_OPTIONS)
+    assert (result["checks"], result["is_verified"]) == (set(), False)
+    result = run.read_audit(*paths, *TRUST_OPTIONS, "--model", MODEL_PATH)
+    assert (result["checks"], result["matches_model_file"]) == ({"model"}, False)
+
+
+def test_verification_names_its_warm_start_and_verifies_no_evaluated_model(run, invoke):
+    run.store_results(warm_start_file_hash="ab" * 32)
+    assert "ab" * 32 in invoke("audit", "--run-dir", RUN, "--require-verification").stdout
+    assert read_answers(invoke, RUN / BANK, [])[0] == "Yes"
+    assert "ab" * 32 in Path("report.html").read_text()
+    run.store_results(warm_start_file_hash="ab" * 32, step=0)
+    result = run.read_audit("--run-dir", RUN)
+    assert (result["checks"], result["is_verified"]) == (set(), False)
+
+
+def test_report_needs_the_whole_log_of_each_server(run, invoke):
+    def truncate_chain(node):
+        node.chain = node.chain._replace(entries=node.chain.entries[:2], confirmed_count=2)
+        node.is_running, node.collected_at = True, 1.0
+
+    paths = run.write_files()
+    assert read_answers(invoke, RUN / BANK, paths[:2])[2] == "Yes"
+    stale_path = write_edited_evidence("helper", "stale.json", truncate_chain)
+    assert read_answers(invoke, RUN / BANK, [paths[0], stale_path])[2] == "Not shown"
+
+    def rename_directory(node):
+        node.directory_id, node.fingerprints = "other", node.fingerprints[:0]
+
+    second_path = write_edited_evidence("orchestrator", "second.json", rename_directory)
+    worker_path = write_edited_evidence(
+        "helper", "worker.json", lambda x: vars(x).update(chain=None)
+    )
+    assert read_answers(invoke, RUN / BANK, [paths[0], second_path, worker_path])[2] == "Not shown"
+
+
+def test_report_confirms_nothing_from_unsigned_evidence(run, invoke):
+    def remove_signatures(node):
+        del node["signatures"], node["statement"]["certificates"]
+
+    paths = run.write_files()[1:]
+    for path in paths:
+        edit_node(path, remove_signatures)
+    answers = read_answers(invoke, RUN / "orchestrator", paths, "--model", MODEL_PATH)
+    assert answers == ["Not shown"] * 4
+
+
+def test_model_file_must_keep_the_fingerprint_of_its_modules(invoke, tmp_path):
+    extract_archive("d26514a/module", tmp_path)
+    model = read_model(MODEL_PATH)
+    for fingerprint, expected_status in (model.module_fingerprint, 0), ("", 2):
+        path = Path("copy.safetensors")
+        save_model(path, dataclasses.replace(model, module_fingerprint=fingerprint))
+        assert invoke("audit", RUN / BANK, "--model", path).exit_status == expected_status

@@ -19,6 +19,7 @@ from duotrain.training import programs
 from duotrain.training.model import Sum
 from duotrain.training.plain_rows import create_central_model
 from duotrain.verification import messages
+from duotrain.verification.bank import UNFINISHED_REASON
 from duotrain.verification.result import get_verification_directory, read_signed_result
 from duotrain.verification.tags import TaggedSum
 from fault_injection.hooks import wrap_function
@@ -175,7 +176,9 @@ def test_false_end_leaves_the_result_incomplete_and_a_rerun_passes(get_runner, t
         # The first exit can end the attempt before the other bank gets the message. It then waits.
         banks = [cluster.processes[name] for name in cluster.runner.silo_names]
         cluster.wait_until(lambda: any(x.exitcode == EXIT_FINAL_FAILURE for x in banks), "exit")
+        assert {bank.exitcode for bank in banks} <= {None, EXIT_FINAL_FAILURE}
     assert [result.state for result in cluster.list_results()] == ["incomplete"] * 2
+    assert any(result.reason != UNFINISHED_REASON for result in cluster.list_results())
     assert audit_cluster(trained) == ({"verification"}, False)
     assert verify_cluster(trained) == ["passed"] * 2
     assert audit_cluster(trained) == (set(), True)

@@ -25,6 +25,7 @@ class ModelSummary(msgspec.Struct, frozen=True):
         scoring_digest: Also covers the job and the column statistics, whatever the file's format.
         file_hash: The SHA-256 of the bank's model file.
         export_hash: The record that the file was written from. Empty if the bank stored none.
+        module_fingerprint: Binds the code of the model's `torch` layers. Empty if it has none.
         onnx_hash: The SHA-256 of the model's ONNX export. Empty if it was not built.
     """
 
@@ -35,6 +36,7 @@ class ModelSummary(msgspec.Struct, frozen=True):
     file_hash: str
     export_hash: str
     onnx_hash: str = ""
+    module_fingerprint: str = ""
 
 
 class ModelReader:
@@ -58,7 +60,9 @@ class ModelReader:
             self._onnx_hashes[scoring_digest] = self._compute_onnx_hash(path)
         hashes = digest, scoring_digest, file_hash, export_hash.hex()
         onnx_hash = self._onnx_hashes.get(scoring_digest, "")
-        return ModelSummary(model.job.name, model.step, *hashes, onnx_hash)
+        return ModelSummary(
+            model.job.name, model.step, *hashes, onnx_hash, model.module_fingerprint
+        )
 
     def _compute_onnx_hash(self, path: Path) -> str:
         try:
@@ -107,7 +111,9 @@ def describe_mismatch(path: Path, summaries: Sequence[ModelSummary]) -> str | No
     else:
         model = read_model(path)
         if compute_scoring_digest(model) == expected.scoring_digest:
-            return None
+            if any(model.module_fingerprint == x.module_fingerprint for x in summaries):
+                return None
+            return f"{path} has the released weights, but the fingerprint of other module code"
         digest = compute_model_digest(model.tensors)
         cause = "has the released weights, but another job, step or column statistics"
     if digest != expected.digest:

@@ -1,8 +1,10 @@
 """The whole audit of a run: its logs, who signed them, its model and the model's verification."""
 
 import contextlib
+from collections import Counter
 from collections.abc import Collection, Iterator, Sequence
 from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 
@@ -28,31 +30,48 @@ _NO_MODEL_MESSAGE = (
 )
 
 
+class _RunName(NamedTuple):
+    """The identifiers that `source` gives for its run."""
+
+    source: str
+    job_hash: str
+    setup_hash: str
+    run_id: str | None
+
+
 class PartyAudit(msgspec.Struct):
-    """`sources` is empty if the audit has no evidence of the party."""
+    """`sources` is empty if the audit has no evidence of the party.
+
+    `record_count` is that of a server's longest log in authenticated evidence.
+    """
 
     name: str
     role: Role | None
     sources: list[Source]
     verification: BankState | None
+    record_count: int
 
 
 class RunAudit(AuditResult):
     """Hashes are hexadecimal, and empty if no evidence names them.
 
     Attributes:
-        model: The newest model that a record of the run released.
+        model: The newest model that a bank holds from a record of the run.
+        is_model_authenticated: A state directory or a pinned key vouches for `model`.
         matches_model_file: None unless a file was given.
         is_verified: The audit passes, and every bank has signed `passed` for `model`.
+        warm_start_file_hashes: Of the files that the banks' verifications start from.
     """
 
     job_hash: str = ""
     run_id: str | None = None
     setup_hash: str = ""
     model: ModelSummary | None = None
+    is_model_authenticated: bool = False
     matches_model_file: bool | None = None
     is_verified: bool = False
     unverified_reason: str = ""
+    warm_start_file_hashes: list[str] = msgspec.field(default_factory=list)
     parties: list[PartyAudit] = msgspec.field(default_factory=list)
 
     def add_findings(self, findings: Sequence[Finding]) -> None:
@@ -81,22 +100,29 @@ def audit_run(
     verification = check_verification(nodes, bank_names, consortium, chains)
     audit = RunAudit(**msgspec.structs.asdict(audit_evidence(evidence)))
     audit.parties = _list_parties(nodes, bank_names, consortium, verification.states)
-    if named := [node.statement for node in nodes if node.statement.job_hash]:
-        audit.job_hash, audit.run_id = named[0].job_hash, named[0].run_id
-        audit.setup_hash = max((statement.setup_hash for statement in named), key=bool)
+    run_names = [name for node in nodes for name in _list_run_names(node)]
+    audit.job_hash = next((x.job_hash for x in run_names if x.job_hash), "")
+    audit.setup_hash = next((x.setup_hash for x in run_names if x.setup_hash), "")
+    audit.run_id = next((x.run_id for x in run_names if x.run_id), None)
 
-    findings = [*_check_sources(nodes, consortium_path is not None), *_check_runs(nodes)]
+    findings = [*_check_sources(nodes, consortium_path is not None)]
+    if not any(finding.check in ("agreement", "silo_head") for finding in audit.findings):
+        findings += _check_runs(run_names, consortium if consortium_path else None)
     findings += _check_models(holders)
     # Where a trusted node has a model, no other node may name the model or its ONNX export.
-    summaries = [model for node, model in holders if node.is_trusted] or [x for _, x in holders]
-    summaries = _select_newest_models(summaries)
+    trusted_summaries = [model for node, model in holders if node.is_trusted]
+    summaries = _select_newest_models(trusted_summaries or [model for _, model in holders])
+    audit.is_model_authenticated = bool(trusted_summaries)
     if summaries:
         audit.model = msgspec.structs.replace(summaries[0], onnx_hash="")
+    later_release = _describe_later_release(evidence, audit.model)
     if model_path is not None:
         mismatch = describe_mismatch(model_path, summaries) if summaries else _NO_MODEL_MESSAGE
+        mismatch = later_release or mismatch
         audit.matches_model_file = mismatch is None
         findings += [Finding("model", mismatch)] if mismatch else []
-    audit.unverified_reason = verification.unverified_reason
+    audit.unverified_reason = verification.unverified_reason or later_release or ""
+    audit.warm_start_file_hashes = verification.warm_start_file_hashes
     trusted_nodes = [node for node in nodes if node.is_trusted]
     if not audit.unverified_reason and not _has_passed_for(trusted_nodes, audit.model):
         audit.unverified_reason = "the verification is of an earlier model"
@@ -134,10 +160,20 @@ def _list_parties(
 ) -> list[PartyAudit]:
     server_names = [server.name for server in consortium.servers] if consortium else []
     sources: dict[str, set[Source]] = {name: set() for name in (*server_names, *bank_names)}
+    record_counts = Counter[str]()
     for node in nodes:
-        sources.setdefault(node.statement.party or node.evidence.name, set()).add(node.source)
+        name = node.statement.party or node.evidence.name
+        sources.setdefault(name, set()).add(node.source)
+        if node.is_trusted and (chain := node.evidence.chain):
+            record_counts[name] = max(record_counts[name], len(chain.entries))
     return [
-        PartyAudit(name, find_party(consortium, name)[0], sorted(items), states.get(name))
+        PartyAudit(
+            name,
+            find_party(consortium, name)[0],
+            sorted(items),
+            states.get(name),
+            record_counts[name],
+        )
         for name, items in sources.items()
     ]
 
@@ -156,18 +192,48 @@ def _check_sources(nodes: Sequence[AuditedNode], requires_signatures: bool) -> I
             yield Finding("signature", f"{name} has the directory_id of another party's evidence")
 
 
-def _check_runs(nodes: Sequence[AuditedNode]) -> Iterator[Finding]:
-    """With a server's log, the comparison of the heads finds every node of another run."""
-    if any(node.evidence.chain for node in nodes):
-        return
-    nodes_by_run = {
-        (node.statement.job_hash, node.statement.run_id or node.statement.setup_hash): node
-        for node in nodes
-        if node.statement.setup_hash
-    }
-    if len(nodes_by_run) > 1:
-        first, second, *_ = (node.evidence.name for node in nodes_by_run.values())
-        yield Finding("agreement", f"{first} and {second} are of different runs")
+def _list_run_names(node: AuditedNode) -> Iterator[_RunName]:
+    """A server names its run twice: in its statement, and in its log's first record."""
+    name, statement, chain = node.evidence.name, node.statement, node.evidence.chain
+    if statement.job_hash or statement.setup_hash or statement.run_id:
+        yield _RunName(name, statement.job_hash, statement.setup_hash, statement.run_id)
+    if chain and chain.confirmed_count:
+        setup, setup_hash = decode_record(chain.entries[0].encoded), chain.entries[0].record_hash
+        yield _RunName(f"the log of {name}", setup.job_hash.hex(), setup_hash.hex(), setup.run_id)
+
+
+def _check_runs(run_names: Sequence[_RunName], consortium: Consortium | None) -> list[Finding]:
+    """Return at most one finding. The heads of early releases lack hashes, and had no run ID."""
+    run_ids = {name.run_id: name.source for name in run_names}
+    if consortium and consortium.run.id:
+        run_ids[consortium.run.id] = "the --consortium file"
+    for sources in (
+        {name.job_hash: name.source for name in run_names if name.job_hash}.values(),
+        {name.setup_hash: name.source for name in run_names if name.setup_hash}.values(),
+        run_ids.values(),
+    ):
+        if len(sources) > 1:
+            first, second, *_ = sources
+            return [Finding("agreement", f"{first} and {second} are of different runs")]
+    return []
+
+
+def _describe_later_release(
+    evidence: Sequence[NodeEvidence], model: ModelSummary | None
+) -> str | None:
+    export_steps = [
+        entry.header.step
+        for node in evidence
+        if node.chain
+        for entry in node.chain.entries[: node.chain.confirmed_count]
+        if entry.header.kind == "export"
+    ]
+    if model is None or max(export_steps, default=0) <= model.step:
+        return None
+    return (
+        f"the banks' evidence has the model of step {model.step}, and the run has released step "
+        f"{max(export_steps)} since; have the banks write their evidence again"
+    )
 
 
 def _find_model_holders(

@@ -22,6 +22,14 @@ def describe_run(audit: RunAudit) -> str:
     return ", ".join(names) or "unknown"
 
 
+def describe_warm_start(audit: RunAudit) -> str:
+    """Return the limit of a verification that starts from a model file, or an empty string."""
+    if not audit.warm_start_file_hashes:
+        return ""
+    hashes = format_names(audit.warm_start_file_hashes)
+    return f" That does not cover the file that the run starts from, whose SHA-256 is {hashes}."
+
+
 def list_summary_lines(audit: RunAudit, model_path: Path | None) -> list[str]:
     lines = [describe_audit_evidence(audit)]
     if audit.job_hash:
@@ -37,6 +45,7 @@ def list_summary_lines(audit: RunAudit, model_path: Path | None) -> list[str]:
         lines.append(f"{model_path} is the released model.")
     if audit.is_verified:
         lines.append("The model is verified: every bank signed `passed` for one head and digest.")
+        lines[-1] += describe_warm_start(audit)
     elif model:
         lines.append(f"The model is not verified: {audit.unverified_reason}.")
     lines += [f"FAILED {finding.check}: {finding.message}" for finding in audit.findings]

@@ -23,6 +23,7 @@ class VerificationCheck(NamedTuple):
     states: dict[str, BankState]
     findings: list[Finding]
     unverified_reason: str
+    warm_start_file_hashes: list[str]
 
 
 def check_verification(
@@ -36,22 +37,22 @@ def check_verification(
         node.statement.party: "none" for node in nodes if node.statement.party in bank_names
     }
     messages: dict[str, str] = {}
-    subjects = set()
+    passes = []
     for node in nodes:
         name, signed = node.statement.party, node.statement.verification
         if signed is None or not _is_relevant(node, signed, chains):
             continue
         state, message = _judge_result(node, signed, consortium)
         if state in ("passed", "unauthenticated"):
-            subjects.add((signed.result.head_hash, signed.result.model_digest))
+            passes.append(signed.result)
         if _PRECEDENCE.index(state) >= _PRECEDENCE.index(states.get(name, "none")):
             states[name], messages[name] = state, message
     if not messages:
-        return VerificationCheck(states, [], "no bank's evidence has a verification of it")
+        return VerificationCheck(states, [], "no bank's evidence has a verification of it", [])
     for name in states.keys() - messages.keys():
         messages[name] = f"{name} has no result, unlike other banks; repeat the verification"
     findings = [Finding("verification", messages[x]) for x in sorted(messages) if messages[x]]
-    if len(subjects) > 1:
+    if len({(result.head_hash, result.model_digest) for result in passes}) > 1:
         message = "the banks have passed for different heads or models; repeat the verification"
         findings.append(Finding("verification", message))
     if findings:
@@ -60,9 +61,12 @@ def check_verification(
         reason = "the signatures need --consortium"
     elif names := [name for name in bank_names if states.get(name) != "passed"]:
         reason = f"there is no authenticated pass of {format_names(names)}"
+    elif any(result.warm_start_file_hash and not result.step for result in passes):
+        reason = "this run trained no step; audit the run that trained its model.warm_start"
     else:
         reason = ""
-    return VerificationCheck(states, findings, reason)
+    warm_start_file_hashes = sorted({result.warm_start_file_hash for result in passes} - {""})
+    return VerificationCheck(states, findings, reason, warm_start_file_hashes)
 
 
 def _is_relevant(node: AuditedNode, signed: SignedResult, chains: Sequence[set[str]]) -> bool:

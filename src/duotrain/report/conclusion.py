@@ -5,7 +5,7 @@ from xml.etree.ElementTree import Element
 
 from duotrain.audit.model_summary import SHORT_HASH_LENGTH
 from duotrain.audit.run_audit import RunAudit
-from duotrain.audit.summary import SOURCE_LABELS, describe_run
+from duotrain.audit.summary import SOURCE_LABELS, describe_run, describe_warm_start
 from duotrain.audit.verification_check import BankState
 from duotrain.report.markup import create_element, create_note, create_table
 
@@ -84,7 +84,7 @@ def _judge_verification(audit: RunAudit) -> _Answer:
         return "Yes", (
             f"All {len(states):,} banks repeated the training in a verification run. Each signed "
             f"that the result is exactly the model of step {model.step:,}, digest "
-            f"{model.digest[:SHORT_HASH_LENGTH]}."
+            f"{model.digest[:SHORT_HASH_LENGTH]}.{describe_warm_start(audit)}"
         )
     if "failed" in states:
         return "No", f"The verification failed at {states.count('failed'):,} bank(s)."
@@ -94,6 +94,8 @@ def _judge_verification(audit: RunAudit) -> _Answer:
 def _judge_model_file(audit: RunAudit, model_path: Path | None) -> _Answer:
     if model_path is None:
         return "Not shown", "No file was given. The option --model checks the file that you deploy."
+    if audit.matches_model_file and not audit.is_model_authenticated:
+        return "Not shown", f"Only evidence that is not authenticated names {model_path.name}."
     if audit.matches_model_file and audit.model:
         return "Yes", (
             f"{model_path.name} has the weights and the preprocessing of the model of step "
@@ -105,9 +107,8 @@ def _judge_model_file(audit: RunAudit, model_path: Path | None) -> _Answer:
 def _judge_logs(audit: RunAudit) -> _Answer:
     if any(finding.check in _LOG_CHECKS for finding in audit.findings):
         return "No", "The logs have findings."
-    servers = [party for party in audit.parties if party.role not in ("silo", None)]
-    if audit.chain_count < 2 or not all(party.sources for party in servers):
-        return "Not shown", "That needs the evidence of both servers."
+    if sum(party.record_count >= max(audit.record_count, 1) for party in audit.parties) < 2:
+        return "Not shown", "That needs authentic evidence of both servers, up to the last step."
     return "Yes", (
         f"Both logs have the same {audit.committed_step:,} steps, with none skipped or doubled, "
         "and no random seed was used twice."
