@@ -102,5 +102,5 @@ The figure is the largest error over the largest change of the continued steps.
 | `lr`, `weight_decay`, `eps`, `nesterov`, `pos_weight`, the scales, `max_grad_norm` of 0.3 or 1 | SGD below 1e-3, Adam up to 5.6e-3 | SGD below 1e-3, Adam up to 7e-2 |
 | A new `max_grad_norm = 0.01`, which clamps the state | 0.73 to 0.86 | 0.76 to 0.89 |
 
-At this batch size, 34 of the 242 pairs of jobs were refused because one needs the wide arithmetic. The cause of the larger errors
-with ReLU was not isolated; most of them came with a finer unit, which shrinks small velocities.
+At this batch size, 34 of the 242 pairs of jobs were refused because one needs the wide arithmetic. [A later test](bugs/converted-optimizer-state.md) isolated the larger errors.
+A lower `max_grad_norm`, and a finer unit with Adam, are now refused.

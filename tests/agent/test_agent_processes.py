@@ -243,7 +243,7 @@ def test_second_month(agents, tmp_path):
     assert [run.id for run in api.list_runs(agents.get_state_directory(GAMMA))] == [second_id]
 
 
-def test_continued_run_and_evaluation_without_consent(agents, tmp_path):
+def test_continued_run_and_evaluations_without_gradient_sharing(agents, tmp_path):
     agents.start_agents()
     (first_id,) = agents.submit_job({"training": {"steps": 4}})
     model = {"warm_start": agents.wait_for_run(ALPHA, first_id, "finished").model_digest}
@@ -255,8 +255,17 @@ def test_continued_run_and_evaluation_without_consent(agents, tmp_path):
     for name in ALPHA, BETA:
         agents.wait_for_run(name, second_id, "finished")
         agents.stop_agent(name, signal.SIGTERM)
-        agents.write_policy(name, "february", allow_gradient_sharing=False)
+        consents = {"allow_gradient_sharing": False, "allow_intermediate_validation": True}
+        agents.write_policy(name, "february", **consents)
         agents.start_agent(name)
     changes = {"data": {"validation_fraction": 1}, "training": {"steps": 0}}
     (third_id,) = agents.submit_job(changes | {"model": {"warm_start": digest}}, "february")
     assert agents.wait_for_run(ALPHA, third_id, "finished").model_digest == digest
+    changes = {"seed": 99, "data": {"validation_fraction": 0.9}, "training": {"steps": 0}}
+    (fourth_id,) = agents.submit_job(changes | {"model": {"warm_start": digest}}, "february")
+
+    def needs_operator():
+        runs = api.list_runs(agents.get_state_directory(BETA))
+        return any(x.id == fourth_id and f"evaluation {third_id}" in x.reason for x in runs)
+
+    wait_until(needs_operator, "reason of the second evaluation")

@@ -122,7 +122,7 @@ def test_operator_learns_of_a_repeated_seed_before_approving(files, store):
     files.write_policy(ALPHA, approval="manual")
     approver = Approver(files.load_settings(ALPHA, replica=1), store)
     run_ids = [submit_private_run(files, store, approver, seed=1) for _ in range(3)]
-    with pytest.raises(ConfigError, match="same seed"):
+    with pytest.raises(ConfigError, match=r"repeats the seed.*approve the first one by itself"):
         approve_runs(approver, *run_ids)
     assert not store.index.own_approvals
     approve_runs(approver, run_ids[0])

@@ -23,6 +23,8 @@ from duotrain.net.identity import generate_identity
 from duotrain.training.continuation import open_state
 from duotrain.training.model import SplitModel
 from duotrain.training.silo_state import SiloState
+from fault_injection import runner
+from release_harness import CONSENT_FLAG, REFUSING_NAME, expect_halt, list_steps, release_model
 
 pytestmark = pytest.mark.cluster
 
@@ -130,3 +132,21 @@ def test_evaluation_gives_the_reference_metrics_and_no_histogram(tmp_path):
     assert banks["bank-001"]["incumbent"]["row_count"] == 200
     entry = json.loads((second.run_directory / "bank-000/validation.jsonl").read_text())
     assert entry["curve"]["recall"] == [1.0]
+
+
+def test_release_at_step_0_evaluates_no_warm_start_without_consent(tmp_path):
+    job = {
+        "data": {"validation_fraction": 0.2},
+        "model": {"silo": []},
+        "training": {"steps": 1000, "batch_size": 100},
+    }
+    first = create_workspace(tmp_path / "first", (100, 50), job=job)
+    api.train_reference(*get_paths(first), steps=2)
+    job["model"]["warm_start"] = str(first.run_directory / "model.safetensors")
+    with runner.create_run(create_workspace(tmp_path / "next", (130_000, 50), job=job)) as run:
+        flags = run.nodes[REFUSING_NAME].flags
+        flags[CONSENT_FLAG] = None
+        assert "--allow-intermediate-validation" in expect_halt(run, 0, REFUSING_NAME)
+        assert list_steps(run, "validation") == []
+        flags["allow-intermediate-validation"] = True
+        assert "validation" in release_model(run, 0)

@@ -1,5 +1,6 @@
 """Continued runs, added categories, best weights and evaluations, in central training."""
 
+import itertools
 import json
 from dataclasses import replace
 
@@ -15,6 +16,7 @@ from continuation_harness import (
     ADAM,
     JOBS,
     MORE_CHANNELS,
+    STEP_COUNT,
     STOP_STEP,
     create_best_job,
     create_evaluation_workspace,
@@ -66,8 +68,10 @@ def test_continued_run_has_the_digest_of_the_uninterrupted_run(tmp_path, name):
     assert train_centrally(second)["model_digest"] == first.compute_reference_digest()
 
 
-@pytest.mark.parametrize("name", ["sgd", "private", "adopt"])
-@pytest.mark.parametrize("scales", [(1, 8), (8, 1)])
+@pytest.mark.parametrize(
+    ("name", "scales"),
+    [("private", (1, 8)), *itertools.product(["sgd", "adopt"], [(1, 8), (8, 1)])],
+)
 def test_state_is_converted_to_other_scales(tmp_path, name, scales):
     old_job, new_job = (
         merge_jobs(JOBS[name], {"precision": {"gradient_scale": x}}) for x in scales
@@ -100,6 +104,54 @@ def test_incompatible_job_is_refused(tmp_path, changes, message):
     first = stop_centrally(tmp_path, job)
     with pytest.raises(ConfigError, match=message):
         train_centrally(create_next_workspace(first, job, first.run_directory, changes))
+
+
+def set_training(**keys):
+    return {"training": keys}
+
+
+DECAYED_SGD = {"type": "sgd", "lr": 0.05, "momentum": 0.9, "weight_decay": 0.3}
+
+
+@pytest.mark.parametrize(
+    ("name", "old", "new", "message"),
+    [
+        ("sgd", {}, set_training(max_grad_norm=0.01), "may hold larger gradients"),
+        ("adam", {}, set_training(max_grad_norm=0.45), "may hold larger gradients"),
+        ("adopt", {}, set_training(max_grad_norm=0.01), "may hold larger gradients"),
+        (
+            "sgd",
+            set_training(max_grad_norm=0.01, optimizer=DECAYED_SGD),
+            set_training(optimizer=DECAYED_SGD | {"weight_decay": 0}),
+            "may hold larger gradients",
+        ),
+        (
+            "private",
+            {"precision": {"gradient_scale": 8}},
+            {"precision": {"gradient_scale": 1}},
+            r"finer gradient scale.*\(gradient_scale = 8\)",
+        ),
+    ],
+)
+def test_state_that_a_conversion_would_change_is_refused(tmp_path, name, old, new, message):
+    job = merge_jobs(JOBS[name], old)
+    first = stop_centrally(tmp_path, job)
+    with pytest.raises(ConfigError, match=message):
+        train_centrally(create_next_workspace(first, job, first.run_directory, new))
+
+
+@pytest.mark.parametrize(
+    "changes",
+    [
+        set_training(max_grad_norm=2.0),
+        set_training(optimizer=ADAM | {"lr": 0.001, "weight_decay": 0.01}),
+        {"model": {"freeze_silo": True}},
+    ],
+)
+def test_clipped_run_continues_with_limits_that_are_not_lower(tmp_path, changes):
+    first = stop_centrally(tmp_path, JOBS["adam"])
+    second = create_next_workspace(first, JOBS["adam"], first.run_directory, changes)
+    assert train_centrally(second)["steps"] == STEP_COUNT - STOP_STEP
 
 
 def test_run_does_not_replace_the_file_that_it_continues(tmp_path):
@@ -164,12 +216,17 @@ def test_private_job_applies_the_minimums_to_its_own_steps_and_its_first_validat
     assert "75,000 distinct rows" in describe_shortfall(continued, 1000, 100_000)
 
 
-def test_evaluation_needs_consent_only_if_banks_would_get_a_histogram(tmp_path):
-    job = {"model": {"warm_start": "file"}, "training": {"steps": 0}, "validation": {"interval": 1}}
-    check_gradient_sharing(SplitModel(load_overrides(tmp_path, job)), False)
+def test_evaluation_needs_consent_and_gradient_sharing_only_for_a_histogram(tmp_path):
+    job = {"model": {"warm_start": "file"}, "training": {"steps": 0}}
+    model = SplitModel(load_overrides(tmp_path, job))
+    with pytest.raises(ConfigError, match=r"difference of two.*--allow-intermediate-validation"):
+        check_gradient_sharing(model, False)
+    check_gradient_sharing(model, True)
+    job["validation"] = {"interval": 1}
+    check_gradient_sharing(SplitModel(load_overrides(tmp_path, job)), False, True)
     job = merge_jobs(job, {"model": JOBS["no-server-layers"]["model"]})
     with pytest.raises(ConfigError, match="a histogram"):
-        check_gradient_sharing(SplitModel(load_overrides(tmp_path, job)), False)
+        check_gradient_sharing(SplitModel(load_overrides(tmp_path, job)), False, True)
 
 
 @pytest.mark.parametrize("name", ["sgd", "no-server-layers"])

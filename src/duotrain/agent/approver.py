@@ -7,7 +7,7 @@ from typing import Literal, NoReturn, TypeAlias
 from msgspec.structs import replace
 
 from duotrain.agent.assessment import Assessment, AssessmentRequest, request_assessment
-from duotrain.agent.disclosure import PrivateRuns
+from duotrain.agent.disclosure import PrivateRuns, describe_repetition
 from duotrain.agent.runs import OPEN_STATES, Proposal, Run
 from duotrain.agent.settings import Settings
 from duotrain.agent.statements import Approval, Cancellation, Rejection, Statement, sanitize_text
@@ -72,10 +72,10 @@ class Approver:
         approvals = [*published, *(each for each in unpublished if isinstance(each, Approval))]
         repeated_ids = PrivateRuns(approvals, *key).repeated_ids
         if repeated_ids and not PrivateRuns(published, *key).repeated_ids:
+            repetition = describe_repetition(statement.private_seed, repeated_ids[0])
             raise ConfigError(
-                f"the private runs {repeated_ids[0]} and {statement.run_id} have the same seed, "
-                "and the difference of their models could expose this bank's rows; to accept "
-                "that, approve the first one by itself, and then the others"
+                f"the private run {statement.run_id} {repetition}; to accept that, approve the "
+                "first one by itself, and then the others"
             )
         return replace(statement, repeat_count=len(repeated_ids))
 

@@ -15,6 +15,7 @@ from typing import TYPE_CHECKING
 
 import msgspec
 
+from duotrain.agent.disclosure import EVALUATION_SEED
 from duotrain.agent.parameters import check_parameters
 from duotrain.agent.parse_limits import exceeds_parse_limits
 from duotrain.agent.policy import Policy
@@ -47,7 +48,7 @@ class Assessment(msgspec.Struct, frozen=True):
     Attributes:
         refusal: Why the policy excludes the job. Other parties read it, so it names no local path.
         blocker: What the operator must provide before the job can be approved or started.
-        private_seed: The seed, if the job is private and the party is a bank.
+        private_seed: The seed or EVALUATION_SEED, if the job is private and the party is a bank.
         warm_start: The digest that the job names, and the path of that model at a bank.
         cache_name: Equal for runs whose silos can share their scanned and prepared rows.
     """
@@ -108,7 +109,8 @@ def assess_job(request: AssessmentRequest) -> Assessment:
     inputs = policy.datasets[request.dataset], request.silos, job.data, job.model.loss, digest
     cache_key = msgspec.json.encode([inputs, job.get_output_width()], order="sorted")
     cache_name = hashlib.sha256(cache_key).hexdigest()[:16]
-    return Assessment("", blocker, job.seed if is_private else None, warm_start, cache_name)
+    seed = EVALUATION_SEED if job.training.is_evaluation else job.seed
+    return Assessment("", blocker, seed if is_private else None, warm_start, cache_name)
 
 
 def check_warm_start(job: "Job") -> None:

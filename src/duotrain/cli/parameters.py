@@ -43,7 +43,8 @@ IntermediateValidationOption = Annotated[
     bool,
     Option(
         "--allow-intermediate-validation",
-        help="Accept metrics before the end of a private job. --allow-gradient-sharing implies it.",
+        help="Accept an evaluation, and metrics before the end of a private job. "
+        "--allow-gradient-sharing implies it.",
     ),
 ]
 PlaintextOption = Annotated[

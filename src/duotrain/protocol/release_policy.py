@@ -21,6 +21,11 @@ MIN_PRIVATE_ROW_COUNT = 100_000
 """With fewer steps or distinct training rows, a model minus its initial weights is close to one
 gradient, so its release needs every bank's consent. See journal/release-minimums.md."""
 
+_EVALUATION_DISCLOSURE = (
+    "this run gives the banks exact metrics of a model that it has not trained, and the difference "
+    "of two such runs shows the loss and the labels of the rows that only one of them has"
+)
+
 
 def is_validation_due(job: Job, step: int) -> bool:
     return job.validation.interval is not None and step % job.validation.interval == 0
@@ -84,9 +89,23 @@ def check_gradient_sharing(
             "or model.freeze_silo = true and without export_interval or cross_entropy, or pass "
             f"{SHARING_OPTION} if this bank accepts it"
         )
-    if model.job.validation.interval and not model.job.training.is_evaluation:
+    if model.job.training.is_evaluation:
+        if not allows_intermediate_validation:
+            raise ConfigError(
+                f"{_EVALUATION_DISCLOSURE}; pass {VALIDATION_OPTION} if this bank accepts it"
+            )
+    elif model.job.validation.interval:
         _check_intermediate_validation(model.job, allows_intermediate_validation)
     check_job_size(model.job, model.job.training.steps)
+
+
+def check_untrained_validation(job: Job, kind: Kind, step: int, is_allowed: bool) -> None:
+    """Raise RunHalted if a release at step 0 would evaluate a warm start without consent."""
+    if (kind, step) == ("validation", 0) and job.model.warm_start and not is_allowed:
+        raise RunHalted(
+            f"{_EVALUATION_DISCLOSURE}; train before the release, or have every bank pass "
+            f"{VALIDATION_OPTION}"
+        )
 
 
 def _check_intermediate_validation(job: Job, is_allowed: bool) -> None:

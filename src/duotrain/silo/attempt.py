@@ -31,6 +31,7 @@ from duotrain.protocol.release_policy import (
     check_minimums,
     check_release_step,
     check_rows_after_release,
+    check_untrained_validation,
     check_weighted_minimum,
     get_earliest_end_step,
     is_release,
@@ -370,6 +371,8 @@ class SiloAttempt:
         is_model_release = is_release(job, attempt.kind, attempt.step)
         if self._row_executors:
             check_logits(self._context.model, attempt.kind, names)
+            is_allowed = options.allows_intermediate_validation
+            check_untrained_validation(job, attempt.kind, attempt.step, is_allowed)
         if release and release.record_hash == follower.logged_export_hash:
             # Any later step of this chain had every bank's consent.
             if self._row_executors and attempt.step > release.step:

@@ -81,10 +81,11 @@ def read_continuation(model: SplitModel, earlier: Model, server_weights: Floats)
     scales, shift = optimizer.scales, None
     if server_weights.size and optimizer.slot_count > WEIGHT_ROW_COUNT:
         shift = scales.get_shift_from(header.scales)
-        if scales.is_wide != header.scales.is_wide or not (shift is None or optimizer.can_rescale):
+        if cause := optimizer.find_rescaling_refusal(earlier.job, header.scales):
             raise _create_refusal(
-                "the servers cannot convert the wide arithmetic that one of the two jobs needs",
-                "keep the earlier job's [precision], loss, max_grad_norm and optimizer keys",
+                cause,
+                "keep the earlier job's max_grad_norm, optimizer keys and [precision] "
+                f"(gradient_scale = {earlier.job.get_gradient_scale():g})",
             )
     tensors = rename_tensors(job, earlier)
     silo_indexes, server_indexes = (

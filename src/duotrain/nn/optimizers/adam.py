@@ -23,7 +23,7 @@ from duotrain.nn.optimizers.inverse_root import (
     fit_coefficients,
     list_exponents,
 )
-from duotrain.nn.optimizers.rescaling import clamp_magnitude, rescale_value
+from duotrain.nn.optimizers.rescaling import rescale_value
 from duotrain.nn.optimizers.rule import UpdateRule, sum_powers
 from duotrain.nn.optimizers.squares import (
     DECAY_BITS,
@@ -65,12 +65,12 @@ class FixedAdam:
         self._epsilon_scale = max(1 / self.resolution, 1 / rule.eps)
 
         gain = bound_bias_gain(rule)
-        self._velocity_ratio = bound_velocity_ratio(
+        velocity_ratio = bound_velocity_ratio(
             rule.momentum,
             2.0**-self._shift,
             1 - math.ceil(compute_decay_rate(self._decay)) / 2**DECAY_BITS,
         )
-        ratio_bound = gain * self._velocity_ratio
+        ratio_bound = gain * velocity_ratio
         rounding_bound = (1 + ratio_bound / 2) / (rule.eps * self._epsilon_scale)
         self.change_bound = MARGIN * rule.spec.lr * (ratio_bound + rounding_bound)
         self._fine_root_bits = COARSE_SHIFT + COARSE_BITS + get_bit_count(gain)
@@ -91,12 +91,10 @@ class FixedAdam:
         return min(fine_factor, coarse_factor) >= MIN_FACTOR and eps_factor >= MIN_EPS_FACTOR
 
     async def rescale_slots(self, engine: Engine[T], slots: T, shift: int) -> list[T]:
-        """The results keep `change_bound` valid."""
-        rule, velocity = self._rule, slots[0]
-        if shift < 0:  # A finer unit magnifies the rounding errors, so subtract their bound.
-            error_bound = 1 / (1 - rule.momentum)
-            error_bound += self._velocity_ratio / math.sqrt(1 - rule.square_momentum)
-            velocity = velocity - await clamp_magnitude(engine, velocity, math.ceil(error_bound))
+        """The results keep `change_bound` valid. A finer unit would magnify rounding errors."""
+        if shift < 0:
+            raise ValueError(f"shift is {shift}, but Adam's state cannot get a finer unit")
+        velocity = slots[0]
         squares = await self._squares.rescale_words(engine, slots[1], slots[2], shift)
         return [await rescale_value(engine, velocity, shift, self._velocity.bound), *squares]
 

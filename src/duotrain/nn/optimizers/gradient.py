@@ -124,7 +124,7 @@ class GradientPlan(GradientScale):
         unit = 2.0**-fraction_bits / job.training.batch_size
         real_bound = sum_bound * unit
         max_norm = job.training.max_grad_norm
-        self._is_clipped = max_norm is not None
+        self.is_clipped = max_norm is not None
         factor_bits = 0 if max_norm is None else get_clip_factor_bits(max_norm)
         if max_norm is not None:
             # The product with the factor is small whenever the gradient is large, so its scale
@@ -149,7 +149,7 @@ class GradientPlan(GradientScale):
         weights: T,
         clip_factor: T | Callable[[], Awaitable[T]] | None,
     ) -> T:
-        if (clip_factor is not None) != self._is_clipped:
+        if (clip_factor is not None) != self.is_clipped:
             raise ValueError("pass clip_factor exactly if the job sets max_grad_norm")
         gradient = await shift_right(engine, gradient_sum, self._shift)
         if clip_factor is not None:

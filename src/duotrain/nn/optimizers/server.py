@@ -167,9 +167,25 @@ class ServerOptimizer:
         state[1] = encode_fixed(residual, self._weight_bits + self._residual_bits)
         return state
 
-    @property
-    def can_rescale(self) -> bool:
-        return not isinstance(self.fixed_rule, WideAdam)
+    def find_rescaling_refusal(self, earlier_job: Job, earlier: StateScales) -> str | None:
+        """Return why the state of `earlier_job` would not continue as in PyTorch."""
+        scales, rule = self.scales, self.fixed_rule
+        shift = scales.get_shift_from(earlier)
+        if scales.is_wide != earlier.is_wide or (shift is not None and isinstance(rule, WideAdam)):
+            return "the servers cannot convert the wide arithmetic that one of the two jobs needs"
+        max_gradient = earlier.gradient_bound
+        if (max_norm := earlier_job.training.max_grad_norm) is not None:
+            decay = UpdateRule(earlier_job.training).gradient_decay
+            max_gradient = min(max_gradient, max_norm + decay * earlier_job.get_weight_limit())
+        # Without clipping, only gradients that fail the job's range checks exceed its bound.
+        if self._gradient.is_clipped and scales.gradient_bound < max_gradient:
+            return (
+                "the optimizer state may hold larger gradients than this job's max_grad_norm and "
+                "weight_decay allow"
+            )
+        if shift is not None and shift < 0 and isinstance(rule, FixedAdam):
+            return "the servers cannot convert Adam's state to this job's finer gradient scale"
+        return None
 
     async def rescale_state(self, engine: Engine[T], state: T, shift: int | None) -> T:
         """Convert the rule's slots from another job's scales; see rescaling.py."""
