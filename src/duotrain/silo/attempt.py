@@ -176,12 +176,22 @@ class SiloAttempt:
         context.changes.notify()
         if "silo_squares" in self._input_tasks:
             await self._send_silo_squares()
-        if context.model.has_sketches and attempt.kind == "step":  # No commit without this check.
+        if self._checks_sketches():
             context.follower.state.check_sum(await self._wait_for_sum(), attempt.step)
         await self._finish_upload(state_digest, [*itertools.chain(*collectors)])
         rate = context.executors.link.rates.upload / BYTES_PER_MBIT
         upload_mbit = math.ceil(rate) if rate < math.inf else 0
         orchestrator.send(messages.Done(attempt.id, state_digest, upload_mbit))
+
+    def _checks_sketches(self) -> bool:
+        """One participant decodes the sum before its Done, without which no step commits.
+
+        They rotate, because the times of Done show the orchestrator which silos are slow.
+        """
+        context, attempt = self._context, self.attempt
+        if not context.model.has_sketches or attempt.kind != "step":
+            return False
+        return attempt.participants[attempt.step % len(attempt.participants)] == context.silo_index
 
     async def _wait_for_uplink(self) -> None:
         """Material follows the parent's activations, so it uses the uplink while that is idle."""
