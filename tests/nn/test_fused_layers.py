@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from duotrain.config.run_rules import RunRules
 from duotrain.data.rows import Rows
 from duotrain.mpc.plain import PlainEngine, run_immediately
 from duotrain.ring.prg import Stream
@@ -136,9 +137,15 @@ def test_divided_update_equals_the_whole_update(widths, optimizer):
         (list_layers(8, 2), {}),
         (list_layers(8, 8, 1), {}),
         ([{"type": "linear", "out_features": 8, "bias": False}, *list_layers(8, 1)[1:]], {}),
-        # Without silo weights, the owner must not learn the logit's derivative.
-        (list_layers(8, 1), {"has_silo_layers": False}),
     ],
 )
 def test_other_models_are_not_fused(layers, options):
     assert create_model(8, layers, **options).fused is None
+
+
+def test_job_without_silo_weights_is_fused_only_with_the_loss_on_shares():
+    """Otherwise the owner would learn the logit's derivative."""
+    job = create_job(8, list_layers(8, 1), has_silo_layers=False)
+    for setup_version in range(1, 7):
+        model = SplitModel(job.replace_rules(RunRules(setup_version)), worker_count=0)
+        assert (model.fused is not None) == (model.shared_loss is not None) == (setup_version == 6)

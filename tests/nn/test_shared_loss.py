@@ -30,6 +30,7 @@ PLANS = {
     "fused_adam": {"layers": list_layers(24, 1), "optimizer": {"type": "adam"}, "batch_size": 512},
     "deep": {"layers": list_layers(12, 8, 4, 1), "optimizer": {"type": "adam"}},
     "fine_weights": {"layers": list_layers(24, 1), "precision": {"weight_limit": 2}},
+    "wide_limit": {"layers": list_layers(24, 1), "precision": {"gradient_scale": 256}},
     "final_relu": {"layers": [*list_layers(8, 1), {"type": "relu"}]},
 }
 INPUT_WIDTH = 20
@@ -120,6 +121,21 @@ def test_rounded_logit_of_a_row_with_a_large_norm_stays_within_its_bound(loss_na
     )
     margin = 3 * max(1, plan.row_gradient_limit / 2**29) + 3e-4 * np.abs(words)
     assert np.all((lower - margin <= words) & (words <= upper + margin))
+
+
+@pytest.mark.parametrize("loss_name", ["bce", "focal", "mse"])
+def test_wide_row_limit_keeps_the_resolution_of_small_gradients(loss_name):
+    options = {"loss": {"type": loss_name}, "precision": {"gradient_scale": 256}}
+    job = create_job(16, list_layers(32, 1), has_silo_layers=False, batch_size=16384, **options)
+    model, generator = SplitModel(job), np.random.default_rng(6)
+    rows, plan, unit = draw_rows(generator, 2000), model.server.plan, np.full(2000, 4096)
+    assert plan.row_gradient_limit > 2**36
+    rows.labels[:] = 0
+    logits = generator.uniform(-1e-3, 1e-3, (2000, 1)) - (0 if loss_name == "mse" else 6.5)
+    outputs = encode_fixed(logits[:, 0] * unit, plan.output_bits)
+    words, _ = compute_gradient(model, rows, outputs, unit, generator.random((2000, 2)))
+    gradient = compute_loss_gradient(job.model.loss, logits, rows.labels, rows.weights)[:, 0]
+    assert np.abs(words - gradient * 2.0**plan.loss_gradient_bits / unit).max() < 2
 
 
 @each_loss

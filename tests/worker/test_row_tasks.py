@@ -5,6 +5,7 @@ import asyncio
 import numpy as np
 import pytest
 
+from duotrain.mpc.tensors import Doubled, Masked
 from duotrain.protocol.data_messages import Assignment
 from duotrain.protocol.messages import Attempt
 from duotrain.protocol.sharing import draw_weight_mask
@@ -43,7 +44,13 @@ def test_shards_join_to_the_row_weights(groups, row_index):
         return weights.result()
 
     weights = asyncio.run(load_weights())
-    np.testing.assert_array_equal(weights.public & (2**ring.bit_count - 1), expected)
+    mask = np.empty_like(expected)
     for shard in model.shards:
-        owner_mask = draw_weight_mask(model, [SEED], row_index, shard)
-        np.testing.assert_array_equal(shard.take(weights.part), owner_mask)
+        shard.put(mask, draw_weight_mask(model, [SEED], row_index, shard))
+    assert isinstance(weights, Doubled if row_index else Masked)
+    if row_index:
+        public = weights.part + 2 * mask
+    else:
+        public = weights.public
+        np.testing.assert_array_equal(weights.part, mask)
+    np.testing.assert_array_equal(public & (2**ring.bit_count - 1), expected)

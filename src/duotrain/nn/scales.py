@@ -162,7 +162,7 @@ def plan_server_layers(
     input_bound = max(bounds[:-1], default=plan.input_norm)
     _plan_truncating_backward(job, plan, input_bound, input_width, widens_limits=is_coarse)
     if job.data.weight and not needs_cut_gradient:
-        # The loss on shares keeps 30 bits below this limit, so spare range would cost resolution.
+        # The shared loss's factors have 30 bits below this limit, so spare range adds noise.
         room = 2 * ROW_GRADIENT_MARGIN * job.get_gradient_scale() * 2 ** job.get_headroom_bits()
         row_limit = math.ldexp(room / plan.input_norm, plan.loss_gradient_bits)
         plan.row_gradient_limit = min(plan.row_gradient_limit, row_limit)

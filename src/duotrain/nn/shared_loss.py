@@ -39,8 +39,8 @@ COARSE_OUTPUT_BITS = 6
 """The fraction bits of a coarse output. A row's inputs have none, so this loses no precision."""
 _MAX_OUTPUT_BITS = 32  # With more, the scale of an interpolation would have under 12 bits.
 _KNOT_BITS = 24
-_DITHER_BITS = _KNOT_BITS + KNOT_SHIFT - POSITION_SHIFT
-_GRADIENT_BITS = 62 - _DITHER_BITS
+_PRODUCT_BITS = 62
+_INTERPOLATION_BITS = _KNOT_BITS + KNOT_SHIFT - POSITION_SHIFT
 
 
 class SharedLoss(ABC):
@@ -54,8 +54,11 @@ class SharedLoss(ABC):
         self._server = server
         self._output_bits = server.plan.output_bits
         limit = server.plan.row_gradient_limit
-        self._gradient_step: int = 2 ** max(0, math.ceil(math.log2(limit)) - _GRADIENT_BITS)
-        self._step_limit = limit / self._gradient_step - 2
+        self._fraction_bits = min(_INTERPOLATION_BITS, _PRODUCT_BITS - math.ceil(math.log2(limit)))
+        """The bits of an unrounded gradient below the plan's scale."""
+        self._product_limit = math.ldexp(limit, self._fraction_bits) - 2 ** (
+            _INTERPOLATION_BITS + 1
+        )
 
     @abstractmethod
     def encode_rows(self, rows: Rows, unit: Words, dither: Floats) -> list[Words]:
@@ -69,14 +72,19 @@ class SharedLoss(ABC):
     async def measure_gradient(self, engine: Engine[T], gradient: T, operand: T) -> T:
         """Return these rows' terms of `range_checks`, and the sum of the gradient's magnitudes."""
 
-    def _count_steps(self, gradient: Floats, unit: Words) -> Floats:
-        scale = 2.0**self._server.plan.loss_gradient_bits / self._gradient_step
-        steps: Floats = gradient * scale / unit
-        return steps
+    def _scale_gradient(self, gradient: Floats, unit: Words) -> Floats:
+        """Return the gradient at the scale of the input of `_round_gradient`."""
+        bit_count = self._server.plan.loss_gradient_bits + self._fraction_bits
+        scaled: Floats = np.ldexp(gradient, bit_count) / unit
+        return scaled
+
+    def _encode_dither(self, dither: Floats) -> Words:
+        """`truncate_by_tables` adds a half."""
+        half = 1 << self._fraction_bits - 1
+        return np.ldexp(dither[:, 0], self._fraction_bits).astype(np.int64) - half
 
     async def _round_gradient(self, engine: Engine[T], dithered: T) -> T:
-        steps = await engine.truncate_by_tables(dithered, _DITHER_BITS)
-        return await engine.mask(steps * self._gradient_step)
+        return await engine.mask(await engine.truncate_by_tables(dithered, self._fraction_bits))
 
 
 class MarginLoss(SharedLoss):
@@ -90,18 +98,22 @@ class MarginLoss(SharedLoss):
         values = _fit_knots(spec)
         values[0] = 0
         self._knots = encode_fixed(values, _KNOT_BITS)
-        self._factor_limit = self._step_limit * 2**_KNOT_BITS / self._knots.max()
+        self._factor_limit = (
+            self._product_limit / 2 ** (_INTERPOLATION_BITS - _KNOT_BITS) / self._knots.max()
+        )
         self._is_coarse = self._output_bits > _MAX_OUTPUT_BITS
 
     def encode_rows(self, rows: Rows, unit: Words, dither: Floats) -> list[Words]:
         weights = combine_weights(self._spec, rows.labels, rows.weights)
-        factors = np.floor(self._count_steps(weights, unit) + dither[:, 1])
+        factors = np.floor(
+            self._scale_gradient(weights, unit) / 2**_INTERPOLATION_BITS + dither[:, 1]
+        )
         if factors.max() > self._factor_limit:
             raise RangeError(self._server.row_gradient_message)
         signs = np.where(rows.labels > 0, -1, 1)
         bit_count = COARSE_OUTPUT_BITS if self._is_coarse else self._output_bits
         scales = _encode_margin_scales(signs, unit, bit_count)
-        return [*scales, signs * factors.astype(np.int64), _encode_dither(dither), signs]
+        return [*scales, signs * factors.astype(np.int64), self._encode_dither(dither), signs]
 
     async def compute_gradient(self, engine: Engine[T], outputs: T, constants: T) -> tuple[T, T]:
         if self._is_coarse:
@@ -125,12 +137,11 @@ class SquaredErrorLoss(SharedLoss):
 
     def encode_rows(self, rows: Rows, unit: Words, dither: Floats) -> list[Words]:
         weights = combine_weights(self._spec, rows.labels, rows.weights)
-        steps = self._count_steps(2 * weights, unit) / unit
-        slopes = encode_fixed(
-            steps * 2 ** (_DITHER_BITS - COARSE_OUTPUT_BITS) + dither[:, 1] - 0.5, 0
-        )
-        bounds = (int(self._step_limit) << _DITHER_BITS) // np.maximum(slopes, 1)
-        return [_encode_targets(self._spec, rows, unit), slopes, _encode_dither(dither), bounds]
+        scaled = self._scale_gradient(2 * weights, unit) / unit
+        slopes = encode_fixed(scaled / 2**COARSE_OUTPUT_BITS + dither[:, 1] - 0.5, 0)
+        bounds = int(self._product_limit) // np.maximum(slopes, 1)
+        targets = _encode_targets(self._spec, rows, unit)
+        return [targets, slopes, self._encode_dither(dither), bounds]
 
     async def compute_gradient(self, engine: Engine[T], outputs: T, constants: T) -> tuple[T, T]:
         coarse = await _coarsen_outputs(engine, outputs, self._output_bits)
@@ -179,8 +190,3 @@ async def _coarsen_outputs(engine: Engine[T], outputs: T, output_bits: int) -> T
         return await engine.truncate_by_tables(outputs, output_bits - COARSE_OUTPUT_BITS)
     coarse: T = outputs * 2 ** (COARSE_OUTPUT_BITS - output_bits)
     return coarse
-
-
-def _encode_dither(dither: Floats) -> Words:
-    """`truncate_by_tables` adds a half."""
-    return np.ldexp(dither[:, 0], _DITHER_BITS).astype(np.int64) - (1 << _DITHER_BITS - 1)
