@@ -91,8 +91,11 @@ A checkpoint then has 1.5 GB, and only a run at that size showed these:
 
 - It exceeded the limits of 1 GiB on a message and on a connection's queue. The first is now 3 GiB, and the second grows with the tables.
 - A worker expanded the pads of hundreds of parts in one event loop iteration, and did not answer for up to 7.6 s. It now expands one per iteration.
-- The active coordinator was silent for over 0.8 s, and its standby took over or was dropped. A message is encrypted in one call, which is the likely cause. The
-  limit now grows with the tables. Sending checkpoints in parts, like exports, would be the better fix.
+- A server loses its standby while it stores or sends such a checkpoint, and continues alone. This is open. Raising the silence limit from 0.8 s to 3.8 s left 3 such
+  losses where there were 4, so that was reverted. A message is encrypted in one call and a payload is one write, and either may be the cause. Checkpoints in parts, like
+  exports, would remove both.
+
+With an emptied bank, and again with an emptied bank and helper, that job resumed from its checkpoint and had the reference's digest.
 
 With `lr = 0.5`, the first test of SGD was 8% from PyTorch after 20 steps. Without weight decay, a dense table drifted by 6% and had the same digest as the sparse one,
 so the sketch was not the cause.

@@ -74,8 +74,7 @@ class Failover:
             term_file.value,
             term_file.store_value,
         )
-        sparse_count = options.job.data.sparse_parameter_count
-        self._timer = TakeoverTimer(options.replica_index, terms.term.number, sparse_count)
+        self._timer = TakeoverTimer(options.replica_index, terms.term.number)
         self._roles = RoleServer(options.consortium, self._handle_vote)
         self._sender = LogSender(ledger, metrics, terms, self._changes, self._get_outcome)
         ledger.mirror = self._sender

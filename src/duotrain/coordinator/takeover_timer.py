@@ -5,8 +5,6 @@ import asyncio
 POLL_SECONDS = 0.1
 SILENT_POLL_COUNT = 8
 """Polls without input after which the other coordinator is lost. An own pause adds only one."""
-SPARSE_PARAMETERS_PER_POLL = 2**21
-"""Encrypting a checkpoint of sparse tables blocks the event loop, so they add polls."""
 MAX_DOUBLING_COUNT = 7
 STANDBY_DELAY_SECONDS = 0.2
 """If only their link has failed, the active coordinator asks the banks first, and stays active."""
@@ -17,8 +15,7 @@ DISK_FAULT_SECONDS = 1.0
 
 
 class TakeoverTimer:
-    def __init__(self, replica_index: int, term_number: int, sparse_parameter_count: int) -> None:
-        self._poll_count = SILENT_POLL_COUNT + sparse_parameter_count // SPARSE_PARAMETERS_PER_POLL
+    def __init__(self, replica_index: int, term_number: int) -> None:
         self._get_time = asyncio.get_running_loop().time
         is_new_standby = replica_index and not term_number
         delay_seconds = NEW_STANDBY_DELAY_SECONDS if is_new_standby else STARTUP_DELAY_SECONDS
@@ -33,7 +30,7 @@ class TakeoverTimer:
         """
         if record_count > self._silence_record_count + 1:
             self._doubling_count = 0
-        return self._poll_count << self._doubling_count
+        return SILENT_POLL_COUNT << self._doubling_count
 
     def record_silence(self, record_count: int) -> None:
         self._doubling_count = min(self._doubling_count + 1, MAX_DOUBLING_COUNT)
