@@ -63,6 +63,19 @@ def test_prefix_has_exactly_its_current_objects(client, bucket, tmp_path):
     assert read_files(fetch_table(f"{bucket}/rows", tmp_path)) == files
 
 
+def test_empty_directory_markers_are_ignored_and_other_conflicts_refused(client, bucket, tmp_path):
+    files = {"day=1/a.parquet": b"1", "day=2/b.parquet": b"2"}
+    for key in "rows", "rows/day=1", "rows/day=2_$folder$":
+        put_object(client, f"{bucket}/{key}", b"")
+    for name, content in files.items():
+        put_object(client, f"{bucket}/rows/{name}", content)
+    assert read_files(fetch_table(f"{bucket}/rows/", tmp_path)) == files
+    for key in "rows/day=1", "rows":
+        put_object(client, f"{bucket}/{key}", b"3")
+        with pytest.raises(DataError, match=f"{key}' is both an object and a prefix"):
+            fetch_table(f"{bucket}/rows/", tmp_path)
+
+
 @pytest.mark.parametrize(
     ("marker", "expected"),
     [("_delta_log/0.json", "Delta Lake"), ("metadata/v1.metadata.json", "Iceberg")],

@@ -23,6 +23,7 @@ CONNECT_TIMEOUT_SECONDS = 5
 IDLE_TIMEOUT_SECONDS = 30
 _READ_BYTES = 8 * 2**20
 _THREAD_COUNT = 8
+_HADOOP_MARKER_SUFFIX = "_$folder$"
 _LISTING_FILE_NAME = ".listing.json"  # No bucket's name starts with a dot.
 # Arrow raises OSError for every failure, with the AWS SDK's error type or HTTP status in its text.
 _UNREACHABLE_PATTERN = re.compile(
@@ -73,11 +74,15 @@ class _RemoteTable:
                 yield chunk
 
     def _list_objects(self) -> list[str]:
-        if self._file_system.get_file_info(self._location).is_file:
-            return [self._location]
-        selector = fs.FileSelector(self._location, allow_not_found=True, recursive=True)
-        entries = self._file_system.get_file_info(selector)
-        if not (locations := sorted(entry.path for entry in entries if entry.is_file)):
+        entries = [self._file_system.get_file_info(self._location)]
+        try:
+            selector = fs.FileSelector(self._location, allow_not_found=True, recursive=True)
+            entries += self._file_system.get_file_info(selector)
+        except OSError as error:
+            if not (entries[0].is_file and _DENIED_PATTERN.search(str(error))):
+                raise
+        sizes = {entry.path: entry.size for entry in entries if entry.is_file}
+        if not (locations := self._remove_directory_markers(sizes)):
             raise DataError(
                 f"{self._url}: no object has this key or prefix; check the bucket's name, the key "
                 "and AWS_ENDPOINT_URL"
@@ -89,6 +94,20 @@ class _RemoteTable:
                     "rename or remove that object"
                 )
         return locations
+
+    def _remove_directory_markers(self, sizes: dict[str, int]) -> list[str]:
+        """Some writers mark a directory with an empty object whose key has no trailing slash."""
+        prefixes = {str(parent) for path in sizes for parent in PurePosixPath(path).parents}
+        if conflicts := sorted(path for path in prefixes if sizes.get(path)):
+            raise DataError(
+                f"{self._url}: the key {conflicts[0]!r} is both an object and a prefix; "
+                "rename or remove that object"
+            )
+        return sorted(
+            path
+            for path, size_bytes in sizes.items()
+            if size_bytes or not (path in prefixes or path.endswith(_HADOOP_MARKER_SUFFIX))
+        )
 
     def _describe_object(self, location: str) -> _Object:
         with self._file_system.open_input_file(location) as source:
