@@ -193,7 +193,7 @@ def name_silo_for_helper(entries, log):
     time = delay_last_commit(entries, log)
     add_pause(entries, "helper", time, time + 100)
     fields = {"committed_step": 0, "waiting_for": ["helper", "bank-01"], "http_status": 200}
-    entries.append(create_entry("health", time + 2, node="orchestrator", **fields))
+    entries.append(create_entry("health", time + 2, node="orchestrator", state="waiting", **fields))
 
 
 def defer_silo_for_helper(entries, log):
