@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from duotrain.config.run_rules import RunRules
 from duotrain.data.rows import Rows
 from duotrain.mpc.plain import PlainEngine, run_immediately
 from duotrain.ring.prg import Stream
@@ -142,3 +143,55 @@ def test_divided_update_equals_the_whole_update(widths, optimizer):
 )
 def test_other_models_are_not_fused(layers, options):
     assert create_model(8, layers, **options).fused is None
+
+
+LARGE_BATCH_SIZES = [16385, 32768, 40960, 65536]
+
+
+@pytest.mark.parametrize("batch_size", LARGE_BATCH_SIZES)
+@pytest.mark.parametrize("has_silo_layers", [True, False])
+@pytest.mark.parametrize("options", [{}, {"optimizer": {"type": "adam"}}, HEADROOM_OPTIONS])
+def test_a_large_batch_keeps_the_scales_of_16384_rows(options, has_silo_layers, batch_size):
+    options = options | {"has_silo_layers": has_silo_layers}
+    expected, actual = (
+        create_model(512, list_layers(128, 1), batch_size=size, **options)
+        for size in (16384, batch_size)
+    )
+    expected_plan, plan = expected.server.plan, actual.server.plan
+    assert actual.server.resolution_refusal is None
+    assert expected_plan.term_shift == 0
+    assert actual.fused.ring_bits <= expected.fused.ring_bits + plan.term_shift
+    assert plan.loss_gradient_bits == expected_plan.loss_gradient_bits
+    assert plan.row_gradient_limit == expected_plan.row_gradient_limit
+    assert plan.gradient_sum_limit / batch_size > 0.999 * expected_plan.gradient_sum_limit / 16384
+
+
+def test_a_stored_run_with_a_large_batch_keeps_its_truncations():
+    job = create_job(512, list_layers(128, 1), batch_size=16385)
+    model = SplitModel(job.replace_rules(RunRules(setup_version=5)))
+    assert model.fused is None
+    assert model.server.plan.gradient_checks
+
+
+@pytest.mark.parametrize("stream_type", [Stream, ExtremeStream])
+@pytest.mark.parametrize("batch_size", LARGE_BATCH_SIZES[1::2])
+def test_rounded_terms_on_shares_equal_unbounded_integers(batch_size, stream_type):
+    model = create_model(16, list_layers(4, 1), batch_size=batch_size)
+    plan, fused, generator = model.server.plan, model.fused, np.random.default_rng(0)
+    limit, shift = int(plan.input_norm * plan.gradient_sum_limit), plan.term_shift
+    assert shift
+    terms = generator.integers(-9, 10, plan.layout.size)
+    terms[[0, 5, -1]] = limit, -limit, limit
+    weights = generator.integers(-9, 10, plan.layout.size)
+    weights[[0, 5, -5, -4]] = 2**20 - 1
+
+    async def expand_terms(engine, weights, terms):
+        return await fused.expand_terms(engine, await engine.mask(weights), terms)
+
+    high_bits = generator.integers(0, 2**10, len(terms)) << fused.ring_bits
+    actual = run_on_shares(expand_terms, weights, terms + high_bits, stream_type=stream_type)
+    rounded = (terms[:-5].astype(object).reshape(17, 4) + 2 ** (shift - 1)) >> shift
+    matrix, column = weights[:-5].reshape(17, 4), weights[-5:-1]
+    bias_gradient = limit << (fused.output.unit_shift - shift)
+    expected = [*(rounded * column).ravel(), *(rounded * matrix).sum(0), bias_gradient]
+    assert actual.tolist() == expected

@@ -311,7 +311,7 @@ def test_a_value_outside_its_range_fails_a_guard_with_a_large_gradient_scale(
 def test_the_sum_of_the_largest_row_norms_fits_the_ring(batch_size):
     model = create_model(64, list_layers(16, 1), batch_size=batch_size, **HEADROOM_OPTIONS)
     largest_sum = model.server.plan.row_gradient_limit * batch_size
-    assert model.server.plan.requires_fusing == (batch_size <= 16384)
+    assert model.server.plan.requires_fusing
     assert largest_sum < 2 ** (model.get_ring("step").bit_count - 1)
 
 
@@ -363,7 +363,7 @@ PLANTED_BUGS = {
     "extension": (
         fused_layers,
         "FusedLayers",
-        lambda hidden, relu, output, ring_bits: FusedLayers(hidden, relu, output, ring_bits - 1),
+        lambda *fields: FusedLayers(*fields[:3], fields[3] - 1, *fields[4:]),
     ),
 }
 

@@ -230,3 +230,12 @@ def test_wide_update_on_shares_equals_plain(options, stream_type):
             )
             np.testing.assert_array_equal(actual, expected)
         state = expected
+
+
+@pytest.mark.parametrize("has_silo_layers", [True, False])
+@pytest.mark.parametrize("batch_size", [16385, 65536])
+def test_rounded_fused_terms_are_within_tolerance(batch_size, has_silo_layers):
+    job = create_job(32, list_layers(32, 1), has_silo_layers=has_silo_layers, batch_size=batch_size)
+    model = create_central_model(job)
+    assert model.fused.term_shift
+    assert_gradient_within_tolerance(model, np.random.default_rng(0))

@@ -55,3 +55,8 @@ class RunRules(msgspec.Struct, frozen=True):
     def exports_optimizer_state(self) -> bool:
         """Whether an export has the server optimizer's sealed slots after the weights."""
         return self.setup_version >= 6
+
+    @property
+    def fuses_large_batches(self) -> bool:
+        """Whether batches above 16,384 rows keep fused layers, instead of truncating each row."""
+        return self.setup_version >= 6

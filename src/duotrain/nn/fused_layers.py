@@ -13,6 +13,9 @@ scale, so the rows need only `ring_bits` bits. Unless d is 0, the owner could co
 layer-by-layer pass too: it is the cut gradient divided by d, and the logit determines its bias
 element.
 
+With a `term_shift`, the batch sum of t is rounded by that many bits before it meets a weight. The
+gradient of a large batch then fits a word, at the cost of one truncation per parameter.
+
 If the loss runs on shares, nobody gets u. The servers extend the ReLU's inputs and v to 64 bits,
 and multiply them during the rounds of the comparison that gives s.
 """
@@ -33,6 +36,7 @@ class FusedLayers:
     relu: Relu
     output: Linear
     ring_bits: int
+    term_shift: int
 
     @property
     def fits_doubled_u(self) -> bool:
@@ -99,11 +103,17 @@ class FusedLayers:
         matrix_indexes, column_indexes, _ = self._split_shard(np.arange(weights.shape[0]))
         factors = weights[np.array(np.broadcast_arrays(column_indexes, matrix_indexes))]
         products, bias_term = await engine.gather(
-            engine.multiply_extended(matrix_terms, self.ring_bits, factors),
+            self._multiply_terms(engine, matrix_terms, factors),
             engine.extend(bias_term, self.ring_bits),
         )
-        bias_gradient = bias_term * 2**self.output.unit_shift
+        bias_gradient = bias_term * 2 ** (self.output.unit_shift - self.term_shift)
         return engine.concatenate([products[0].reshape((-1,)), products[1].sum(0), bias_gradient])
+
+    async def _multiply_terms(self, engine: Engine[T], terms: T, factors: T) -> T:
+        if not self.term_shift:
+            return await engine.multiply_extended(terms, self.ring_bits, factors)
+        rounded = await engine.truncate(await engine.extend(terms, self.ring_bits), self.term_shift)
+        return engine.multiply(await engine.mask(rounded), factors)
 
     async def fold_weights(self, engine: Engine[T], weights: T) -> T:
         """Return W * v at the indexes of a masked shard's W, and zeros after it."""
@@ -125,7 +135,7 @@ def fuse_layers(plan: ServerPlan) -> FusedLayers | None:
     hidden, relu, output = layers
     t_bits = math.frexp(plan.input_norm * plan.gradient_sum_limit)[1] + 2
     ring_bits = max(_count_u_bits(hidden, output), t_bits, relu.bit_count + 1)
-    return FusedLayers(hidden, relu, output, ring_bits)
+    return FusedLayers(hidden, relu, output, ring_bits, plan.term_shift)
 
 
 def _count_u_bits(hidden: Linear, output: Linear) -> int:

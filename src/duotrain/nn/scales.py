@@ -17,7 +17,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-from duotrain.config.job import Job, LinearSpec, MseSpec, SgdSpec
+from duotrain.config.job import CrossEntropySpec, Job, LinearSpec, MseSpec, SgdSpec
 from duotrain.errors import ConfigError
 from duotrain.nn.layers import Layer, Linear, Relu, Rescale, RescaledRelu, add_linear_parameters
 from duotrain.nn.parameters import ParameterLayout
@@ -34,6 +34,7 @@ COARSE_CHECK_RATIO = 2.0**20  # Leaves a check's limit 10 bits, well above its r
 LAZY_INPUT_BITS = 15
 LAZY_MIN_GRADIENT_BITS = 7
 LAZY_MAX_LOST_BITS = 2
+LAZY_MAX_BATCH_SIZE = 16384  # A larger sum with LAZY_MIN_GRADIENT_BITS needs a term_shift.
 TRUNCATING_INPUT_BITS = 14
 HIDDEN_NORM_LIMIT = 2.0**23
 GRADIENT_NORM_LIMIT = GUARD_MARGIN * 2.0**53  # Adam keeps the 42 bits below its gradient bound.
@@ -81,8 +82,8 @@ class ServerPlan:
     A row that its owner multiplied by `unit` gives logits times unit * 2**output_bits. A loss
     gradient times 2**loss_gradient_bits / unit gives a cut gradient with cut_gradient_bits more
     fraction bits, and weight gradients with gradient_fraction_bits. The checks limit their batch
-    sums to gradient_bound. If requires_fusing is true, the cut gradient may exceed a word, so only
-    the order of fused_layers.py is valid.
+    sums to gradient_bound. If requires_fusing is true, only the order of fused_layers.py is valid:
+    the cut gradient may exceed a word, or the batch sum of t is rounded by term_shift bits.
     """
 
     input_norm: float
@@ -101,6 +102,7 @@ class ServerPlan:
     sum_check: NormCheck | None = None
     gradient_bound: float = GRADIENT_SUM_BOUND * GUARD_MARGIN
     requires_fusing: bool = False
+    term_shift: int = 0
 
     def find_fusable_layers(self) -> tuple[Linear, Relu, Linear] | None:
         """Return None unless the layers have this shape."""
@@ -145,8 +147,9 @@ def plan_server_layers(
     """
     plan, bounds = _plan_forward(job, input_width, needs_cut_gradient, truncates=False)
     must_truncate = mean_gradient_limit is not None or bool(job.data.weight and plan.linears)
-    if max(bounds) <= PRODUCT_BOUND and not must_truncate:
-        _plan_lazy_backward(job, plan, bounds, input_width)
+    may_be_lazy = max(bounds) <= PRODUCT_BOUND and not must_truncate
+    for term_shift in _list_term_shifts(job, plan, needs_cut_gradient) if may_be_lazy else []:
+        _plan_lazy_backward(job, plan, bounds, input_width, term_shift)
         resolution_bits = plan.loss_gradient_bits - LAZY_INPUT_BITS
         # Class weights enlarge the dominant gradients, whereas regression errors shrink.
         if not isinstance(job.model.loss, MseSpec):
@@ -173,6 +176,17 @@ def plan_server_layers(
             plan, min(math.ldexp(limit, plan.gradient_fraction_bits), plan.gradient_bound)
         )
     return plan
+
+
+def _list_term_shifts(job: Job, plan: ServerPlan, needs_cut_gradient: bool) -> list[int]:
+    """Return 0, and the shift with which a larger batch has the scales of LAZY_MAX_BATCH_SIZE.
+
+    Fused layers reveal u, unless the loss runs on shares. Only a trained silo may learn it.
+    """
+    shift = ((job.training.batch_size - 1) // LAZY_MAX_BATCH_SIZE).bit_length()
+    may_fuse = needs_cut_gradient or not isinstance(job.model.loss, CrossEntropySpec)
+    may_shift = may_fuse and plan.find_fusable_layers() and job.get_rules().fuses_large_batches
+    return [0, shift] if shift and may_shift else [0]
 
 
 def _add_extra_gradient_bits(job: Job, plan: ServerPlan) -> None:
@@ -235,7 +249,7 @@ def _plan_forward(
 
 
 def _plan_lazy_backward(
-    job: Job, plan: ServerPlan, input_bounds: Sequence[float], input_width: int
+    job: Job, plan: ServerPlan, input_bounds: Sequence[float], input_width: int, term_shift: int
 ) -> None:
     """Bound every gradient by a multiple of its row's loss gradient norm."""
     element_gain = norm_gain = 1.0
@@ -250,10 +264,16 @@ def _plan_lazy_backward(
     if job.get_headroom_bits() and has_cut_gradient and plan.find_fusable_layers():
         # Fused layers multiply the loss gradient with a weight only after the sum over the batch.
         plan.requires_fusing, row_limit = True, sum_limit
+    if term_shift:
+        plan.requires_fusing, plan.term_shift = True, term_shift
+        row_limit, sum_limit = min(row_limit, sum_limit), sum_limit * 2**term_shift
     _set_loss_gradient_scale(job, plan, row_limit, sum_limit, input_width)
+    if term_shift:
+        # This frees input_norm units of the rounded t, more than the norm of its rounding error.
+        plan.gradient_sum_limit -= 2**term_shift
     plan.cut_gradient_bits = plan.output_bits
     hidden_bits = plan.linears[-1].unit_shift if plan.linears else 0
-    plan.gradient_fraction_bits = plan.loss_gradient_bits + hidden_bits
+    plan.gradient_fraction_bits = plan.loss_gradient_bits + hidden_bits - term_shift
 
 
 def _plan_truncating_backward(
