@@ -163,6 +163,7 @@ class SimulatedConnection:
         self.process = endpoint.process
         self.peer_name, self.peer_role = peer_endpoint.name, peer_endpoint.role
         self.peer = self.hello = self.close_error = self.on_transfer = None
+        self.compress_message = self.expand_message = None
         self.is_closed = False
         self.bytes_sent = self.bytes_received = self.silent_tick_count = 0
         self.input_time = self._delivery_time = -math.inf
@@ -233,7 +234,8 @@ class SimulatedConnection:
         if not self.is_closed:
             self.process.reach_point(f"send {name}")
         if not self.is_closed and self.process.is_alive:
-            header = msgspec.msgpack.encode(message)
+            compressed = self.compress_message(message) if self.compress_message else message
+            header = msgspec.msgpack.encode(compressed)
             payload = b"".join([array.tobytes() for array in arrays])
             self._network.on_message(self.process, self.peer.process, message, payload)
             if self.on_transfer is not None:
@@ -314,6 +316,8 @@ class SimulatedConnection:
             self.input_time = asyncio.get_running_loop().time()
             self.bytes_received += len(header) + len(payload)
             message = self._endpoint.decoder.decode(header)
+            if self.expand_message is not None:
+                message = self.expand_message(message)
             if self.on_transfer is not None:
                 self.on_transfer(message, len(header) + len(payload), True)
             words = np.frombuffer(bytearray(payload), np.int64)

@@ -49,6 +49,7 @@ BETWEEN_COORDINATORS = {
 COORDINATOR_TO_SILO = {
     **dict.fromkeys(["CheckShare", "Release"], "new"),
     "SessionConfig": "resumed",
+    "CompactPlan": None,  # Below `Connection.send`, so a test sees it only if it injects one.
     **dict.fromkeys(
         ["Waiting", "DiskFault", "ReleasedHalf", "FailedCheck", "Finish", "SetupVersion"]
     ),

@@ -16,6 +16,7 @@ from duotrain.errors import ConfigError, HaltError
 from duotrain.net.connection import Connection
 from duotrain.protocol import messages
 from duotrain.protocol.attempts import AttemptRules, get_chain_head
+from duotrain.protocol.plan_compression import PlanCompressor, PlanDeriver
 from duotrain.protocol.release_policy import format_rewind_options, requires_consent
 from duotrain.protocol.sharing import derive_silo_key
 from duotrain.ring.types import Words
@@ -38,6 +39,7 @@ class SiloRegistry:
         self.names = names = [silo.name for silo in options.consortium.silos]
         self.layout: RunLayout
         self.rules: AttemptRules
+        self._plan_deriver: PlanDeriver
         self.silo_key = derive_silo_key(options.identity.storage_key, options.job, names)
         self.validation_counts: list[int] = []
         self._options = options
@@ -298,6 +300,7 @@ class SiloRegistry:
         split = resolve_split(job, row_counts, hello.split_history)
         self.layout = RunLayout(job, sizes, worker_count, split.segments, held_out_counts)
         self.rules = AttemptRules(self._options.create_model(), self.layout)
+        self._plan_deriver = PlanDeriver(self.layout)
         self._largest_first = sorted(range(len(sizes)), key=sizes.__getitem__, reverse=True)
         self._may_welcome.set()
 
@@ -370,6 +373,7 @@ class SiloRegistry:
                 return
         link.applied = subscription.applied
         link.is_subscribed = True
+        connection.compress_message = PlanCompressor(self._plan_deriver).compress_message
         connection.set_handler(handle_message)
         self.on_message(link, subscription)
         self._changes.notify()

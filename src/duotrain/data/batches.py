@@ -47,11 +47,13 @@ class BatchStream:
         self.training_row_count = self.row_count - self._positional_holdout.held_out_count
         can_defer = job.training.straggler_policy == "defer"
         self._get_wait_batch = lru_cache(64 if can_defer else 8)(self._compute_wait_batch)
+        # A streamed step is released long after its announcement, and both need its counts.
+        self._get_boundaries = lru_cache(512)(lambda step: self._get_wait_batch(step)[1])
         self._totals = _RunningTotals(self, 4 * job.training.max_deferred_steps + 8)
 
     def get_wait_counts(self, step: int) -> Words:
         """Return each silo's row count at `step` under the "wait" policy."""
-        boundaries = self._get_wait_batch(step)[1]
+        boundaries = self._get_boundaries(step)
         return boundaries[1:] - boundaries[:-1]
 
     def sum_wait_counts(self, first_step: int, last_step: int) -> Words:

@@ -34,6 +34,7 @@ TASK_CAPACITY_BYTES = 128 * 2**20
 CAPACITY_POLL_SECONDS = 0.003
 
 MessageHandler: TypeAlias = Callable[[Any, Words], object]
+MessageCodec: TypeAlias = Callable[[Any], Any]
 TransferHandler: TypeAlias = Callable[[Any, int, bool], None]
 """Gets a message, the bytes of its header and payload, and whether it was received."""
 
@@ -62,6 +63,9 @@ class Connection:
     ) -> None:
         self.hello: Any = None
         self.on_transfer: TransferHandler | None = None
+        self.compress_message: MessageCodec | None = None
+        self.expand_message: MessageCodec | None = None
+        """Inverts the peer's `compress_message` for `send`. An exception is like a handler's."""
         self.message_decoder = message_decoder
         self.input_time = -math.inf
         """The event loop's time of the latest input other than a heartbeat."""
@@ -258,7 +262,8 @@ class Connection:
             self._on_refusal(error.reason)
 
     def _write_message(self, message: msgspec.Struct, arrays: Sequence[Words]) -> None:
-        parts, byte_count = frames.encode_message(message, arrays)
+        compressed = self.compress_message(message) if self.compress_message else message
+        parts, byte_count = frames.encode_message(compressed, arrays)
         self.stream.write(parts)
         if self.on_transfer is not None:
             self.on_transfer(message, byte_count, False)
@@ -267,6 +272,13 @@ class Connection:
         if kind == frames.MESSAGE_KIND:
             self._header_bytes = len(header)
             message = frames.decode_message(self.message_decoder, header)
+            if self.expand_message is not None:
+                try:
+                    message = self.expand_message(message)
+                except Exception as error:
+                    self._handler_error = error
+                    self.close()
+                    return
             if self.on_transfer is not None:
                 self.on_transfer(message, len(header) + payload.nbytes, True)
             self.deliver_message(message, payload)

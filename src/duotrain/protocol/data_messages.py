@@ -10,7 +10,14 @@ from typing import Literal
 import msgspec
 
 from duotrain.config.run_rules import SETUP_VERSION, SetupVersionNumber
-from duotrain.protocol.messages import Attempt, BaseMessage, ControlMessage, Index, SeedKey
+from duotrain.protocol.messages import (
+    Attempt,
+    BaseMessage,
+    CompactPlan,
+    ControlMessage,
+    Index,
+    SeedKey,
+)
 from duotrain.protocol.standby_messages import StandbyMessage
 from duotrain.training.model import Sum
 from duotrain.training.programs import Input
@@ -199,4 +206,4 @@ DataMessage = (
     | TaskSeed | Material | TaskWords | TaskBatch | TermSeed | Contribution
     | MaskedShare | ReleasedPart | SumLimit | ReleaseSeed
 )  # fmt: skip
-Message = ControlMessage | DataMessage | StandbyMessage
+Message = ControlMessage | CompactPlan | DataMessage | StandbyMessage

@@ -424,6 +424,21 @@ class Release(BaseMessage, frozen=True):
     seal_fingerprint: Annotated[bytes, msgspec.Meta(max_length=FINGERPRINT_BYTES)] = b""
 
 
+class CompactPlan(BaseMessage, frozen=True, omit_defaults=True):
+    """Coordinator to silo: a step's message without its per-silo lists; see plan_compression.py.
+
+    late_silos has an element for each step up to the message's. debts are those before the first
+    of them, or None if this connection has implied them. slow_changes holds the silos that enter
+    or leave slow_silos. digest is that of the step's debts and row counts.
+    """
+
+    message: Announce | Release
+    digest: bytes
+    late_silos: list[tuple[Index, ...]]
+    debts: tuple[int, ...] | None = ()
+    slow_changes: list[Index] = []
+
+
 class OwnMetrics(BaseMessage, frozen=True):
     """Silo to both coordinators, before its term of a validation: the bank's own metrics, for its
     other replicas. No server has the key of ciphertext."""

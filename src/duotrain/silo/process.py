@@ -38,6 +38,7 @@ from duotrain.nn.pytorch.inspection import serialize_cache
 from duotrain.protocol import messages
 from duotrain.protocol.attempts import AttemptRules, refuse_attempt
 from duotrain.protocol.failures import ProtocolViolation, describe_failure
+from duotrain.protocol.plan_compression import PlanDeriver, PlanExpander
 from duotrain.protocol.release_policy import check_gradient_sharing
 from duotrain.ring.lazy_words import LazyWords
 from duotrain.ring.prg import Seed
@@ -373,6 +374,9 @@ class Silo:
             self._context = self._create_context(*table_counts)
             self._changes.notify()
         self._context.silo_keys[:] = (Seed(config.silo_key) for config in configs)
+        deriver = PlanDeriver(self._context.layout)
+        for connection in self._connections:
+            connection.expand_message = PlanExpander(deriver).expand_message
         subscription = follower.create_subscription(configs)
         tag = self._compute_warm_start_tag(*self._context.silo_keys)
         self._broadcast(msgspec.structs.replace(subscription, warm_start_tag=tag))
