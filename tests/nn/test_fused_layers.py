@@ -137,8 +137,6 @@ def test_divided_update_equals_the_whole_update(widths, optimizer):
         (list_layers(8, 2), {}),
         (list_layers(8, 8, 1), {}),
         ([{"type": "linear", "out_features": 8, "bias": False}, *list_layers(8, 1)[1:]], {}),
-        # Without silo weights, the owner must not learn the logit's derivative.
-        (list_layers(8, 1), {"has_silo_layers": False}),
     ],
 )
 def test_other_models_are_not_fused(layers, options):
@@ -195,3 +193,11 @@ def test_rounded_terms_on_shares_equal_unbounded_integers(batch_size, stream_typ
     bias_gradient = limit << (fused.output.unit_shift - shift)
     expected = [*(rounded * column).ravel(), *(rounded * matrix).sum(0), bias_gradient]
     assert actual.tolist() == expected
+
+
+def test_job_without_silo_weights_is_fused_only_with_the_loss_on_shares():
+    """Otherwise the owner would learn the logit's derivative."""
+    job = create_job(8, list_layers(8, 1), has_silo_layers=False)
+    for setup_version in range(1, 7):
+        model = SplitModel(job.replace_rules(RunRules(setup_version)), worker_count=0)
+        assert (model.fused is not None) == (model.shared_loss is not None) == (setup_version == 6)
