@@ -198,15 +198,13 @@ def test_bank_remembers_its_vote_after_a_restart():
         assert run.get_active_names() == sorted(SERVER_NAMES)
 
 
-@pytest.mark.parametrize("disk", ["old", "empty"])
-def test_banks_that_lose_their_votes_elect_no_second_coordinator(disk):
-    """Only with empty disks is the standby also unaware of the first election."""
+def lose_votes_after_election(disk, is_result_known):
     with start_run() as run:
         begin_training(run)
         images = {node.name: node.get_image() for node in run.world.silos}
         run.advance_by(1)
         run.cut_links(["helper"], ["helper.1"])
-        heal_links = run.cut_links(["helper.1"], images if disk == "empty" else [])
+        heal_links = run.cut_links(["helper.1"], [] if is_result_known else images)
         run.advance_by(5)
         run.run_for(0.5)
         heal_active_links = run.cut_links(["helper"], images)
@@ -218,6 +216,16 @@ def test_banks_that_lose_their_votes_elect_no_second_coordinator(disk):
         assert run.get_active_names() == sorted(SERVER_NAMES)
         heal_active_links()
         run.advance_by(3)
+
+
+@pytest.mark.parametrize(("disk", "is_result_known"), [("old", True), ("empty", False)])
+def test_banks_that_lose_their_votes_elect_no_second_coordinator(disk, is_result_known):
+    lose_votes_after_election(disk, is_result_known)
+
+
+@pytest.mark.xfail(strict=True, raises=ViolationError, reason="a restored bank votes again")
+def test_restored_banks_elect_no_coordinator_that_missed_the_election():
+    lose_votes_after_election("old", is_result_known=False)
 
 
 def test_banks_vote_once_their_disks_have_space_again():
