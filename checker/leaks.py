@@ -34,7 +34,8 @@ BINARY_FILE = re.compile(
 )
 SILO_FILE = re.compile(
     r"(head|snapshot-[01]|table-digest|finished|deferred-plans)\.v1|state\.lock|cache"
-    r"|(profile|result)\.json|(release|own-metrics|orchestrator-vote|helper-vote)\.v1"
+    r"|(profile|result|bank-metrics)\.json|continuation\.safetensors"
+    r"|(release|own-metrics|orchestrator-vote|helper-vote)\.v1"
     r"|model(-before-rewind(-\d+){1,2})?\.safetensors|validation(-before-rewind)?\.jsonl"
 )
 
