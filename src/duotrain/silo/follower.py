@@ -22,6 +22,7 @@ from duotrain.config.run_rules import RunRules
 from duotrain.errors import HaltError
 from duotrain.nn.metrics import compute_metrics
 from duotrain.protocol import messages
+from duotrain.protocol.export_seal import create_export_seal
 from duotrain.protocol.failures import ProtocolViolation
 from duotrain.protocol.release_policy import Ancestors, is_release
 from duotrain.protocol.sharing import draw_released_mask
@@ -35,7 +36,6 @@ from duotrain.silo.release_store import ReleaseStore, read_verified_result
 from duotrain.silo.released_sums import MaskedSum
 from duotrain.silo.snapshots import Snapshot, SnapshotStore
 from duotrain.silo.validation_log import ValidationLog
-from duotrain.training.continuation import create_export_seal
 from duotrain.training.model import SplitModel, Sum
 from duotrain.training.silo_state import SiloState
 
@@ -111,7 +111,7 @@ class SiloFollower:
             return b""
         is_head = head.record_hash == run_end.record_hash
         result = read_verified_result(self._state_directory, run_end.record_hash) if is_head else {}
-        is_intact = result.get("steps") == run_end.step
+        is_intact = result.get("steps") == run_end.step and self.releases.has_intact_continuation()
         return run_end.record_hash if is_intact else b""
 
     @property
