@@ -39,6 +39,7 @@ Of 3,000 planned jobs (batch size, cut width, optimizer, loss, `gradient_scale`,
 
 ## Costs and misses
 
-- A large batch now has the gradient limits of 16,384 rows. The limit on one row is higher than the truncating plan's in the common cases, but that on the mean is often
-  half, and down to 3% with Adam and a class weight of 1,000.
+- This first plan had the gradient limits of 16,384 rows. The limit on the mean was often half of the truncating plan's, and down to 3% with Adam and a class weight of 1,000.
+  That [ended jobs that had trained](bugs/large-batch-gradient-limit.md), so `term_shift` is now larger. The measurements above precede that change.
+- A cut wider than 512 can still truncate in a large batch, as it does at 16,384 rows.
 - ADOPT with a `pos_weight` of 30 still truncates above 16,384 rows, with the same scales as before.

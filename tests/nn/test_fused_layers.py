@@ -1,11 +1,14 @@
 """The fused path on shares, in its narrow ring, gives the layer-by-layer pass's integers."""
 
+import itertools
+
 import numpy as np
 import pytest
 
 from duotrain.config.run_rules import RunRules
 from duotrain.data.rows import Rows
 from duotrain.mpc.plain import PlainEngine, run_immediately
+from duotrain.nn.server_model import ServerModel
 from duotrain.ring.prg import Stream
 from duotrain.training.fused_step import own_fused_rows, train_fused_rows
 from duotrain.training.model import SplitModel
@@ -164,6 +167,36 @@ def test_a_large_batch_keeps_the_scales_of_16384_rows(options, has_silo_layers, 
     assert plan.gradient_sum_limit / batch_size > 0.999 * expected_plan.gradient_sum_limit / 16384
 
 
+def get_gradient_limits(plan):
+    """Return the limits on a loss gradient times its activation norm: summed, and per row."""
+    limits = np.array([plan.gradient_sum_limit, plan.row_gradient_limit])
+    return np.ldexp(limits * plan.input_norm, -plan.loss_gradient_bits)
+
+
+@pytest.mark.parametrize("batch_size", LARGE_BATCH_SIZES)
+@pytest.mark.parametrize("has_silo_layers", [True, False])
+@pytest.mark.parametrize("optimizer_type", ["sgd", "adam", "adopt"])
+def test_a_large_batch_has_at_least_the_limits_of_a_stored_run(
+    optimizer_type, has_silo_layers, batch_size
+):
+    options = {"optimizer": {"type": optimizer_type, "lr": 0.001}, "batch_size": batch_size}
+    for pos_weight, gradient_scale in itertools.product([1, 16, 30, 256, 1000], [None, 64]):
+        job = create_job(
+            512, list_layers(128, 1), has_silo_layers=has_silo_layers,
+            loss={"type": "bce", "pos_weight": pos_weight},
+            precision={"gradient_scale": gradient_scale}, **options,
+        )  # fmt: skip
+        stored, new = (
+            ServerModel(each, 512, has_silo_layers)
+            for each in (job.replace_rules(RunRules(setup_version=5)), job)
+        )
+        if stored.resolution_refusal is None:
+            assert new.resolution_refusal is None
+            assert new.plan.sum_check in (None, stored.plan.sum_check)
+            ratios = get_gradient_limits(new.plan) / get_gradient_limits(stored.plan)
+            assert ratios.min() > 1 - 1e-6
+
+
 def test_a_stored_run_with_a_large_batch_keeps_its_truncations():
     job = create_job(512, list_layers(128, 1), batch_size=16385)
     model = SplitModel(job.replace_rules(RunRules(setup_version=5)))
@@ -173,8 +206,9 @@ def test_a_stored_run_with_a_large_batch_keeps_its_truncations():
 
 @pytest.mark.parametrize("stream_type", [Stream, ExtremeStream])
 @pytest.mark.parametrize("batch_size", LARGE_BATCH_SIZES[1::2])
-def test_rounded_terms_on_shares_equal_unbounded_integers(batch_size, stream_type):
-    model = create_model(16, list_layers(4, 1), batch_size=batch_size)
+@pytest.mark.parametrize("options", [{}, HEADROOM_OPTIONS])
+def test_rounded_terms_on_shares_equal_unbounded_integers(options, batch_size, stream_type):
+    model = create_model(16, list_layers(4, 1), batch_size=batch_size, **options)
     plan, fused, generator = model.server.plan, model.fused, np.random.default_rng(0)
     limit, shift = int(plan.input_norm * plan.gradient_sum_limit), plan.term_shift
     assert shift

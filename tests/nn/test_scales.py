@@ -296,6 +296,13 @@ def test_a_value_outside_its_range_fails_a_guard_with_headroom(shape_index, batc
     assert not find_undetected_violations(shape_index, 0, batch_size=batch_size, **HEADROOM_OPTIONS)
 
 
+@pytest.mark.parametrize("batch_size", [16385, 65536])
+@pytest.mark.parametrize("shape_index", [5, 6])
+def test_a_value_outside_its_range_fails_a_guard_with_a_term_shift(shape_index, batch_size):
+    assert create_model(*SHAPES[shape_index], batch_size=batch_size).fused.term_shift
+    assert not find_undetected_violations(shape_index, 0, batch_size=batch_size)
+
+
 @pytest.mark.parametrize("batch_size", [256, 65536])
 @pytest.mark.parametrize("has_headroom", [False, True])
 @pytest.mark.parametrize("shape_index", range(5, 13))

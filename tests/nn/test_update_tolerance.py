@@ -13,7 +13,7 @@ from duotrain.ring.prg import Stream
 from duotrain.training.plain_rows import create_central_model
 from mpc_harness import ExtremeStream, run_on_shares
 from optimizer_harness import CheckedEngine, TorchTwin, draw_extreme_sums, update_state
-from scale_harness import SGD, create_job, create_model, list_layers
+from scale_harness import HEADROOM_OPTIONS, SGD, create_job, create_model, list_layers
 from tolerance_harness import (
     assert_gradient_within_tolerance,
     compute_fixed_gradients,
@@ -234,8 +234,10 @@ def test_wide_update_on_shares_equals_plain(options, stream_type):
 
 @pytest.mark.parametrize("has_silo_layers", [True, False])
 @pytest.mark.parametrize("batch_size", [16385, 65536])
-def test_rounded_fused_terms_are_within_tolerance(batch_size, has_silo_layers):
-    job = create_job(32, list_layers(32, 1), has_silo_layers=has_silo_layers, batch_size=batch_size)
+@pytest.mark.parametrize("options", [{}, HEADROOM_OPTIONS])
+def test_rounded_fused_terms_are_within_tolerance(options, batch_size, has_silo_layers):
+    options = options | {"has_silo_layers": has_silo_layers, "batch_size": batch_size}
+    job = create_job(32, list_layers(32, 1), **options)
     model = create_central_model(job)
     assert model.fused.term_shift
     assert_gradient_within_tolerance(model, np.random.default_rng(0))

@@ -12,6 +12,7 @@ A check is sound only if the checked value has not wrapped, so each one is plann
 that the earlier checks give. If all of them pass, then by induction no value has wrapped.
 """
 
+import contextlib
 import math
 from collections.abc import Sequence
 from dataclasses import dataclass, field
@@ -35,6 +36,7 @@ LAZY_INPUT_BITS = 15
 LAZY_MIN_GRADIENT_BITS = 7
 LAZY_MAX_LOST_BITS = 2
 LAZY_MAX_BATCH_SIZE = 16384  # A larger sum with LAZY_MIN_GRADIENT_BITS needs a term_shift.
+MAX_TERM_SHIFT = 8  # Its rounding stays far below the dither of a batch's loss gradients.
 TRUNCATING_INPUT_BITS = 14
 HIDDEN_NORM_LIMIT = 2.0**23
 GRADIENT_NORM_LIMIT = GUARD_MARGIN * 2.0**53  # Adam keeps the 42 bits below its gradient bound.
@@ -135,6 +137,7 @@ def plan_server_layers(
     needs_cut_gradient: bool,
     lost_bits: int = 0,
     mean_gradient_limit: float | None = None,
+    allows_term_shift: bool = False,
 ) -> ServerPlan:
     """Use no per-row truncation if the bits allow it, else one after each hidden linear layer.
 
@@ -142,22 +145,41 @@ def plan_server_layers(
     LAZY_MAX_LOST_BITS, a truncating plan dithers its hidden gradients, and allows a row at least
     the gradient of the lazy plan that it replaces.
 
+    With allows_term_shift, a batch above LAZY_MAX_BATCH_SIZE can have fused layers.
+
     With mean_gradient_limit, the plan truncates, and checks the norm of the mean gradient. It also
     truncates with row weights, whose mean may lie 8 bits below the range of data.max_weight.
     """
     plan, bounds = _plan_forward(job, input_width, needs_cut_gradient, truncates=False)
     must_truncate = mean_gradient_limit is not None or bool(job.data.weight and plan.linears)
     may_be_lazy = max(bounds) <= PRODUCT_BOUND and not must_truncate
-    for term_shift in _list_term_shifts(job, plan, needs_cut_gradient) if may_be_lazy else []:
+    arguments = input_width, needs_cut_gradient, lost_bits
+    term_shifts = _list_term_shifts(job, plan, needs_cut_gradient) if allows_term_shift else [0]
+    for term_shift in term_shifts if may_be_lazy else []:
         _plan_lazy_backward(job, plan, bounds, input_width, term_shift)
         resolution_bits = plan.loss_gradient_bits - LAZY_INPUT_BITS
         # Class weights enlarge the dominant gradients, whereas regression errors shrink.
         if not isinstance(job.model.loss, MseSpec):
             resolution_bits += job.get_gradient_scale().bit_length() - 1
             resolution_bits -= max(0, lost_bits - LAZY_MAX_LOST_BITS)
-        if resolution_bits >= LAZY_MIN_GRADIENT_BITS:
+        if resolution_bits < LAZY_MIN_GRADIENT_BITS:
+            continue
+        if not term_shift or _widen_to_truncating_limits(job, plan, *arguments):
             _add_extra_gradient_bits(job, plan)
             return plan
+    plan = _plan_truncating(job, *arguments)
+    _add_extra_gradient_bits(job, plan)
+    if mean_gradient_limit is not None:
+        limit = GUARD_MARGIN * mean_gradient_limit * job.training.batch_size
+        _plan_sum_check(
+            plan, min(math.ldexp(limit, plan.gradient_fraction_bits), plan.gradient_bound)
+        )
+    return plan
+
+
+def _plan_truncating(
+    job: Job, input_width: int, needs_cut_gradient: bool, lost_bits: int
+) -> ServerPlan:
     is_coarse = lost_bits > LAZY_MAX_LOST_BITS
     plan, bounds = _plan_forward(
         job, input_width, needs_cut_gradient, truncates=True, is_dithered=is_coarse
@@ -169,13 +191,29 @@ def plan_server_layers(
         room = 2 * ROW_GRADIENT_MARGIN * job.get_gradient_scale() * 2 ** job.get_headroom_bits()
         row_limit = math.ldexp(room / plan.input_norm, plan.loss_gradient_bits)
         plan.row_gradient_limit = min(plan.row_gradient_limit, row_limit)
-    _add_extra_gradient_bits(job, plan)
-    if mean_gradient_limit is not None:
-        limit = GUARD_MARGIN * mean_gradient_limit * job.training.batch_size
-        _plan_sum_check(
-            plan, min(math.ldexp(limit, plan.gradient_fraction_bits), plan.gradient_bound)
-        )
     return plan
+
+
+def _widen_to_truncating_limits(
+    job: Job, plan: ServerPlan, input_width: int, needs_cut_gradient: bool, lost_bits: int
+) -> bool:
+    """Raise term_shift until the plan accepts all loss gradients that the truncating plan does.
+
+    Return False if no term_shift achieves that.
+    """
+    row_limit = sum_limit = 0.0
+    with contextlib.suppress(ConfigError):
+        other = _plan_truncating(job, input_width, needs_cut_gradient, lost_bits)
+        ratio = 2.0 ** (plan.loss_gradient_bits - other.loss_gradient_bits)
+        ratio *= other.input_norm / plan.input_norm
+        row_limit, sum_limit = other.row_gradient_limit * ratio, other.gradient_sum_limit * ratio
+    while plan.gradient_sum_limit < sum_limit:
+        plan.gradient_sum_limit *= 2
+        plan.term_shift += 1
+        plan.gradient_fraction_bits -= 1
+    # This frees input_norm units of the rounded t, more than the norm of its rounding error.
+    plan.gradient_sum_limit -= 2**plan.term_shift
+    return plan.row_gradient_limit >= row_limit and plan.term_shift <= MAX_TERM_SHIFT
 
 
 def _list_term_shifts(job: Job, plan: ServerPlan, needs_cut_gradient: bool) -> list[int]:
@@ -185,8 +223,7 @@ def _list_term_shifts(job: Job, plan: ServerPlan, needs_cut_gradient: bool) -> l
     """
     shift = ((job.training.batch_size - 1) // LAZY_MAX_BATCH_SIZE).bit_length()
     may_fuse = needs_cut_gradient or not isinstance(job.model.loss, CrossEntropySpec)
-    may_shift = may_fuse and plan.find_fusable_layers() and job.get_rules().fuses_large_batches
-    return [0, shift] if shift and may_shift else [0]
+    return [0, shift] if shift and may_fuse and plan.find_fusable_layers() else [0]
 
 
 def _add_extra_gradient_bits(job: Job, plan: ServerPlan) -> None:
@@ -268,9 +305,6 @@ def _plan_lazy_backward(
         plan.requires_fusing, plan.term_shift = True, term_shift
         row_limit, sum_limit = min(row_limit, sum_limit), sum_limit * 2**term_shift
     _set_loss_gradient_scale(job, plan, row_limit, sum_limit, input_width)
-    if term_shift:
-        # This frees input_norm units of the rounded t, more than the norm of its rounding error.
-        plan.gradient_sum_limit -= 2**term_shift
     plan.cut_gradient_bits = plan.output_bits
     hidden_bits = plan.linears[-1].unit_shift if plan.linears else 0
     plan.gradient_fraction_bits = plan.loss_gradient_bits + hidden_bits - term_shift

@@ -70,14 +70,19 @@ def _plan_arithmetic(job: Job, input_width: int, needs_cut_gradient: bool) -> _A
         return cheapest
     if refusal := find_scale_refusal(job):
         return cheapest._replace(refusal=refusal)
-    try:
-        plan = plan_server_layers(job, input_width, needs_cut_gradient, count_lost_bits(job))
-        for precision in Precision:
-            optimizer = _create_optimizer(job, plan, precision)
-            if not plan.linears or not (refusal := optimizer.refusal):
-                return _Arithmetic(plan, optimizer)
-    except ConfigError as error:
-        refusal = str(error)
+    lost_bits = count_lost_bits(job)
+    # A term_shift widens the gradient's bound, which can leave the optimizer too few bits.
+    for allows_shift in (True, False) if job.get_rules().fuses_large_batches else (False,):
+        try:
+            plan = plan_server_layers(
+                job, input_width, needs_cut_gradient, lost_bits, allows_term_shift=allows_shift
+            )
+            for precision in Precision:
+                optimizer = _create_optimizer(job, plan, precision)
+                if not plan.linears or not (refusal := optimizer.refusal):
+                    return _Arithmetic(plan, optimizer)
+        except ConfigError as error:
+            refusal = str(error)
     return _plan_small_eps(job, input_width, needs_cut_gradient) or cheapest._replace(
         refusal=refusal
     )
