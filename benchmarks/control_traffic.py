@@ -68,7 +68,9 @@ def measure_steps(silo_count: int, policy: str, is_compact: bool) -> list[float]
     """Return the bytes, the servers' seconds and the silos' seconds of one step."""
     decoder, layout = msgspec.msgpack.Decoder(Message), create_layout(silo_count, policy)
     derivers = PlanDeriver(layout), PlanDeriver(layout)
-    compressors = [[PlanCompressor(each) for _ in range(silo_count)] for each in derivers]
+    compressors = [
+        [PlanCompressor(each, lambda: 0) for _ in range(silo_count)] for each in derivers
+    ]
     sample = np.linspace(0, silo_count - 1, SAMPLE_SIZE).astype(int).tolist()
     layouts = {index: create_layout(silo_count, policy) for index in sample}
     expanders = {

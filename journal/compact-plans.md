@@ -43,4 +43,6 @@ Figures are per step, for all banks together, from one run on a busy machine. Th
 The bytes are 1.3 to 1.4 kB per bank at every count. There is no gain in CPU time, before TLS. A bank pays up to 0.13 ms more per step under `wait` and 0.8 ms under `defer`:
 it derives a deferred plan and then checks it separately, and it derives the plans of steps without its rows too.
 
+The older records of a catch-up are sent in full, because deriving their plans [stalled the coordinator](bugs/catch-up-evicts-batch-totals.md).
+
 A validation's messages and a checkpoint's debts are still sent in full. `array_like` would have saved the field names, but msgspec cannot mix it into the union of messages.

@@ -20,14 +20,14 @@ DECODER = msgspec.msgpack.Decoder(Message)
 STEP_COUNT = 24
 
 
-def create_layout(silo_count, policy="defer", row_count=2_000_000):
-    training = {"batch_size": 4096, "steps": 200, "straggler_policy": policy}
+def create_layout(silo_count, policy="defer", row_count=2_000_000, step_count=200):
+    training = {"batch_size": 4096, "steps": step_count, "straggler_policy": policy}
     return RunLayout(create_job(training=training), divide_rows(silo_count, row_count).tolist(), 1)
 
 
 class Link:
-    def __init__(self, sender_deriver, silo_layout):
-        self.compressor = PlanCompressor(sender_deriver)
+    def __init__(self, sender_deriver, silo_layout, get_record_count=lambda: 0):
+        self.compressor = PlanCompressor(sender_deriver, get_record_count)
         self.expander = PlanExpander(PlanDeriver(silo_layout))
 
     def transmit_message(self, message):
@@ -54,10 +54,10 @@ def create_messages(layout, step, debts, late_silos):
     return Announce(attempt, bytes(16), bytes(16)), Release(record, bytes(32), False)
 
 
-def list_steps(layout):
+def list_steps(layout, first_step=1):
     """Two or three silos are late in each step, so the debts are never zero."""
     steps, debts = [], ()
-    for step in range(1, STEP_COUNT + 1):
+    for step in range(first_step, first_step + STEP_COUNT):
         late_silos = {3 + step % 5, 9, len(layout.table_sizes) - 1 - step % 2}
         steps.append(create_messages(layout, step, debts, late_silos))
         debts = steps[-1][1].record.debts
@@ -99,6 +99,20 @@ def test_a_new_connection_and_a_retry_get_the_right_debts():
         link.transmit_message(release)
 
 
+def test_a_catch_up_computes_no_batch_at_the_coordinator(monkeypatch):
+    """Each old record would otherwise cost the batches of 3 * max_deferred_steps steps."""
+    layout, silo_layout = (create_layout(14, step_count=2000) for _ in range(2))
+    old_steps, new_steps = (list_steps(layout, first_step) for first_step in (1, 1000))
+    link = Link(PlanDeriver(layout), silo_layout, lambda: 1000 + STEP_COUNT)
+    with monkeypatch.context() as patch:
+        patch.setattr(layout.stream, "get_wait_counts", lambda step: pytest.fail(f"step {step}"))
+        for _, release in old_steps:
+            link.transmit_message(release)
+    for _, release in new_steps:
+        link.transmit_message(release)
+    assert isinstance(link.compressor.compress_message(new_steps[-1][1]), CompactPlan)
+
+
 @pytest.mark.parametrize("message_index", range(2), ids=["Announce", "Release"])
 def test_an_altered_message_arrives_unchanged(message_index):
     """So the tampering tests, which alter complete messages, reach the silo's own checks."""
@@ -113,7 +127,7 @@ def test_an_altered_message_arrives_unchanged(message_index):
 def test_an_altered_compact_plan_is_refused():
     layout = create_layout(14)
     announcement = list_steps(layout)[5][0]
-    compact = PlanCompressor(PlanDeriver(layout)).compress_message(announcement)
+    compact = PlanCompressor(PlanDeriver(layout), lambda: 0).compress_message(announcement)
     assert isinstance(compact, CompactPlan)
     assert compact.debts
     changes = [

@@ -373,7 +373,8 @@ class SiloRegistry:
                 return
         link.applied = subscription.applied
         link.is_subscribed = True
-        connection.compress_message = PlanCompressor(self._plan_deriver).compress_message
+        compressor = PlanCompressor(self._plan_deriver, lambda: self._ledger.record_count)
+        connection.compress_message = compressor.compress_message
         connection.set_handler(handle_message)
         self.on_message(link, subscription)
         self._changes.notify()

@@ -10,7 +10,7 @@ Both ends of a connection keep the same `_ConnectionState`, which only a Compact
 
 import contextlib
 import functools
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from typing import Any, NamedTuple
 
 import msgspec
@@ -26,6 +26,8 @@ from duotrain.protocol.messages import Announce, Attempt, CompactPlan, Release
 from duotrain.protocol.streaming import MAX_OPEN_ATTEMPT_COUNT
 from duotrain.training.run_layout import RunLayout
 
+MAX_COMPRESSED_LAG_COUNT = 32
+"""The plan of an older record would evict the batch totals that the current step's plan needs."""
 _CACHE_SIZE = 16
 _DIGEST_BYTES = 8
 """The digest detects another batch order. The attempt ID and the record hash bind the content."""
@@ -151,12 +153,16 @@ class _ConnectionState:
 class PlanCompressor:
     """A coordinator's end of one connection to a silo."""
 
-    def __init__(self, deriver: PlanDeriver) -> None:
+    def __init__(self, deriver: PlanDeriver, get_record_count: Callable[[], int]) -> None:
         self._deriver = deriver
+        self._get_record_count = get_record_count
         self._state = _ConnectionState()
 
     def compress_message(self, message: Any) -> Any:
         if not isinstance(message, Announce | Release):
+            return message
+        oldest_index = self._get_record_count() - MAX_COMPRESSED_LAG_COUNT
+        if isinstance(message, Release) and message.record.index < oldest_index:
             return message
         field = "attempt" if isinstance(message, Announce) else "record"
         if (summary := self._deriver.get_summary(getattr(message, field))) is None:
