@@ -1,10 +1,10 @@
 PYTHON ?= python3
 VENV ?= .venv
 BIN := $(VENV)/bin
-# A cluster test starts several node processes, so each pytest worker gets about three cores.
+# A cluster test starts several node processes, so each pytest worker gets about two cores.
 TEST_WORKERS ?= $(shell $(PYTHON) -c "import os; \
 	cores = len(os.sched_getaffinity(0)) if hasattr(os, 'sched_getaffinity') else os.cpu_count(); \
-	print(max(1, cores // 3))")
+	print(max(1, cores // 2))")
 BUILD_INPUTS := pyproject.toml setup.py $(wildcard src/duotrain/ring/native/* src/duotrain/net/*.c)
 
 .PHONY: install demo test lint
