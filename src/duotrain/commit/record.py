@@ -81,6 +81,7 @@ class Record(RecordHeader, frozen=True, array_like=True):
         tags: Each server's `compute_record_tag`, the orchestrator's first. Empty before version 3.
         rewind_count: That of the `[run]` table under which the record was built.
         run_id: None except for a "setup" whose `[run]` table has an ID.
+        sum_bit_count: 0 except for a "step" with a narrow sum; see training/sum_encoding.py.
     """
 
     row_counts: tuple[int, ...] = ()
@@ -90,6 +91,7 @@ class Record(RecordHeader, frozen=True, array_like=True):
     tags: tuple[bytes, ...] = ()
     rewind_count: int = 0
     run_id: str | None = None
+    sum_bit_count: int = 0
 
 
 _REQUIRED_FIELD_COUNT = Record.__struct_fields__.index("setup_version")

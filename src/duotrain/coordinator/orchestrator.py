@@ -30,8 +30,8 @@ from duotrain.coordinator.stream_planner import StreamPlanner
 from duotrain.errors import ConfigError, DuotrainError, RangeError
 from duotrain.monitoring.wait_report import WaitFilter, WaitForwarder
 from duotrain.protocol import messages
-from duotrain.protocol.attempts import may_shorten_chunks
-from duotrain.protocol.failures import ProtocolViolation, RunHalted, quote_failure
+from duotrain.protocol.attempts import allows_narrow_sum, may_shorten_chunks
+from duotrain.protocol.failures import SUM_OVERFLOW, ProtocolViolation, RunHalted, quote_failure
 from duotrain.ring.types import WORD_BYTES
 from duotrain.runtime.links import ExclusiveLink, refuse_message
 from duotrain.runtime.options import NodeOptions
@@ -41,6 +41,7 @@ from duotrain.training.programs import UPDATE_KINDS, list_parameter_tasks
 from duotrain.training.schedule import ChainHead, Kind, get_next_kind, get_stop_step
 from duotrain.training.sealed_state import get_attempt_origin
 from duotrain.training.step_cost import count_term_bytes
+from duotrain.training.sum_encoding import choose_sum_bit_count
 from duotrain.training.topology import (
     MAX_WORKER_WEIGHT,
     choose_chunk_row_count,
@@ -120,6 +121,7 @@ class Orchestrator:
         self._checkpoint_seconds = 0.0  # The next step has run for this long when it begins.
         self._failures = failures or AttemptFailures()
         self._is_remote = is_remote(options.consortium)
+        self._has_sum_overflow = False
         self._worker_machines = list_worker_machines(options.consortium)
         self._helper_weights = [MAX_WORKER_WEIGHT] * context.model.worker_count
         self._cache_id = b""
@@ -347,6 +349,7 @@ class Orchestrator:
             state_origin=get_attempt_origin(
                 plan.links[0].hello.state_origin, position.step + (kind == "step")
             ),
+            sum_bit_count=self._choose_sum_bit_count(kind),
         )
         context.peer.send(messages.Propose(proposal))
         acceptance = await attempt.acceptance
@@ -366,6 +369,13 @@ class Orchestrator:
             self._stream.record_announcement(accepted, context.silos.layout.table_sizes)
         self._open_successor()
         return attempt.execution
+
+    def _choose_sum_bit_count(self, kind: Kind) -> int:
+        """On one host, packing would cost more than the bytes that it saves."""
+        if not self._is_remote or self._has_sum_overflow:
+            return 0
+        is_allowed = allows_narrow_sum(self._context.ledger.get_latest("step"))
+        return choose_sum_bit_count(self._context.model, kind) if is_allowed else 0
 
     def _choose_dealers(self, kind: Kind, row_counts: dict[int, int]) -> list[int]:
         if self._stream is not None:
@@ -501,6 +511,13 @@ class Orchestrator:
         for attempt in self._find_attempts(failure.attempt_id):
             attempt.fail(failure, link)
 
+    def _handle_sum_overflow(self, link: SiloLink, attempt_id: bytes) -> None:
+        reason = f"{link.name} reports that {SUM_OVERFLOW}; the run continues with 64 bits"
+        if not self._has_sum_overflow:
+            self._context.monitor.record_event("warning", reason=reason)
+        self._has_sum_overflow = True
+        self._handle_failure(messages.Failure(attempt_id, reason))
+
     def _handle_worker_loss(self, reason: str) -> None:
         self._is_cache_lost = True
         self._handle_failure(messages.Failure(b"", reason))
@@ -531,6 +548,8 @@ class Orchestrator:
                     attempt.all_finished.set()
         elif isinstance(message, messages.Failure) and message.reason == PLAN_REFUSAL:
             self._handle_failure(message)
+        elif isinstance(message, messages.Failure) and message.reason == SUM_OVERFLOW:
+            self._handle_sum_overflow(link, message.attempt_id)
         elif isinstance(message, messages.Failure):
             reason = f"{message.reason} (replica {link.hello.replica_index} of {link.name})"
             self._handle_failure(messages.Failure(message.attempt_id, reason), link)

@@ -11,6 +11,7 @@ from duotrain.ring.wire import PayloadSizeError
 
 UNEXPECTED_PREFIX = "unexpected "
 TRANSIENT_PREFIX = "transient "
+SUM_OVERFLOW = "a term exceeds its share of the narrow sum"
 
 
 class RunHalted(HaltError):

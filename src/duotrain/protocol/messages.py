@@ -55,7 +55,7 @@ class Attempt(msgspec.Struct, frozen=True):
     is_step_cached is whether cache_id names a step, whose intermediate values the update reuses.
     chunk_row_count is the most rows of one row task. slow_silos get shorter ones. With
     has_narrow_upload, most bytes of the activations travel with the material. state_origin is
-    that of a continued run, up to step 1.
+    that of a continued run, up to step 1. sum_bit_count is the width of a narrow silo sum, or 0.
     """
 
     id: bytes
@@ -75,6 +75,7 @@ class Attempt(msgspec.Struct, frozen=True):
     slow_silos: list[int] = []
     has_narrow_upload: bool = False
     state_origin: StateOrigin | None = None
+    sum_bit_count: int = 0
 
     @property
     def state_shift(self) -> int | None:

@@ -25,6 +25,7 @@ from duotrain.protocol.attempts import (
     get_chain_head,
     refuse_attempt,
 )
+from duotrain.protocol.failures import SUM_OVERFLOW
 from duotrain.protocol.release_policy import (
     check_logits,
     check_lost_release,
@@ -47,6 +48,7 @@ from duotrain.silo.executor.group import ExecutorGroup
 from duotrain.silo.executor.messages import Prepare, Start, TaskInput
 from duotrain.silo.follower import SiloFollower
 from duotrain.silo.metrics_encryption import encrypt_metrics
+from duotrain.silo.narrow_terms import NarrowTermCheck
 from duotrain.silo.plan_writer import PlanWriter
 from duotrain.silo.released_sums import ReleasedSums
 from duotrain.silo.sum_window import SumWindow
@@ -86,6 +88,7 @@ class SiloContext(NamedTuple):
     metrics_pool: Executor  # Runs no disk I/O, so a blocked fsync cannot delay a validation.
     broadcast: Callable[[messages.BaseMessage], None]
     dealing_timer: DealingTimer | None
+    term_check: NarrowTermCheck
 
 
 class SiloAttempt:
@@ -156,9 +159,14 @@ class SiloAttempt:
                 term = self._get_term(name)
                 if name is Sum.SILO and attempt.kind == "validation":
                     await self._store_own_metrics(term.copy(), key_arrays)
+                if name is Sum.SILO and not context.term_check.admit_term(
+                    attempt, context.silo_index, term
+                ):
+                    orchestrator.send(messages.Failure(attempt.id, SUM_OVERFLOW))
+                    return
                 payloads = sharing.send_words(name, term)
                 if name is Sum.SILO and attempt.kind == "step":
-                    context.sums.add_own_term(attempt.id, attempt.step, payloads)
+                    context.sums.add_own_term(attempt, payloads)
             if name is Sum.ROW_CHECKS:  # While the servers backpropagate.
                 state_digest = self._compute_state_digest(context.executors.memory.weights)
         if Sum.SUB_BINS in self._sum_sizes:
@@ -266,7 +274,7 @@ class SiloAttempt:
         while not (masked := context.sums.find_sum(attempt_id)) or not masked.can_unmask(False):
             await context.changes.wait_for_change()
         words = masked.words[: context.model.silo_sum_size]
-        return context.follower.unmask_payload(words, masked.get_seeds())
+        return context.follower.unmask_sum(words, masked.get_seeds(), self.attempt.sum_bit_count)
 
     def _send_task_input(self, name: DealerInput, words: list[int]) -> None:
         for task_index, executor_index in self._input_tasks[name].items():

@@ -38,6 +38,7 @@ from duotrain.silo.snapshots import Snapshot, SnapshotStore
 from duotrain.silo.validation_log import ValidationLog
 from duotrain.training.model import SplitModel, Sum
 from duotrain.training.silo_state import SiloState
+from duotrain.training.sum_encoding import get_released_encoding
 
 
 class _EarlySum(NamedTuple):
@@ -47,10 +48,12 @@ class _EarlySum(NamedTuple):
     seeds: list[Seed]
     masked: Words
     released: Words
+    sum_bit_count: int = 0
 
     def check_record(self, record: Record, masked: Words, seeds: list[Seed]) -> None:
         """Compare only masked words and seeds, so that the outcome depends on no secret."""
         has_same_words = self.masked is masked or np.array_equal(self.masked, masked)
+        has_same_words &= self.sum_bit_count == record.sum_bit_count
         if not has_same_words or self.seeds != seeds[: len(self.seeds)]:
             raise ProtocolViolation(f"the workers' sum does not match record {record.index}")
 
@@ -164,9 +167,9 @@ class SiloFollower:
         """Set weights to the encoded weights after the next step, which has not committed yet."""
         self.state.check_step(masked.step - 1)
         if self._prepared is None or self._prepared.attempt_id != attempt_id:
-            seeds = masked.get_seeds()
-            released = self.unmask_payload(masked.words, seeds)
-            self._prepared = _EarlySum(attempt_id, seeds, masked.words, released)
+            seeds, bit_count = masked.get_seeds(), masked.sum_bit_count or 0
+            released = self.unmask_sum(masked.words, seeds, bit_count)
+            self._prepared = _EarlySum(attempt_id, seeds, masked.words, released, bit_count)
         self.state.prepare_step(self._prepared.released, masked.step, weights)
 
     def unmask_summary(self, attempt_id: bytes, masked: Words, seeds: list[Seed]) -> Words:
@@ -177,6 +180,10 @@ class SiloFollower:
         summary = self.unmask_payload(masked, seeds)
         self._early_summary = _EarlySum(attempt_id, seeds, masked, summary)
         return summary
+
+    def unmask_sum(self, masked: Words, seeds: Sequence[Seed], sum_bit_count: int) -> Words:
+        encoding = get_released_encoding(self._model, sum_bit_count)
+        return encoding.extend_sign(self.unmask_payload(masked, seeds))
 
     def unmask_payload(self, masked: Words, seeds: Sequence[Seed], start_index: int = 0) -> Words:
         mask = draw_released_mask(self._job, seeds, len(masked), start_index)
@@ -238,7 +245,7 @@ class SiloFollower:
         if (summary := self._early_summary) and summary.attempt_id == record.attempt:
             summary.check_record(record, masked[: summary.masked.size], seeds)  # Numerators follow.
         if prepared is None or prepared.attempt_id != record.attempt:
-            return self.unmask_payload(masked, seeds)
+            return self.unmask_sum(masked, seeds, record.sum_bit_count)
         prepared.check_record(record, masked, seeds)
         return prepared.released
 

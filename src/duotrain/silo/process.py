@@ -67,6 +67,7 @@ from duotrain.silo.executor.messages import (
 from duotrain.silo.final_metrics import needs_final_metrics, store_final_metrics
 from duotrain.silo.follower import SiloFollower
 from duotrain.silo.head_sync import sync_heads
+from duotrain.silo.narrow_terms import NarrowTermCheck
 from duotrain.silo.plan_writer import PlanWriter
 from duotrain.silo.profile_log import ProfileLog
 from duotrain.silo.range_checks import CheckOpener
@@ -157,6 +158,7 @@ class Silo:
         self._metrics_pool = create_thread_pool(1, "metrics")
         self._changes = Notifier()
         self._attempts: dict[bytes, tuple[SiloAttempt, asyncio.Task[None]]] = {}
+        self._term_check = NarrowTermCheck(self._model, self._monitor)
         self._sums = ReleasedSums(self._model, self._changes, self._attempts)
         self._status = SiloStatus(monitor, [server.name for server in options.consortium.servers])
         self._context: SiloContext | None = None
@@ -443,6 +445,7 @@ class Silo:
             self._metrics_pool,
             self._broadcast,
             timer if is_remote(options.consortium) and not self._model.is_streamed else None,
+            self._term_check,
         )
 
     def _broadcast(self, message: messages.BaseMessage) -> None:

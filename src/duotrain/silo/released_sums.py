@@ -8,11 +8,13 @@ import numpy as np
 from duotrain.concurrency import Notifier
 from duotrain.protocol.data_messages import ReleasedPart, ReleaseSeed
 from duotrain.protocol.failures import ProtocolViolation
+from duotrain.protocol.messages import Attempt
 from duotrain.protocol.sharing import get_computing_servers
 from duotrain.ring.prg import Seed
 from duotrain.ring.types import Words
 from duotrain.silo.sum_window import SumWindow
-from duotrain.training.model import SplitModel, Sum
+from duotrain.training.model import SplitModel, Sum, SumPart
+from duotrain.training.sum_encoding import choose_sum_bit_count, get_released_encoding
 
 MAX_SUM_COUNT = 8
 
@@ -22,6 +24,8 @@ class MaskedSum:
 
     def __init__(self, model: SplitModel, step: int) -> None:
         self.step = step
+        self.sum_bit_count: int | None = None
+        """That of the first part or own term. A ReleaseSeed has none."""
         self.missing_parts = dict(enumerate(model.list_released_parts("step")))
         self.words = np.empty(sum(part.size for part in self.missing_parts.values()), np.int64)
         self._model = model
@@ -37,17 +41,19 @@ class MaskedSum:
             window.record_arrival(index)
 
     def add_part(self, message: ReleasedPart, words: Words) -> None:
+        self._set_sum_bit_count(message.sum_bit_count)
         if self._window is not None:
             self._window.record_arrival(message.part_index)
         if message.lacks_own_term:
             self._incomplete_parts[message.part_index] = words
             self._complete_parts()
         elif part := self.missing_parts.pop(message.part_index, None):
-            self.words[part.span] = words
+            self._store_part(part, [words])
             self._own_words.pop(message.part_index, None)
 
-    def add_own_term(self, payloads: Sequence[Words]) -> None:
+    def add_own_term(self, payloads: Sequence[Words], sum_bit_count: int) -> None:
         """payloads holds this silo's Contribution to each part."""
+        self._set_sum_bit_count(sum_bit_count)
         self._own_words = dict(enumerate(payloads))
         self._complete_parts()
 
@@ -55,7 +61,21 @@ class MaskedSum:
         for index in self._incomplete_parts.keys() & self._own_words.keys():
             terms = self._incomplete_parts.pop(index), self._own_words.pop(index)
             if part := self.missing_parts.pop(index, None):
-                np.add(*terms, out=self.words[part.span])
+                self._store_part(part, terms)
+
+    def _set_sum_bit_count(self, sum_bit_count: int) -> None:
+        if self.sum_bit_count not in (None, sum_bit_count):
+            raise ProtocolViolation("the parts of a sum differ in their sum_bit_count")
+        self.sum_bit_count = sum_bit_count
+
+    def _store_part(self, part: SumPart, payloads: Sequence[Words]) -> None:
+        """Store the sum of the packed payloads as the record has it."""
+        encoding = get_released_encoding(self._model, self.sum_bit_count or 0).select_part(part)
+        words = self.words[part.span]
+        words[:] = encoding.unpack(payloads[0], part.size)
+        for payload in payloads[1:]:
+            words += encoding.unpack(payload, part.size)
+        encoding.clear_high_bits(words)
 
     def add_seed(self, server_index: int, key: bytes) -> None:
         self._seeds.setdefault(server_index, Seed(key))
@@ -94,10 +114,8 @@ class ReleasedSums:
         """Accept a ReleasedPart or a ReleaseSeed."""
         if not self._model.trains_silo_weights:
             raise ProtocolViolation("a worker sent a step's sum, but this job gives silos none")
-        if isinstance(message, ReleasedPart):
-            parts = self._model.list_released_parts("step")[message.part_index :]
-            if not parts or (server_index, payload.size) != (parts[0].primary_index, parts[0].size):
-                raise ProtocolViolation("a part of a sum has the wrong size or the wrong sender")
+        if isinstance(message, ReleasedPart) and not self._is_valid(server_index, message, payload):
+            raise ProtocolViolation("a part of a sum has the wrong size or the wrong sender")
         self.newest_step = message.step
         item = self._open_sum(message.attempt_id, message.step)
         if isinstance(message, ReleaseSeed):
@@ -107,8 +125,17 @@ class ReleasedSums:
         if len(item.missing_parts) <= (self._model.clipper is not None):
             self._changes.notify()
 
-    def add_own_term(self, attempt_id: bytes, step: int, payloads: Sequence[Words]) -> None:
-        self._open_sum(attempt_id, step).add_own_term(payloads)
+    def _is_valid(self, server_index: int, message: ReleasedPart, payload: Words) -> bool:
+        model, bit_count = self._model, message.sum_bit_count
+        parts = model.list_released_parts("step")[message.part_index :]
+        if not parts or bit_count not in (0, choose_sum_bit_count(model, "step")):
+            return False
+        encoding = get_released_encoding(model, bit_count).select_part(parts[0])
+        size = encoding.count_packed_words(parts[0].size)
+        return (server_index, payload.size) == (parts[0].primary_index, size)
+
+    def add_own_term(self, attempt: Attempt, payloads: Sequence[Words]) -> None:
+        self._open_sum(attempt.id, attempt.step).add_own_term(payloads, attempt.sum_bit_count)
         self._changes.notify()
 
     def attach_window(self, attempt_id: bytes, step: int, window: SumWindow) -> None:

@@ -13,6 +13,7 @@ from duotrain.protocol.sharing import draw_term_pad
 from duotrain.ring.prg import Seed
 from duotrain.ring.types import Words
 from duotrain.training.model import SplitModel, Sum, SumPart
+from duotrain.training.sum_encoding import get_term_encoding
 
 
 class TermSharing:
@@ -49,14 +50,14 @@ class TermSharing:
     def send_words(self, name: Sum, term: Words) -> list[Words]:
         """Return the payload of each part's message."""
         model, attempt, payloads = self._model, self._attempt, []
-        ring = model.get_ring(attempt.kind, name)
         stage = choose_term_stage(name, self._link.rates.upload)
         priority = get_upload_priority(attempt.index, stage)
         for part in model.list_parts(attempt.kind, name):
             words = model.take_part(part, term)
             if model.job.mode == "secure":
                 pad = draw_term_pad(self._seeds[1 - part.primary_index], part)
-                words = ring.pack(np.subtract(words, pad, out=pad))
+                encoding = get_term_encoding(model, attempt.kind, attempt.sum_bit_count, part)
+                words = encoding.pack(np.subtract(words, pad, out=pad))
             else:
                 words = words.copy()  # The next attempt overwrites the term.
             message = Contribution(attempt.id, name, part.part_index)

@@ -14,6 +14,7 @@ from duotrain.ring.prg import Seed, Stream
 from duotrain.ring.types import Words
 from duotrain.ring.wire import check_payload_size
 from duotrain.training.model import Sum, SumPart
+from duotrain.training.sum_encoding import SumEncoding, get_term_encoding
 from duotrain.worker.links import send_to_silo
 from duotrain.worker.state_cache import ShardValues
 from duotrain.worker.work import Work
@@ -88,15 +89,28 @@ class Sums:
             if not part.part_index:
                 work.links.coordinator.send(data_messages.SeedsReceived(attempt.id))
             return
-        header = data_messages.ReleasedPart(
-            attempt.id, attempt.step, part.part_index, is_validation=self._has_sub_bins
-        )
+        header, packed = self._encode_part(part, masked, lacks_own_term=False)
         is_summary = self._has_sub_bins and part.span.start < self._sizes[Sum.SILO]
         if is_summary or (attempt.kind == "step" and Sum.SILO in self._sizes):
             collectors = work.list_collectors(part.owner_index)
-            work.links.send_to_siblings(collectors, header, masked)
-            work.links.send_to_silos(header, masked, skipped=self._last_silos.get(part.part_index))
+            work.links.send_to_siblings(collectors, header, packed)
+            work.links.send_to_silos(header, packed, skipped=self._last_silos.get(part.part_index))
         work.links.coordinator.send(header, masked)
+
+    def _get_term_encoding(self, part: SumPart) -> SumEncoding:
+        attempt = self._work.attempt
+        return get_term_encoding(self._work.model, attempt.kind, attempt.sum_bit_count, part)
+
+    def _encode_part(
+        self, part: SumPart, masked: Words, lacks_own_term: bool
+    ) -> tuple[data_messages.ReleasedPart, Words]:
+        """Clear the bits of masked that are above its ring, and return the silos' message."""
+        attempt, encoding = self._work.attempt, self._get_term_encoding(part)
+        flags = lacks_own_term, self._has_sub_bins
+        header = data_messages.ReleasedPart(
+            attempt.id, attempt.step, part.part_index, *flags, attempt.sum_bit_count
+        )
+        return header, encoding.pack(encoding.clear_high_bits(masked))
 
     async def _get_mask(self, part: SumPart) -> Words:
         """Return this server's mask on a part. The primary adds the secondary's masked share."""
@@ -121,8 +135,7 @@ class Sums:
             masked = total + await self._get_mask(part)
             if connection := work.links.find_participant(min(silo_indexes), attempt.id):
                 self._last_silos[part.part_index] = connection
-                header = data_messages.ReleasedPart(attempt.id, attempt.step, part.part_index, True)
-                send_to_silo(connection, header, masked)
+                send_to_silo(connection, *self._encode_part(part, masked, lacks_own_term=True))
 
     async def _receive_seeds(self) -> None:
         """A silo sends its seed once it is connected, so it then gets all that is sent to it."""
@@ -167,7 +180,8 @@ class Sums:
             total += work.model.take_part(part, self._task_totals[part.name])
         if not is_owner:
             header = data_messages.PartialSum(attempt.id, part.name, part.part_index)
-            work.links.siblings[work.owner_workers[part.owner_index]].send(header, ring.pack(total))
+            packed = self._get_term_encoding(part).pack(total)
+            work.links.siblings[work.owner_workers[part.owner_index]].send(header, packed)
             return
         siblings = work.list_summing_workers(part) - {work.worker_index}
         await self._add_messages("partial sum", part, siblings, total)
@@ -178,13 +192,13 @@ class Sums:
         self, key: str, part: SumPart, senders: set[int], total: Words, remaining_count: int = 0
     ) -> None:
         """Remove each sender from senders, until at most remaining_count are left."""
-        ring = self._work.model.get_ring(self._work.attempt.kind, part.name)
+        encoding = self._get_term_encoding(part)
         while len(senders) > remaining_count:
             for sender, words in await self._work.mailbox.get_all(
                 (key, part.name, part.part_index)
             ):
                 senders.remove(sender)
-                total += ring.unpack(words, total.shape)
+                total += encoding.unpack(words, total.size)
 
     async def _finish_part(self, part: SumPart, total: Words) -> None:
         work, attempt = self._work, self._work.attempt
