@@ -47,6 +47,15 @@ def test_standbys_child_executors_and_the_verification_run_match_the_reference(t
     assert {item.state for item in api.verify_distributed(*paths)} == {"passed"}
 
 
+def test_narrow_sums_leave_the_sketch_and_the_clip_factor_intact(tmp_path):
+    job = {"data": DATA, "training": TRAINING | {"steps": 4, "max_grad_norm": 0.1}}
+    workspace = create_workspace(tmp_path, job=job | {"model": DIVIDED_LAYERS})
+    result = workspace.run_cluster(worker_count=2, has_separate_hosts=True)
+    assert result["model_digest"] == workspace.compute_reference_digest()
+    paths = workspace.job_path, workspace.data_directory, workspace.run_directory
+    assert {item.state for item in api.verify_distributed(*paths)} == {"passed"}
+
+
 def test_sketch_that_does_not_decode_is_not_committed(tmp_path):
     workspace = create_workspace(tmp_path, job={"data": DATA, "training": TRAINING})
     with start_run(workspace, planted_bug="corrupt_sketch") as run:

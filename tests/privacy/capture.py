@@ -58,6 +58,18 @@ def iterate_values(value: Any) -> Iterator[Any]:
             yield from iterate_values(item)
 
 
+def widen_words(words: Words, sum_bit_count: int) -> Words:
+    """Move each narrow word's bits to the top, and repeat its lowest bits below them.
+
+    The bits above a narrow sum's ring are 0. Each byte of the result is uniform if the word is,
+    and small or close words stay small or close.
+    """
+    if not sum_bit_count:
+        return words
+    shift = 64 - sum_bit_count
+    return np.where(words >> sum_bit_count, words, words << shift | words & (2**shift - 1))
+
+
 @dataclass(frozen=True)
 class Message:
     """A message that a node received. A silo's are recorded only on request."""
@@ -72,6 +84,16 @@ class Message:
     @functools.cached_property
     def header_values(self) -> list[Any]:
         return list(iterate_values(msgspec.msgpack.decode(self.encoded_header)))
+
+    @functools.cached_property
+    def sum_bit_count(self) -> int:
+        """The width of the words of a part of a narrow sum, or 0."""
+        header = self.header_values[0]
+        return header.get("sum_bit_count", 0) if isinstance(header, dict) else 0
+
+    @property
+    def wide_payload(self) -> Words:
+        return widen_words(self.payload, self.sum_bit_count)
 
     @property
     def has_foreign_words(self) -> bool:
@@ -122,9 +144,14 @@ class Capture:
         return groups
 
     def get_staged_payloads(self, server_name: str) -> list[Words]:
-        """Return the payloads that the server has computed for its disk."""
-        events = self.find_events("stage", server_name)
-        return [np.frombuffer(event.fields[0], np.int64) for event in events]
+        """Return the payloads that the server has computed for its disk, with wide words.
+
+        A narrow sum starts with the same word as its first part.
+        """
+        parts = [message for message in self.messages[server_name] if message.sum_bit_count]
+        bit_counts = {part.payload[:1].tobytes(): part.sum_bit_count for part in parts}
+        contents = [event.fields[0] for event in self.find_events("stage", server_name)]
+        return [widen_words(np.frombuffer(c, np.int64), bit_counts.get(c[:8], 0)) for c in contents]
 
     def read_files(self, server_name: str) -> list[tuple[str, bytes]]:
         """Return the path and content of the server's files, past ones and stderr included."""

@@ -14,6 +14,8 @@ from duotrain.ring.types import WORD_BYTES
 from duotrain.training.model import SplitModel
 from duotrain.training.passes import get_row_pass
 from duotrain.training.step_cost import count_term_bytes, measure_parameter_cost, measure_row_cost
+from duotrain.training.sum_encoding import choose_sum_bit_count, get_released_encoding
+from duotrain.training.topology import is_remote
 
 
 class StepBound(NamedTuple):
@@ -43,8 +45,10 @@ def _iterate_bounds(
 ) -> Iterator[StepBound]:
     row, parameter = measure_row_cost(model), measure_parameter_cost(model)
     batch_size, parameter_count = model.job.training.batch_size, model.server.layout.size
-    sum_bytes = WORD_BYTES * model.silo_sum_size
-    term_bytes = count_term_bytes(model)
+    sum_bit_count = choose_sum_bit_count(model, "step") if is_remote(consortium) else 0
+    encoding = get_released_encoding(model, sum_bit_count)
+    sum_bytes = WORD_BYTES * encoding.count_packed_words(model.silo_sum_size)
+    term_bytes = count_term_bytes(model) - WORD_BYTES * model.silo_sum_size + sum_bytes
     # A tiny silo takes part in only some of the steps.
     participations = {name: min(1, batch_size * share) for name, share in row_shares.items()}
     host_counts = {s.name: len({worker.host for worker in s.workers}) for s in consortium.servers}

@@ -166,7 +166,9 @@ class SiloAttempt:
                     return
                 payloads = sharing.send_words(name, term)
                 if name is Sum.SILO and attempt.kind == "step":
-                    context.sums.add_own_term(attempt, payloads)
+                    context.sums.add_own_term(
+                        attempt.id, attempt.step, payloads, attempt.sum_bit_count
+                    )
             if name is Sum.ROW_CHECKS:  # While the servers backpropagate.
                 state_digest = self._compute_state_digest(context.executors.memory.weights)
         if Sum.SUB_BINS in self._sum_sizes:

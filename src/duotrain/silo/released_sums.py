@@ -8,7 +8,6 @@ import numpy as np
 from duotrain.concurrency import Notifier
 from duotrain.protocol.data_messages import ReleasedPart, ReleaseSeed
 from duotrain.protocol.failures import ProtocolViolation
-from duotrain.protocol.messages import Attempt
 from duotrain.protocol.sharing import get_computing_servers
 from duotrain.ring.prg import Seed
 from duotrain.ring.types import Words
@@ -134,8 +133,10 @@ class ReleasedSums:
         size = encoding.count_packed_words(parts[0].size)
         return (server_index, payload.size) == (parts[0].primary_index, size)
 
-    def add_own_term(self, attempt: Attempt, payloads: Sequence[Words]) -> None:
-        self._open_sum(attempt.id, attempt.step).add_own_term(payloads, attempt.sum_bit_count)
+    def add_own_term(
+        self, attempt_id: bytes, step: int, payloads: Sequence[Words], sum_bit_count: int = 0
+    ) -> None:
+        self._open_sum(attempt_id, step).add_own_term(payloads, sum_bit_count)
         self._changes.notify()
 
     def attach_window(self, attempt_id: bytes, step: int, window: SumWindow) -> None:
