@@ -137,7 +137,7 @@ class SiloAttempt:
             await context.executors.first.get_connections(pair)
             for pair in topology.get_collectors(context.silo_index)
         ]
-        sharing = TermSharing(context.model, attempt, root_seed, collectors, context.executors.link)
+        sharing = TermSharing(context.model, attempt, root_seed, collectors)
         sharing.send_seeds()
         await self._start_rows()
         if "is_best" in self._input_tasks:  # No attempt runs ahead of a validation.

@@ -4,11 +4,10 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from duotrain.net.access_link import AccessLink
 from duotrain.net.connection import Connection
 from duotrain.protocol.data_messages import Contribution, TermSeed
 from duotrain.protocol.messages import Attempt
-from duotrain.protocol.priorities import choose_term_stage, get_upload_priority
+from duotrain.protocol.priorities import Stage, get_upload_priority
 from duotrain.protocol.sharing import draw_term_pad
 from duotrain.ring.prg import Seed
 from duotrain.ring.types import Words
@@ -30,9 +29,7 @@ class TermSharing:
         attempt: Attempt,
         root_seed: Seed,
         collectors: Sequence[Sequence[Connection]],
-        link: AccessLink,
     ) -> None:
-        self._link = link
         self._model = model
         self._attempt = attempt
         self._seeds = [root_seed.derive("terms", server_index) for server_index in range(2)]
@@ -50,8 +47,7 @@ class TermSharing:
     def send_words(self, name: Sum, term: Words) -> list[Words]:
         """Return the payload of each part's message."""
         model, attempt, payloads = self._model, self._attempt, []
-        stage = choose_term_stage(name, self._link.rates.upload)
-        priority = get_upload_priority(attempt.index, stage)
+        priority = get_upload_priority(attempt.index, Stage.TERMS)
         for part in model.list_parts(attempt.kind, name):
             words = model.take_part(part, term)
             if model.job.mode == "secure":
