@@ -32,6 +32,7 @@ from duotrain.protocol.release_policy import (
     check_minimums,
     check_release_step,
     check_rows_after_release,
+    check_untrained_validation,
     check_weighted_minimum,
     get_earliest_end_step,
     is_release,
@@ -186,12 +187,22 @@ class SiloAttempt:
         context.changes.notify()
         if "silo_squares" in self._input_tasks:
             await self._send_silo_squares()
-        if context.model.has_sketches and attempt.kind == "step":  # No commit without this check.
+        if self._checks_sketches():
             context.follower.state.check_sum(await self._wait_for_sum(), attempt.step)
         await self._finish_upload(state_digest, [*itertools.chain(*collectors)])
         rate = context.executors.link.rates.upload / BYTES_PER_MBIT
         upload_mbit = math.ceil(rate) if rate < math.inf else 0
         orchestrator.send(messages.Done(attempt.id, state_digest, upload_mbit))
+
+    def _checks_sketches(self) -> bool:
+        """One participant decodes the sum before its Done, without which no step commits.
+
+        They rotate, because the times of Done show the orchestrator which silos are slow.
+        """
+        context, attempt = self._context, self.attempt
+        if not context.model.has_sketches or attempt.kind != "step":
+            return False
+        return attempt.participants[attempt.step % len(attempt.participants)] == context.silo_index
 
     async def _wait_for_uplink(self) -> None:
         """Material follows the parent's activations, so it uses the uplink while that is idle."""
@@ -380,6 +391,8 @@ class SiloAttempt:
         is_model_release = is_release(job, attempt.kind, attempt.step)
         if self._row_executors:
             check_logits(self._context.model, attempt.kind, names)
+            is_allowed = options.allows_intermediate_validation
+            check_untrained_validation(job, attempt.kind, attempt.step, is_allowed)
         if release and release.record_hash == follower.logged_export_hash:
             # Any later step of this chain had every bank's consent.
             if self._row_executors and attempt.step > release.step:
