@@ -310,7 +310,7 @@ def check_late_parties(history, limits):
     """The orchestrator names a party that blocks training in time, and never a working silo."""
     names = history.deployment.list_coordinators("orchestrator")
     health = [
-        e for e in history.entries["health"] if e["node"] in names and e["state"] != "standby"
+        e for e in history.entries["health"] if e["node"] in names and e.get("state") != "standby"
     ]
     times = sorted(history.commit_times.values())
     for party, start, end in history.find_absences():
