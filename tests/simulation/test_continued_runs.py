@@ -46,12 +46,17 @@ def add_masks(job, state, seal):
 
 
 def create_continued_job(directory, scenario):
-    """The earlier job has another gradient_scale if the first attempts can convert its state."""
+    """The jobs differ in gradient_scale if the first attempts can convert its state."""
     job, path = create_base_job(scenario), directory / CONTINUATION_FILE_NAME
-    earlier_job = replace(job, training=replace(job.training, steps=STEP_OFFSET))
-    scaled_job = replace(earlier_job, precision=replace(job.precision, gradient_scale=8))
-    if not any(SplitModel(item).server.optimizer.scales.is_wide for item in (job, scaled_job)):
-        earlier_job = scaled_job
+    earlier_job = job
+    scaled_job = replace(job, precision=replace(job.precision, gradient_scale=8))
+    optimizer, scaled_optimizer = (SplitModel(x).server.optimizer for x in (job, scaled_job))
+    if not (optimizer.scales.is_wide or scaled_optimizer.scales.is_wide):
+        if optimizer.find_rescaling_refusal(scaled_job, scaled_optimizer.scales):
+            job = scaled_job  # Adam's state converts only to a coarser unit.
+        else:
+            earlier_job = scaled_job
+    earlier_job = replace(earlier_job, training=replace(job.training, steps=STEP_OFFSET))
     run_reference(earlier_job, get_data_directory(scenario.table_sizes), directory)
     state, attempt_id = read_training_state(path), bytes(40)
     storage_keys = list(STORAGE_KEYS.values())[: 1 + (job.mode == "secure")]

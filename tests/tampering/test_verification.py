@@ -175,7 +175,7 @@ def test_false_end_leaves_the_result_incomplete_and_a_rerun_passes(get_runner, t
         cluster.start_parties({HELPER: AlterVerification("early end")})
         # The first exit can end the attempt before the other bank gets the message. It then waits.
         banks = [cluster.processes[name] for name in cluster.runner.silo_names]
-        cluster.wait_until(lambda: any(x.exitcode == EXIT_FINAL_FAILURE for x in banks), "exit")
+        cluster.wait_until(lambda: any(x.exitcode is not None for x in banks), "exit")
         assert {bank.exitcode for bank in banks} <= {None, EXIT_FINAL_FAILURE}
     assert [result.state for result in cluster.list_results()] == ["incomplete"] * 2
     assert any(result.reason != UNFINISHED_REASON for result in cluster.list_results())
