@@ -20,7 +20,7 @@ the largest errors showed three causes:
 | Option | Assessment |
 |---|---|
 | Plan the new job for the earlier bound | Exact, but workers and dealers plan from the job alone, so it needs a job key, and the job loses the precision for which one sets `max_grad_norm` |
-| Refuse every lower bound | It also refuses `freeze_silo` and a lower `weight_decay`, which move the bound by a rounding term or a worst case |
+| Refuse every lower bound | It also refuses SGD and clipped jobs after `freeze_silo`, and any lower `weight_decay`, which move the bound by a rounding term or a worst case |
 | **Chosen:** refuse a clipped job whose bound is below the earlier job's largest gradient, and a finer unit for Adam | Adam's shrinking of the velocity is deleted |
 
 Without clipping, SGD and ADOPT still clamp to a lower bound. It was 16,056 or more in these jobs, and a gradient above it fails the new job's range checks.

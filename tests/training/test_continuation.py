@@ -129,7 +129,7 @@ DECAYED_SGD = {"type": "sgd", "lr": 0.05, "momentum": 0.9, "weight_decay": 0.3}
             "private",
             {"precision": {"gradient_scale": 8}},
             {"precision": {"gradient_scale": 1}},
-            r"finer gradient scale.*\(gradient_scale = 8\)",
+            r"finer gradient scale; set precision\.gradient_scale = 8,",
         ),
     ],
 )

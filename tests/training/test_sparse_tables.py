@@ -85,7 +85,11 @@ def test_continued_and_frozen_runs_use_the_trained_tables(tmp_path):
     api.train_reference(first.job_path, first.data_directory, tmp_path / "first", steps=STOP_STEP)
     second = create_next_workspace(first, job, tmp_path / "first")
     assert second.compute_reference_digest() == first.compute_reference_digest()
-    frozen = create_next_workspace(first, job, tmp_path / "first", {"model": {"freeze_silo": True}})
+    changes = {"model": {"freeze_silo": True}}
+    with pytest.raises(ConfigError, match="gradient_scale = 8,"):
+        create_next_workspace(first, job, tmp_path / "first", changes).compute_reference_digest()
+    changes["precision"] = {"gradient_scale": 8}
+    frozen = create_next_workspace(first, job, tmp_path / "first", changes)
     api.train_reference(frozen.job_path, frozen.data_directory, tmp_path / "frozen")
     tables = [
         read_model(tmp_path / name / MODEL_FILE_NAME).tensors[MERCHANT_NAME]

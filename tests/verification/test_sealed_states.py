@@ -72,12 +72,12 @@ def test_altered_export_of_the_optimizer_state_fails_every_bank(tmp_path):
 
 
 def test_false_seed_in_training_and_verification_fails(tmp_path):
-    """A lower max_grad_norm clamps the falsely opened state, so it passes the range checks."""
-    job = merge_jobs(JOB, {"training": {"max_grad_norm": 8.0}})
+    """A lower gradient_scale clamps the false state to max_grad_norm, within the range checks."""
+    job = merge_jobs(JOB, {"training": {"max_grad_norm": 0.5}, "precision": {"gradient_scale": 8}})
     first = create_workspace(tmp_path, (400, 150), job)
     first.run_cluster(stop_step=STOP_STEP)
     optimizer = {"type": "sgd", "lr": 0.002, "momentum": 0.9}
-    changes = {"training": {"max_grad_norm": 0.5, "optimizer": optimizer}}
+    changes = {"training": {"optimizer": optimizer}, "precision": {"gradient_scale": 1}}
     second = create_next_workspace(first, job, first.run_directory / "bank-000", changes)
     result = second.run_cluster(command_prefix=create_command_prefix(USE_FALSE_SEED))
     assert result["model_digest"] != second.compute_reference_digest()

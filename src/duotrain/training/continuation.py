@@ -82,11 +82,12 @@ def read_continuation(model: SplitModel, earlier: Model, server_weights: Floats)
     if server_weights.size and optimizer.slot_count > WEIGHT_ROW_COUNT:
         shift = scales.get_shift_from(header.scales)
         if cause := optimizer.find_rescaling_refusal(earlier.job, header.scales):
-            raise _create_refusal(
-                cause,
-                "keep the earlier job's max_grad_norm, optimizer keys and [precision] "
-                f"(gradient_scale = {earlier.job.get_gradient_scale():g})",
-            )
+            remedy = "keep the earlier job's [precision], loss, max_grad_norm and optimizer keys"
+            is_wide = scales.is_wide or header.scales.is_wide
+            if shift and shift < 0 and job.training.max_grad_norm is None and not is_wide:
+                # Without clipping, the unit is proportional to gradient_scale.
+                remedy = f"set precision.gradient_scale = {job.get_gradient_scale() << -shift}"
+            raise _create_refusal(cause, remedy)
     tensors = rename_tensors(job, earlier)
     silo_indexes, server_indexes = (
         list_source_indexes(earlier.job, job, tensors, part.layout)
