@@ -46,3 +46,15 @@ it derives a deferred plan and then checks it separately, and it derives the pla
 The older records of a catch-up are sent in full, because deriving their plans [stalled the coordinator](bugs/catch-up-evicts-batch-totals.md).
 
 A validation's messages and a checkpoint's debts are still sent in full. `array_like` would have saved the field names, but msgspec cannot mix it into the union of messages.
+
+## On real processes
+
+The `many-silos` job under `wait`, on 6 cores of a busy machine, with and without the compressor in alternating order. All runs of a bank count had one digest.
+
+| Banks | CPU ms per step, complete | Compact | Steps per minute, complete | Compact |
+|---|---|---|---|---|
+| 14 | 230, 226, 226 | 215, 239, 224 | 508, 747, 791 | 953, 707, 983 |
+| 60 | 626, 712, 677 | 659, 723, 711 | 207, 192, 249 | 228, 192, 235 |
+
+The rates differ less than the noise. At 60 banks, this small model uses about 4% more CPU time, for 7% fewer control bytes. Compressing only above 100 banks would avoid that.
+It was not done, because the simulation and the cluster tests have fewer banks and would no longer cover the compression.
