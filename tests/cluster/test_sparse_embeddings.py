@@ -38,6 +38,19 @@ def test_restarts_a_lost_worker_and_an_empty_silo_match_the_reference(tmp_path):
         run.finish_and_verify()
 
 
+def test_checkpoint_in_parts_reaches_the_standbys_an_empty_server_and_an_empty_silo(tmp_path):
+    """Each half of the checkpoint exceeds the sizes for streaming, deferring and partial writes."""
+    merchant = {"buckets": 2**19 + 2**10, "embedding_dim": 4, "sparse": True}
+    training = TRAINING | {"checkpoint_interval": 3}
+    job = {"data": {"categorical": {"merchant": merchant}}, "training": training}
+    workspace = create_workspace(tmp_path, (300, 100), job=job)
+    workspace.run_cluster(stop_step=7, has_standbys=True)
+    for name in "orchestrator", "helper", "helper.1", "bank-001":
+        shutil.rmtree(workspace.run_directory / name)
+    result = workspace.run_cluster(stop_step=10)
+    assert result["model_digest"] == workspace.compute_reference_digest(10)
+
+
 def test_standbys_child_executors_and_the_verification_run_match_the_reference(tmp_path):
     job = {"data": DATA, "training": TRAINING | {"batch_size": 1024, "steps": 6}}
     workspace = create_workspace(tmp_path, (1500, 300, 2), job=job)

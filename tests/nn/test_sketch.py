@@ -6,9 +6,10 @@ import numpy as np
 import pytest
 
 from duotrain.config.job import MAX_BATCH_SIZE, MAX_SPARSE_PARAMETER_COUNT
+from duotrain.config.sketch_size import FAILURE_BITS, HASH_COUNT, count_subtable_cells
 from duotrain.errors import RangeError
 from duotrain.nn import sketch as sketch_module
-from duotrain.nn.sketch import FAILURE_BITS, HASH_COUNT, Sketch, count_subtable_cells
+from duotrain.nn.sketch import Sketch
 from duotrain.ring.prg import Seed
 
 ROW_COUNT, WIDTH, STEP = MAX_SPARSE_PARAMETER_COUNT, 3, 5

@@ -1,6 +1,8 @@
 """Sparse embeddings follow PyTorch's lazy update, at a cost that is independent of their size."""
 
+import itertools
 import tracemalloc
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -14,6 +16,7 @@ from duotrain.errors import ConfigError, RangeError
 from duotrain.float_reference import FloatRun
 from duotrain.model_file import MODEL_FILE_NAME, read_model
 from duotrain.reference import CentralRun, run_reference
+from duotrain.training import sparse_tables, time_padding
 from duotrain.training.model import SplitModel
 from duotrain.training.silo_state import SiloState
 from torch_oracle import OracleData, OracleRun, TorchModel
@@ -125,7 +128,7 @@ def test_written_weights_follow_dropped_steps_replays_and_checkpoints(tmp_path):
 
 def test_step_costs_do_not_grow_with_the_table(tmp_path):
     peaks, sum_sizes, checkpoint_rates = [], [], []
-    for bucket_count in 2**14, 2**19:
+    for bucket_count in 2**15, 2**20:
         job = load_overrides(tmp_path, create_job({"buckets": bucket_count}))
         state = SiloState(model := SplitModel(job))
         weights = state.encode_weights()
@@ -147,6 +150,57 @@ def test_step_costs_do_not_grow_with_the_table(tmp_path):
     assert checkpoint_rates[1] < 1.1 * checkpoint_rates[0]
 
 
+def test_reply_times_do_not_depend_on_the_number_of_categories(tmp_path, monkeypatch):
+    """The clock advances by the number of decoded, updated and encoded elements."""
+    clock = SimpleNamespace(seconds=0.0)
+
+    def advance_clock(seconds):
+        clock.seconds += seconds
+
+    def charge_elements(owner, name, count_elements):
+        def call_function(*arguments):
+            result = function(*arguments)
+            advance_clock(count_elements(arguments, result))
+            return result
+
+        function = getattr(owner, name)
+        monkeypatch.setattr(owner, name, call_function)
+
+    clock.perf_counter = clock.thread_time = lambda: clock.seconds
+    clock.sleep = advance_clock
+    for module in sparse_tables, time_padding:
+        monkeypatch.setattr(module, "time", clock)
+    model = SplitModel(load_overrides(tmp_path, create_job()))
+    charge_elements(model.silo, "decode_sparse_gradient", lambda _, result: len(result[0]))
+    charge_elements(model.sparse_optimizer, "update", lambda arguments, _: len(arguments[1]))
+    charge_elements(sparse_tables, "_encode_weights", lambda _, result: len(result))
+    durations = []
+    for category_count in 1, 7, 32:
+        weights, times = (state := SiloState(model)).encode_weights(), [clock.seconds]
+        for step in 1, 2:
+            released = create_sum(model, weights, step, np.arange(32) % category_count)
+            state.decode_sparse_values(released, step)
+            times.append(clock.seconds)
+            if step == 1:  # Only a silo that runs ahead prepares the step.
+                state.prepare_step(released, step, weights)
+            times.append(clock.seconds)
+            state.apply_step(released, step)
+            state.write_weights(weights)
+            times.append(clock.seconds)
+        durations.append([end - start for start, end in itertools.pairwise(times)])
+    assert durations[0] == durations[1] == durations[2]
+    assert durations[0][-1] > 0
+
+
+@pytest.mark.parametrize(("batch_size", "width"), [(1, 1), (64, 1), (4096, 8)])
+def test_sums_between_default_checkpoints_are_a_few_checkpoints_long(tmp_path, batch_size, width):
+    merchant = {"buckets": 2**22, "embedding_dim": width}
+    job = load_overrides(tmp_path, create_job(merchant, batch_size=batch_size))
+    model = SplitModel(job)
+    checkpoint_size = sum(model.get_sum_sizes("checkpoint").values())
+    assert 2 < job.get_checkpoint_interval() * model.silo_sum_size / checkpoint_size <= 3
+
+
 def test_table_row_past_the_limit_is_refused(tmp_path):
     model = SplitModel(load_overrides(tmp_path, create_job()))
     checkpoint = (state := SiloState(model)).create_checkpoint()
@@ -163,6 +217,19 @@ def test_table_row_past_the_limit_is_refused(tmp_path):
         (create_job(optimizer={"type": "sgd", "momentum": 0.9}), "no lazy update"),
         (create_job(optimizer={"type": "adopt"}), "no lazy update"),
         (create_job({"buckets": 2**24}), "the limit is 67108864"),
+        (create_job({"buckets": 2**16, "embedding_dim": 200}, batch_size=2**16), "its sketches"),
+        (
+            create_job()
+            | {
+                "data": {
+                    "categorical": {
+                        f"c{index}": {"buckets": 4, "embedding_dim": 1, "sparse": True}
+                        for index in range(65)
+                    }
+                }
+            },
+            "65 columns set sparse = true and the limit is 64",
+        ),
         (create_job({"buckets": 2**20 + 1, "sparse": False}), "or set sparse = true"),
         ({"data": {"categorical": {"a": {"buckets": 4, "sparse": True}}}}, "set embedding_dim"),
     ],

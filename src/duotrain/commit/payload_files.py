@@ -7,7 +7,7 @@ Paths that are built for every payload are strings. pathlib interns each file na
 the process grow with the step count (journal/long-chains.md).
 """
 
-# ruff: noqa: PTH104, PTH108, PTH116, PTH118, PTH202, PTH208
+# ruff: noqa: PTH104, PTH108, PTH116, PTH118, PTH123, PTH202, PTH208
 
 import os
 import re
@@ -21,8 +21,9 @@ from blake3 import blake3
 
 from duotrain.atomic_file import create_directory, sync_path
 from duotrain.commit.files import quarantine_files, translate_os_errors
+from duotrain.commit.pending_writes import PART_BYTES, iterate_byte_spans
 from duotrain.commit.record import HASH_SIZE_BYTES
-from duotrain.ring.types import Words
+from duotrain.ring.types import WORD_BYTES, Words
 
 PAYLOAD_DIRECTORY_NAME = "payloads"
 # Enough for the files that one prune frees at the largest default checkpoint_interval, 50.
@@ -47,7 +48,12 @@ def read_payload_file(state_directory: Path, digest: bytes) -> Words | None:
     """Return the file's unverified words, or None if it is missing."""
     path = _format_path(state_directory, digest.hex())
     with translate_os_errors(path), suppress(FileNotFoundError):
-        return np.fromfile(path, dtype=np.int64)
+        if (size_bytes := os.path.getsize(path)) <= PART_BYTES:
+            return np.fromfile(path, dtype=np.int64)
+        words = np.empty(size_bytes // WORD_BYTES, np.int64)
+        with open(path, "rb") as file:
+            content, spans = words.data.cast("B"), iterate_byte_spans(words.nbytes)
+            return words[: sum(file.readinto(content[span]) for span in spans) // WORD_BYTES]
     return None
 
 
@@ -87,10 +93,13 @@ class PayloadFiles:
             try:
                 self._recycle_spare(path, payload.nbytes)
                 with os.fdopen(os.open(path, os.O_WRONLY | os.O_CREAT, 0o600), "wb") as file:
-                    file.write(payload.data)
-                    file.flush()
-                    file.truncate()
-                    os.fsync(file.fileno())
+                    content = payload.reshape(-1).view(np.uint8)
+                    for span in iterate_byte_spans(len(content)):
+                        file.write(content[span].data)
+                        file.flush()
+                        if span.stop >= len(content):
+                            file.truncate()
+                        os.fsync(file.fileno())
                 sync_path(self.directory)
             except OSError:
                 _remove_file(path)

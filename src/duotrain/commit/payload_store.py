@@ -203,6 +203,7 @@ class PayloadStore:
     def _read_file(self, digest: bytes) -> Words | None:
         payload = self._files.read_payload(digest)
         if payload is not None and compute_payload_digest(payload) == digest:
+            payload.flags.writeable = False  # A connection then sends it without blocking.
             return payload
         self._intact_digests.discard(digest)
         self._stored_digests.discard(digest)

@@ -10,6 +10,7 @@ import numpy as np
 from blake3 import blake3
 
 from duotrain.commit.errors import InvalidChainError
+from duotrain.commit.pending_writes import iterate_byte_spans
 from duotrain.config.run_rules import SETUP_VERSION
 from duotrain.errors import HaltError, StorageError
 from duotrain.ring.lazy_words import LazyWords, iterate_parts
@@ -141,12 +142,12 @@ def compute_record_hash(record: Record) -> bytes:
 
 def compute_payload_digest(payload: Words | LazyWords) -> bytes:
     """Return the BLAKE3 hash of the payload's words in row-major order."""
-    if isinstance(payload, LazyWords):
-        digest = blake3()
-        for part in iterate_parts(payload):
-            digest.update(part.view(np.uint8).data)
-        return digest.digest()
-    return blake3(np.ascontiguousarray(payload).reshape(-1).view(np.uint8).data).digest()
+    digest = blake3()
+    for part in iterate_parts(payload) if isinstance(payload, LazyWords) else [payload]:
+        content = np.ascontiguousarray(part).reshape(-1).view(np.uint8)
+        for span in iterate_byte_spans(len(content)):
+            digest.update(content[span].data)
+    return digest.digest()
 
 
 def compute_position_tag(index: int, kind: RecordKind, step: int) -> bytes:

@@ -18,6 +18,7 @@ from duotrain.config.category_text import normalize_category as normalize_catego
 from duotrain.config.category_text import normalize_code
 from duotrain.config.category_values import CategoryError, CategoryType, normalize_value
 from duotrain.config.run_rules import RunRules
+from duotrain.config.sketch_size import MAX_SKETCH_COUNT, count_sketch_words
 
 MAX_WIDTH = 4096
 MAX_CATEGORY_COUNT = 2**20
@@ -33,7 +34,7 @@ MAX_CLASS_WEIGHT = 10_000
 DEFAULT_MAX_ROW_WEIGHT, MAX_ROW_WEIGHT = 16.0, 256
 CHECKPOINT_RETAINED_WORD_COUNT = 2**21
 MIN_DEFAULT_CHECKPOINT_INTERVAL, MAX_DEFAULT_CHECKPOINT_INTERVAL = 8, 50
-SPARSE_CHECKPOINT_RATIO = 2
+SPARSE_CHECKPOINT_RATIO = 3
 """By default, the sums between two checkpoints have this many times the sparse tables' words."""
 
 Name = Annotated[str, Meta(min_length=1, max_length=256)]
@@ -538,6 +539,17 @@ class Job(_Spec, frozen=True, kw_only=True):
         )
         if not count or self.model.freeze_silo or self.training.is_evaluation:
             return
+        column_count = sum(bool(spec.sparse) for spec in self.data.categorical.values())
+        _require_true(
+            column_count <= MAX_SKETCH_COUNT,
+            f"{column_count} columns set sparse = true and the limit is {MAX_SKETCH_COUNT}; "
+            "remove sparse from those with the fewest categories",
+        )
+        _require_true(
+            (word_count := self._count_silo_sum_words()) <= MAX_PARAMETER_COUNT,
+            f"with its sketches, a step's silo gradient has {word_count} words and the limit is "
+            f"{MAX_PARAMETER_COUNT}; reduce batch_size, embedding_dim or the sparse columns",
+        )
         has_momentum = isinstance(optimizer, SgdSpec) and optimizer.momentum > 0
         _require_true(
             not has_momentum and not isinstance(optimizer, AdoptSpec),
@@ -608,7 +620,9 @@ class Job(_Spec, frozen=True, kw_only=True):
         if trained_count:  # A checkpoint's cost per step must not grow with the sparse tables.
             slot_count = 1 if isinstance(self.training.optimizer, SgdSpec) else 3
             word_count = slot_count * self.data.sparse_parameter_count
-            default = max(default, SPARSE_CHECKPOINT_RATIO * word_count // trained_count)
+            default = max(
+                default, SPARSE_CHECKPOINT_RATIO * word_count // self._count_silo_sum_words()
+            )
         return self.training.checkpoint_interval or min(default, MAX_STEP_COUNT)
 
     def iterate_silo_layers(self) -> Iterator[tuple[str, LayerSpec, int]]:
@@ -626,6 +640,15 @@ class Job(_Spec, frozen=True, kw_only=True):
             for spec in self.data.categorical.values()
         )
         return count + _count_layer_parameters(self.iterate_silo_layers())
+
+    def _count_silo_sum_words(self) -> int:
+        """Like `count_updated_silo_parameters`, with a sketch instead of a sparse table's rows."""
+        count = self.count_updated_silo_parameters()
+        for spec in self.data.categorical.values():
+            if spec.sparse:
+                row_count = spec.count_updated_rows(self.training.batch_size)
+                count += count_sketch_words(row_count, spec.width) - row_count * spec.width
+        return count
 
     def get_cut_width(self) -> int:
         """Return the width of the activations that a silo shares with the servers."""

@@ -129,8 +129,9 @@ class Connection:
     def send(self, message: msgspec.Struct, *arrays: Words) -> None:
         """Send `message`, with the concatenation of `arrays` in C order as its payload.
 
-        The arrays are encrypted before this returns, so the caller may reuse them. On a closed
-        connection the message is dropped. A message above the frame limits raises NetworkError.
+        The caller may reuse the arrays, but must not modify a read-only one through another view.
+        On a closed connection the message is dropped. One above the frame limits raises
+        NetworkError.
         """
         self._write_message(message, arrays)
 

@@ -5,14 +5,27 @@ import threading
 from collections import deque
 from collections.abc import Callable
 
+import numpy as np
+
+from duotrain.net.errors import ProtocolError
 from duotrain.net.frames import Part
 from duotrain.net.send_thread import SendThread
 from duotrain.net.sockets import count_unacknowledged_bytes
 from duotrain.net.tls import CHUNK_BYTES, TlsSession
 
+MIN_DEFERRED_BYTES = 2**24
+"""Encrypting a longer array at once would keep the event loop from answering other peers."""
+MAX_CHUNKS_PER_FLUSH = 16
+
+
+def _is_deferrable(part: Part) -> bool:
+    return isinstance(part, np.ndarray) and part.nbytes > MIN_DEFERRED_BYTES and part.data.readonly
+
 
 class TlsSender:
     """Writes go to the kernel at once, and what it rejects waits in a backlog.
+
+    A large read-only array, and all that follows it, is encrypted only as the kernel takes it.
 
     Every public method is thread-safe. `on_error` is called, in any thread, if a write fails.
     """
@@ -33,6 +46,7 @@ class TlsSender:
         self._send_thread = send_thread
         self._on_error = on_error
         self._backlog: deque[memoryview] = deque()
+        self._plaintext: deque[memoryview] = deque()  # Follows `_backlog`, and counts as backlog.
         self._is_writable = True
 
     def write(self, parts: list[Part]) -> None:
@@ -40,6 +54,10 @@ class TlsSender:
         with self._lock:
             offset = stop = 0
             try:
+                if self._plaintext or any(map(_is_deferrable, parts)):
+                    self._defer_parts(parts)
+                    self._update_wakeup()
+                    return
                 while offset == stop and self._is_writable:
                     offset, stop = self._session.encrypt(parts, offset), offset + CHUNK_BYTES
                     self._send_output()
@@ -60,6 +78,9 @@ class TlsSender:
         with self._lock:
             try:
                 self._flush_backlog()
+                self._flush_plaintext()
+            except ProtocolError:
+                self.fail_stream()
             except MemoryError:
                 self.fail_stream()
                 raise
@@ -86,12 +107,31 @@ class TlsSender:
             del self._session
 
     def _update_wakeup(self) -> None:
-        has_output = bool(self._backlog)
+        has_output = bool(self._backlog or self._plaintext)
         if has_output and not self.has_queued_output:
             self._send_thread.add_writer(self._socket.fileno(), self.flush)
         elif self.has_queued_output and not has_output:
             self._send_thread.remove_writer(self._socket.fileno())
         self.has_queued_output = has_output
+
+    def _defer_parts(self, parts: list[Part]) -> None:
+        for part in parts if self._is_writable else ():
+            view = part.data if isinstance(part, np.ndarray) else memoryview(part)
+            content = view.cast("B") if _is_deferrable(part) else memoryview(view.tobytes())
+            if content:
+                self._plaintext.append(content)
+                self.backlog_bytes += len(content)
+
+    def _flush_plaintext(self) -> None:
+        for _ in range(MAX_CHUNKS_PER_FLUSH):
+            if self._backlog or not self._plaintext:
+                return
+            content = self._plaintext.popleft()
+            byte_count = self._session.encrypt([content], 0)
+            if byte_count < len(content):
+                self._plaintext.appendleft(content[byte_count:])
+            self.backlog_bytes -= byte_count
+            self._send_output()
 
     def _send_output(self) -> None:
         output = self._session.take_output()
@@ -127,4 +167,5 @@ class TlsSender:
     def _stop_writing(self) -> None:
         self._is_writable = False
         self._backlog.clear()
+        self._plaintext.clear()
         self.backlog_bytes = 0

@@ -199,6 +199,13 @@ class SiloModel:
                     sketch.add_rows(tape.gradient[span], tape.step or 0, indexes, rows)
         return tape.gradient
 
+    def create_fullest_sum(self, step: int) -> Words:
+        """Return a gradient sum in which every row of the batch has other categories."""
+        gradient_sum = np.zeros(self.term_size, np.int64)
+        for _, _, span, sketch in self._sparse_columns:
+            sketch.add_distinct_rows(gradient_sum[span], self._job.training.get_total_step(step))
+        return gradient_sum
+
     def decode_sparse_gradient(self, gradient_sum: Words, step: int) -> tuple[Words, Words]:
         """Return the elements of the sparse tables' rows that occur, counted from `dense_size`,
         and their gradients. Raise RangeError if a sketch does not decode."""

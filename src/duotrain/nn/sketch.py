@@ -6,24 +6,25 @@ of each of HASH_COUNT subtables. The sums of a and b over a category's rows are 
 their number, so the sketch hides how often a category occurs. See journal/sparse-embeddings.md.
 """
 
-import itertools
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from duotrain.config.job import MAX_SPARSE_PARAMETER_COUNT
+from duotrain.config.sketch_size import (
+    FACTOR_COUNT,
+    FAILURE_BITS,
+    HASH_COUNT,
+    HEADER_WORD_COUNT,
+    count_sketch_words,
+    count_subtable_cells,
+)
 from duotrain.errors import RangeError
 from duotrain.ring.keyed import derive_key, hash_words
 from duotrain.ring.prg import Seed, Stream
 from duotrain.ring.types import Words
 
-HASH_COUNT = 7
-FAILURE_BITS = 46
-"""With `capacity` distinct indexes, decoding fails with a probability below 2**-FAILURE_BITS."""
-FACTOR_COUNT = 2
-"""One factor is too often divisible by a large power of two, which erases bits of the index."""
-HEADER_WORD_COUNT = 2 * FACTOR_COUNT
 _INDEX_MASK = MAX_SPARSE_PARAMETER_COUNT - 1
 _NEWTON_STEP_COUNT = 4  # An odd word is its own inverse in 3 bits, and each step doubles that.
 
@@ -35,28 +36,29 @@ class SparseRows(NamedTuple):
     gradients: Words
 
 
-def count_subtable_cells(capacity: int) -> int:
-    """Return a size at which neither two indexes nor a large set of them hide each other."""
-    sizes = itertools.count(5 * capacity // 16 + 8)
-    return next(size for size in sizes if size**HASH_COUNT >= capacity**2 << FAILURE_BITS)
-
-
 class Sketch:
     """Stateless: the words are an argument. The hash functions change with each step."""
 
     def __init__(self, name: str, shape: tuple[int, int], capacity: int, job_seed: int) -> None:
         """shape is that of the table, and capacity the most distinct indexes in a batch."""
         self._name, self._job_seed = name, job_seed
+        self._capacity = capacity
         self._row_count, width = shape
         self._subtable_size = count_subtable_cells(capacity)
         self._cell_size = HEADER_WORD_COUNT + width
-        self.size = HASH_COUNT * self._subtable_size * self._cell_size
+        self.size = count_sketch_words(capacity, width)
 
     def add_rows(self, words: Words, step: int, indexes: Words, gradients: Words) -> None:
         """Add one gradient row per index to the contiguous `words`. Indexes may repeat."""
         factors = Stream(Seed.generate()).draw_words((len(indexes), FACTOR_COUNT))
         entries = np.hstack([factors, factors * indexes[:, None], gradients])
         self._add_entries(words, self._find_cells(self._derive_keys(step), indexes), entries)
+
+    def add_distinct_rows(self, words: Words, step: int) -> None:
+        """Add as many random indexes as a batch can have, which take the longest to decode."""
+        indexes = np.random.default_rng(step).choice(self._row_count, self._capacity, replace=False)
+        shape = self._capacity, self._cell_size - HEADER_WORD_COUNT
+        self.add_rows(words, step, indexes, np.ones(shape, np.int64))
 
     def decode_rows(self, words: Words, step: int) -> SparseRows:
         """Return the sums by index, or raise RangeError.

@@ -66,6 +66,9 @@ from duotrain.training.sealed_state import get_attempt_origin
 from duotrain.training.silo_data import SiloData
 from duotrain.training.topology import Topology, split_evenly
 
+MAX_BLOCKING_WORD_COUNT = 2**21
+"""A checkpoint or an export with more words is sent over many iterations of the event loop."""
+
 
 class SiloContext(NamedTuple):
     silo_index: int
@@ -153,6 +156,9 @@ class SiloAttempt:
                     key_arrays.append(np.frombuffer(keys, np.int64))
             contributors = list_contributors(context.model.job, attempt, name)
             if name in self._sum_sizes and context.silo_index in contributors:
+                if self._is_large_state(name):
+                    await self._stream_state(sharing, name)
+                    continue
                 term = self._get_term(name)
                 if name is Sum.SILO and attempt.kind == "validation":
                     await self._store_own_metrics(term.copy(), key_arrays)
@@ -177,11 +183,23 @@ class SiloAttempt:
         if "silo_squares" in self._input_tasks:
             await self._send_silo_squares()
         if self._checks_sketches():
-            context.follower.state.check_sum(await self._wait_for_sum(), attempt.step)
+            context.follower.state.decode_sparse_values(await self._wait_for_sum(), attempt.step)
         await self._finish_upload(state_digest, [*itertools.chain(*collectors)])
         rate = context.executors.link.rates.upload / BYTES_PER_MBIT
         upload_mbit = math.ceil(rate) if rate < math.inf else 0
         orchestrator.send(messages.Done(attempt.id, state_digest, upload_mbit))
+
+    def _is_large_state(self, name: Sum) -> bool:
+        is_state = name is Sum.SILO and self.attempt.kind in ("checkpoint", "export")
+        return is_state and self._sum_sizes[name] > MAX_BLOCKING_WORD_COUNT
+
+    async def _stream_state(self, sharing: TermSharing, name: Sum) -> None:
+        """Keep answering Pings, or the orchestrator would restart the upload at another silo.
+
+        The state changes during the copy only if this attempt can no longer commit.
+        """
+        loop, pool = asyncio.get_running_loop(), self._context.metrics_pool
+        await sharing.stream_words(name, await loop.run_in_executor(pool, self._get_term, name))
 
     def _checks_sketches(self) -> bool:
         """One participant decodes the sum before its Done, without which no step commits.
@@ -266,8 +284,9 @@ class SiloAttempt:
 
     async def _send_silo_squares(self) -> None:
         """Give the dealer of the clip factor its input."""
-        model, step = self._context.model, self.attempt.step
-        squares = compute_silo_squares(model, await self._wait_for_sum(), step)
+        silo_sum, context, step = await self._wait_for_sum(), self._context, self.attempt.step
+        values = context.follower.state.decode_sparse_values(silo_sum, step)
+        squares = compute_silo_squares(context.model, silo_sum, step, values)
         self._send_task_input("silo_squares", squares.tolist())
 
     async def _wait_for_sum(self) -> Words:

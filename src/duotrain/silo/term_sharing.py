@@ -1,5 +1,6 @@
 """How a silo shares its terms of an attempt's sums with its collectors."""
 
+import asyncio
 from collections.abc import Sequence
 
 import numpy as np
@@ -45,17 +46,26 @@ class TermSharing:
 
     def send_words(self, name: Sum, term: Words) -> list[Words]:
         """Return the payload of each part's message."""
-        model, attempt, payloads = self._model, self._attempt, []
-        ring = model.get_ring(attempt.kind, name)
+        parts = self._model.list_parts(self._attempt.kind, name)
+        return [self._send_part(part, term) for part in parts]
+
+    async def stream_words(self, name: Sum, term: Words) -> None:
+        """Like `send_words`, but the event loop runs between the parts, and few of them queue."""
+        for part in self._model.list_parts(self._attempt.kind, name):
+            self._send_part(part, term)
+            await self.get_primary(part).wait_for_capacity()
+            await asyncio.sleep(0)
+
+    def _send_part(self, part: SumPart, term: Words) -> Words:
+        model, attempt = self._model, self._attempt
+        words = model.take_part(part, term)
+        if model.job.mode == "secure":
+            ring = model.get_ring(attempt.kind, part.name)
+            pad = draw_term_pad(self._seeds[1 - part.primary_index], part)
+            words = ring.pack(np.subtract(words, pad, out=pad))
+        else:
+            words = words.copy()  # The next attempt overwrites the term.
+        message = Contribution(attempt.id, part.name, part.part_index)
         priority = get_upload_priority(attempt.index, Stage.TERMS)
-        for part in model.list_parts(attempt.kind, name):
-            words = model.take_part(part, term)
-            if model.job.mode == "secure":
-                pad = draw_term_pad(self._seeds[1 - part.primary_index], part)
-                words = ring.pack(np.subtract(words, pad, out=pad))
-            else:
-                words = words.copy()  # The next attempt overwrites the term.
-            message = Contribution(attempt.id, name, part.part_index)
-            self.get_primary(part).send_bulk(message, words, priority=priority)
-            payloads.append(words)
-        return payloads
+        self.get_primary(part).send_bulk(message, words, priority=priority)
+        return words

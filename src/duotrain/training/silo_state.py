@@ -165,9 +165,9 @@ class SiloState:
             return self._encode_dense_weights(), self._tables.checksum.to_bytes(8)
         return written[: self._model.silo.dense_size], self._tables.written_checksum.to_bytes(8)
 
-    def check_sum(self, released: Words, step: int) -> None:
-        """Raise RangeError unless the sketches in a step's sum decode."""
-        self._tables.decode_gradient(released, step)
+    def decode_sparse_values(self, silo_sum: Words, step: int) -> Words:
+        """Return the gradient of the batch's table rows. Raise RangeError unless it decodes."""
+        return self._tables.decode_gradient(silo_sum, step).values
 
     def _encode_dense_weights(self) -> Words:
         if not self._model.trains_silo_weights:

@@ -1,5 +1,8 @@
 """The embedding tables with `sparse = true`. A step reads and writes only the rows of its batch."""
 
+import contextlib
+import functools
+import time
 from typing import NamedTuple
 
 import numpy as np
@@ -11,9 +14,11 @@ from duotrain.ring.keyed import hash_words
 from duotrain.ring.lazy_words import iterate_spans
 from duotrain.ring.types import Floats, Words
 from duotrain.training.model import SplitModel
+from duotrain.training.time_padding import pad_duration
 
 MAX_STALE_UPDATE_COUNT = 64
 """After a longer replay, `write_weights` encodes all rows instead of listing the changed ones."""
+CALIBRATION_COUNT = 3
 
 
 class SparseGradient(NamedTuple):
@@ -31,8 +36,18 @@ class TableUpdate(NamedTuple):
     checksum: int
 
 
+class _Durations(NamedTuple):
+    """Processor seconds for a batch of distinct categories. Writing rows costs about an update."""
+
+    decoding_seconds: float
+    update_seconds: float
+
+
 class SparseTables:
-    """`state` has the optimizer's rows for all tables, flattened in the order of the layout."""
+    """`state` has the optimizer's rows for all tables, flattened in the order of the layout.
+
+    The servers see when a silo replies, so each method takes as long as for distinct categories.
+    """
 
     def __init__(self, model: SplitModel, weights: Floats) -> None:
         self._model = model
@@ -61,13 +76,21 @@ class SparseTables:
         words = silo_sum[silo.dense_size : silo.term_size]
         if self._decoded and self._decoded[0] == step and np.array_equal(self._decoded[1], words):
             return self._decoded[2]
-        gradient = SparseGradient(*silo.decode_sparse_gradient(silo_sum, step))
+        with pad_duration(self._durations.decoding_seconds):
+            gradient = SparseGradient(*silo.decode_sparse_gradient(silo_sum, step))
         self._decoded = step, words.copy(), gradient
         return gradient
 
     def compute_update(self, silo_sum: Words, step: int, clip_factor: Words | None) -> TableUpdate:
         """No state changes."""
-        indexes, values = self.decode_gradient(silo_sum, step)
+        gradient = self.decode_gradient(silo_sum, step)
+        with self._pad_update():
+            return self._update_rows(gradient, step, clip_factor)
+
+    def _update_rows(
+        self, gradient: SparseGradient, step: int, clip_factor: Words | None
+    ) -> TableUpdate:
+        indexes, values = gradient
         state, checksum = self.state.take(indexes, axis=1), self.checksum
         if indexes.size:
             checksum -= _sum_hashes(indexes, state[0])
@@ -77,7 +100,8 @@ class SparseTables:
 
     def apply_update(self, update: TableUpdate) -> None:
         if update.indexes.size:
-            self.state[:, update.indexes], self.checksum = update.state, update.checksum
+            with self._pad_update():
+                self.state[:, update.indexes], self.checksum = update.state, update.checksum
             self._mark_stale(update.indexes)
 
     def write_weights(self, weights: Words, update: TableUpdate | None = None) -> None:
@@ -92,11 +116,29 @@ class SparseTables:
                 tables[span] = _encode_weights(masters[span])
         else:
             for indexes in self._stale_indexes:
-                tables[indexes] = _encode_weights(masters[indexes])
+                with self._pad_update():
+                    tables[indexes] = _encode_weights(masters[indexes])
         self._target, self._stale_indexes, self.written_checksum = weights, [], self.checksum
         if update is not None and update.indexes.size:
-            tables[update.indexes] = _encode_weights(update.state[0])
+            with self._pad_update():
+                tables[update.indexes] = _encode_weights(update.state[0])
             self._stale_indexes, self.written_checksum = [update.indexes], update.checksum
+
+    def _pad_update(self) -> contextlib.AbstractContextManager[None]:
+        if not self._model.has_sketches:
+            return contextlib.nullcontext()
+        return pad_duration(self._durations.update_seconds)
+
+    @functools.cached_property
+    def _durations(self) -> _Durations:
+        silo, samples = self._model.silo, []
+        for step in range(1, CALIBRATION_COUNT + 1):
+            silo_sum, start_time = silo.create_fullest_sum(step), time.thread_time()
+            gradient = SparseGradient(*silo.decode_sparse_gradient(silo_sum, step))
+            decoded_time = time.thread_time()
+            self._update_rows(gradient, step, None)
+            samples.append((decoded_time - start_time, time.thread_time() - decoded_time))
+        return _Durations(*np.median(samples, axis=0))
 
     def _mark_stale(self, indexes: Words) -> None:
         if len(self._stale_indexes) >= MAX_STALE_UPDATE_COUNT:
