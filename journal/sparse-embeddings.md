@@ -91,7 +91,7 @@ A checkpoint then has 1.5 GB, and only a run at that size showed these:
 
 - It exceeded the limits of 1 GiB on a message and on a connection's queue. The first is now 3 GiB, and the second grows with the tables.
 - A worker expanded the pads of hundreds of parts in one event loop iteration, and did not answer for up to 7.6 s. It now expands one per iteration.
-- A server loses its standby while it stores or sends such a checkpoint, and continues alone. This is open. Raising the silence limit from 0.8 s to 3.8 s left 3 such
+- A server loses its standby while it stores or sends such a checkpoint, and continues alone. It was [fixed later](bugs/large-checkpoint-blocks-nodes.md). Raising the silence limit from 0.8 s to 3.8 s left 3 such
   losses where there were 4, so that was reverted. A message is encrypted in one call and a payload is one write, and either may be the cause. Checkpoints in parts, like
   exports, would remove both.
 

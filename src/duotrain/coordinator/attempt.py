@@ -355,6 +355,8 @@ class CoordinatorAttempt:
             if part.primary_index == context.server_index:
                 context.peer.send(header, words)
             payload[part.span] = words
+            if payload.size > OPENING_WORD_COUNT:  # Queued parts must not delay Pings.
+                await asyncio.sleep(0)
             if part.part_index < sum_part_count:  # The clip factor is a phase of its own.
                 self._mark_time("silo_sum")
 

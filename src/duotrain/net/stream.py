@@ -69,7 +69,7 @@ class TlsStream:
         self._consumer = consumer
         self._input_buffer = context.input_buffer
         self._loop = asyncio.get_running_loop()
-        self._is_writer_registered = False
+        self._is_writer_registered = self._has_scheduled_read = False
         self._handshake_ended = asyncio.Event()
         self._queue_shrunk = asyncio.Event()
         self._released = asyncio.Event()
@@ -184,7 +184,13 @@ class TlsStream:
                 self.abort("it closed the connection")
             elif self.error is None:
                 self._process_input(byte_count)
-        self._loop.call_soon(self._read_socket)
+        if not self._has_scheduled_read:  # Otherwise, each loop iteration would add a further one.
+            self._has_scheduled_read = True
+            self._loop.call_soon(self._continue_reading)
+
+    def _continue_reading(self) -> None:
+        self._has_scheduled_read = False
+        self._read_socket()
 
     def _process_input(self, byte_count: int) -> None:
         self.bytes_received += byte_count

@@ -19,7 +19,7 @@ from duotrain.worker.state_cache import ShardValues
 from duotrain.worker.work import Work
 
 MAX_PARTS_PER_ITERATION = 64
-"""A sum with more parts, such as a checkpoint of sparse tables, expands one per iteration."""
+"""A sum with more parts, such as a checkpoint of sparse tables, handles one per iteration."""
 
 
 class Sums:
@@ -150,6 +150,8 @@ class Sums:
             return
         if not (is_owner or silo_indexes):  # No copy of the whole model is allocated steps ahead.
             await self._has_task_terms[part.name].wait()
+        if part.name is Sum.SILO:
+            await self._wait_for_own_iteration(part)
         total = np.zeros(part.size, np.int64)
         if work.server_index == part.primary_index:
             if part.name is Sum.SILO and self._serves_last_silo and len(silo_indexes) > 1:
@@ -157,9 +159,7 @@ class Sums:
             await self._add_messages("term", part, silo_indexes, total)
         elif silo_indexes:
             await self._has_seeds.wait()
-            if len(work.model.list_parts(attempt.kind, part.name)) > MAX_PARTS_PER_ITERATION:
-                async with self._iteration_lock:  # Pings and steps are served between two parts.
-                    await asyncio.sleep(0)
+            await self._wait_for_own_iteration(part)
             for silo_index in silo_indexes:
                 total += draw_term_pad(self._seeds[silo_index], part)
         if has_tasks:
@@ -171,8 +171,16 @@ class Sums:
             return
         siblings = work.list_summing_workers(part) - {work.worker_index}
         await self._add_messages("partial sum", part, siblings, total)
+        if part.name is Sum.SILO:
+            await self._wait_for_own_iteration(part)
         # Carries above the ring would depend on the workers' subtotals.
         await self._finish_part(part, ring.extend_sign(total))
+
+    async def _wait_for_own_iteration(self, part: SumPart) -> None:
+        work = self._work
+        if len(work.model.list_parts(work.attempt.kind, part.name)) > MAX_PARTS_PER_ITERATION:
+            async with self._iteration_lock:  # Pings and steps are served between two parts.
+                await asyncio.sleep(0)
 
     async def _add_messages(
         self, key: str, part: SumPart, senders: set[int], total: Words, remaining_count: int = 0
