@@ -10,7 +10,14 @@ from typing import Literal
 import msgspec
 
 from duotrain.config.run_rules import SETUP_VERSION, SetupVersionNumber
-from duotrain.protocol.messages import Attempt, BaseMessage, ControlMessage, Index, SeedKey
+from duotrain.protocol.messages import (
+    Attempt,
+    BaseMessage,
+    CompactPlan,
+    ControlMessage,
+    Index,
+    SeedKey,
+)
 from duotrain.protocol.standby_messages import StandbyMessage
 from duotrain.training.model import Sum
 from duotrain.training.programs import Input
@@ -165,6 +172,8 @@ class ReleasedPart(BaseMessage, frozen=True):
     those words itself, and so does not wait for a round trip.
 
     With is_validation, it goes only to the participants, which derive their sub-bins from it.
+
+    sum_bit_count is the attempt's. The payload is packed accordingly, except for a coordinator.
     """
 
     attempt_id: bytes
@@ -172,6 +181,7 @@ class ReleasedPart(BaseMessage, frozen=True):
     part_index: Index
     lacks_own_term: bool = False
     is_validation: bool = False
+    sum_bit_count: int = 0
 
 
 class SumLimit(BaseMessage, frozen=True):
@@ -199,4 +209,4 @@ DataMessage = (
     | TaskSeed | Material | TaskWords | TaskBatch | TermSeed | Contribution
     | MaskedShare | ReleasedPart | SumLimit | ReleaseSeed
 )  # fmt: skip
-Message = ControlMessage | DataMessage | StandbyMessage
+Message = ControlMessage | CompactPlan | DataMessage | StandbyMessage

@@ -55,7 +55,7 @@ class Attempt(msgspec.Struct, frozen=True):
     is_step_cached is whether cache_id names a step, whose intermediate values the update reuses.
     chunk_row_count is the most rows of one row task. slow_silos get shorter ones. With
     has_narrow_upload, most bytes of the activations travel with the material. state_origin is
-    that of a continued run, up to step 1.
+    that of a continued run, up to step 1. sum_bit_count is the width of a narrow silo sum, or 0.
     """
 
     id: bytes
@@ -75,6 +75,7 @@ class Attempt(msgspec.Struct, frozen=True):
     slow_silos: list[int] = []
     has_narrow_upload: bool = False
     state_origin: StateOrigin | None = None
+    sum_bit_count: int = 0
 
     @property
     def state_shift(self) -> int | None:
@@ -422,6 +423,21 @@ class Release(BaseMessage, frozen=True):
     has_payload: bool
     encrypted_metrics: bytes = b""
     seal_fingerprint: Annotated[bytes, msgspec.Meta(max_length=FINGERPRINT_BYTES)] = b""
+
+
+class CompactPlan(BaseMessage, frozen=True, omit_defaults=True):
+    """Coordinator to silo: a step's message without its per-silo lists; see plan_compression.py.
+
+    late_silos has an element for each step up to the message's. debts are those before the first
+    of them, or None if this connection has implied them. slow_changes holds the silos that enter
+    or leave slow_silos. digest is that of the step's debts and row counts.
+    """
+
+    message: Announce | Release
+    digest: bytes
+    late_silos: list[tuple[Index, ...]]
+    debts: tuple[int, ...] | None = ()
+    slow_changes: list[Index] = []
 
 
 class OwnMetrics(BaseMessage, frozen=True):

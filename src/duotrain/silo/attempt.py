@@ -25,12 +25,14 @@ from duotrain.protocol.attempts import (
     get_chain_head,
     refuse_attempt,
 )
+from duotrain.protocol.failures import SUM_OVERFLOW
 from duotrain.protocol.release_policy import (
     check_logits,
     check_lost_release,
     check_minimums,
     check_release_step,
     check_rows_after_release,
+    check_untrained_validation,
     check_weighted_minimum,
     get_earliest_end_step,
     is_release,
@@ -47,6 +49,7 @@ from duotrain.silo.executor.group import ExecutorGroup
 from duotrain.silo.executor.messages import Prepare, Start, TaskInput
 from duotrain.silo.follower import SiloFollower
 from duotrain.silo.metrics_encryption import encrypt_metrics
+from duotrain.silo.narrow_terms import NarrowTermCheck
 from duotrain.silo.plan_writer import PlanWriter
 from duotrain.silo.released_sums import ReleasedSums
 from duotrain.silo.sum_window import SumWindow
@@ -89,6 +92,7 @@ class SiloContext(NamedTuple):
     metrics_pool: Executor  # Runs no disk I/O, so a blocked fsync cannot delay a validation.
     broadcast: Callable[[messages.BaseMessage], None]
     dealing_timer: DealingTimer | None
+    term_check: NarrowTermCheck
 
 
 class SiloAttempt:
@@ -162,9 +166,16 @@ class SiloAttempt:
                 term = self._get_term(name)
                 if name is Sum.SILO and attempt.kind == "validation":
                     await self._store_own_metrics(term.copy(), key_arrays)
+                if name is Sum.SILO and not context.term_check.admit_term(
+                    attempt, context.silo_index, term
+                ):
+                    orchestrator.send(messages.Failure(attempt.id, SUM_OVERFLOW))
+                    return
                 payloads = sharing.send_words(name, term)
                 if name is Sum.SILO and attempt.kind == "step":
-                    context.sums.add_own_term(attempt.id, attempt.step, payloads)
+                    context.sums.add_own_term(
+                        attempt.id, attempt.step, payloads, attempt.sum_bit_count
+                    )
             if name is Sum.ROW_CHECKS:  # While the servers backpropagate.
                 state_digest = self._compute_state_digest(context.executors.memory.weights)
         if Sum.SUB_BINS in self._sum_sizes:
@@ -295,7 +306,7 @@ class SiloAttempt:
         while not (masked := context.sums.find_sum(attempt_id)) or not masked.can_unmask(False):
             await context.changes.wait_for_change()
         words = masked.words[: context.model.silo_sum_size]
-        return context.follower.unmask_payload(words, masked.get_seeds())
+        return context.follower.unmask_sum(words, masked.get_seeds(), self.attempt.sum_bit_count)
 
     def _send_task_input(self, name: DealerInput, words: list[int]) -> None:
         for task_index, executor_index in self._input_tasks[name].items():
@@ -399,6 +410,8 @@ class SiloAttempt:
         is_model_release = is_release(job, attempt.kind, attempt.step)
         if self._row_executors:
             check_logits(self._context.model, attempt.kind, names)
+            is_allowed = options.allows_intermediate_validation
+            check_untrained_validation(job, attempt.kind, attempt.step, is_allowed)
         if release and release.record_hash == follower.logged_export_hash:
             # Any later step of this chain had every bank's consent.
             if self._row_executors and attempt.step > release.step:

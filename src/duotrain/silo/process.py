@@ -38,6 +38,7 @@ from duotrain.nn.pytorch.inspection import serialize_cache
 from duotrain.protocol import messages
 from duotrain.protocol.attempts import AttemptRules, refuse_attempt
 from duotrain.protocol.failures import ProtocolViolation, describe_failure
+from duotrain.protocol.plan_compression import PlanDeriver, PlanExpander
 from duotrain.protocol.release_policy import check_gradient_sharing
 from duotrain.ring.lazy_words import LazyWords
 from duotrain.ring.prg import Seed
@@ -67,6 +68,7 @@ from duotrain.silo.executor.messages import (
 from duotrain.silo.final_metrics import needs_final_metrics, store_final_metrics
 from duotrain.silo.follower import SiloFollower
 from duotrain.silo.head_sync import sync_heads
+from duotrain.silo.narrow_terms import NarrowTermCheck
 from duotrain.silo.plan_writer import PlanWriter
 from duotrain.silo.profile_log import ProfileLog
 from duotrain.silo.range_checks import CheckOpener
@@ -157,6 +159,7 @@ class Silo:
         self._metrics_pool = create_thread_pool(1, "metrics")
         self._changes = Notifier()
         self._attempts: dict[bytes, tuple[SiloAttempt, asyncio.Task[None]]] = {}
+        self._term_check = NarrowTermCheck(self._model, self._monitor)
         self._sums = ReleasedSums(self._model, self._changes, self._attempts)
         self._status = SiloStatus(monitor, [server.name for server in options.consortium.servers])
         self._context: SiloContext | None = None
@@ -373,6 +376,9 @@ class Silo:
             self._context = self._create_context(*table_counts)
             self._changes.notify()
         self._context.silo_keys[:] = (Seed(config.silo_key) for config in configs)
+        deriver = PlanDeriver(self._context.layout)
+        for connection in self._connections:
+            connection.expand_message = PlanExpander(deriver).expand_message
         subscription = follower.create_subscription(configs)
         tag = self._compute_warm_start_tag(*self._context.silo_keys)
         self._broadcast(msgspec.structs.replace(subscription, warm_start_tag=tag))
@@ -443,6 +449,7 @@ class Silo:
             self._metrics_pool,
             self._broadcast,
             timer if is_remote(options.consortium) and not self._model.is_streamed else None,
+            self._term_check,
         )
 
     def _broadcast(self, message: messages.BaseMessage) -> None:

@@ -13,6 +13,7 @@ from duotrain.protocol.sharing import draw_term_pad
 from duotrain.ring.prg import Seed
 from duotrain.ring.types import Words
 from duotrain.training.model import SplitModel, Sum, SumPart
+from duotrain.training.sum_encoding import get_term_encoding
 
 
 class TermSharing:
@@ -60,9 +61,9 @@ class TermSharing:
         model, attempt = self._model, self._attempt
         words = model.take_part(part, term)
         if model.job.mode == "secure":
-            ring = model.get_ring(attempt.kind, part.name)
             pad = draw_term_pad(self._seeds[1 - part.primary_index], part)
-            words = ring.pack(np.subtract(words, pad, out=pad))
+            encoding = get_term_encoding(model, attempt.kind, attempt.sum_bit_count, part)
+            words = encoding.pack(np.subtract(words, pad, out=pad))
         else:
             words = words.copy()  # The next attempt overwrites the term.
         message = Contribution(attempt.id, part.name, part.part_index)
