@@ -15,12 +15,13 @@ of each event loop that was blocked.
 | A socket that stayed readable got one more chain of read callbacks in each iteration | Workers were blocked in reads for up to 0.7 s | One scheduled read per stream |
 | A worker allocated or finished hundreds of parts in one iteration, and a coordinator could join as many | Workers were blocked for up to 1.8 s | One part per iteration |
 
-**Wrong guess.** A longer silence limit had not helped, so the blocked write looked like the only cause. It never reached 3 s in the traced runs. After the first three fixes and the
-allocation's, one of five runs still lost a standby to silence. That run's trace was overwritten, so the last two rows come from the workers' traces and from reading.
+**Wrong guess.** A longer silence limit had not helped, so the blocked write looked like the only cause. It never reached 3 s in the traced runs. After the first three fixes,
+one of five runs still lost a standby to silence. That run's trace was overwritten, so the last two rows come from the workers' traces and from reading.
 
-**After all fixes.** RESULTS
+**After all fixes.** No standby was lost in four runs, and no checkpoint was retried. Commits paused for 15 and 19 s, and for 30 s in the two traced runs.
+Each traced run had one earlier abort, because a process of a bank ended. Its log was not kept; the stack dumps are the suspected cause.
 
-Before the last two fixes, one run killed the active orchestrator during the checkpoint's write, then emptied that coordinator's chain and a bank. It had the reference's digest.
+Before the last two fixes and the allocation's, one run killed the active orchestrator during the checkpoint's write, then emptied that coordinator's chain and a bank. It had the reference's digest.
 
 **What remains.** Each bank blocks for about 2.5 s to verify the checkpoint, and for about 10 s to write an export's files.
 
