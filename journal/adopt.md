@@ -73,7 +73,7 @@ Speed on `regional` with add9874's schedule, in one run of 80 steps each:
 
 In three longer runs, the root's step and the two beside it took 70 to 115 ms more in total. So an interval of 8 costs 5% to 7%,
 and 16 would gain about 3%, with no worse accuracy on this data. So the default is 16. That gain rests on one direct comparison. Its cost is that
-a gradient that grows suddenly is clamped, and not normalized, for longer. The figures below are for 8; [the release's](unreleased/release-measurements.md) are for 16.
+a gradient that grows suddenly is clamped, and not normalized, for longer. The figures below are for 8; [05ad4cc's final ones](release-measurements.md) are for 16.
 
 ## Against Adam: the target of 1.2 times is missed
 

@@ -33,7 +33,8 @@ Open connections stay, because their certificate authenticates them and their ad
 
 ## The independent test
 
-The feature was tested separately on real processes, on a busy machine.
+Its first version, commit adad425 on 4e0cdbd, was withheld until this test, although a run with two CAs and encrypted keys had matched the reference.
+The test ran on real processes, on a busy machine.
 
 - **One hang was the test's.** It waited for the helper to refuse the removed certificate. If the orchestrator refused first, the bank closed
   both connections, and the helper had nothing to refuse. The version that accepted either coordinator's refusal passed 24 of 24 runs, and the test now accepts any node's.

@@ -10,7 +10,7 @@ say. With 14 banks, the link emulator ranked 05ad4cc at 0.63 times d26514a, and 
 [Performance](../docs/performance.md#separate-machines) has every pair of d346579 and d26514a. The median ratios were 1.22 on `regional` and 1.78 on `mixed`.
 
 `mixed` with Adam and embeddings reached 1.75, against a target of 1.8, and stays under 150 steps per minute. A slow bank still sends and receives
-the whole embedding table, for which [05ad4cc's roofline](unreleased/slow-bank-bytes.md) is about 200. Sparse terms are the next step.
+the whole embedding table, for which [05ad4cc's roofline](slow-bank-bytes.md) is about 200. Sparse terms are the next step.
 
 In the second `regional` pair, the servers exchanged 42.2 MB per step against 36.8, and the orchestrator sent the banks 14.0 against 16.6.
 That fits [the move from direct to split reveals](fixed-chain.md).

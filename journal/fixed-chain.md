@@ -57,7 +57,7 @@ Later stalls of about 300 ms remained: run 3 had 15 in 650 steps, and run 4 none
 that both servers knew. A split reveal keeps the round, but half of the bytes cross each hop on each path. On `constrained`, direct
 reveals changed a step of 455 ms by -13 ± 12, and the narrow upload by +3 ± 10 (77 steps). They are `experiments/direct-reveals.patch`.
 
-**Wrong guess:** [that a narrow upload would not pay](../sharded-data-path.md#considered-not-built). Only the low bits of the
+**Wrong guess:** [that a narrow upload would not pay](sharded-data-path.md#considered-not-built). Only the low bits of the
 activations wait for the silo weights, and the other bytes travel with the material, a step ahead.
 
 ## Result on several machines

@@ -102,7 +102,7 @@ gets the fixed-point run's ReLU signs (`tests/relu_replay.py`), and the distance
 ## Why the first port was withheld
 
 In eight jobs on real processes, `verify` matched, and `predict` was within 1.7e-5 of PyTorch. An independent test then found these faults in
-commit 14da092. Distances are from PyTorch, relative to the weights' movement in training.
+commit 14da092 (`git diff 4ed505b 14da092` gives it as a patch). Distances are from PyTorch, relative to the weights' movement in training.
 
 | Fault | Evidence | Cause |
 |---|---|---|

@@ -69,3 +69,41 @@ machine with a load of 3 to 30. The new figures include the column profile.
 | Parquet, 2 million rows, `fraud-team` | 6.8, 7.3, 6.2 | 7.6, 7.2, 7.5 |
 
 The last row led to a shortcut for texts of digits only in `normalize_code`.
+
+## Later work in commit 05ad4cc
+
+That commit was never released, and the paths in this section refer to it.
+
+### Known file names
+
+The rule for files refused `report.html`, which duotrain itself writes. The list of known names is now longer. JSON stays
+refused unless its name says that it describes the data, because JSON can be a bank's export.
+
+### Stale part files
+
+Reading every Parquet file below a directory took in Impala's staging directory, the parts of a failed
+Databricks write, and the superseded files of an Iceberg table whose `data/` was linked.
+
+| Input | Choice | Why |
+|---|---|---|
+| Names that start with `_` | Skipped | Spark and Arrow agree. They differ on `_day=1`, which is read as in Spark, and on `_tmp.day=1`, which is skipped as in Arrow |
+| Uncommitted or removed Databricks parts | Refused | Databricks skips them and other readers do not. A marker that was lost in a copy would drop rows in silence |
+| A table with a log | Refused | Reading it needs each format's library, with its deletion files |
+
+### Valid multi-line cells
+
+The [rule for unescaped quotes](#unescaped-quotes) requires a number in every numeric column. At first one number sufficed, which
+refused the valid address `Flat 2\n12, High Street, Old Town, County`. Requiring all is not enough for `predict`,
+which has no label column. So a cell is also text if a space follows each of its delimiters: in a file with
+that style, the cell's own quote would not have opened it.
+
+### An invalid row that is not UTF-8
+
+Arrow decodes a row before it calls the handler for invalid rows, and prints the failure as an unraisable
+exception. Transcoding every file would slow all of them, so a hook drops that one traceback, and the row
+number comes from Arrow's error.
+
+## What the port changed
+
+These rules reached 0.2.0 with one change. Only staging names such as `_tmp` are skipped, and [any other `_` entry with part files is refused](bugs/stale-part-files.md),
+because skipping `_2023/` would lose rows without a message.

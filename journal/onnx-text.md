@@ -34,3 +34,21 @@ now, and a call with one row 0.13 ms before and 0.27 ms now.
 `LayerNormalization` computes in the precision of `stash_type`, float32 by default. Setting it to
 float64 looked like the fix, but the operator's type constraint allows only float32 and bfloat16,
 and `epsilon` is a float32 attribute too. The graph now has the elementary operators in float64.
+
+## Later work in commit 05ad4cc
+
+That commit was never released, and the paths in this section refer to it.
+
+### Rows that `predict` refuses
+
+The graph gave the score 0.0 for `age = 1e9` and NaN for infinity. It now has the limits of `predict`. One
+`Gather` serves all columns, and its index is the column's number.
+
+`predict` also refuses an unlisted text that equals a listed one after NFKC and case folding. Exact patterns
+would need about 30 alternatives per letter. Failing on every such character would fail on an unlisted
+`Großbritannien`. So the graph fails if a text has such a character, folds into the listed values' alphabet, and
+matches one value when each of its non-ASCII characters is a wildcard. That refuses a few texts that `predict` scores.
+
+## What the port changed
+
+The checks [reached 0.2.0](bugs/onnx-scores-refused-rows.md). Since 0.3.0, such a row no longer fails the call: the graph marks it in [`is_valid`](../docs/models.md#export-to-onnx).

@@ -22,3 +22,9 @@ replay. The release's own finished log is stored as well, and its replay is pinn
 - Pausing a bank before it connected deferred nothing: the orchestrator first waits to see every bank.
 - Excluding `*.log` to drop absolute paths also dropped the fingerprint logs, and the audit still passed. The test now
   checks the fingerprint count.
+
+## What the port changed
+
+The unreleased commit 05ad4cc added seven run directories of 6bd944d with their evidence files and profiles, and a row cache, for about 1 MB in all. One of those runs had
+`model.silo = []` and was stopped by SIGTERM before any release, and one was a warm start from a 2c5c32f model. `tests/compatibility/` now has one directory each for
+2c5c32f, 6bd944d and d26514a. It has none for 05ad4cc, whose runs are not supported.

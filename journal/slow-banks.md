@@ -187,7 +187,7 @@ were as slow as the serving ones, so no retry could help.
 ## The first table, on a slower host
 
 These figures were measured with steps of 135 to 165 ms, before the minimum timeout was lowered. On
-the host of `docs/slow-banks.md`, steps take 72 to 96 ms and no gap exceeded 0.28 s. The cause of the
+the host of [the manual's table](../docs/slow-banks.md#commit-gaps-and-throughput), steps take 72 to 96 ms and no gap exceeded 0.28 s. The cause of the
 one 2.27 s gap on separate machines is inferred from the set-up; that run's events were not kept.
 
 `python benchmarks/stragglers.py local WORK --periods 1`: the benchmark job with 14 banks and
@@ -242,3 +242,8 @@ Without the load, `fraud-team` gave 3.46 and 3.41 s. In steady state the cost is
 and 0.5 s. It was not timed by itself.
 
 A partition before a session's first step, or during a server's outage, still takes the heartbeat timeouts.
+
+## What the port changed
+
+The unreleased commit 05ad4cc only moved the manual's two tables of gaps into this entry. The port leaves them [in the manual](../docs/slow-banks.md#commit-gaps-and-throughput).
+A private job now hides a short pause by [streaming](streaming.md).

@@ -10,7 +10,7 @@ is 64 MB each way per step, although a batch of 4,096 rows touches at most 0.4% 
 | Option | Result |
 |---|---|
 | Send the touched rows with their indexes | Not built. It shows a server the merchants |
-| [05ad4cc's point functions](unreleased/slow-bank-bytes.md) | Measured below. They shorten the upload only, and each server expands the whole table per bank |
+| [05ad4cc's point functions](slow-bank-bytes.md) | Measured below. They shorten the upload only, and each server expands the whole table per bank |
 | A sketch whose cells hold a count, a sum of indexes and a checksum | The prototype. Its counts show how often each category occurs, and its size failed 41% of the time at batch 64 |
 | Random factors in a prime field | Not built. The sum is modulo 2^64, so an unreduced total shows the count, and reducing it needs a task on shares in every step |
 | One random factor modulo 2^64 | Not built. A factor that is divisible by 2^45 erases bits of a 20-bit index, which happens in 2^-33 of the steps |

@@ -66,7 +66,7 @@ only after a failure would leave them on a replaced coordinator that they can re
 
 ## Faults that the tests found
 
-The tests were written apart from the code. Of the first 300 [simulated schedules](unreleased/simulation.md#standbys-and-lasting-faults), 66 failed.
+The tests were written apart from the code. Of the first 300 [simulated schedules](simulation.md#standbys-and-lasting-faults), 66 failed.
 
 | Fault | Found by | Fix |
 |---|---|---|

@@ -13,3 +13,12 @@ The first guess was too hard: at 0.2% fraud and `pos_weight` 1, momentum SGD sta
 rate for 1,000 steps. With the trend, the benchmark job is still improving at step 999 (0.02, 0.05,
 0.08) but has not caught up with logistic regression. It is a job for timing; use the demo profile
 to compare model quality.
+
+## Other processors give other data
+
+`synth` wrote other files on Zen 3 than on Zen 5, because NumPy and BLAS select their code by processor.
+On one machine with AVX-512, hiding it from NumPy (`NPY_DISABLE_CPU_FEATURES`) changed the files of 50,000
+rows, and `OPENBLAS_CORETYPE=Haswell` alone did not. Exact arithmetic would remove the difference, but would
+change every recorded digest of synthetic data, so the docs say to copy the data.
+
+That was measured on the unreleased commit 05ad4cc. The port took only the [advice](../docs/data-files.md).

@@ -18,7 +18,7 @@ accept a part only from its primary and with its size. A secondary server waits 
 A bank takes `Close` and the run's end only from the orchestrator, which takes an end from the helper only at
 the job's last step. All queues of a process hold at most half of its memory, and the connection that exceeds
 this is refused. A count per queue or a paused connection [would not
-do](../unreleased/independent-reading.md).
+do](../independent-reading.md).
 
 **Cost.** One more small message per attempt inside a server, and a size count per queued message. Not
 measured.

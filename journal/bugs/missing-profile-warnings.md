@@ -10,7 +10,7 @@ rounded to `4.12346E+14` became one category, and a code like 99999999 flattened
 **Cause.** The profile did not look for them.
 
 **Fix.** Each is a warning, because the cells are valid and can be meant. [The thresholds and their error
-rates](../unreleased/column-profiles.md) were measured for an unreleased version, whose code this is. Comparing digests
+rates](../column-profiles.md) were measured for an unreleased version, whose code this is. Comparing digests
 finds only an exact copy, so a silo with a validation file also keeps each table's 65,536 smallest row hashes.
 
 **Cost.** That version measured 1.1 to 1.6 times the scan's CPU time for text columns and small tables, before

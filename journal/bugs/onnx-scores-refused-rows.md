@@ -8,7 +8,7 @@
 
 **Cause.** The graph had no limits on numbers, and its resemblance check knew only letter case.
 
-**Fix.** The graph fails on those rows, with the [checks designed earlier](../unreleased/onnx-text.md).
+**Fix.** The graph fails on those rows, with the [checks designed earlier](../onnx-text.md).
 
 **Cost.** A few more nodes per call, not measured. The graph also fails on a few non-ASCII unlisted texts that `predict` scores.
 Existing ONNX files must be exported again.

@@ -17,8 +17,8 @@ bank's own failed check went only to the orchestrator, and a PyTorch module's ex
 Whoever learns of a failure stores it in `failed-check.v1`, presents it on every connection, and starts no
 attempt with rows until `duotrain clear-failure`. An export still commits. A module's exception is a failed
 check. Every coordinator and bank logs and counts its dropped attempts.
-[range-check-results.md](../unreleased/range-check-results.md) has the rejected options, and
-[tampering-tests.md](../unreleased/tampering-tests.md) the six ways in which the first version could still
+[range-check-results.md](../range-check-results.md) has the rejected options, and
+[tampering-tests.md](../tampering-tests.md) the six ways in which the first version could still
 hide a failure.
 
 **Cost.** Eight small messages per step, and a bank's round trip before each commit, which `wait` overlaps

@@ -9,7 +9,7 @@
 
 **Cause.** 6bd944d made category text canonical, and only `predict` knew that older models were trained without that.
 
-**Fix.** The setup record has a version, as [designed earlier](../unreleased/setup-version.md), and model format 3 stores it
+**Fix.** The setup record has a version, as [designed earlier](../setup-version.md), and model format 3 stores it
 with a category version. The earlier design passed a flag through a dozen signatures, and any caller that omitted it got
 the newest rules. Here both versions are part of the `Job`, which every reader and child process already receives. They are
 no key of the job file and are not hashed.

@@ -1,6 +1,6 @@
 # Sparse embedding terms
 
-This entry describes commit 05ad4cc, which was never released. Its paths and links refer to that commit.
+This entry describes commit 05ad4cc, which was never released. Its paths refer to that commit. The [last section](#what-the-port-changed) says what the product has.
 
 ## The problem
 
@@ -17,7 +17,7 @@ bank's 100 rows touch under 1% of the 12,288 merchant rows. A server must not le
 
 There are `4 * (3n // 8 + 10)` buckets for n rows, and each gets a function, used or not. So a key's size depends only on the job and on the bank's row
 count, which every party knows. A test bounds the failure of the hashing by 2^-40; after one, the bank draws new permutations. The servers' shares add up to
-the same words as before, so no digest changes. The keys' secrecy rests on AES, as [the threat model](../../docs/threat-model.md#details) says.
+the same words as before, so no digest changes. The keys' secrecy rests on AES, as that commit's threat model says.
 
 A key goes to both servers, and its expansion blocks a worker's event loop. So only a slow bank sends keys, and only where one has at most a quarter
 of the words that it replaces.
@@ -51,7 +51,7 @@ vary too much. The emulator had 4 banks, one of them slow.
 Over the whole runs, the cluster's rows made 148, 153, 153 and 158 steps per minute. On other machines, 6bd944d made 78 and 65.
 
 **Wrong guess:** that fewer bytes up would shorten the step by as much. The first prototype made 135 with keys and 137 without. The sum returns in full, and
-[the scheduler](../link-scheduler.md) already overlaps that download with the upload, so on a symmetric link the downlink sets the time.
+[the scheduler](link-scheduler.md) already overlaps that download with the upload, so on a symmetric link the downlink sets the time.
 
 **Second wrong guess:** 6fa47b9 sent the keys last, so that their three large sums would not overflow the downlink together. A trace then showed those
 sums taking 65 ms after everything else had arrived. The bank's window already prevents the overflow, so the keys go first again.
@@ -63,3 +63,8 @@ with it. So 200 steps per minute is the limit of this design, and the cluster's 
 
 The next step is to take the table's download off the chain. A bank needs only its next batch's rows at once. It could fetch those with the same point functions, as
 private information retrieval, and receive the rest while its downlink idles.
+
+## What the port changed
+
+The point functions were not ported. [Sketches](sparse-embeddings.md#against-the-point-functions) shorten the download too, and need no expansion of the table
+at a server, but a job must ask for them with `sparse = true`. Without that key, a bank still sends the whole table, as a [narrow sum](narrow-sums.md) between hosts.

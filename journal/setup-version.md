@@ -1,6 +1,6 @@
 # A run keeps the rules that it began with
 
-This entry describes commit 05ad4cc, which was never released. Its paths and links refer to that commit.
+This entry describes commit 05ad4cc, which was never released. Its paths refer to that commit. The [last section](#what-the-port-changed) says what the product has.
 
 ## Problem
 
@@ -32,3 +32,9 @@ finished silo may have no server left, so it tries each version against its stor
 
 The fixture's listed column has the value `1.5` and the cell `1.50`. 2c5c32f trained that cell as unlisted,
 and 6bd944d scored it as listed: the model's flag covered only hashed columns. It now covers both kinds.
+
+## What the port changed
+
+The version in the setup record [reached 0.2.0](bugs/warm-start-category-hashing.md), as part of the `Job` instead of a flag in each signature.
+05ad4cc's version 3 is not the released version 3, and its runs are not supported. 0.3.0 writes version 6, and `config/run_rules.py` names each rule that
+depends on it. [Storage](../docs/storage.md#setup-versions) lists the versions.

@@ -1,6 +1,6 @@
 # Independent reading of the paths that are new since 6bd944d
 
-This entry describes commit 05ad4cc, which was never released. Its paths and links refer to that commit.
+This entry describes commit 05ad4cc, which was never released. Its paths refer to that commit. The [last section](#what-the-port-changed) says what the product has.
 
 ## Problem
 
@@ -56,7 +56,7 @@ These are from reading, and were not reproduced. The first two are in the threat
   withheld from the banks. The replaced coordinator halts when it finds that it has more records.
 - **A streaming bank's range error** can precede the failing step by seconds. If an earlier step then aborts, it is not retried, so the run ends
   before the reference's last step.
-- **The coarse validation histogram** still gives an AUC of 0.57 to 0.66 for [membership in the validation rows](../private-validation.md). Only the report's curve needs it.
+- **The coarse validation histogram** still gives an AUC of 0.57 to 0.66 for [membership in the validation rows](private-validation.md). Only the report's curve needs it.
 
 ## Found sound
 
@@ -91,3 +91,17 @@ These are from reading, and were not reproduced. The first two are in the threat
 | The plaintext search zeroes the reference's uninitialized buffers (9eefc18) | As strict: every written value is still traced. The cause of the one finding that led to it is [inferred](privacy-testing.md), so keep the files of a recurrence |
 | A simulated connection counts a bulk message when it leaves | Closer to the real connection |
 | The test of a dealer's backlog starts with a full buffer | As strict: its assertions are unchanged, and a short buffer has its own test |
+
+## What the port changed
+
+| Above | In 0.3.0 |
+|---|---|
+| The departed bank | Adam's second moment leaked too, so [no state continues](continued-runs.md#what-the-port-changed): SGD starts from zero, and Adam and ADOPT are refused |
+| A second export | [It repeats the stored model](streaming.md) |
+| A forged term | The [standby design was replaced](standby-coordinators.md#what-the-port-changed), and the other server has no vote |
+| A streaming bank's range error | The bank reports it once the parent has committed |
+| The coarse validation histogram | Unchanged, and in the threat model |
+| Sparse keys | Not ported; [sketches](sparse-embeddings.md) replace them |
+| The limit on unused messages | [Ported](bugs/digest-oracle-and-forged-parts.md). One message may now have 3 GiB |
+
+The table of changed fault tests describes 05ad4cc's suite. This reading was not repeated on the ported code.

@@ -1,6 +1,6 @@
 # Who opens the range checks
 
-This entry describes commit 05ad4cc, which was never released. Its paths and links refer to that commit.
+This entry describes commit 05ad4cc, which was never released. Its paths refer to that commit. The [last section](#what-the-port-changed) says what the product has.
 
 ## The problem
 
@@ -55,3 +55,9 @@ Equal digests showed that two different errors had saturated to the same update,
 Each server first stopped sending its share once it had a result. In 1 of 10,000 simulated schedules, both openers' answers reached only the
 orchestrator. It decided the commit, and so could not abort, while the helper asked banks that never got the other share. Both servers now go on
 until the attempt closes. With a result they add two banks every 0.56 s, so a step of usual length sends nothing more.
+
+## What the port changed
+
+The design [reached 0.2.0](bugs/range-check-oracle.md) before the rest of 05ad4cc. Since then, `failed-check.v1` also [names its run](bugs/foreign-failed-check.md).
+In a [streamed job](streaming.md), the servers send their shares, and a bank reports its own failure, only once the parent has committed.
+Shares are still not authenticated in training; a [verification run](verification-run.md) detects a changed model afterwards.

@@ -1,6 +1,6 @@
 # Checking that a failed range check cannot be hidden
 
-This entry describes commit 05ad4cc, which was never released. Its paths and links refer to that commit.
+This entry describes commit 05ad4cc, which was never released. Its paths refer to that commit. The [last section](#what-the-port-changed) says what the product has.
 
 ## The problem
 
@@ -103,3 +103,10 @@ sample by a hash of the seed and the case's name, with at least one case per mes
 | 5% of the route cases (9dabaaf) | 278 | 518, 602, 654 | 589, 625, 640 |
 
 The earlier suite ran each of the orchestrator's control cases every time. Most now run only with another seed or with `TAMPERING_CASES=all`.
+
+## What the port changed
+
+The fixes and their tests [reached 0.2.0](bugs/range-check-oracle.md). The default run there and in 0.3.0 has all of the orchestrator's control messages under `wait`, and samples
+the other cases. 0.3.0 adds a [verification run](verification-run.md) after each deviation that changes the model.
+
+The limit of 3 running steps came with [streaming](streaming.md), and its test is in the simulation. No tampering test has a standby or a continued run.
