@@ -10,7 +10,7 @@ is 64 MB each way per step, although a batch of 4,096 rows touches at most 0.4% 
 | Option | Result |
 |---|---|
 | Send the touched rows with their indexes | Not built. It shows a server the merchants |
-| [05ad4cc's point functions](unreleased/slow-bank-bytes.md) | Measured below. They shorten the upload only, and each server expands the whole table per bank |
+| [05ad4cc's point functions](slow-bank-bytes.md) | Measured below. They shorten the upload only, and each server expands the whole table per bank |
 | A sketch whose cells hold a count, a sum of indexes and a checksum | The prototype. Its counts show how often each category occurs, and its size failed 41% of the time at batch 64 |
 | Random factors in a prime field | Not built. The sum is modulo 2^64, so an unreduced total shows the count, and reducing it needs a task on shares in every step |
 | One random factor modulo 2^64 | Not built. A factor that is divisible by 2^45 erases bits of a 20-bit index, which happens in 2^-33 of the steps |
@@ -91,7 +91,7 @@ A checkpoint then has 1.5 GB, and only a run at that size showed these:
 
 - It exceeded the limits of 1 GiB on a message and on a connection's queue. The first is now 3 GiB, and the second grows with the tables.
 - A worker expanded the pads of hundreds of parts in one event loop iteration, and did not answer for up to 7.6 s. It now expands one per iteration.
-- A server loses its standby while it stores or sends such a checkpoint, and continues alone. This is open. Raising the silence limit from 0.8 s to 3.8 s left 3 such
+- A server loses its standby while it stores or sends such a checkpoint, and continues alone. It was [fixed later](bugs/large-checkpoint-blocks-nodes.md). Raising the silence limit from 0.8 s to 3.8 s left 3 such
   losses where there were 4, so that was reverted. A message is encrypted in one call and a payload is one write, and either may be the cause. Checkpoints in parts, like
   exports, would remove both.
 
