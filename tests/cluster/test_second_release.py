@@ -253,3 +253,19 @@ def test_advised_steps_end_the_run_after_consent_is_withdrawn(tmp_path):
         start_until_step(run, 5)
         assert run.finish()["model_digest"] == run.workspace.compute_reference_digest(5)
         assert list_steps(run, "validation") == [2]
+
+
+def test_halt_advises_no_end_that_the_minimums_or_the_run_table_refuse(tmp_path):
+    with create_private_run(tmp_path) as run:
+        run.control.set_release_minimums(step_count=6)
+        run.nodes[REFUSING_NAME].flags[CONSENT_FLAG] = True
+        release_model(run, 2)
+        train_until_step(run, 5)
+        run.nodes[REFUSING_NAME].flags[CONSENT_FLAG] = None
+        assert "; keep that model, or have every bank" in expect_halt(run, None, "orchestrator")
+        run.control.set_release_minimums()
+        run.set_run_table(release_step=7)
+        assert "`duotrain consortium --release-step 5`" in expect_halt(run, None, "orchestrator")
+        run.set_run_table(release_step=5)
+        start_until_step(run, None)
+        assert run.finish()["model_digest"] == run.workspace.compute_reference_digest(5)

@@ -16,6 +16,7 @@ from duotrain.protocol.failures import RunHalted
 from duotrain.protocol.messages import ModelRelease, SiloHello
 from duotrain.protocol.release_policy import (
     Ancestors,
+    RunTerms,
     check_logits,
     check_lost_release,
     check_minimums,
@@ -73,14 +74,15 @@ class ReleaseGate:
         job, step = self._context.model.job, parent.step + (kind == "step")
         if not self._is_private or 0 < step == self._released_step:
             return
+        terms = self._get_terms()
         if kind in ROW_KINDS and self._released_step:
             names = self._list_refusing_names()
-            check_rows_after_release(self._released_step, self.get_head().step, names)
+            check_rows_after_release(terms, self._released_step, self.get_head().step, names)
         if (kind, parent.kind) == ("step", "validation"):
-            check_step_after_validation(job, parent.step, self._list_refusing_names())
+            check_step_after_validation(terms, parent.step, self._list_refusing_names())
         self._check_rewound_releases(kind, step, parent.record_index)
         if kind in ROW_KINDS:
-            check_logits(self._context.model, kind, self._list_refusing_names())
+            check_logits(terms, self._context.model, kind, parent.step, self._list_refusing_names())
         if is_release(job, kind, step):
             self._check_new_model(step)
         elif kind == "setup":
@@ -154,6 +156,11 @@ class ReleaseGate:
         row_count = self._context.silos.layout.stream.training_row_count
         check_minimums(self._context.model.job, step, row_count, self._list_refusing_names())
 
+    def _get_terms(self) -> RunTerms:
+        context = self._context
+        row_count = context.silos.layout.stream.training_row_count
+        return RunTerms(context.model.job, context.ledger.run, row_count)
+
     def _get_ancestors(self, parent_hash: bytes) -> Ancestors:
         ledger = self._context.ledger
         setup_attempt = ledger.get_record(0).attempt if ledger.record_count else b""
@@ -168,7 +175,7 @@ class ReleaseGate:
             is_head = parent_index == ledger.record_count - 1
             ancestors = self._get_ancestors(ledger.head_hash if is_head else EMPTY_CHAIN_HASH)
             if names and not repeats_release(job, release, kind, step, ancestors):
-                refuse_second_release(job, release, ancestors, names)
+                refuse_second_release(self._get_terms(), release, ancestors, names)
 
     def _list_rewound_releases(self) -> list[ModelRelease]:
         """Return the releases of a private job that a silo presents and the chain lacks."""

@@ -263,8 +263,33 @@ def list_next_kinds(
     return kinds
 
 
+class RunTerms(NamedTuple):
+    """The job, table and row count, from which a halt derives a remedy that is not refused."""
+
+    job: Job
+    run: RunTable
+    training_row_count: int
+
+    def describe_end(self, step: int, is_remembered: bool) -> str | None:
+        """Like `format_end_command`, but return None if a new model of step needs consent."""
+        if describe_shortfall(self.job, step, self.training_row_count):
+            return None
+        return self.format_end_command(step, is_remembered)
+
+    def format_end_command(self, step: int, is_remembered: bool) -> str:
+        """Return the command that ends the run at step under its [run] table.
+
+        is_remembered means that the banks remember a release at step, which then needs no approval.
+        """
+        if is_release_step(self.job, self.run, step) or (
+            is_remembered and self.run.release_step is None
+        ):
+            return f"end the run with --steps {step}"
+        return f"have every party run `duotrain consortium --release-step {step}`"
+
+
 def check_rows_after_release(
-    released_step: int, committed_step: int, refusing_names: Sequence[str]
+    terms: RunTerms, released_step: int, committed_step: int, refusing_names: Sequence[str]
 ) -> None:
     """Raise RunHalted if a model is released and some banks do not allow gradient sharing.
 
@@ -272,10 +297,14 @@ def check_rows_after_release(
     is known from the job, so released_step 0 means no release.
     """
     if released_step and refusing_names:
+        if committed_step == released_step:
+            remedy = terms.format_end_command(released_step, is_remembered=True)
+        else:
+            remedy = terms.describe_end(committed_step, is_remembered=False) or "keep that model"
         raise RunHalted(
             f"the model of step {released_step} has been released, so further rows of "
-            f"{', '.join(refusing_names[:5])} would be exposed to the other banks; end the run "
-            f"with --steps {committed_step}, or have every bank pass {SHARING_OPTION}"
+            f"{', '.join(refusing_names[:5])} would be exposed to the other banks; "
+            f"{remedy}, or have every bank pass {SHARING_OPTION}"
         )
 
 
@@ -284,30 +313,37 @@ def sends_logits(model: SplitModel, kind: Kind) -> bool:
     return kind in ("step", "validation") and not is_hidden
 
 
-def check_logits(model: SplitModel, kind: Kind, refusing_names: Sequence[str]) -> None:
+def check_logits(
+    terms: RunTerms,
+    model: SplitModel,
+    kind: Kind,
+    committed_step: int,
+    refusing_names: Sequence[str],
+) -> None:
     """Raise RunHalted if a private job sends logits, and some banks do not allow gradient sharing.
 
     Only a stored run does so. From its rows' logits, a bank can compute the updates.
     """
     if sends_logits(model, kind) and refusing_names:
+        remedy = terms.describe_end(committed_step, is_remembered=False) or "start a new run"
         raise RunHalted(
             f"this run began before release 0.3.0, so its next {kind} gives each bank its rows' "
             f"logits, which would expose rows of {', '.join(refusing_names[:5])} to the other "
-            f"banks; end the run at its committed step with --steps, or have every bank pass "
-            f"{SHARING_OPTION}"
+            f"banks; {remedy}, or have every bank pass {SHARING_OPTION}"
         )
 
 
-def check_step_after_validation(job: Job, step: int, refusing_names: Sequence[str]) -> None:
+def check_step_after_validation(terms: RunTerms, step: int, refusing_names: Sequence[str]) -> None:
     """Raise RunHalted if some banks do not allow gradient sharing, and step is not 0.
 
     No other model may follow the validation of a release, even if that release was interrupted.
     """
-    if step and refusing_names and is_release(job, "validation", step):
+    if step and refusing_names and is_release(terms.job, "validation", step):
+        remedy = terms.describe_end(step, is_remembered=True) or "start a new run"
         raise RunHalted(
             f"the validation for a release at step {step} has committed, so further rows of "
-            f"{', '.join(refusing_names[:5])} would be exposed to the other banks; end the run "
-            f"with --steps {step}, or have every bank pass {SHARING_OPTION}"
+            f"{', '.join(refusing_names[:5])} would be exposed to the other banks; {remedy}, "
+            f"or have every bank pass {SHARING_OPTION}"
         )
 
 
@@ -379,19 +415,22 @@ def repeats_release(
 
 
 def refuse_second_release(
-    job: Job, release: ModelRelease, ancestors: Ancestors | None, refusing_names: Sequence[str]
+    terms: RunTerms,
+    release: ModelRelease,
+    ancestors: Ancestors | None,
+    refusing_names: Sequence[str],
 ) -> NoReturn:
     """ancestors is None if the second release has already committed."""
     can_repeat = (
         ancestors
         and ancestors.committed_step <= release.step
-        and repeats_release(job, release, "validation", release.step, ancestors)
+        and repeats_release(terms.job, release, "validation", release.step, ancestors)
     )
     subject, remedy = "model", "keep that model"
     if release.is_validation:
         subject, remedy = "validation", "start a new run"
     if can_repeat:
-        remedy = f"end the run with --steps {release.step}"
+        remedy = terms.describe_end(release.step, is_remembered=True) or remedy
     other_run_remedy = ""
     if ancestors and release.setup_attempt != ancestors.setup_attempt != b"":
         other_run_remedy = (

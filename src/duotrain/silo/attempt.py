@@ -27,6 +27,7 @@ from duotrain.protocol.attempts import (
 )
 from duotrain.protocol.failures import SUM_OVERFLOW
 from duotrain.protocol.release_policy import (
+    RunTerms,
     check_logits,
     check_lost_release,
     check_minimums,
@@ -389,24 +390,26 @@ class SiloAttempt:
             return
         job, release, names = options.job, follower.releases.release, [options.identity.name]
         is_model_release = is_release(job, attempt.kind, attempt.step)
+        row_count = self._context.layout.stream.training_row_count
+        terms = RunTerms(job, options.consortium.run, row_count)
         if self._row_executors:
-            check_logits(self._context.model, attempt.kind, names)
+            check_logits(terms, self._context.model, attempt.kind, follower.state.step, names)
             is_allowed = options.allows_intermediate_validation
             check_untrained_validation(job, attempt.kind, attempt.step, is_allowed)
         if release and release.record_hash == follower.logged_export_hash:
             # Any later step of this chain had every bank's consent.
             if self._row_executors and attempt.step > release.step:
-                check_rows_after_release(release.step, follower.state.step, names)
+                check_rows_after_release(terms, release.step, follower.state.step, names)
             return
         if release:
             ancestors = follower.get_ancestors()
             if not repeats_release(job, release, attempt.kind, attempt.step, ancestors):
-                refuse_second_release(job, release, ancestors, names)
+                refuse_second_release(terms, release, ancestors, names)
         elif is_model_release:
             check_release_step(job, options.consortium.run, attempt.step, names)
         check_lost_release(job, options.consortium.run, attempt.kind, attempt.step, names)
         step = attempt.step if is_model_release else job.training.steps
-        check_minimums(job, step, self._context.layout.stream.training_row_count, names)
+        check_minimums(job, step, row_count, names)
         if (totals := follower.state.weight_totals) is not None:
             if not is_model_release:  # This bank may be absent at the release.
                 step = options.consortium.run.release_step or get_earliest_end_step(job)
