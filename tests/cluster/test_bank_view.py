@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from cluster_harness import create_workspace
+from cluster_harness import create_table, create_workspace, write_silos
 from duotrain.commit.history import read_history
 from duotrain.commit.record import SERVER_NAMES, derive_release_seed
 from duotrain.config.job_file import load_job
@@ -22,6 +22,20 @@ def test_roster_does_not_show_whose_table_is_unchanged(tmp_path):
         workspace.run_directory.mkdir()
         (archive / "identities").rename(workspace.run_directory / "identities")
     assert len(rosters[0] | rosters[1]) == 2 * len(rosters[0]) == 6
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the public held-out count depends on the inputs"
+)
+def test_held_out_count_does_not_show_whose_inputs_changed(tmp_path):
+    job, held_out_counts = {"data": {"validation_fraction": 0.2}, "training": {"steps": 1}}, []
+    for seed in range(2):
+        workspace = create_workspace(tmp_path / str(seed), (300, 200), job)
+        write_silos(workspace.data_directory, create_table(300, seed), (300,))
+        workspace.run_cluster()
+        roster = read_history(workspace.run_directory / "helper").roster
+        held_out_counts.append([entry.held_out_count for entry in roster])
+    assert held_out_counts[0] == held_out_counts[1]
 
 
 @pytest.mark.parametrize(
