@@ -23,6 +23,8 @@ heavy-tailed feature dominates a small bank's term. The mixture loses at most on
 The width is 48 bits, which leaves a factor of 7 with 60 banks. Each further bit costs 3 ms at 50 Mbit/s. **A billion rows were not
 run.** Their outliers are larger, and so is the need with more banks, by about one bit per doubling. Such a run may overflow, and then has the earlier rate.
 
+The width later became a function of the job and the bank count, because [small batches overflowed on one fraud row](bugs/narrow-sum-overflow-shows-a-label.md).
+
 ## Design
 
 | Question | Chosen | Rejected |

@@ -17,7 +17,10 @@ import numpy as np
 
 from cluster_harness import Workspace
 from duotrain.commit.record import SERVER_NAMES
+from duotrain.config.job_file import load_job
 from duotrain.ring.types import Words
+from duotrain.training.model import SplitModel
+from duotrain.training.sum_encoding import SumEncoding, get_released_encoding
 from privacy.hooks import LENGTH_BYTES, SETTINGS_VARIABLE, Event, Settings
 
 PACKAGE_DIRECTORY = Path(__file__).parent
@@ -58,16 +61,16 @@ def iterate_values(value: Any) -> Iterator[Any]:
             yield from iterate_values(item)
 
 
-def widen_words(words: Words, sum_bit_count: int) -> Words:
+def widen_words(words: Words, encoding: SumEncoding) -> Words:
     """Move each narrow word's bits to the top, and repeat its lowest bits below them.
 
-    The bits above a narrow sum's ring are 0. Each byte of the result is uniform if the word is,
-    and small or close words stay small or close.
+    Each byte of the result is uniform if the word is, and small or close words stay small or close.
+    The words after encoding.narrow_count are unchanged, so they must be uniform in all 64 bits.
     """
-    if not sum_bit_count:
-        return words
-    shift = 64 - sum_bit_count
-    return np.where(words >> sum_bit_count, words, words << shift | words & (2**shift - 1))
+    narrow, full = np.split(words, [encoding.narrow_count])
+    shift = 64 - encoding.ring.bit_count
+    assert not (narrow >> encoding.ring.bit_count).any(), "a narrow word has bits above its ring"
+    return np.concatenate([narrow << shift | narrow & (2**shift - 1), full])
 
 
 @dataclass(frozen=True)
@@ -85,15 +88,11 @@ class Message:
     def header_values(self) -> list[Any]:
         return list(iterate_values(msgspec.msgpack.decode(self.encoded_header)))
 
-    @functools.cached_property
-    def sum_bit_count(self) -> int:
-        """The width of the words of a part of a narrow sum, or 0."""
-        header = self.header_values[0]
-        return header.get("sum_bit_count", 0) if isinstance(header, dict) else 0
-
     @property
-    def wide_payload(self) -> Words:
-        return widen_words(self.payload, self.sum_bit_count)
+    def sum_bit_count(self) -> int:
+        """The width of a narrow sum of which this message is a part, or 0."""
+        is_part = self.type_name == "ReleasedPart"
+        return self.header_values[0].get("sum_bit_count", 0) if is_part else 0
 
     @property
     def has_foreign_words(self) -> bool:
@@ -151,7 +150,35 @@ class Capture:
         parts = [message for message in self.messages[server_name] if message.sum_bit_count]
         bit_counts = {part.payload[:1].tobytes(): part.sum_bit_count for part in parts}
         contents = [event.fields[0] for event in self.find_events("stage", server_name)]
-        return [widen_words(np.frombuffer(c, np.int64), bit_counts.get(c[:8], 0)) for c in contents]
+        encodings = [self._get_encoding(bit_counts.get(content[:8], 0)) for content in contents]
+        payloads = [np.frombuffer(content, np.int64) for content in contents]
+        return list(map(widen_words, payloads, encodings))
+
+    def get_wide_payload(self, message: Message) -> Words:
+        """Return the words of a message from another party, with wide words."""
+        if not message.sum_bit_count:
+            return message.payload
+        part_index = message.header_values[0]["part_index"]
+        start = sum(self._part_sizes[index] for index in range(part_index))
+        ring, narrow_count = self._get_encoding(message.sum_bit_count)
+        return widen_words(message.payload, SumEncoding(ring, max(0, narrow_count - start)))
+
+    @functools.cached_property
+    def _part_sizes(self) -> dict[int, int]:
+        """The word count of each part of a narrow sum, from the messages between the servers."""
+        return {
+            message.header_values[0]["part_index"]: message.payload.size
+            for name in SERVER_NAMES
+            for message in self.messages[name]
+            if message.has_foreign_words and message.sum_bit_count
+        }
+
+    def _get_encoding(self, sum_bit_count: int) -> SumEncoding:
+        return get_released_encoding(self._model, sum_bit_count) if sum_bit_count else SumEncoding()
+
+    @functools.cached_property
+    def _model(self) -> SplitModel:
+        return SplitModel(load_job(self.workspace.job_path))
 
     def read_files(self, server_name: str) -> list[tuple[str, bytes]]:
         """Return the path and content of the server's files, past ones and stderr included."""

@@ -51,7 +51,7 @@ def find_nonuniform_words(capture: Capture, server_name: str) -> list[str]:
         for message in messages:
             sender_name = f"{message.type_name} from {message.sender}"
             for name in "received words", sender_name, f"{kind} attempts at step {min(step, 2)}":
-                groups[name].append(message.wide_payload)
+                groups[name].append(capture.get_wide_payload(message))
     groups["stored words"] = capture.get_staged_payloads(server_name)
     findings = [(name, text) for name, arrays in groups.items() for text in find_bias(arrays)]
     # A stored payload is a received one plus the server's share, which may be zero.
@@ -65,7 +65,7 @@ def find_first_step_correlations(
 ) -> list[str]:
     """The weights of step 1 are public, so they hide nothing that they multiply."""
     payloads = [
-        message.wide_payload
+        capture.get_wide_payload(message)
         for attempt_id, messages in capture.group_by_attempt(server_name).items()
         if capture.attempts.get(attempt_id) == ("step", 1)
         for message in messages
@@ -81,7 +81,7 @@ def compute_retry_differences(capture: Capture, server_name: str) -> dict[int, l
     unpaired, differences = {}, defaultdict(list)
     for attempt_id, messages in capture.group_by_attempt(server_name).items():
         kind, step = capture.attempts.get(attempt_id, ("unknown", 0))
-        for key, payload in _identify_payloads(messages if kind == "step" else []):
+        for key, payload in _identify_payloads(capture, messages if kind == "step" else []):
             if (earlier := unpaired.pop((step, key), None)) is None:
                 unpaired[step, key] = payload
             else:
@@ -117,7 +117,7 @@ def find_misrouted_messages(capture: Capture) -> list[str]:
     )
 
 
-def _identify_payloads(messages: list[Message]) -> Iterator[tuple[tuple, Words]]:
+def _identify_payloads(capture: Capture, messages: list[Message]) -> Iterator[tuple[tuple, Words]]:
     """Key each payload by all of its header that is not random, and by its rank among equals.
 
     The key omits the receiving worker, because a retry may have other worker weights.
@@ -127,4 +127,4 @@ def _identify_payloads(messages: list[Message]) -> Iterator[tuple[tuple, Words]]
         fields = [v for v in message.header_values if not isinstance(v, bytes | dict | list)]
         key = message.sender, message.payload.size, *fields
         counts[key] += 1
-        yield (*key, counts[key]), message.wide_payload
+        yield (*key, counts[key]), capture.get_wide_payload(message)

@@ -15,6 +15,9 @@ from simulation.scripted import start_run
 DELAY_SECONDS = 1.0
 """Simulated time, equal to at least 100 round trips."""
 
+NARROW_BIT_COUNT = 50
+"""The width of the simulated job's narrow sums."""
+
 
 def announce_step_during_a_skipping_replay():
     """A standby gets step 10 between the replayed validation of step 8 and the checkpoint of 9.
@@ -78,7 +81,7 @@ def restart_with_queued_material():
 def overflow_a_narrow_sum():
     """The sums need more than 24 bits from the first step on."""
     with (
-        mock.patch.object(sum_encoding, "NARROW_SUM_BIT_COUNT", 24),
+        mock.patch.multiple(sum_encoding, MIN_SUM_BIT_COUNT=24, ROW_MARGIN_BITS=-64),
         mock.patch("simulation.checker.MAX_SIGN_BYTE_FRACTION", 0.9),  # 5 of 8 bytes are cleared.
         start_run(step_count=3, has_several_hosts=True) as run,
     ):
@@ -93,7 +96,7 @@ def restart_after_an_overflow():
         for name in run.nodes:
             run.restart_node(name)
         run.check_end()
-        assert list_sum_bit_counts(run) == [48] * 2 + [0] * 10
+        assert list_sum_bit_counts(run) == [NARROW_BIT_COUNT] * 2 + [0] * 10
 
 
 def list_sum_bit_counts(run):

@@ -6,17 +6,20 @@ import pytest
 
 from duotrain.coordinator.orchestrator import Orchestrator
 from simulation import standby_runs
-from simulation.mutant_schedules import list_sum_bit_counts, overflow_once
+from simulation.mutant_schedules import NARROW_BIT_COUNT, list_sum_bit_counts, overflow_once
 from simulation.scripted import start_run
 
 
 @pytest.mark.parametrize(
     ("fields", "expected_bit_count"),
     [
-        ({}, 48),
-        ({"has_clipping": True}, 48),
-        ({"straggler_policy": "defer"}, 48),
-        ({"worker_count": 3, "has_collector_groups": True, "has_small_limits": True}, 48),
+        ({}, NARROW_BIT_COUNT),
+        ({"has_clipping": True}, NARROW_BIT_COUNT),
+        ({"straggler_policy": "defer"}, NARROW_BIT_COUNT),
+        (
+            {"worker_count": 3, "has_collector_groups": True, "has_small_limits": True},
+            NARROW_BIT_COUNT,
+        ),
         ({"straggler_policy": "defer", "has_clipping": True}, 0),
         ({"mode": "plaintext"}, 0),
         ({"model": "private"}, 0),
@@ -33,7 +36,7 @@ def test_overflow_costs_one_abort_and_is_logged(policy):
     fields = {"step_count": 6, "has_several_hosts": True, "straggler_policy": policy}
     with overflow_once(call_count=7), start_run(**fields) as run:
         run.check_end()
-        assert list_sum_bit_counts(run) == [48] * 2 + [0] * 4
+        assert list_sum_bit_counts(run) == [NARROW_BIT_COUNT] * 2 + [0] * 4
         (abort,) = run.list_aborts()
         assert "exceeds its share of the narrow sum" in abort
         warnings = [line for line in run.world.trace if "continues with 64 bits" in line]
@@ -49,14 +52,14 @@ def test_standby_keeps_full_words_after_a_takeover():
         check_count = check.call_count
         run.lose_node("orchestrator")
         run.check_models()
-        assert list_sum_bit_counts(run) == [48] * 2 + [0] * 28
+        assert list_sum_bit_counts(run) == [NARROW_BIT_COUNT] * 2 + [0] * 28
         assert check.call_count == check_count
 
 
 def test_helper_refuses_a_narrow_sum_after_full_words():
     def choose_bit_count(orchestrator, kind):
         head = orchestrator._context.ledger.head
-        return 48 * (kind == "step" and head is not None and head.step > 0)
+        return NARROW_BIT_COUNT * (kind == "step" and head is not None and head.step > 0)
 
     with (
         mock.patch.object(Orchestrator, "_choose_sum_bit_count", choose_bit_count),

@@ -5,10 +5,12 @@ from unittest import mock
 import numpy as np
 import pytest
 
+from cluster_harness import write_job
+from duotrain.config.job_file import load_job
 from duotrain.ring.wire import Ring
 from duotrain.silo import narrow_terms
-from duotrain.training.model import Sum, SumPart
-from duotrain.training.sum_encoding import SumEncoding
+from duotrain.training.model import SplitModel, Sum, SumPart
+from duotrain.training.sum_encoding import SumEncoding, choose_sum_bit_count
 from duotrain.training.topology import split_evenly
 
 SIZE, NARROW_COUNT = 4000, 2500
@@ -57,3 +59,37 @@ def test_bank_refuses_every_narrow_sum_after_its_overflow():
     cases = (narrow, 0), (narrow, 2**47), (narrow, 0), (full, 2**60)
     results = [check.admit_term(attempt, 0, np.array([word])) for attempt, word in cases]
     assert results == [True, False, False, True]
+
+
+@pytest.mark.parametrize(
+    ("batch_size", "silo_count", "pos_weight", "expected_bit_count"),
+    [
+        (4096, 14, 1.0, 48),
+        (16384, 60, 1.0, 48),
+        (4096, 14, 16.0, 52),
+        (256, 60, 1.0, 54),
+        (256, 1000, 1.0, 58),
+        (256, 1000, 16.0, 0),
+    ],
+)
+def test_each_share_holds_64_times_the_weight_of_a_fraud_row(
+    tmp_path, batch_size, silo_count, pos_weight, expected_bit_count
+):
+    loss = {"type": "bce", "pos_weight": pos_weight}
+    job = {"model": {"loss": loss}, "training": {"batch_size": batch_size}}
+    write_job(tmp_path / "job.toml", job)
+    model = SplitModel(load_job(tmp_path / "job.toml"))
+    assert choose_sum_bit_count(model, "step", silo_count) == expected_bit_count
+    if expected_bit_count:
+        word = int(63 * pos_weight * 2**model.silo.gradient_fraction_bits)
+        encoding = SumEncoding(Ring(expected_bit_count), 1)
+        assert encoding.fits_share(np.array([word]), [1] + [batch_size] * (silo_count - 1), 0)
+
+
+@pytest.mark.parametrize("bit_count", range(48, 61))
+def test_every_width_keeps_its_extreme_integers(bit_count):
+    encoding = SumEncoding(Ring(bit_count), NARROW_COUNT)
+    words = np.random.default_rng(0).integers(-(2 ** (bit_count - 1)), 2 ** (bit_count - 1), SIZE)
+    words[:2] = -(2 ** (bit_count - 1)), 2 ** (bit_count - 1) - 1
+    packed = encoding.pack(encoding.clear_high_bits(words.copy()))
+    assert np.array_equal(encoding.extend_sign(encoding.unpack(packed, SIZE)), words)

@@ -644,7 +644,7 @@ class Job(_Spec, frozen=True, kw_only=True):
         if self.precision.gradient_scale is not None:
             return self.precision.gradient_scale
         if isinstance(self.model.loss, MseSpec):
-            bit_count = 4
+            bit_count = _MSE_BITS
         elif isinstance(self.training.optimizer, SgdSpec):
             bit_count = max(0, self._get_class_weight_bits() - _SGD_RESOLUTION_BITS)
         else:
@@ -654,6 +654,11 @@ class Job(_Spec, frozen=True, kw_only=True):
 
     def get_row_weight_bits(self) -> int:
         return _count_weight_bits(self.data.max_row_weight)
+
+    def get_loss_weight_bits(self) -> int:
+        """Return the bits by which one row's loss gradient can exceed that of unweighted `bce`."""
+        is_mse = isinstance(self.model.loss, MseSpec)
+        return (_MSE_BITS if is_mse else self._get_class_weight_bits()) + self.get_row_weight_bits()
 
     def get_headroom_bits(self) -> int:
         """Return the bits by which the limits on one row's gradient exceed `gradient_scale`.
@@ -684,6 +689,7 @@ def _count_weight_bits(weight: float) -> int:
     return (math.ceil(weight) - 1).bit_length()
 
 
+_MSE_BITS = 4
 _SGD_RESOLUTION_BITS = 4  # SGD trades this much of the class weight's range for resolution.
 _MAX_HEADROOM_BITS = 4
 _SCALE_ONLY_BITS = 4  # Up to a gradient_scale of 16, gradients are finer than the forward pass.

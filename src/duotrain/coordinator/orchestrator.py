@@ -374,8 +374,9 @@ class Orchestrator:
         """On one host, packing would cost more than the bytes that it saves."""
         if not self._is_remote or self._has_sum_overflow:
             return 0
+        model, silo_count = self._context.model, len(self._context.silos.names)
         is_allowed = allows_narrow_sum(self._context.ledger.get_latest("step"))
-        return choose_sum_bit_count(self._context.model, kind) if is_allowed else 0
+        return choose_sum_bit_count(model, kind, silo_count) if is_allowed else 0
 
     def _choose_dealers(self, kind: Kind, row_counts: dict[int, int]) -> list[int]:
         if self._stream is not None:

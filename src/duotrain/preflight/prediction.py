@@ -45,8 +45,8 @@ def _iterate_bounds(
 ) -> Iterator[StepBound]:
     row, parameter = measure_row_cost(model), measure_parameter_cost(model)
     batch_size, parameter_count = model.job.training.batch_size, model.server.layout.size
-    sum_bit_count = choose_sum_bit_count(model, "step") if is_remote(consortium) else 0
-    encoding = get_released_encoding(model, sum_bit_count)
+    narrow_bit_count = choose_sum_bit_count(model, "step", len(consortium.silos))
+    encoding = get_released_encoding(model, narrow_bit_count if is_remote(consortium) else 0)
     sum_bytes = WORD_BYTES * encoding.count_packed_words(model.silo_sum_size)
     term_bytes = count_term_bytes(model) - WORD_BYTES * model.silo_sum_size + sum_bytes
     # A tiny silo takes part in only some of the steps.

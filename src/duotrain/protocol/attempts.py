@@ -78,7 +78,8 @@ class AttemptRules:
             refuse_attempt(attempt, "its dealers are not one participant per task")
         if attempt.has_narrow_upload and not self._model.may_narrow_upload(attempt.kind):
             refuse_attempt(attempt, "it sets has_narrow_upload, which its kind or the job excludes")
-        if attempt.sum_bit_count not in (0, choose_sum_bit_count(self._model, attempt.kind)):
+        narrow_bit_count = choose_sum_bit_count(self._model, attempt.kind, len(layout.table_sizes))
+        if attempt.sum_bit_count not in (0, narrow_bit_count):
             refuse_attempt(attempt, "it has a sum_bit_count that its kind or the job excludes")
         if attempt.chunk_row_count not in self._chunk_row_counts:
             refuse_attempt(attempt, f"its chunk_row_count is not one of {self._chunk_row_counts}")

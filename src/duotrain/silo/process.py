@@ -85,6 +85,7 @@ from duotrain.silo.table_digest import TableDigestFile, compute_table_digest
 from duotrain.silo.validation_sums import SUMMARY_KEY
 from duotrain.training.plan_history import PlanHistory
 from duotrain.training.silo_data import DataSummary
+from duotrain.training.sum_encoding import choose_sum_bit_count
 from duotrain.training.topology import is_remote
 from duotrain.training.warm_start import check_output_directories
 
@@ -160,7 +161,8 @@ class Silo:
         self._changes = Notifier()
         self._attempts: dict[bytes, tuple[SiloAttempt, asyncio.Task[None]]] = {}
         self._term_check = NarrowTermCheck(self._model, self._monitor)
-        self._sums = ReleasedSums(self._model, self._changes, self._attempts)
+        narrow_bit_count = choose_sum_bit_count(self._model, "step", len(options.consortium.silos))
+        self._sums = ReleasedSums(self._model, self._changes, self._attempts, narrow_bit_count)
         self._status = SiloStatus(monitor, [server.name for server in options.consortium.servers])
         self._context: SiloContext | None = None
         self._has_open_tables = False

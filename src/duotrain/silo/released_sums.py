@@ -13,7 +13,7 @@ from duotrain.ring.prg import Seed
 from duotrain.ring.types import Words
 from duotrain.silo.sum_window import SumWindow
 from duotrain.training.model import SplitModel, Sum, SumPart
-from duotrain.training.sum_encoding import choose_sum_bit_count, get_released_encoding
+from duotrain.training.sum_encoding import get_released_encoding
 
 MAX_SUM_COUNT = 8
 
@@ -95,16 +95,22 @@ class ReleasedSums:
 
     The sums of open_attempt_ids do not count toward MAX_SUM_COUNT. The dealer of the clip factor
     needs its sum before the commit, and a slow connection can deliver many older sums meanwhile.
+    narrow_bit_count is the only sum_bit_count besides 0 that a part may have.
     """
 
     def __init__(
-        self, model: SplitModel, changes: Notifier, open_attempt_ids: Container[bytes]
+        self,
+        model: SplitModel,
+        changes: Notifier,
+        open_attempt_ids: Container[bytes],
+        narrow_bit_count: int = 0,
     ) -> None:
         self.newest_step = -1
         """The step of the last message, or of the last attempt in which this silo had rows."""
         self.abandoned_step = -1
         """No sum up to this step is awaited."""
         self._model = model
+        self._narrow_bit_count = narrow_bit_count
         self._changes = changes
         self._open_attempt_ids = open_attempt_ids
         self._sums: dict[bytes, MaskedSum] = {}
@@ -127,7 +133,7 @@ class ReleasedSums:
     def _is_valid(self, server_index: int, message: ReleasedPart, payload: Words) -> bool:
         model, bit_count = self._model, message.sum_bit_count
         parts = model.list_released_parts("step")[message.part_index :]
-        if not parts or bit_count not in (0, choose_sum_bit_count(model, "step")):
+        if not parts or bit_count not in (0, self._narrow_bit_count):
             return False
         encoding = get_released_encoding(model, bit_count).select_part(parts[0])
         size = encoding.count_packed_words(parts[0].size)

@@ -13,7 +13,10 @@ from duotrain.ring.types import Words
 from duotrain.ring.wire import FULL_RING, Ring, check_payload_size
 from duotrain.training.model import SplitModel, Sum, SumPart
 
-NARROW_SUM_BIT_COUNT = 48
+MIN_SUM_BIT_COUNT, MAX_SUM_BIT_COUNT = 48, 60
+ROW_MARGIN_BITS = 6
+"""Each silo's share holds a gradient element of 2**6 times the loss's largest weight. One fraud row
+gives up to about 2**2, and an overflow would show the servers that the silo had such a row."""
 
 
 class SumEncoding(NamedTuple):
@@ -67,14 +70,19 @@ class SumEncoding(NamedTuple):
         return -limit <= int(words.min(initial=0)) and int(words.max(initial=0)) <= limit
 
 
-def choose_sum_bit_count(model: SplitModel, kind: str) -> int:
+def choose_sum_bit_count(model: SplitModel, kind: str, silo_count: int) -> int:
     """Return the only sum_bit_count besides 0 that an attempt may have, or 0 if there is none.
 
     Clipping without final plans squares the sum on shares, which needs all 64 bits.
     """
     is_squared_on_shares = model.clipper is not None and not model.has_final_plans
     has_sum = kind == "step" and model.job.mode == "secure" and model.trains_silo_weights
-    return NARROW_SUM_BIT_COUNT if has_sum and not is_squared_on_shares else 0
+    if not has_sum or is_squared_on_shares:
+        return 0
+    row_bits = model.silo.gradient_fraction_bits + model.job.get_loss_weight_bits()
+    share_bits = 2 + (silo_count - 1).bit_length()  # The sign, and the equally divided half.
+    bit_count = max(MIN_SUM_BIT_COUNT, row_bits + ROW_MARGIN_BITS + share_bits)
+    return bit_count if bit_count <= MAX_SUM_BIT_COUNT else 0
 
 
 def get_released_encoding(model: SplitModel, sum_bit_count: int) -> SumEncoding:
