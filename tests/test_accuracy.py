@@ -11,6 +11,7 @@ from duotrain.data.synthetic import write_synthetic
 from duotrain.errors import RangeError
 from duotrain.float_reference import FloatRun
 from duotrain.model_file import read_model
+from duotrain.nn.scales import get_weight_fraction_bits
 from duotrain.reference import CentralRun, run_reference
 from relu_replay import ReluReplay
 from torch_oracle import OracleData, OracleRun, TorchModel, compute_distance
@@ -193,11 +194,18 @@ def test_adam_with_row_weights_follows_pytorch_with_equal_relu_signs(
     tensors, _ = train_model(CentralRun, job, data_directory, tmp_path)
     oracle = OracleRun(job, OracleData(job, data_directory), tensors=initial)
     replay.attach_to(oracle.model)
-    expected = oracle.train_until(job.training.steps)
-    trained_distance = compute_distance(TorchModel(job, initial).get_tensors(), expected)
+    *history, expected = map(oracle.train_until, range(job.training.steps + 1))
+    trained_distance = compute_distance(history[0], expected)
     assert compute_distance(tensors, expected) < tolerance * trained_distance
-    # The switched inputs are within the rounding error of a sum over the layer's inputs.
-    assert max(replay.switched_inputs, default=0) < 2**-13 * job.data.input_width**0.5
+    # Every forward pass has weights within the same tolerance, plus half a unit of rounding.
+    half_unit = 2.0 ** -(get_weight_fraction_bits(job) + 1)
+    for step, step_expected in enumerate(history, start=1):
+        shifted = {name: tensor + half_unit for name, tensor in step_expected.items()}
+        limit = tolerance * trained_distance + compute_distance(shifted, step_expected)
+        assert compute_distance(replay.step_tensors[step], step_expected) < limit
+    # At those weights, only an input within its rounding error of 0 has another sign.
+    for magnitude, bound in replay.switched_inputs:
+        assert magnitude < min(bound, 2**-13 * job.data.input_width**0.5)
 
 
 def test_weighted_adam_with_every_layer_on_shares_follows_pytorch(data_directory, tmp_path):
