@@ -16,6 +16,7 @@ from duotrain.errors import ConfigError, RangeError
 from duotrain.float_reference import FloatRun
 from duotrain.model_file import MODEL_FILE_NAME, read_model
 from duotrain.reference import CentralRun, run_reference
+from duotrain.silo.snapshots import get_snapshot_bytes
 from duotrain.training import sparse_tables, time_padding
 from duotrain.training.model import SplitModel
 from duotrain.training.silo_state import SiloState
@@ -36,6 +37,12 @@ def create_job(merchant=None, **training):
 def load_overrides(directory, overrides):
     write_job(directory / "job.toml", overrides)
     return load_job(directory / "job.toml")
+
+
+@pytest.mark.parametrize(("bucket_count", "has_snapshots"), [(500, True), (1_000_000, False)])
+def test_large_tables_have_no_snapshots(bucket_count, has_snapshots, tmp_path):
+    model = SplitModel(load_overrides(tmp_path, create_job({"buckets": bucket_count})))
+    assert bool(get_snapshot_bytes(model)) == has_snapshots
 
 
 def create_sum(model, weights, step, merchants):

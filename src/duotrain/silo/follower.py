@@ -28,13 +28,13 @@ from duotrain.protocol.release_policy import Ancestors, is_release
 from duotrain.protocol.sharing import draw_released_mask
 from duotrain.ring.lazy_words import LazyWords, iterate_parts, slice_lazily
 from duotrain.ring.prg import Seed
-from duotrain.ring.types import WORD_BYTES, Words
+from duotrain.ring.types import Words
 from duotrain.runtime.options import NodeOptions
 from duotrain.runtime.run_end import RunEndFile
 from duotrain.silo.metrics_encryption import decrypt_metrics
 from duotrain.silo.release_store import ReleaseStore, read_verified_result
 from duotrain.silo.released_sums import MaskedSum
-from duotrain.silo.snapshots import Snapshot, SnapshotStore
+from duotrain.silo.snapshots import Snapshot, SnapshotStore, get_snapshot_bytes
 from duotrain.silo.validation_log import ValidationLog
 from duotrain.training.model import SplitModel, Sum
 from duotrain.training.silo_state import SiloState
@@ -97,8 +97,7 @@ class SiloFollower:
         lacks_validations = logged_count < self.releases.get_validation_count()
         self._needs_replay = lacks_validations or self.releases.has_unconfirmed_categories()
         self.setup_sum = b""
-        state_bytes = WORD_BYTES * model.get_sum_sizes("checkpoint")[Sum.SILO]
-        self._snapshots = SnapshotStore(state_directory, state_bytes, consortium)
+        self._snapshots = SnapshotStore(state_directory, get_snapshot_bytes(model), consortium)
         valid_head = None if heads.is_rewinding else heads.head
         if snapshot := self._snapshots.load_snapshot(valid_head, heads.setup_hash):
             heads.resume_after(snapshot.record)

@@ -20,10 +20,15 @@ from duotrain.commit.silo_head import HEAD_FILE_NAME, SiloHead
 from duotrain.concurrency import create_thread_pool
 from duotrain.config.consortium import Consortium, is_loopback_host
 from duotrain.errors import StorageError
+from duotrain.ring.types import WORD_BYTES
+from duotrain.training.model import SplitModel, Sum
 
 SLOT_FILE_NAMES = ("snapshot-0.v1", "snapshot-1.v1")
 MIN_STATE_BYTES = 2**16
 """A smaller state replays quickly enough."""
+MAX_STATE_BYTES_PER_SUM_BYTE = 8
+"""Copying the state delays a step at every bank, so it must not cost much more than the step's
+own sum. Only sparse tables exceed this. See journal/sparse-embeddings.md."""
 MIN_INTERVAL_SECONDS = 1.0
 MAX_INTERVAL_SECONDS = 30.0
 DISK_BYTES_PER_SECOND = 16 * 2**20
@@ -45,6 +50,13 @@ def get_snapshot_interval(state_bytes: int, consortium: Consortium) -> float:
     is_local = is_loopback_host(consortium.orchestrator.address.host)
     writer_count = len(consortium.silos) if is_local else 1
     return max(MIN_INTERVAL_SECONDS, writer_count * state_bytes / DISK_BYTES_PER_SECOND)
+
+
+def get_snapshot_bytes(model: SplitModel) -> int:
+    """Return the size of the silo's state, or 0 if a snapshot of it would delay the steps."""
+    state_size, sum_size = (model.get_sum_sizes(kind)[Sum.SILO] for kind in ("checkpoint", "step"))
+    is_too_large = model.has_sketches and state_size > MAX_STATE_BYTES_PER_SUM_BYTE * sum_size
+    return 0 if is_too_large else WORD_BYTES * state_size
 
 
 class SnapshotStore:
