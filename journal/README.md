@@ -166,7 +166,7 @@ time, and [docs/](../docs) describes the product. [bugs/](bugs) has one entry pe
 
 - [The baseline](baseline.md)
 - [Speed between organizations](wide-area.md)
-- [Emulating links on one machine](unreleased/link-emulator.md)
+- [Emulating links on one machine](link-emulator.md)
 - [What the fixes since 6bd944d cost](cost-of-the-fixes.md)
 - [Measuring 05ad4cc against both earlier releases](release-measurements.md)
 - [The ported data path on separate machines](data-path-port.md)

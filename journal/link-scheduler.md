@@ -4,7 +4,7 @@ Up to [the port](#the-port-onto-d26514a), this entry describes commit 05ad4cc, w
 
 Rates are steps per minute from the first commit to the last, and every run had the reference's digest. Runs have 14 to 60 steps, so
 the slow first steps count. "Cluster" means separate virtual machines with 60 KB packets and BBR, whose speeds differ by up to a factor
-of two; compare only figures of one column. "Emulator" means [`benchmarks/emulated_job.py`](unreleased/link-emulator.md) on 10 cores of a busy machine.
+of two; compare only figures of one column. "Emulator" means [`benchmarks/emulated_job.py`](link-emulator.md) on 10 cores of a busy machine.
 Identical runs differed by up to 8% in both, so a smaller difference between single runs shows little.
 
 ## The problem

@@ -54,9 +54,10 @@ def get_snapshot_interval(state_bytes: int, consortium: Consortium) -> float:
 
 def get_snapshot_bytes(model: SplitModel) -> int:
     """Return the size of the silo's state, or 0 if a snapshot of it would delay the steps."""
-    state_size, sum_size = (model.get_sum_sizes(kind)[Sum.SILO] for kind in ("checkpoint", "step"))
-    is_too_large = model.has_sketches and state_size > MAX_STATE_BYTES_PER_SUM_BYTE * sum_size
-    return 0 if is_too_large else WORD_BYTES * state_size
+    state_size = model.get_sum_sizes("checkpoint")[Sum.SILO]
+    if model.has_sketches and state_size > MAX_STATE_BYTES_PER_SUM_BYTE * model.silo_sum_size:
+        return 0
+    return WORD_BYTES * state_size
 
 
 class SnapshotStore:

@@ -1,6 +1,6 @@
 # Emulating links on one machine
 
-This entry describes commit 05ad4cc, which was never released. Its paths and links refer to that commit.
+Except for the last section, this entry describes commit 05ad4cc, which was never released.
 
 ## Problem
 
@@ -36,3 +36,20 @@ with 8 workers and batches of 768, queues of 20, 50 and 100 ms gave 40, 18 and 9
 
 With an MTU of 1,500, the thread was up to 12 ms late at the 99th percentile, against 1 to 2 ms at 60,000. Each
 result therefore includes that figure.
+
+## What the port changed
+
+The emulator now injects faults and can put HAProxy before each server. It still does not rank commits as separate machines do on fast links. With 14 banks and
+8 workers on 4 emulated machines per server, on an idle 32-core host, in turn:
+
+| Links | Tree | Steps per minute | d26514a | On separate machines |
+|---|---|---|---|---|
+| `mixed` | 8221104 | 163, 171, 190 | 119, 122, 123 | 1.91 times d26514a |
+| `regional` | 8221104 | 199, 183, 198 | 256, 266, 251 | 1.13 times |
+| `regional` | ea55ac8 | 166, 185, 181 | 236, 265, 255 | |
+| `regional` | ea55ac8 with the larger chunks | 190, 185, 184 | The same | |
+| `regional` | ea55ac8 without the link meter and its initial rate | 257, 274, 279 | The same | |
+
+So the cause is the link meter, and not the chunk size or the probes. Without it, the emulator gives 1.09 times d26514a, close to the separate machines.
+The likely mechanism: the emulator's one thread delivers packets up to 6 ms late at the 99th percentile, for all of a node's connections at once. The meter counts any shared delay above 2.5 ms as a
+queue, and paces the node below its link's rate. The emulator cannot rank such commits until its thread is faster, or the meter tolerates jitter.
