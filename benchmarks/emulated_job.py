@@ -5,9 +5,13 @@
     python benchmarks/emulated_job.py WORK --change 20 bank-05 up_mbit=50 --congestion-control cubic
     python benchmarks/emulated_job.py WORK --fault 20 'helper-worker-[13]' stop
 
-The settings of a link are delay_ms (one way, to the network's centre), up_mbit, down_mbit, queue_ms
-and loss_percent. The faults are kill, stop (a silent loss) and slow (stopped for two thirds of the
-time). The default job is the benchmark job, with fewer banks and rows per batch.
+The settings of a link are delay_ms (one way, to the network's centre), up_mbit, down_mbit, queue_ms,
+loss_percent, stall_percent and stall_ms. The faults are kill, stop (a silent loss) and slow (stopped
+for two thirds of the time). The default job is the benchmark job, with fewer banks and rows per
+batch. These options keep the load on the busiest link of two profiles:
+
+    --links continental --silos 6 --batch-size 1228 --workers 8 --machines 4
+    --links constrained --silos 14 --batch-size 4096 --workers 6 --machines 1
 """
 
 import argparse
@@ -42,15 +46,25 @@ POLL_SECONDS = 0.1
 PUBLIC_PORT = 443
 STALL_TIMEOUT_SECONDS = 90
 SERVER_LINK = LinkSettings(1.25)
+REGIONAL_LINK = LinkSettings(8.75, 1000, 1000)
+CONSTRAINED_LINK = LinkSettings(5, 1000, 1000)
 BANK_LINKS = {
-    "regional": LinkSettings(8.75, 1000, 1000),
-    "mixed": LinkSettings(8.75, 1000, 1000),
-    "distant": LinkSettings(38.75, 100, 100),
+    "regional": [(0, REGIONAL_LINK)],
+    "mixed": [(0, REGIONAL_LINK), (10 / 14, LinkSettings(8.75, 100, 100))],
+    "distant": [(0, LinkSettings(38.75, 100, 100))],
+    "constrained": [(0, CONSTRAINED_LINK)],
+    "continental": [
+        (0, REGIONAL_LINK),
+        (5 / 60, LinkSettings(13.75, 200, 200)),
+        (20 / 60, LinkSettings(38.75, 50, 50)),
+    ],
 }
-SLOW_BANK_LINK = LinkSettings(8.75, 100, 100)
-SLOW_BANK_FRACTION = 4 / 14
+"""Each link applies from a fraction of the banks on, which are ordered by decreasing size."""
 FAULT_SIGNALS = {"kill": signal.SIGKILL, "stop": signal.SIGSTOP}
 RUNNING_SECONDS = 0.005
+TRACED_STEP_COUNT = 3
+MIN_TRACED_BYTES = 1000
+MIN_TRACED_GAP_SECONDS = 0.004
 
 
 def parse_assignments(text):
@@ -93,15 +107,38 @@ def read_child_cpu_seconds():
 
 
 def create_network(arguments, silo_names):
-    settings = dict.fromkeys(SERVER_NAMES, SERVER_LINK)
-    settings |= dict.fromkeys(silo_names, BANK_LINKS[arguments.links])
-    if arguments.links == "mixed":
-        slow_count = max(1, round(SLOW_BANK_FRACTION * len(silo_names)))
-        settings |= dict.fromkeys(silo_names[-slow_count:], SLOW_BANK_LINK)
+    server_link = CONSTRAINED_LINK if arguments.links == "constrained" else SERVER_LINK
+    settings = dict.fromkeys(SERVER_NAMES, server_link)
+    for fraction, link in BANK_LINKS[arguments.links]:
+        first_index = max(round(fraction * len(silo_names)), fraction > 0)
+        settings |= dict.fromkeys(silo_names[first_index:], link)
     network = EmulatedNetwork(settings)
     for pattern, assignments in arguments.link:
         change_links(network, pattern, assignments)
+    if party := network.parties.get(arguments.trace):
+        party.uplink.trace, party.downlink.trace = [], []
     return network
+
+
+def print_trace(party, commit_times):
+    """Print the party's bursts during the last steps, in ms since the first of their commits."""
+    start_time, *times = np.array(commit_times[-TRACED_STEP_COUNT - 2 : -1]) - (
+        time.time() - time.monotonic()
+    )
+    lines = [(commit_time, "commit") for commit_time in times]
+    for direction, link in ("up", party.uplink), ("down", party.downlink):
+        packets = np.array([item for item in link.trace if item[3] >= MIN_TRACED_BYTES])
+        is_gap = packets[1:, 1] - packets[:-1, 2] > MIN_TRACED_GAP_SECONDS
+        for burst in np.split(packets, 1 + np.flatnonzero(is_gap)):
+            arrivals, starts, ends, sizes = burst.T
+            text = (
+                f"to {1e3 * (ends[-1] - start_time):5.0f} {direction:4} {sizes.sum() / 1e3:5.0f} kB, "
+                f"longest wait {1e3 * max(starts - arrivals):.0f} ms"
+            )
+            lines.append((starts[0], text))
+    for line_time, text in sorted(lines):
+        if start_time <= line_time <= times[-1]:
+            print(f"{1e3 * (line_time - start_time):5.0f} {text}")
 
 
 def list_nodes(arguments, network):
@@ -150,6 +187,8 @@ def measure_run(arguments, deployment, network):
             deployment.stop_nodes()
     cpu_seconds = read_child_cpu_seconds() - start_cpu_seconds
     times = deployment.tree.read_commit_times(deployment.directory / "orchestrator")
+    if arguments.trace:
+        print_trace(network.parties[arguments.trace], times)
     drop_count = sum(p.uplink.drop_count + p.downlink.drop_count for p in network.parties.values())
     top_name = max(counts, key=counts.get)
     line = (
@@ -202,6 +241,7 @@ def main():
     parser.add_argument("--links", choices=BANK_LINKS, default="regional")
     parser.add_argument("--congestion-control", choices=["bbr", "cubic"], default="bbr")
     parser.add_argument("--haproxy", action="store_true", help="repeat each run behind HAProxy")
+    parser.add_argument("--trace", metavar="PARTY", help="print when its link is busy")
     parser.add_argument("--profile", default="benchmark", help="a profile of `duotrain synth`")
     parser.add_argument(
         "--tree",

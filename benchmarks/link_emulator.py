@@ -37,12 +37,19 @@ class LinkSettings:
     """A packet is dropped if it would wait longer than this for its direction of the link."""
     loss_percent: float = 0.0
     """Random loss in each direction."""
+    stall_percent: float = 0.0
+    """The share of the time in which the party's packets are held, as by a busy hypervisor."""
+    stall_ms: float = 10.0
+    """The mean of the stalls' exponentially distributed durations."""
 
 
 @dataclass
 class LinkQueue:
     idle_time: float = 0.0
     drop_count: int = 0
+    stall_span: tuple[float, float] = (0.0, 0.0)
+    trace: list | None = None
+    """If it is a list, it gets the arrival, start and end time and the size of each packet."""
 
     def add_packet(self, arrival_time, size_bytes, rate_mbit, settings, generator):
         """Return the time at which the packet has left the queue, or None if it is dropped."""
@@ -50,8 +57,20 @@ class LinkQueue:
         if is_full or generator.random() < settings.loss_percent / 100:
             self.drop_count += 1
             return None
-        self.idle_time = max(self.idle_time, arrival_time) + 8 * size_bytes / (1e6 * rate_mbit)
+        start_time = max(self.idle_time, arrival_time)
+        self.idle_time = start_time + 8 * size_bytes / (1e6 * rate_mbit)
+        if self.trace is not None:
+            self.trace.append((arrival_time, start_time, self.idle_time, size_bytes))
         return self.idle_time
+
+    def skip_stall(self, now, settings, generator):
+        """Return the first time from `now` on that is not in a stall."""
+        share, mean_seconds = settings.stall_percent / 100, settings.stall_ms / 1e3
+        while share and self.stall_span[1] < now:
+            start_time = max(self.stall_span[1], now - 1)
+            start_time += generator.expovariate(share / (1 - share) / mean_seconds)
+            self.stall_span = start_time, start_time + generator.expovariate(1 / mean_seconds)
+        return self.stall_span[1] if self.stall_span[0] <= now < self.stall_span[1] else now
 
 
 @dataclass
@@ -129,12 +148,14 @@ class EmulatedNetwork:
         link = sender.settings
         arguments = len(packet), link.up_mbit, link, self._random
         if end_time := sender.uplink.add_packet(time.monotonic(), *arguments):
+            end_time = sender.uplink.skip_stall(end_time, link, self._random)
             arrival_time = end_time + (link.delay_ms + receiver.settings.delay_ms) / 1e3
             self._schedule_event(arrival_time, self._enter_downlink, receiver, packet)
 
     def _enter_downlink(self, arrival_time, receiver, packet):
         arguments = len(packet), receiver.settings.down_mbit, receiver.settings, self._random
         if end_time := receiver.downlink.add_packet(arrival_time, *arguments):
+            end_time = receiver.downlink.skip_stall(end_time, receiver.settings, self._random)
             self._schedule_event(end_time, self._deliver_packet, receiver, packet)
 
     def _deliver_packet(self, due_time, receiver, packet):
