@@ -12,9 +12,9 @@ MAX_WAITER_AGE_SECONDS = 0.02
 """A process that has not polled for this long does not delay the others."""
 
 _PACING_RATE, _HEADER_SIZE = range(2)
-_SLOT_SIZE = 7
+_SLOT_SIZE = 6
 _FREE_TIME, _PRIORITY, _QUEUE_TIME, _POLL_TIME = range(4)
-_SENT_BYTES, _RECEIVED_BYTES, _CONGESTION_TIME = range(4, _SLOT_SIZE)
+_SENT_BYTES, _CONGESTION_TIME = range(4, _SLOT_SIZE)
 
 
 class LinkRates(NamedTuple):
@@ -96,10 +96,6 @@ class AccessLink:
         """Count bulk data that has entered a socket."""
         self._slot[_SENT_BYTES] += byte_count
 
-    def count_received_bytes(self, byte_count: int) -> None:
-        """Count data that has left a socket."""
-        self._slot[_RECEIVED_BYTES] += byte_count
-
-    def get_byte_counts(self) -> tuple[float, float]:
-        """Return the bytes that all processes have sent and received."""
-        return sum(self._columns[_SENT_BYTES]), sum(self._columns[_RECEIVED_BYTES])
+    def get_sent_bytes(self) -> float:
+        """Return the bulk data that all processes have sent."""
+        return sum(self._columns[_SENT_BYTES])

@@ -118,9 +118,12 @@ class Connection:
         """The bytes of ordinary and bulk messages that wait to enter the kernel."""
         return self.stream.sender.backlog_bytes + self._channel.byte_count
 
-    def attach_meter(self, meter: LinkMeter) -> None:
-        """Take part in measuring the link to the other parties, which this connection crosses."""
-        if not self.is_closed:
+    def attach_meter(self, meter: LinkMeter | None) -> None:
+        """Take part in measuring a silo's link. A server has no `meter`, and only replies."""
+        if self.is_closed:
+            return
+        self.stream.enable_timestamps()
+        if meter is not None:
             path = PathMeter(
                 self.peer_role,
                 lambda: self.stream.write_from_thread([frames.TIME_REQUEST_FRAME]),
@@ -128,7 +131,6 @@ class Connection:
             )
             self._meters = meter, path
             meter.add_path(path)
-            self.stream.measure_input(meter.count_download)
 
     def send(self, message: msgspec.Struct, *arrays: Words) -> None:
         """Send `message`, with the concatenation of `arrays` in C order as its payload.

@@ -102,7 +102,8 @@ class Endpoint:
         self.router = Router(consortium, is_silo)
         self.link = AccessLink()
         self._scheduler = LinkScheduler(self.link)
-        self._meter = None if _is_on_one_host(consortium) else LinkMeter(self.link, is_silo)
+        self._has_links = not _is_on_one_host(consortium)
+        self._meter = LinkMeter(self.link) if is_silo and self._has_links else None
         self._name = identity.name
         scaled_seconds = is_silo * len(consortium.silos) * BACKOFF_SECONDS_PER_SILO
         self._max_backoff_seconds = min(
@@ -324,7 +325,7 @@ class Endpoint:
 
     def _finish_handshake(self, connection: Connection) -> None:
         connection.message_decoder = self._message_decoder
-        if self._meter is not None and connection.peer_name != self._name:
+        if self._has_links and connection.peer_name != self._name:
             connection.attach_meter(self._meter)
 
     async def _identify_peer(self, connection: Connection) -> None:

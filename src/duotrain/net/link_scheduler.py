@@ -16,7 +16,7 @@ from duotrain.net.access_link import AccessLink
 from duotrain.net.bulk_queue import BulkChannel, BulkQueue
 from duotrain.ring.types import WORD_BYTES
 
-MIN_LEAD_SECONDS, MAX_LEAD_SECONDS = 0.005, 0.009
+MIN_LEAD_SECONDS, MAX_LEAD_SECONDS = 0.009, 0.014
 """The data that is written but has not left the link stays between these durations."""
 MIN_FRAGMENT_BYTES = 2**12
 TURN_POLL_SECONDS = 0.002

@@ -1,16 +1,16 @@
-"""Estimates the rate of one direction of a link from its queueing delays. No I/O.
+"""Estimates the rate of an uplink from its queueing delays. No I/O.
 
 While the link's queue is not empty, bytes leave it at the link's rate. So each span with a queue
-gives a sample. Bytes that met no queue count as a sample of twice the estimate, and the estimate is
-the median by bytes. It therefore stays finite only if the link delays most of the data, and not
-because of TCP's window, one slow peer or a stall. journal/link-scheduler.md has the alternatives.
+gives a sample. Bytes that met no queue count as a sample of twice the estimate. Jitter and stalls
+only add delay, so they only lower a sample, and the estimate is a high quantile by bytes. It falls
+only if nearly all data is delayed. journal/link-meter.md has the alternatives.
 """
 
 import math
 from collections import deque
 from typing import NamedTuple
 
-MIN_QUEUE_SECONDS = 0.0025
+MIN_QUEUE_SECONDS = 0.004
 """A shorter delay is noise."""
 MIN_SPAN_SECONDS = 0.02
 """Ordering gains too little in a shorter span, which therefore counts as having no queue."""
@@ -23,16 +23,26 @@ MAX_GAP_SECONDS = 0.04
 """The queue may have emptied between two observations that were requested further apart."""
 MIN_SAMPLE_COUNT = 3
 WINDOW_SECONDS = 2.0
+QUANTILE = 0.8
+INITIAL_BYTES_PER_SECOND = 12.5e6
+"""A first burst without pacing could block a slow link for seconds."""
 MIN_BYTES_PER_SECOND = 125_000.0
-MAX_DOUBLED_BYTES_PER_SECOND = 75e6
-"""A sample of twice the estimate is infinite above this."""
+MAX_BYTES_PER_SECOND = 75e6
+"""A faster link is not paced, and its estimate is infinite."""
+
+PACING_GAIN = 1.1
+"""Above 1, so that the link never idles and a higher rate shows."""
+DRAIN_GAIN = 0.85
+MAX_QUEUE_SECONDS = 0.024
+DRAIN_OBSERVATION_COUNT = 3
+"""DRAIN_GAIN applies after this many consecutive delays above MAX_QUEUE_SECONDS, until one is below
+half of it."""
 
 
 class Observation(NamedTuple):
-    """A small frame left the queue at `departure_time`, behind `byte_count` bytes in total."""
+    """A small frame waited for `queue_seconds`, behind `byte_count` bytes in total."""
 
     request_time: float
-    departure_time: float
     queue_seconds: float
     byte_count: float
 
@@ -46,9 +56,9 @@ class _Sample(NamedTuple):
 class RateEstimator:
     """`bytes_per_second` is the estimate, and starts as an assumption."""
 
-    def __init__(self, bytes_per_second: float = math.inf) -> None:
-        self.bytes_per_second = bytes_per_second
-        self.has_queue = bytes_per_second < math.inf
+    def __init__(self) -> None:
+        self.bytes_per_second = INITIAL_BYTES_PER_SECOND
+        self.has_queue = True
         """Whether the estimate is finite, or may be after a few more samples."""
         self.has_measurement = False
         """Whether any span has had a queue."""
@@ -56,9 +66,16 @@ class RateEstimator:
         self._previous: Observation | None = None
         self._span_start: Observation | None = None
         self._is_overloaded = False
+        self._long_delay_count = 0
+
+    def get_pacing_rate(self) -> float:
+        """Return the bytes per second to send."""
+        return self.bytes_per_second * (DRAIN_GAIN if self._is_draining() else PACING_GAIN)
 
     def add_observation(self, current: Observation) -> None:
         """Call in order of `request_time`."""
+        is_long = current.queue_seconds > MAX_QUEUE_SECONDS / (1 + self._is_draining())
+        self._long_delay_count = is_long * (self._long_delay_count + 1)
         previous, self._previous = self._previous, current
         if previous is None:
             return
@@ -75,37 +92,43 @@ class RateEstimator:
         else:
             self._end_span(previous)
 
+    def _is_draining(self) -> bool:
+        return self._long_delay_count >= DRAIN_OBSERVATION_COUNT
+
     def _end_span(self, end: Observation) -> None:
         start, self._span_start = self._span_start, None
         if start is not None:
-            has_queue = end.departure_time - start.departure_time >= MIN_SPAN_SECONDS
-            self._add_sample(start, end, has_queue)
+            self._add_sample(start, end, _compute_duration(start, end) >= MIN_SPAN_SECONDS)
         self._is_overloaded = False
 
     def _add_sample(self, start: Observation, end: Observation, has_queue: bool) -> None:
         byte_count, samples = end.byte_count - start.byte_count, self._samples
-        rate = byte_count / max(1e-3, end.departure_time - start.departure_time)
+        rate = byte_count / max(1e-3, _compute_duration(start, end))
         # Traffic below the estimate meets no queue on such a link either, so it shows nothing.
         if not byte_count or (not has_queue and rate <= self.bytes_per_second < math.inf):
             return
         self.has_measurement |= has_queue
-        if not has_queue:
-            rate = 2 * self.bytes_per_second
-            rate = rate if rate <= MAX_DOUBLED_BYTES_PER_SECOND else math.inf
+        rate = rate if has_queue else 2 * self.bytes_per_second
+        rate = rate if rate <= MAX_BYTES_PER_SECOND else math.inf
         samples.append(_Sample(rate, byte_count, end.request_time))
         expiry_time = end.request_time - WINDOW_SECONDS
         while len(samples) > MIN_SAMPLE_COUNT and samples[0].time < expiry_time:
             samples.popleft()
-        median = self._compute_median()
-        self.has_queue = median < math.inf
+        estimate = self._compute_quantile()
+        self.has_queue = estimate < math.inf
         finite_count = sum(sample.bytes_per_second < math.inf for sample in samples)
         if finite_count >= MIN_SAMPLE_COUNT or self.bytes_per_second < math.inf:
-            self.bytes_per_second = max(MIN_BYTES_PER_SECOND, median)
+            self.bytes_per_second = max(MIN_BYTES_PER_SECOND, estimate)
 
-    def _compute_median(self) -> float:
-        remaining_bytes = sum(sample.byte_count for sample in self._samples) / 2
+    def _compute_quantile(self) -> float:
+        remaining_bytes = QUANTILE * sum(sample.byte_count for sample in self._samples)
         for sample in sorted(self._samples):
             remaining_bytes -= sample.byte_count
             if remaining_bytes < 0:
                 break
         return sample.bytes_per_second
+
+
+def _compute_duration(start: Observation, end: Observation) -> float:
+    """Return the seconds between the two frames' departures from the queue."""
+    return end.request_time + end.queue_seconds - start.request_time - start.queue_seconds

@@ -63,8 +63,8 @@ class TlsStream:
         self.is_released = False
         self.error: ConnectionClosed | None = None
         self.timestamp = b""
-        """The kernel's timestamp of the latest input, after `measure_input`."""
-        self._count_input: Callable[[int], None] | None = None
+        """The kernel's timestamp of the latest input, after `enable_timestamps`."""
+        self._has_timestamps = False
         self._socket = sock
         self._consumer = consumer
         self._input_buffer = context.input_buffer
@@ -117,9 +117,9 @@ class TlsStream:
             self.abort(f"it left more than {self.max_queued_bytes} bytes unread")
         return self.error is None
 
-    def measure_input(self, count_input: Callable[[int], None]) -> None:
-        """Call `count_input` with the size of each read, and keep `timestamp` current."""
-        self._count_input = count_input
+    def enable_timestamps(self) -> None:
+        """Keep `timestamp` current."""
+        self._has_timestamps = True
         enable_arrival_times(self._socket)
 
     def pause_reading(self) -> None:
@@ -168,13 +168,12 @@ class TlsStream:
             if not self.is_reading:
                 return
             try:
-                if self._count_input is None:
+                if not self._has_timestamps:
                     byte_count = self._socket.recv_into(self._input_buffer)
                 else:
                     byte_count, self.timestamp = read_with_timestamp(
                         self._socket, self._input_buffer
                     )
-                    self._count_input(byte_count)
             except BlockingIOError:
                 return
             except OSError as error:
