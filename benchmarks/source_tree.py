@@ -67,7 +67,7 @@ class SourceTree:
 
 
 class Node(NamedTuple):
-    """`index` is a worker's index, or a silo's replica index."""
+    """`index` is a worker's index, or the replica index of a silo or a coordinator."""
 
     host: str
     role: str
@@ -106,6 +106,8 @@ class Deployment:
             party["certificates"] = [pem]
             if node.role == "worker":
                 party.setdefault("workers", []).append(f"{node.host}:{next(ports)}")
+            elif node.role != "silo" and node.index:
+                party["standby"] = f"{node.host}:{next(ports)}"
             elif node.role != "silo":
                 party["address"] = f"{node.host}:{next(ports)}"
                 if self.public_port is not None:

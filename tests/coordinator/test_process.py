@@ -11,6 +11,7 @@ from duotrain.config.job_file import get_job_hash
 from duotrain.coordinator.metrics_store import MetricsStore
 from duotrain.coordinator.process import Coordinator
 from duotrain.monitoring.monitor import Monitor
+from duotrain.runtime.coordinator_finder import CoordinatorFinder
 from node_harness import RecordingConnection, create_options, wait_until
 
 
@@ -40,7 +41,8 @@ def test_orchestrator_reconnects_if_the_connection_closes_right_after_the_greeti
                 options.create_model(),
                 (MetricsStore(directory), FingerprintLog(directory)),
             )
-            coordinator = Coordinator(options, model, 0, ledger, endpoint, monitor, *files)
+            finder = CoordinatorFinder(endpoint, options.consortium.helper)
+            coordinator = Coordinator(options, model, 0, ledger, endpoint, monitor, *files, finder)
             await run_first(coordinator.run(), wait_until(lambda: second.sent))
         return second.sent[0][0]
 

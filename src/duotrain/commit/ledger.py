@@ -291,6 +291,11 @@ class Ledger:
         entry = max(filter(None, matches), key=lambda match: match.header.index, default=None)
         return None if entry is None else decode_record(entry.encoded)
 
+    def list_commit_times(self, max_count: int) -> list[float]:
+        """Return the orchestrator's wall-clock times of the newest records."""
+        start_index = max(self.record_count - max_count, self.prune_index)
+        return [self._get_entry(i).committed_at for i in range(start_index, self.record_count)]
+
     def list_validation_attempts(self) -> dict[bytes, int]:
         """Map the attempt ID of each validation record to its index, in chain order."""
         entries = self._store.retained.validations

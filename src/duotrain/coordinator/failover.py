@@ -27,6 +27,7 @@ from duotrain.net.endpoint import Endpoint
 from duotrain.protocol import standby_messages as standby
 from duotrain.protocol.failures import RunHalted
 from duotrain.protocol.messages import Finish
+from duotrain.protocol.standby_messages import CoordinatorRole
 from duotrain.runtime.options import NodeOptions
 from duotrain.runtime.run_end import wait_until_idle
 from duotrain.runtime.run_state_file import RunStateFile
@@ -59,7 +60,7 @@ class Failover:
         endpoint: Endpoint,
         monitor: Monitor,
         metrics: MetricsStore,
-        create_coordinator: Callable[[], ActiveCoordinator],
+        create_coordinator: Callable[[Callable[[], CoordinatorRole]], ActiveCoordinator],
     ) -> None:
         self._options = options
         self._server = options.consortium.servers[server_index]
@@ -191,11 +192,8 @@ class Failover:
         while True:
             await asyncio.sleep(POLL_SECONDS)
             if (link := self._link) is not None:
-                max_poll_count = self._timer.get_silent_poll_limit(self._ledger.record_count)
-                if link.poll_silence() >= max_poll_count:
-                    self._timer.record_silence(self._ledger.record_count)
-                    link.connection.close()
-                elif not self._is_healthy():
+                is_lost = self._timer.record_poll(link.poll_silence(), self._ledger.record_count)
+                if is_lost or not self._is_healthy():
                     link.connection.close()
             self._has_new_votes.set()
 
@@ -208,7 +206,7 @@ class Failover:
         terms, ledger, options = self._terms, self._ledger, self._options
         if terms.is_active and isinstance(self._role, LogFollower):
             set_standby_marker(options.state_directory, False)
-            self._role = self._create_coordinator()
+            self._role = self._create_coordinator(lambda: self._roles.role)
             detail = f"replica {options.replica_index} is active in term {terms.term.number}"
             self._monitor.record_event("recovery", action="begin_term", detail=detail)
         elif not terms.is_active and not isinstance(self._role, LogFollower):
@@ -220,7 +218,7 @@ class Failover:
         is_asking = self._link is None and terms.needs_votes and self._timer.may_ask_for_votes()
         record_count = ledger.record_count + ledger.has_pending_record()
         self._roles.set_role(
-            standby.CoordinatorRole(
+            CoordinatorRole(
                 options.replica_index,
                 terms.term.number if terms.term.is_candidate else 0,
                 terms.is_active,
@@ -263,7 +261,8 @@ class Failover:
 
     def _record_lost_link(self) -> None:
         terms = self._terms
-        self._timer.record_lost_link(terms.is_active)
+        delay_seconds = self._timer.record_lost_link(terms.is_active)
+        asyncio.get_running_loop().call_later(delay_seconds, self._has_new_votes.set)
         if terms.needs_votes:
             detail = f"lost replica {1 - self._options.replica_index} in term {terms.term.number}"
             self._monitor.record_event("recovery", action="lose_replica", detail=detail)

@@ -4,7 +4,10 @@ A link is faulty while either end reports it as closed or silent. It is down onc
 has been silent for its timeout. journal/membership.md has the measurements behind the constants.
 """
 
-from collections.abc import Collection
+import itertools
+import math
+import statistics
+from collections.abc import Collection, Sequence
 from typing import Protocol
 
 from duotrain.net.liveness import SERVER_PING_LIMITS
@@ -28,7 +31,11 @@ class StepClock(Protocol):
 
 
 class LinkFaults:
-    def __init__(self, clock: StepClock) -> None:
+    """Until the session's first commit, commit_times limit the clock's initial step time."""
+
+    def __init__(self, clock: StepClock, commit_times: Sequence[float] = ()) -> None:
+        gaps = [end - start for start, end in itertools.pairwise(commit_times)]
+        self._max_step_seconds = max(0.0, statistics.median_high(gaps or [math.inf]))
         self.closed_links: set[Link] = set()
         self._clock = clock
         self._silence_start_times: dict[Link, float] = {}
@@ -55,7 +62,7 @@ class LinkFaults:
         self._timeout_count = min(self._timeout_count + 1, MAX_TIMEOUT_DOUBLING_COUNT)
 
     def record_commit(self) -> None:
-        self._timeout_count = 0
+        self._timeout_count, self._max_step_seconds = 0, math.inf
         for node in self._peak_silence_seconds:
             self._peak_silence_seconds[node] *= SILENCE_DECAY_PER_STEP
 
@@ -77,7 +84,7 @@ class LinkFaults:
             self._peak_silence_seconds[node] = max(peak_seconds, seconds)
 
     def _get_timeout(self, node: NodeId) -> float:
-        step_seconds = self._clock.step_seconds
+        step_seconds = min(self._clock.step_seconds, self._max_step_seconds)
         seconds = max(
             RECOVERY_BUDGET_SECONDS - RETRY_STEP_COUNT * step_seconds,
             TIMEOUT_STEP_COUNT * step_seconds,

@@ -33,6 +33,8 @@ CHANGE_GRACE_SECONDS = 0.1
 """After a worker's removal, the silos' reports of that loss are still arriving."""
 PROBE_INTERVAL_SECONDS = 0.25
 OVERDUE_STEP_COUNT = 1.5
+LOGGED_COMMIT_COUNT = 16
+"""After a takeover, no worker's first step is slow, so these commits give the step time."""
 
 MIN_JOIN_DELAY_SECONDS = 1.0
 JOIN_DELAY_GROWTH = 3
@@ -101,7 +103,9 @@ class Membership:
         self._consortium = consortium
         self._clock = clock
         self._is_helper_silent = is_helper_silent
-        self._faults = LinkFaults(clock)
+        self._has_warm_workers = is_warm = context.workers.follows_election
+        commit_times = context.ledger.list_commit_times(LOGGED_COMMIT_COUNT) if is_warm else ()
+        self._faults = LinkFaults(clock, commit_times)
         self._unreported_coordinators = set(COORDINATORS)
         self._histories = {worker: _WorkerHistory() for worker in self._workers}
         self._silo_fault_times: dict[SiloLink, dict[NodeId, float]] = {}
@@ -185,6 +189,7 @@ class Membership:
     def record_commit(self) -> None:
         self._commit_time = self._clock.clock_seconds
         self._faults.record_commit()
+        self._has_warm_workers = False
 
     async def run(self, probe_replicas: Callable[[], None]) -> None:
         """Apply the timeouts. Links are probed only while a commit is overdue or a worker joins."""
@@ -221,10 +226,21 @@ class Membership:
             RETURN_GRACE_SECONDS if self._context.ledger.record_count else NEW_RUN_GRACE_SECONDS
         )
         self._grace_end_time = min(self._grace_end_time, now + seconds) if members else math.inf
-        if now >= self._grace_end_time:
+        if now >= self._grace_end_time or self._are_others_unreachable(members):
             if self._faults.closed_links.isdisjoint(down_links):
                 self._faults.record_timeout()
             self._set_members(members, self._describe_fault(down_links[0]))
+
+    def _are_others_unreachable(self, chosen: set[NodeId]) -> bool:
+        """After a takeover, a worker that no chosen peer reaches is lost, and not reconnecting."""
+        if not (self._has_warm_workers and chosen):
+            return False
+        faulty_links = set(self._list_member_faults())
+        return all(
+            (COORDINATORS[worker.server_index], worker) in self._faults.closed_links
+            and (peer.server_index == worker.server_index or (peer, worker) in faulty_links)
+            for worker, peer in itertools.product(self.members - chosen, chosen)
+        )
 
     def _remove_unreachable_members(self, link: SiloLink) -> None:
         """The last remedy for a replica that reaches only some members, and blocks training."""

@@ -8,6 +8,7 @@ present their heads again. With a standby, failover.py runs a Coordinator while 
 import asyncio
 import contextlib
 import functools
+from collections.abc import Callable
 from typing import Any, cast
 
 from duotrain.backlog import CountedQueue
@@ -51,7 +52,7 @@ from duotrain.protocol import messages
 from duotrain.protocol.data_messages import ReleasedPart
 from duotrain.protocol.failures import RunHalted
 from duotrain.protocol.release_policy import requires_consent
-from duotrain.protocol.standby_messages import RoleHello
+from duotrain.protocol.standby_messages import CoordinatorRole, RankedPeerHello, RoleHello
 from duotrain.ring.types import Words
 from duotrain.runtime.coordinator_finder import CoordinatorFinder
 from duotrain.runtime.disk_space import retry_while_disk_is_full, wait_for_disk_space
@@ -64,6 +65,8 @@ from duotrain.training.model import SplitModel
 from duotrain.training.schedule import describe_last_model
 
 PROGRESS_INTERVAL_SECONDS = 0.5
+PEER_PROBE_SECONDS = 0.09
+"""After this silence of the other coordinator, the workers check which workers are lost with it."""
 
 
 async def run_coordinator(options: NodeOptions, server_index: int, monitor: Monitor) -> None:
@@ -94,16 +97,19 @@ async def _run_on_ledger(options: NodeOptions, server_index: int, monitor: Monit
         _limit_reported_step(monitor, ledger)
         async with open_endpoint(options, monitor) as endpoint:
             files = MetricsStore(state_directory), FingerprintLog(state_directory)
+            finder = CoordinatorFinder(endpoint, options.consortium.helper)
             create_coordinator = functools.partial(
-                Coordinator, options, model, server_index, ledger, endpoint, monitor, *files
+                Coordinator, options, model, server_index, ledger, endpoint, monitor, *files, finder
             )
             if options.consortium.servers[server_index].standby is None:
                 set_standby_marker(state_directory, False)
-                await create_coordinator().run()
+                work = create_coordinator().run()
             else:
-                await Failover(
+                work = Failover(
                     options, server_index, ledger, endpoint, monitor, files[0], create_coordinator
                 ).run()
+            # A standby watches the helper's roles too, which saves a handshake in a takeover.
+            await run_first(work, *([] if server_index else finder.list_loops()))
 
 
 def _limit_reported_step(monitor: Monitor, ledger: Ledger) -> None:
@@ -111,6 +117,16 @@ def _limit_reported_step(monitor: Monitor, ledger: Ledger) -> None:
     stored_step = 0 if ledger.head is None else ledger.head.step
     if monitor.committed_step > stored_step:
         monitor.record_commit(stored_step)
+
+
+def _outranks_peer(connection: Connection, previous: Connection) -> bool:
+    """Return whether connection is from the orchestrator that has replaced that of previous."""
+    hello, previous_hello = connection.hello, previous.hello
+    if isinstance(hello, RankedPeerHello) and isinstance(previous_hello, RankedPeerHello):
+        role, previous_role = hello.role, previous_hello.role
+        is_other_replica = role.replica_index != previous_role.replica_index
+        return is_other_replica and role.get_rank() > previous_role.get_rank()
+    return False
 
 
 class Coordinator:
@@ -124,6 +140,8 @@ class Coordinator:
         monitor: Monitor,
         metrics: MetricsStore,
         fingerprints: FingerprintLog,
+        helper_finder: CoordinatorFinder,
+        get_role: Callable[[], CoordinatorRole] = CoordinatorRole,
     ) -> None:
         self._options = options
         self._model = model
@@ -137,7 +155,8 @@ class Coordinator:
         self._mailboxes = Mailboxes()
         self._fingerprints = fingerprints
         self._metrics = metrics
-        self._finder = CoordinatorFinder(endpoint, options.consortium.helper)
+        self._finder = helper_finder
+        self._get_role = get_role
         self._peer = ExclusiveLink(self._other_server.name)
         self._range_checks = RangeChecks(
             self._peer, self._mailboxes, self._changes, monitor, ledger.get_run_id
@@ -178,9 +197,8 @@ class Coordinator:
     async def serve_run(self) -> None:
         """Return when the coordinator may exit."""
         loops = [self._run_sessions(), self._check_links(), self._report_progress()]
-        role_loops = [] if self._server_index else self._finder.list_loops()
         try:
-            await run_first(self._fatal_error, self._shutdown.run(), *loops, *role_loops)
+            await run_first(self._fatal_error, self._shutdown.run(), *loops)
         except RangeError as error:
             reason = str(error)
             if (head := self._ledger.head) is not None:
@@ -201,6 +219,8 @@ class Coordinator:
             await asyncio.sleep(SERVER_POLL_SECONDS)
             self._peer.check_silence()
             self._workers.check_links()
+            if self._peer.unanswered_seconds >= PEER_PROBE_SECONDS:
+                self._workers.broadcast(messages.ProbeLinks())
 
     async def _report_progress(self) -> None:
         while True:
@@ -246,6 +266,8 @@ class Coordinator:
             case messages.WorkerHello(index) if connection.peer_name == self._server.name:
                 await self._workers.serve_worker(connection, index)
             case messages.PeerHello() if connection.peer_name == self._other_server.name:
+                if (previous := self._peer.connection) and _outranks_peer(connection, previous):
+                    previous.close()
                 await self._peer.claim(connection)
                 self._changes.notify()
             case messages.CopyHello() if connection.peer_name == self._other_server.name:
@@ -350,7 +372,9 @@ class Coordinator:
 
     async def _get_peer_connection(self) -> Connection:
         if self._server_index == 0:
-            self._peer.connection = await self._finder.connect_active(messages.PeerHello())
+            has_standby = self._server.standby is not None
+            hello = RankedPeerHello(self._get_role()) if has_standby else messages.PeerHello()
+            self._peer.connection = await self._finder.connect_active(hello)
             # If it has closed already, its session ends at once and the next one reconnects.
             return self._peer.connection
         while self._peer.connection is None or self._peer.connection.is_closed:
@@ -469,6 +493,7 @@ class Coordinator:
 
     async def _run_role(self, context: ServerContext, inbox: asyncio.Queue[Any]) -> None:
         if self._server_index == 0:
+            self._workers.follows_election = self._get_role().is_elected or self._finder.is_elected
             orchestrator = Orchestrator(
                 context, inbox, self._options, self._peer, self._attempt_failures
             )

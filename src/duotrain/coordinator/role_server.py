@@ -28,14 +28,14 @@ class RoleServer:
     def __init__(
         self, consortium: Consortium, on_vote: Callable[[int, Vote], None] = lambda *_: None
     ) -> None:
-        self._role = CoordinatorRole()
+        self.role = CoordinatorRole()
         self._silo_indexes = {silo.name: index for index, silo in enumerate(consortium.silos)}
         self._on_vote = on_vote
         self._connections: set[Connection] = set()
 
     def set_role(self, role: CoordinatorRole) -> None:
-        if role != self._role:
-            self._role = role
+        if role != self.role:
+            self.role = role
             for connection in self._connections:
                 connection.send(role)
 
@@ -48,7 +48,7 @@ class RoleServer:
 
         self._connections.add(connection)
         try:
-            connection.send(self._role)
+            connection.send(self.role)
             connection.set_handler(handle_message)
             await connection.wait_closed()
         finally:

@@ -2,11 +2,14 @@
 
 import asyncio
 
-POLL_SECONDS = 0.1
-SILENT_POLL_COUNT = 8
+POLL_SECONDS = 0.05
+MIN_SILENT_POLL_COUNT, MAX_SILENT_POLL_COUNT = 9, 20
 """Polls without input after which the other coordinator is lost. An own pause adds only one."""
+SILENCE_MARGIN = 4
+"""Between those limits, the timeout is this multiple of the longest recent silence."""
+SILENCE_DECAY_PER_POLL = 0.5 ** (POLL_SECONDS / 300)
 MAX_DOUBLING_COUNT = 7
-STANDBY_DELAY_SECONDS = 0.2
+STANDBY_DELAY_SECONDS = 0.1
 """If only their link has failed, the active coordinator asks the banks first, and stays active."""
 STARTUP_DELAY_SECONDS = 1.0
 """Two coordinators that start together connect in this time, and then need no votes."""
@@ -21,23 +24,33 @@ class TakeoverTimer:
         delay_seconds = NEW_STANDBY_DELAY_SECONDS if is_new_standby else STARTUP_DELAY_SECONDS
         self._vote_time = self._get_time() + delay_seconds
         self._disk_fault_end_time = 0.0
-        self._doubling_count = self._silence_record_count = 0
+        self._doubling_count = self._silence_record_count = self._silent_poll_count = 0
+        self._peak_poll_count = 0.0
 
-    def get_silent_poll_limit(self, record_count: int) -> int:
-        """Each timeout without progress doubles the next, so that a slow event loop can commit.
+    def record_poll(self, silent_poll_count: int, record_count: int) -> bool:
+        """Return whether silent_poll_count has reached the timeout.
 
-        The next session may complete one pending record, which is no progress.
+        Each timeout without progress doubles the next, so that a slow event loop can commit. The
+        next session may complete one pending record, which is no progress.
         """
         if record_count > self._silence_record_count + 1:
             self._doubling_count = 0
-        return SILENT_POLL_COUNT << self._doubling_count
-
-    def record_silence(self, record_count: int) -> None:
+        self._peak_poll_count *= SILENCE_DECAY_PER_POLL
+        if silent_poll_count < self._silent_poll_count:  # That silence has ended.
+            self._peak_poll_count = max(self._peak_poll_count, self._silent_poll_count)
+        self._silent_poll_count = silent_poll_count
+        limit = max(MIN_SILENT_POLL_COUNT, SILENCE_MARGIN * self._peak_poll_count)
+        if silent_poll_count < min(limit, MAX_SILENT_POLL_COUNT) * 2**self._doubling_count:
+            return False
         self._doubling_count = min(self._doubling_count + 1, MAX_DOUBLING_COUNT)
         self._silence_record_count = record_count
+        return True
 
-    def record_lost_link(self, is_active: bool) -> None:
-        self._vote_time = self._get_time() + (0.0 if is_active else STANDBY_DELAY_SECONDS)
+    def record_lost_link(self, is_active: bool) -> float:
+        """Return the seconds until `may_ask_for_votes`."""
+        delay_seconds = 0.0 if is_active else STANDBY_DELAY_SECONDS
+        self._vote_time = self._get_time() + delay_seconds
+        return delay_seconds
 
     def may_ask_for_votes(self) -> bool:
         return self._get_time() >= self._vote_time

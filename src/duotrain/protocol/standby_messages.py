@@ -1,10 +1,11 @@
 """The messages of a server that has a standby coordinator. coordinator/terms.py has the rules."""
 
+import math
 from typing import Annotated
 
 import msgspec
 
-from duotrain.protocol.messages import BaseMessage, FailedCheck, Index, RunEnded
+from duotrain.protocol.messages import BaseMessage, FailedCheck, Index, PeerHello, RunEnded
 
 ReplicaIndex = Annotated[int, msgspec.Meta(ge=0, le=1)]
 
@@ -30,6 +31,16 @@ class CoordinatorRole(BaseMessage, frozen=True):
     is_active: bool = True
     is_elected: bool = False
     candidate_record_count: Index | None = None
+
+    def get_rank(self) -> tuple[float, bool]:
+        """A replaced coordinator that has not noticed ranks below its successor."""
+        return math.inf if self.term_number is None else self.term_number, self.is_elected
+
+
+class RankedPeerHello(PeerHello, frozen=True):
+    """An orchestrator with a standby to the helper. It replaces a connection of a lower rank."""
+
+    role: CoordinatorRole
 
 
 class Vote(BaseMessage, frozen=True):
@@ -101,6 +112,7 @@ class StandbyAdmitted(BaseMessage, frozen=True):
 
 
 StandbyMessage = (
-    RoleHello | CoordinatorRole | Vote | ReplicaHello | ReplicaState | FollowRequest
-    | ChainDiverged | StagedPayload | MetricsFile | RecordBatch | BatchResult | StandbyAdmitted
+    RoleHello | CoordinatorRole | RankedPeerHello | Vote | ReplicaHello | ReplicaState
+    | FollowRequest | ChainDiverged | StagedPayload | MetricsFile | RecordBatch | BatchResult
+    | StandbyAdmitted
 )  # fmt: skip

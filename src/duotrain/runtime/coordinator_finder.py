@@ -18,11 +18,6 @@ RECONNECTION_DELAY_SECONDS = 0.05
 VOTE_RETRY_SECONDS = 0.5
 
 
-def _get_rank(role: CoordinatorRole) -> tuple[float, bool]:
-    """A replaced coordinator that has not noticed ranks below its successor."""
-    return math.inf if role.term_number is None else role.term_number, role.is_elected
-
-
 class CoordinatorFinder:
     """If the server has a standby, an idle connection to each coordinator reports its role.
 
@@ -47,6 +42,11 @@ class CoordinatorFinder:
         self._connection: Connection | None = None
         self._rank = -math.inf, False
 
+    @property
+    def is_elected(self) -> bool:
+        """Whether the banks have elected the coordinator at `address` in its current term."""
+        return self._rank[1]
+
     def list_loops(self) -> list[Awaitable[None]]:
         """Return the coroutines that must run beside `connect_active`."""
         addresses = () if self._server.standby is None else self._server.coordinators
@@ -63,7 +63,7 @@ class CoordinatorFinder:
             if (address := self._find_active_address()) is None:
                 await self._changes.wait_for_change()
                 continue
-            self.address, self._rank = address, _get_rank(self._roles[address])
+            self.address, self._rank = address, self._roles[address].get_rank()
             has_moved = self._changes.wait_until(
                 lambda: self._find_active_address() != self.address
             )
@@ -77,12 +77,12 @@ class CoordinatorFinder:
 
     def _find_active_address(self) -> Address | None:
         addresses = [address for address, role in self._roles.items() if role.is_active]
-        return max(addresses, key=lambda address: _get_rank(self._roles[address]), default=None)
+        return max(addresses, key=lambda address: self._roles[address].get_rank(), default=None)
 
     def _close_if_replaced(self) -> None:
         if self._connection is None or (address := self._find_active_address()) is None:
             return
-        rank = _get_rank(self._roles[address])
+        rank = self._roles[address].get_rank()
         if address == self.address:
             self._rank = rank
         elif rank > self._rank:

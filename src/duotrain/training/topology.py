@@ -17,6 +17,8 @@ from duotrain.nn.module_fingerprint import list_factories
 ROUTE_ROW_COUNT = 256
 MAX_ROUTE_COUNT = 16
 MAX_UNGROUPED_SILO_COUNT = 32
+MAX_BALANCED_SILO_COUNT = 256
+"""With worker weights, each of a silo's processes keeps a connection to every worker."""
 MAX_WORKER_WEIGHT = 4
 CHUNK_ROW_COUNT = 144
 """Two chunks per route overlap the upload of one with the download of the other."""
@@ -41,11 +43,10 @@ _Partner = tuple[Literal["silo", "orchestrator"], int]
 def is_balanced(consortium: Consortium) -> bool:
     """Return whether the workers' weights follow their machines' speeds.
 
-    With many silos, each change would make most of them open new connections. Each node's file may
-    have other addresses, so no node may expect the same result from another.
+    Each node's file may have other addresses, so no node may expect the same result from another.
     """
     host_counts = [len({worker.host for worker in server.workers}) for server in consortium.servers]
-    return max(host_counts) > 1 and len(consortium.silos) <= MAX_UNGROUPED_SILO_COUNT
+    return max(host_counts) > 1 and len(consortium.silos) <= MAX_BALANCED_SILO_COUNT
 
 
 def is_remote(consortium: Consortium) -> bool:
@@ -76,7 +77,8 @@ def choose_chunk_row_count(
 ) -> int:
     counts = list_chunk_row_counts(job)
     if is_remote(consortium) and not is_streamed:
-        return min(counts) if is_fused and is_balanced(consortium) else CHUNK_ROW_COUNT
+        is_small = len(consortium.silos) <= MAX_UNGROUPED_SILO_COUNT
+        return min(counts) if is_fused and is_small and is_balanced(consortium) else CHUNK_ROW_COUNT
     return max(counts)
 
 
