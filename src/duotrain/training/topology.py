@@ -77,8 +77,9 @@ def choose_chunk_row_count(
 ) -> int:
     counts = list_chunk_row_counts(job)
     if is_remote(consortium) and not is_streamed:
-        is_small = len(consortium.silos) <= MAX_UNGROUPED_SILO_COUNT
-        return min(counts) if is_fused and is_small and is_balanced(consortium) else CHUNK_ROW_COUNT
+        is_short = is_fused and is_balanced(consortium)
+        is_short = is_short and len(consortium.silos) <= MAX_UNGROUPED_SILO_COUNT
+        return min(counts) if is_short else CHUNK_ROW_COUNT
     return max(counts)
 
 
