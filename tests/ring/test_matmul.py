@@ -77,6 +77,37 @@ def test_product_spanning_several_cache_blocks(bits, layout):
     assert_array_equal(matmul(a, b), a @ b)
 
 
+@given(
+    shape=st.tuples(st.integers(24, 100), st.integers(50, 200), st.integers(24, 100)),
+    bits=st.tuples(*[st.sampled_from([22, 23, 24, 31, 63]) | st.integers(0, 63)] * 2),
+    bit_count=st.sampled_from([24, 40, 43, 64]) | st.integers(1, 64),
+    layouts=st.tuples(*[st.sampled_from(list(LAYOUTS))] * 2),
+)
+def test_product_of_shapes_that_fill_amx_tiles(shape, bits, bit_count, layouts):
+    a = LAYOUTS[layouts[0]](draw_matrix(1, *shape[:2], bits[0]))
+    b = LAYOUTS[layouts[1]](draw_matrix(2, *shape[1:], bits[1]))
+    assert not ((matmul(a, b, bit_count) - a @ b) << (64 - bit_count)).any()
+
+
+@pytest.mark.parametrize("bits", [20, 63])
+@pytest.mark.parametrize("layout", ["contiguous", "transposed"])
+def test_product_spanning_several_amx_blocks(bits, layout):
+    a = LAYOUTS[layout](draw_matrix(1, 61, 567, bits))
+    b = LAYOUTS[layout](draw_matrix(2, 567, 541, bits))
+    assert_array_equal(matmul(a, b), a @ b)
+
+
+@pytest.mark.parametrize("limb_count", range(1, 9))
+def test_product_at_the_limits_of_signed_8_bit_limbs(limb_count):
+    unit = 256**limb_count // 255
+    values = [-128 * unit - 1, -128 * unit, 127 * unit, 127 * unit + 1]
+    for value in np.array([value % 2**64 for value in values], np.uint64).view(np.int64):
+        a = np.full((32, 512), value)
+        assert_array_equal(matmul(a, a.T), a @ a.T)
+        a[:-1] = 1
+        assert_array_equal(matmul(a, a.T), a @ a.T)
+
+
 @pytest.mark.parametrize("depth", [3, 64, 256, 257])
 def test_sums_at_the_float64_limit_are_exact(depth):
     for total_bits, a_bits in itertools.product(range(40, 56), [0, 20, 40]):
@@ -94,8 +125,9 @@ def test_one_large_element_disables_the_float64_kernel(outlier):
         assert_array_equal(matmul(a, b), a @ b)
 
 
-def test_concurrent_products_share_no_state():
-    matrices = [draw_matrix(seed, 64, 64) for seed in range(32)]
+@pytest.mark.parametrize("bits", [20, 63])
+def test_concurrent_products_share_no_state(bits):
+    matrices = [draw_matrix(seed, 64, 64, bits) for seed in range(32)]
     with ThreadPoolExecutor(4) as executor:
         for matrix, square in zip(matrices, executor.map(matmul, matrices, matrices), strict=True):
             assert_array_equal(square, matrix @ matrix)

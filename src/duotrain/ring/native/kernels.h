@@ -80,6 +80,11 @@ extern const KernelTable portable_kernels;
 #ifdef __x86_64__
 extern const KernelTable avx2_kernels;
 extern const KernelTable avx512_kernels;
+#if defined(__linux__) && __has_include(<amxint8intrin.h>)
+#define HAS_AMX_KERNELS
+/* Needs avx512_kernels. Returns NULL if the processor or the operating system lacks AMX. */
+const KernelTable *enable_amx_kernels(void);
+#endif
 #endif
 
 static inline ptrdiff_t get_minimum(ptrdiff_t left, ptrdiff_t right) {

@@ -6,7 +6,7 @@
 #include "lookup_bindings.h"
 #include "silo_bindings.h"
 
-static const KernelTable *supported_tables[3];
+static const KernelTable *supported_tables[4];
 static int supported_count;
 
 static PyObject *matmul(PyObject *Py_UNUSED(module), PyObject *arguments) {
@@ -263,8 +263,13 @@ static void detect_instruction_sets(void) {
     supported_count = 0;
 #ifdef __x86_64__
     if (__builtin_cpu_supports("avx512f") && __builtin_cpu_supports("avx512dq") &&
-        __builtin_cpu_supports("avx512vl"))
+        __builtin_cpu_supports("avx512vl")) {
+#ifdef HAS_AMX_KERNELS
+        const KernelTable *amx_kernels = enable_amx_kernels();
+        if (amx_kernels) supported_tables[supported_count++] = amx_kernels;
+#endif
         supported_tables[supported_count++] = &avx512_kernels;
+    }
     if (__builtin_cpu_supports("avx2") && __builtin_cpu_supports("fma"))
         supported_tables[supported_count++] = &avx2_kernels;
 #endif
