@@ -27,7 +27,8 @@ MAX_ACK_DELAY_MICROSECONDS = 10_000
 MIN_RETRANSMISSION_MICROSECONDS = 45_000  # Above the 40 ms by which older kernels delay an ACK.
 MAX_RETRANSMISSION_MILLISECONDS = 1000  # The lowest value that Linux accepts.
 _TCP_RTO_MAX_MS, _TCP_RTO_MIN_US, _TCP_DELACK_MAX_US = 44, 45, 46  # In linux/tcp.h since 6.15.
-_SO_TIMESTAMPNS = 35  # In asm-generic/socket.h.
+_SO_TIMESTAMPNS, _SO_MAX_PACING_RATE = 35, 47  # In asm-generic/socket.h.
+_UNLIMITED_PACING_RATE = 2**32 - 1
 _TIMESPEC = struct.Struct("@ll")
 _TIMESTAMP_SPACE_BYTES = socket.CMSG_SPACE(_TIMESPEC.size)
 
@@ -74,6 +75,13 @@ def _shorten_timeouts(sock: socket.socket) -> None:
     with contextlib.suppress(OSError):
         if sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, 16).startswith(b"bbr"):
             sock.setsockopt(socket.IPPROTO_TCP, _TCP_RTO_MIN_US, MIN_RETRANSMISSION_MICROSECONDS)
+
+
+def set_max_pacing_rate(sock: socket.socket, bytes_per_second: int | None) -> None:
+    """Have the kernel space the segments of `sock`. None removes the limit."""
+    rate = min(bytes_per_second or _UNLIMITED_PACING_RATE, _UNLIMITED_PACING_RATE)
+    with contextlib.suppress(OSError):
+        sock.setsockopt(socket.SOL_SOCKET, _SO_MAX_PACING_RATE, struct.pack("I", rate))
 
 
 def count_unacknowledged_bytes(sock: socket.socket) -> int:

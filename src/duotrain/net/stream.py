@@ -10,7 +10,12 @@ from duotrain.net.errors import ConnectionClosed, PeerRefused, ProtocolError
 from duotrain.net.frames import Part
 from duotrain.net.send_thread import SendThread
 from duotrain.net.sender import TlsSender
-from duotrain.net.sockets import describe_os_error, enable_arrival_times, read_with_timestamp
+from duotrain.net.sockets import (
+    describe_os_error,
+    enable_arrival_times,
+    read_with_timestamp,
+    set_max_pacing_rate,
+)
 from duotrain.net.tls import TlsContext, TlsSession
 
 MAX_QUEUED_BYTES = 2**30
@@ -65,6 +70,7 @@ class TlsStream:
         self.timestamp = b""
         """The kernel's timestamp of the latest input, after `measure_input`."""
         self._count_input: Callable[[int], None] | None = None
+        self._max_rate: int | None = None
         self._socket = sock
         self._consumer = consumer
         self._input_buffer = context.input_buffer
@@ -121,6 +127,12 @@ class TlsStream:
         """Call `count_input` with the size of each read, and keep `timestamp` current."""
         self._count_input = count_input
         enable_arrival_times(self._socket)
+
+    def limit_rate(self, bytes_per_second: int | None) -> None:
+        """Pace all output that has not left yet. None removes the limit."""
+        if bytes_per_second != self._max_rate:
+            self._max_rate = bytes_per_second
+            set_max_pacing_rate(self._socket, bytes_per_second)
 
     def pause_reading(self) -> None:
         """Leave input in the kernel, so that TCP flow control stops the peer."""

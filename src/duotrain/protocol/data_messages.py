@@ -5,7 +5,7 @@ except in plaintext mode. Siblings are workers of one server, and peers are work
 servers.
 """
 
-from typing import Literal
+from typing import Annotated, Literal
 
 import msgspec
 
@@ -114,6 +114,8 @@ class TaskSeed(BaseMessage, frozen=True):
     attempt_id: bytes
     task: TaskId
     seed: bytes
+    result_rate: Annotated[int, msgspec.Meta(gt=0)] | None = None
+    """The bytes per second at which this worker may send the task's results."""
 
 
 class Material(BaseMessage, frozen=True):

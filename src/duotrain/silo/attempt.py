@@ -227,7 +227,8 @@ class SiloAttempt:
         """Material follows the parent's activations, so it uses the uplink while that is idle."""
         context, earlier = self._context, self._earlier
         await context.changes.wait_until(lambda: all(other.has_started for other in earlier))
-        if context.dealing_timer and (seconds := context.dealing_timer.get_delay_seconds()) > 0:
+        timer, is_dealer = context.dealing_timer, context.silo_index in self.attempt.dealers
+        if timer and (seconds := timer.get_delay_seconds(is_dealer)) > 0:
             await context.changes.wait_with_timeout(
                 lambda: all(other.has_sent_terms for other in earlier), seconds
             )
@@ -365,6 +366,7 @@ class SiloAttempt:
                 chunk_plan,
                 attempt.worker_weights,
                 attempt.state_shift,
+                executors.link.rates.download,
             )
             for _ in executors.executors
         ]

@@ -248,10 +248,8 @@ class Worker:
                     if task.route_index is None and not phase:
                         # A parameter task sends no reply, and a Ping queues behind its material.
                         connection.send(messages.Pong())
-                case data_messages.TaskSeed(attempt_id, task, seed) if (
-                    task.silo_index == silo_index
-                ):
-                    put(attempt_id, (task, "seed"), (seed, connection))
+                case data_messages.TaskSeed(attempt_id, task) if task.silo_index == silo_index:
+                    put(attempt_id, (task, "seed"), (message, connection))
                     put(attempt_id, (task, 0), payload)
                 case data_messages.Contribution(attempt_id, name, part_index):
                     put(attempt_id, ("term", name, part_index), (silo_index, payload))

@@ -6,6 +6,7 @@ Every seed derives from one root that is drawn for this attempt and lives only i
 import asyncio
 import contextlib
 import functools
+import math
 from collections.abc import Awaitable, Callable, Sequence
 from typing import NamedTuple
 
@@ -54,6 +55,11 @@ MATERIAL_MESSAGE_BYTES = 2**18
 """A task starts with its first message, so its rounds overlap with the upload of the others."""
 MATERIAL_SLICE_WORD_COUNT = 2**12
 """A worker answers only complete messages, and an array for the sub-bins has up to 1 MB."""
+RESULT_RATE_GAIN = 1.3
+"""The rate of a route's results from both workers, relative to that of the silo's downlink.
+
+Unpaced, they overflow a slow link's queue, and a lost last segment costs a retransmission timeout.
+"""
 
 
 class ExecutorContext(NamedTuple):
@@ -292,7 +298,7 @@ class ExecutorAttempt:
     ) -> DealerEngine | None:
         """Send each server its seed, and the primary the input-independent material."""
         if self._is_plaintext:
-            connections[0].send(TaskSeed(self.id, task, b""))
+            connections[0].send(TaskSeed(self.id, task, b"", self._get_result_rate(1)))
             return None
         await self._wait_for_own_iteration()
         primary = connections[task.primary_index]
@@ -303,12 +309,17 @@ class ExecutorAttempt:
         if self._command.kind == "validation" and task.route_index is None:
             groups = [part for group in groups for part in _slice_group(group)]
         first_group, *groups = groups
-        messages = [TaskSeed(self.id, task, seed.key) for seed in seeds]
+        result_rate = self._get_result_rate(len(connections))
+        messages = [TaskSeed(self.id, task, seed.key, result_rate) for seed in seeds]
         connections[1 - task.primary_index].send(messages[1 - task.primary_index])
         self._send_bulk(primary, messages[task.primary_index], first_group)
         for group in groups:
             self._send_bulk(primary, Material(self.id, task, 0), group)
         return dealer
+
+    def _get_result_rate(self, sender_count: int) -> int | None:
+        rate = RESULT_RATE_GAIN * self._command.download_rate / sender_count
+        return math.ceil(rate) if rate < math.inf else None
 
     def _run_dealer(
         self,

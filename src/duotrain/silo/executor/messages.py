@@ -4,6 +4,7 @@ An executor is the part of a silo that serves some of its routes. Executor 0 run
 process, and each other one in a child process. Weights and sums pass through shared memory.
 """
 
+import math
 import mmap
 
 import msgspec
@@ -61,6 +62,8 @@ class Prepare(msgspec.Struct, frozen=True, tag=True):
     chunk_plan: ChunkPlan
     worker_weights: list[list[int]] = []
     state_shift: int | None = None
+    download_rate: float = math.inf
+    """The measured bytes per second of the silo's downlink."""
 
 
 class Start(msgspec.Struct, frozen=True, tag=True):
