@@ -34,6 +34,7 @@ class StalledConnection:
         self.queued_bytes = queued_bytes
         self.hello = RouteHello(receives_sums=True)
         self.opened_tasks = set()
+        self.stream = mock.Mock()
         self._has_flushed = asyncio.Event()
 
     def send(self, message, *arrays, priority=0):
@@ -85,6 +86,7 @@ async def measure_material(kind, route_count, route_row_count):
         task_pairs={},
         record_index=1,
         narrow_bit_count=0,
+        download_rate=1e6,
         chunk_plan=plan_chunks(model, kind, CHUNK_ROW_COUNT, topology, row_counts),
     )
     task, byte_counts = asyncio.create_task(ExecutorAttempt(context, command).run()), []
@@ -132,7 +134,7 @@ def test_worker_task_waits_while_a_send_queue_is_full(receiver):
         work, task = mock.MagicMock(mailbox=Mailbox()), TaskId(0, None, 0)
         work.get_peer().connection = connections["peer"]
         work.links.coordinator.connection = connections["coordinator"]
-        link = TaskLink(work, task, (0, 0), connections["owner"])
+        link = TaskLink(work, TaskSeed(b"", task, b""), (0, 0), connections["owner"])
         for key in "peer", 0:
             work.mailbox.put((task, key), key)
         receipts = [*map(asyncio.create_task, (link.receive_from_peer(), link.receive_material(0)))]
