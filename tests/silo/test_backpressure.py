@@ -34,7 +34,7 @@ class StalledConnection:
         self.queued_bytes = queued_bytes
         self.hello = RouteHello(receives_sums=True)
         self.opened_tasks = set()
-        self.stream = mock.Mock()
+        self.limit_rate = mock.Mock()
         self._has_flushed = asyncio.Event()
 
     def send(self, message, *arrays, priority=0):

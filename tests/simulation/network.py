@@ -201,6 +201,9 @@ class SimulatedConnection:
             self._endpoint.bulk_queue.add_message(self._channel, message, content, priority, 0.0)
             self._endpoint.schedule_bulk()
 
+    def limit_rate(self, bytes_per_second):
+        """A simulated link has no rate."""
+
     def set_priority_limit(self, limit):
         for _ in self._channel.held_entries:
             self._endpoint.schedule_bulk()

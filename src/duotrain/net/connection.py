@@ -161,6 +161,10 @@ class Connection:
         """Hold later bulk messages whose priority is `limit` or more, until the limit rises."""
         self._scheduler.set_priority_limit(self._channel, limit)
 
+    def limit_rate(self, bytes_per_second: int | None) -> None:
+        """Have the kernel pace all output that has not left yet. None removes the limit."""
+        self.stream.limit_rate(bytes_per_second)
+
     def discard_bulk(self, is_obsolete: Callable[[Any], bool]) -> None:
         """Drop each bulk message that is not completely sent and that `is_obsolete` selects."""
         self._scheduler.discard_messages(self._channel, is_obsolete)

@@ -93,7 +93,7 @@ def send_to_silo(
         connection.send(message)
     else:
         priority = get_sum_priority(message.step, message.part_index)
-        connection.stream.limit_rate(None)  # The silo's SumWindow paces the parts.
+        connection.limit_rate(None)  # The silo's SumWindow paces the parts.
         connection.send_bulk(message, *arrays, priority=priority)
 
 

@@ -39,7 +39,7 @@ class TaskLink:
         return words
 
     def send_to_owner(self, words: Words) -> None:
-        self._owner.stream.limit_rate(self._result_rate)
+        self._owner.limit_rate(self._result_rate)
         self._owner.send(self._header, words)
 
     async def receive_material(self, phase: int) -> Words:
