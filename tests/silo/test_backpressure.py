@@ -134,7 +134,7 @@ def test_worker_task_waits_while_a_send_queue_is_full(receiver):
         work, task = mock.MagicMock(mailbox=Mailbox()), TaskId(0, None, 0)
         work.get_peer().connection = connections["peer"]
         work.links.coordinator.connection = connections["coordinator"]
-        link = TaskLink(work, TaskSeed(b"", task, b""), (0, 0), connections["owner"])
+        link = TaskLink(work, task, (0, 0), connections["owner"])
         for key in "peer", 0:
             work.mailbox.put((task, key), key)
         receipts = [*map(asyncio.create_task, (link.receive_from_peer(), link.receive_material(0)))]

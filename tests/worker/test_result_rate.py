@@ -6,7 +6,7 @@ from types import SimpleNamespace
 
 import numpy as np
 
-from duotrain.protocol.data_messages import ReleasedPart, TaskId, TaskSeed
+from duotrain.protocol.data_messages import ReleasedPart, TaskId
 from duotrain.worker.links import send_to_silo
 from duotrain.worker.task_engine import TaskLink
 from net.harness import run_on_network
@@ -29,8 +29,9 @@ async def test_results_are_paced_until_the_sum_follows(network):
         return struct.unpack("I", option)[0]
 
     def send_result(rate):
-        seed = TaskSeed(bytes(16), TaskId(0, 0, 0), b"", rate)
-        TaskLink(work, seed, (0, 0), connection).send_to_owner(np.zeros(1, np.int64))
+        link = TaskLink(work, TaskId(0, 0, 0), (0, 0), connection)
+        link.result_rate = rate
+        link.send_to_owner(np.zeros(1, np.int64))
         return get_pacing_rate()
 
     unlimited_rate = get_pacing_rate()

@@ -4,7 +4,7 @@ from typing import Any
 
 from duotrain.mpc.server import ServerEngine
 from duotrain.net.connection import TASK_CAPACITY_BYTES, Connection
-from duotrain.protocol.data_messages import TaskId, TaskSeed, TaskWords
+from duotrain.protocol.data_messages import TaskId, TaskWords
 from duotrain.ring.prg import Seed, Stream
 from duotrain.ring.types import Words
 from duotrain.ring.wire import Ring
@@ -19,8 +19,8 @@ class TaskLink:
     A task sends only between two inputs, so each receive call also waits for send capacity.
     """
 
-    def __init__(self, work: Work, seed: TaskSeed, pair: Pair, owner: Connection) -> None:
-        task, self._result_rate = seed.task, seed.result_rate
+    def __init__(self, work: Work, task: TaskId, pair: Pair, owner: Connection) -> None:
+        self.result_rate: int | None = None
         self._header = TaskWords(work.attempt.id, task)
         self._mailbox = work.mailbox
         self._peer_outbox = work.get_outbox(pair)
@@ -39,7 +39,7 @@ class TaskLink:
         return words
 
     def send_to_owner(self, words: Words) -> None:
-        self._owner.limit_rate(self._result_rate)
+        self._owner.limit_rate(self.result_rate)
         self._owner.send(self._header, words)
 
     async def receive_material(self, phase: int) -> Words:
@@ -56,7 +56,8 @@ class TaskLink:
 async def create_engine(work: Work, task: TaskId, pair: Pair, ring: Ring) -> tuple[Any, TaskLink]:
     """Wait for the dealer's seed. Return a ServerEngine, or its stand-in in plaintext mode."""
     message, owner = await work.mailbox.get((task, "seed"))
-    link = TaskLink(work, message, pair, owner)
+    link = TaskLink(work, task, pair, owner)
+    link.result_rate = message.result_rate
     if work.is_plaintext:
         return PlaintextServerEngine(link), link
     stream = Stream(Seed(message.seed))
