@@ -19,7 +19,7 @@ from duotrain.monitoring.monitor import Monitor
 from duotrain.net.probe import LinkMeasurement
 from duotrain.preflight import checks
 from duotrain.preflight.measurements import PartyMeasurement, read_measurement
-from duotrain.preflight.prediction import compute_step_bound
+from duotrain.preflight.prediction import OVERHEAD_FACTOR, StepPredictor
 from duotrain.protocol.messages import FailedCheck
 from duotrain.runtime.failed_checks import FAILED_CHECK_FILE_NAME, FailedCheckFile
 from duotrain.training.model import SplitModel
@@ -56,14 +56,14 @@ def predict_speed(create_consortium, tmp_path):
         links={"south": LinkMeasurement(0.001, 1e9, 1e9)},
     )
 
-    def predict_job_speed(job, **links_by_party):
+    def predict_job_speed(job, method=StepPredictor.compute_bound, **links_by_party):
         write_job(tmp_path / "job.toml", job)
         model = SplitModel(load_job(tmp_path / "job.toml"))
         others = {
             name: msgspec.structs.replace(own, party=name, links={"north": link})
             for name, link in links_by_party.items()
         }
-        return compute_step_bound(model, consortium, {"north": own, **others}, None)
+        return method(StepPredictor(model, consortium, {"north": own, **others}, None))
 
     return predict_job_speed
 
@@ -179,6 +179,24 @@ def test_prediction_overlaps_the_server_update_with_a_distant_silo(predict_speed
 
     assert compute_adam_slowdown(0.001) > 1.3
     assert compute_adam_slowdown(20.0) == pytest.approx(1, abs=0.01)
+
+
+def test_estimate_adds_a_silos_transfers_to_its_round_trips(predict_speed):
+    def estimate_step(round_trip_seconds, rate):
+        link = LinkMeasurement(round_trip_seconds, 1e9, rate)
+        return predict_speed({}, StepPredictor.estimate_step, alpha=link)
+
+    transfer_seconds = predict_speed({}, alpha=LinkMeasurement(0.0, 1e9, 100)).seconds
+    estimate = estimate_step(transfer_seconds / 2, 100)
+    assert (estimate.party, estimate.resource) == ("alpha", "link and latency")
+    assert estimate.seconds == pytest.approx(OVERHEAD_FACTOR * 2 * transfer_seconds, rel=0.01)
+
+
+def test_estimate_of_a_streamed_job_has_no_silo_chain(predict_speed):
+    job, link = {"model": {"silo": []}}, LinkMeasurement(60.0, 1e6, 1e9)
+    bound = predict_speed(job, alpha=link)
+    estimate = predict_speed(job, StepPredictor.estimate_step, alpha=link)
+    assert estimate == bound._replace(seconds=OVERHEAD_FACTOR * bound.seconds)
 
 
 def test_check_predicts_the_refusal_of_a_warm_start(invoke, create_consortium, tmp_path):

@@ -51,7 +51,7 @@ def check_party(
     ] = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Test one party's job, data, certificates, memory, disk and links, and bound the speed."""
+    """Test one party's job, data, certificates, memory, disk and links, and predict the speed."""
     from duotrain.preflight.checks import Preflight, PreflightOptions
 
     options = PreflightOptions(

@@ -48,7 +48,7 @@ from duotrain.preflight.measurements import (
     read_measurement,
     write_measurement,
 )
-from duotrain.preflight.prediction import compute_step_bound
+from duotrain.preflight.prediction import StepPredictor
 from duotrain.protocol.data_messages import Message
 from duotrain.protocol.release_policy import (
     MIN_PRIVATE_ROW_COUNT,
@@ -481,11 +481,13 @@ class Preflight:
         ]
         by_party = {item.party: item for item in (*measurements, own_measurement)}
         model = SplitModel(self._job, len(self._consortium.helper.workers))
-        bound = compute_step_bound(model, self._consortium, by_party, options.total_row_count)
+        predictor = StepPredictor(model, self._consortium, by_party, options.total_row_count)
+        estimate, bound = predictor.estimate_step(), predictor.compute_bound()
         message = (
-            f"at most {60 / bound.seconds:,.0f} steps per minute (at least "
-            f"{format_duration(self._job.training.steps * bound.seconds)} in all), limited by the "
-            f"{bound.resource} of {bound.party}; this bound omits computation"
+            f"about {60 / estimate.seconds:,.0f} steps per minute "
+            f"({format_duration(self._job.training.steps * estimate.seconds)} in all) and at most "
+            f"{60 / bound.seconds:,.0f}, limited by the {estimate.resource} of {estimate.party}; "
+            "this assumes that no processor is saturated"
         )
         if unknown_count := 2 + len(self._consortium.silos) - len(by_party):
             message += f", and {unknown_count} other parties may be slower (see --with)"
