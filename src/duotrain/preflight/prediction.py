@@ -1,4 +1,4 @@
-"""A bound on the step rate and an estimate of it, from a step's bytes and rounds and the measured links.
+"""A bound on the step rate and an estimate of it, from a step's cost and the measured links.
 
 A step takes at least as long as any one link needs for its bytes, and as any one party's round
 trips. The estimate also adds up the transfers and round trips that a silo does one after another.
