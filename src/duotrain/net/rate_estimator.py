@@ -3,7 +3,7 @@
 While the link's queue is not empty, bytes leave it at the link's rate. So each span with a queue
 gives a sample. Bytes that met no queue count as a sample of twice the estimate. Jitter and stalls
 only add delay, so they only lower a sample, and the estimate is a high quantile by bytes. It falls
-only if nearly all data is delayed. journal/link-meter.md has the alternatives.
+only if nearly all data is delayed. journal/link-scheduler.md has the alternatives.
 """
 
 import math
