@@ -5,7 +5,7 @@ BIN := $(VENV)/bin
 TEST_WORKERS ?= $(shell $(PYTHON) -c "import os; \
 	cores = len(os.sched_getaffinity(0)) if hasattr(os, 'sched_getaffinity') else os.cpu_count(); \
 	print(max(1, cores // 2))")
-BUILD_INPUTS := pyproject.toml setup.py $(wildcard src/duotrain/ring/native/* src/duotrain/net/*.c)
+BUILD_INPUTS := pyproject.toml setup.py $(wildcard src/duotrain/ring/native/* src/duotrain/*/*.c)
 
 .PHONY: install demo test lint
 

@@ -28,6 +28,11 @@ setup(
             ],
         ),
         Extension(
+            "duotrain.data._pages",
+            sources=["src/duotrain/data/_pages.c"],
+            extra_compile_args=["-O2", "-g0", "-Wextra"],
+        ),
+        Extension(
             "duotrain.net._records",
             sources=["src/duotrain/net/_records.c"],
             extra_compile_args=["-O2", "-g0", "-Wextra"],

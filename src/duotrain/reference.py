@@ -154,6 +154,8 @@ class CentralRun:
 
     async def train_step(self, step: int, debts: Sequence[int], counts: Sequence[int]) -> None:
         self.layout.check_counts(step, debts, counts, is_logged=True)
+        for index, silo in self._silos.items():
+            silo.prefetch_steps(self.layout.stream, index, step, debts[index] if debts else 0)
         port = await self._run_pass("step", step, self._list_batch_rows(step, debts, counts))
         self._stored = port.get_step_values()
         self.silo_state.apply_step(port.get_released(), step)

@@ -103,7 +103,7 @@ def _scan_file(request: BuildRequest, path: Path) -> Scan:
         values,
         row_numbers,
         inputs=msgspec.structs.replace(inputs, column_forms=profiler.get_column_forms()),
-        holdout_bitmap=selector.create_bitmap() if selector else b"",
+        holdout_bitmap=memoryview(selector.create_bitmap() if selector else b""),
         holdout_profile=selector.create_profile() if selector else None,
     )
 

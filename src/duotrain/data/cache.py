@@ -14,12 +14,14 @@ from typing import BinaryIO
 
 import msgspec
 import numpy as np
+from blake3 import blake3
 from numpy.typing import NDArray
 
 from duotrain.atomic_file import open_replacement
 from duotrain.config.job import Job
 from duotrain.data.input_summary import InputSummary
 from duotrain.data.profile import HoldoutProfile, SuspectCells, TableProfile
+from duotrain.data.record_mapping import RecordMapping, create_record_mapping
 from duotrain.data.rows import Rows
 from duotrain.errors import StorageError
 from duotrain.file_locks import translate_lock_errors
@@ -47,7 +49,7 @@ class Scan(msgspec.Struct, frozen=True):
     values: bytes | None
     row_numbers: bytes | None
     inputs: InputSummary = InputSummary()
-    holdout_bitmap: bytes = b""
+    holdout_bitmap: memoryview = memoryview(b"")
     holdout_profile: HoldoutProfile | None = None
 
 
@@ -63,19 +65,21 @@ def get_cache_path(path: Path, cache_directory: Path, suffix: str) -> Path:
 
 
 def read_scan(path: Path, key: bytes) -> Scan | None:
-    try:
-        content = path.read_bytes()
-    except OSError:
-        return None
+    """Map the file, so that only a process that uses `holdout_bitmap` has a copy of it."""
+    content = memoryview(_map_file(path) or b"")
     checksum, payload = content[:_KEY_BYTES], content[_KEY_BYTES:]
-    if checksum != compute_cache_key(key, payload):
+    if checksum != _compute_scan_checksum(key, payload):
         return None
     return msgspec.msgpack.decode(payload, type=Scan)
 
 
 def write_scan(file: BinaryIO, key: bytes, scan: Scan) -> None:
     payload = msgspec.msgpack.encode(scan)
-    file.write(compute_cache_key(key, payload) + payload)
+    file.writelines([_compute_scan_checksum(key, payload), payload])
+
+
+def _compute_scan_checksum(key: bytes, payload: bytes | memoryview) -> bytes:
+    return blake3(payload, key=key).digest()
 
 
 def get_record_width(job: Job) -> int:
@@ -109,9 +113,10 @@ class RowFormat:
         records[:, -1] = compute_checksums(records, self._factors, first_index)
         return records
 
-    def read_rows(self, records: NDArray[np.int32], indexes: Words) -> Rows | None:
+    def read_rows(self, mapping: RecordMapping, indexes: Words) -> Rows | None:
         """Return the rows at `indexes`, or None if the record of any is damaged."""
-        columns = read_records(records, self._factors, indexes, self._numeric_count)
+        mapping.request_rows(indexes)
+        columns = read_records(mapping.records, self._factors, indexes, self._numeric_count)
         if columns is None:
             return None
         if not self._has_weights:
@@ -120,17 +125,25 @@ class RowFormat:
         weights = integers[:, -2:].astype(np.int32).ravel().view(np.float64)
         return Rows(numeric, integers[:, :-2].copy(), labels, weights)
 
-    def map_records(self, path: Path, row_count: int) -> NDArray[np.int32] | None:
+    def map_records(self, path: Path, row_count: int) -> RecordMapping | None:
         """Return the file's records, or None unless it has this key and `row_count` records."""
-        try:
-            with path.open("rb") as file:
-                mapping = mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)
-        except (OSError, ValueError):
+        if (mapping := _map_file(path)) is None:
             return None
-        expected_size = _KEY_BYTES + 4 * self._width * row_count
-        if len(mapping) != expected_size or mapping[:_KEY_BYTES] != self._key:
+        if len(mapping) != self.get_offset(row_count) or mapping[:_KEY_BYTES] != self._key:
             return None
-        return np.frombuffer(mapping, np.int32, offset=_KEY_BYTES).reshape(row_count, self._width)
+        return create_record_mapping(mapping, _KEY_BYTES, self._width)
+
+    def get_offset(self, index: int) -> int:
+        """Return the position in the file of the record with this index."""
+        return _KEY_BYTES + 4 * self._width * index
+
+
+def _map_file(path: Path) -> mmap.mmap | None:
+    try:
+        with path.open("rb") as file:
+            return mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)
+    except (OSError, ValueError):
+        return None
 
 
 @contextmanager

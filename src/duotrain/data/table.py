@@ -11,7 +11,6 @@ from pathlib import Path
 
 import msgspec
 import numpy as np
-from numpy.typing import NDArray
 
 from duotrain.config.job import Job
 from duotrain.config.run_rules import RunRules
@@ -31,6 +30,7 @@ from duotrain.data.files import TableSignature, get_file_signature
 from duotrain.data.holdout import Holdout
 from duotrain.data.input_summary import InputSummary
 from duotrain.data.profile import HoldoutProfile, SuspectCells, TableProfile
+from duotrain.data.record_mapping import RecordMapping
 from duotrain.data.rows import Rows
 from duotrain.data.statistics import Statistics, clear_untrained_categories
 from duotrain.errors import DataError, StorageError
@@ -75,9 +75,17 @@ class Table:
             values = np.frombuffer(scan.values, np.float64).reshape(-1, scan.row_count)
             batch = ValueBatch(values, np.frombuffer(scan.row_numbers, np.int64))
             rows = prepare_rows(job, path, batch, statistics)
-            self._records = self._format.encode_records(rows, 0)
+            self._records = RecordMapping(self._format.encode_records(rows, 0))
         else:
             self._records = self._map_records(np.zeros(1, np.int64))
+
+    @property
+    def exceeds_memory(self) -> bool:
+        return self._records.exceeds_memory
+
+    def request_rows(self, local_indexes: Words) -> None:
+        """Start the disk's reads for a later `get_rows`. Any thread may call this."""
+        self._records.request_rows(local_indexes)
 
     def get_rows(self, local_indexes: Words) -> Rows:
         """Return these rows. If the cache is damaged, this blocks until it is rebuilt."""
@@ -87,7 +95,7 @@ class Table:
         clear_untrained_categories(self._job, self._statistics, rows)
         return rows
 
-    def _map_records(self, required_indexes: Words) -> NDArray[np.int32]:
+    def _map_records(self, required_indexes: Words) -> RecordMapping:
         """Map the prepared file. Build it first unless the required rows in it are intact."""
         with lock_cache_file(self._cache_path):
             for needs_build in (False, True):
@@ -126,7 +134,7 @@ def scan_table(
         scan.profile,
         scan.suspects,
         scan.row_sample,
-        Holdout(scan.holdout_bitmap),
+        Holdout(bytes(scan.holdout_bitmap)),
         scan.holdout_profile,
     )
 

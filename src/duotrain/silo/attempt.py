@@ -330,6 +330,7 @@ class SiloAttempt:
         if attempt.kind == "step":
             debt, count = attempt.debts[silo_index] if attempt.debts else 0, attempt.row_counts
             indexes = layout.stream.get_rows(attempt.step, silo_index, debt, count[silo_index])
+            context.data.prefetch_steps(layout.stream, silo_index, attempt.step, debt)
             ranks = indexes - int(layout.stream.offsets[silo_index])
             return context.data.holdout.find_training_rows(ranks)
         if attempt.kind == "validation":

@@ -18,6 +18,7 @@ from duotrain.data.statistics import Statistics
 from duotrain.data.table import Table, open_table, scan_table
 from duotrain.errors import DataError
 from duotrain.ring.types import Words
+from duotrain.training.row_prefetcher import RowPrefetcher
 from duotrain.training.silo_profile import SiloProfile, create_silo_profile
 from duotrain.training.topology import split_chunks
 
@@ -80,6 +81,7 @@ class SiloData:
             unsplit_job = replace(job, data=replace(job.data, validation_fraction=0.0))
             self._files.append((unsplit_job, validation_path, cache_directory / "validation"))
         self._tables: list[Table] = []
+        self._prefetcher: RowPrefetcher | None = None
 
     def scan_files(self) -> DataSummary:
         training, *others = summaries = [
@@ -112,7 +114,13 @@ class SiloData:
                 raise DataError(
                     f"{path} changed while this silo was running; restore it and restart"
                 )
-        self._tables = tables
+        self._tables, self._prefetcher = tables, None
+
+    def prefetch_steps(self, stream: BatchStream, silo_index: int, step: int, debt: int) -> None:
+        """Start reading the rows of the steps after `step`, if the table exceeds the memory."""
+        if self._tables and self._tables[0].exceeds_memory:
+            self._prefetcher = self._prefetcher or RowPrefetcher(self._tables[0], self.holdout)
+            self._prefetcher.prefetch_steps(stream, silo_index, step, debt)
 
     def get_validation_indexes(self, stream: BatchStream, silo_index: int) -> Words:
         """Return the local indexes of the held-out rows and of the validation file's rows."""
