@@ -273,11 +273,17 @@ def test_listed_codes_are_not_booleans(read_csv):
         read_csv(["true"], {"values": ["Y", "N", "U"]})
 
 
-def test_hashed_codes_that_would_merge_as_booleans_are_refused(read_csv):
-    assert len(set(read_csv(["Y", "N", "U"]))) == 3
+def test_hashed_codes_that_would_merge_as_booleans_are_refused(tmp_path):
+    def count_categories(texts, column=HASHED):
+        path = tmp_path / f"{''.join(texts)}.csv"
+        path.write_text("c;x;y\n" + "".join(f"{text};1;0\n" for text in texts))
+        _, rows = load_rows(create_job(data={"categorical": {"c": column}}), path)
+        return len(set(rows.categories[:, 0]))
+
+    assert count_categories(["Y", "N", "U"]) == 3
     with pytest.raises(DataError, match=r"row 3, column 'c': 'N' and 'f' .* type = \"text\""):
-        read_csv(["F", "N", "A"])
-    assert len(set(read_csv(["F", "N", "A"], HASHED | {"type": "text"}))) == 3
+        count_categories(["F", "N", "A"])
+    assert count_categories(["F", "N", "A"], HASHED | {"type": "text"}) == 3
 
 
 @pytest.mark.parametrize(

@@ -3,13 +3,13 @@
 import numpy as np
 import pytest
 
-from duotrain.data.row_samples import SAMPLE_SIZE, RowSampler, estimate_repeated_share
+from duotrain.data.row_samples import SAMPLE_SIZE, RowSampler, estimate_repeated_share, hash_rows
 
 
 def sample_rows(columns, batch_count=1):
     sampler = RowSampler()
     for batch in np.array_split(columns.astype(np.float64), batch_count, axis=1):
-        sampler.add_rows(batch)
+        sampler.add_hashes(hash_rows(batch))
     return sampler.hashes.tobytes()
 
 

@@ -57,7 +57,7 @@ def test_any_cut_gives_the_same_rows(tmp_path, path, monkeypatch):
 
 def test_restart_does_not_read_the_file(path, monkeypatch):
     _, expected = load_rows(JOB, path)
-    monkeypatch.delattr(builder, "read_values")
+    monkeypatch.delattr(builder, "build_cache_file")
     assert_rows_equal(load_rows(JOB, path)[1], expected)
 
 
@@ -168,10 +168,12 @@ def test_change_that_keeps_the_metadata_is_refused_and_then_scanned(path, monkey
     pq.write_table(create_table(seed=1), other_path)
     expected_digest, expected_rows = load_rows(JOB, other_path)
 
-    def read_other_values(job, _, signature=None, **options):
-        return reader.read_values(job, other_path, **options)
+    read_cells = reader._read_cells
 
-    monkeypatch.setattr(builder, "read_values", read_other_values)
+    def read_other_cells(job, _, names, signature, has_labels):
+        return read_cells(job, other_path, names, None, has_labels)
+
+    monkeypatch.setattr(reader, "_read_cells", read_other_cells)
     with pytest.raises(DataError, match="the file changed while it was in use"):
         load_rows(JOB, path)
     digest, rows = load_rows(JOB, path)

@@ -109,14 +109,16 @@ def _replace_null(text: str) -> str:
 class LegacyDecoder:
     """Decodes one column of one file. It warns of the cells that a new run would read otherwise."""
 
-    def __init__(
-        self, encoder: LegacyEncoder, counter: CategoryCounter | None, is_training: bool
-    ) -> None:
-        self._encoder, self._counter = encoder, counter
+    def __init__(self, encoder: LegacyEncoder, is_training: bool) -> None:
+        self._encoder = encoder
         self._needs_warning = not is_training  # In training, the profile has the warning.
 
     def decode_column(
-        self, column: pa.ChunkedArray, location: ColumnLocation, decimal_mark: str | None
+        self,
+        column: pa.ChunkedArray,
+        location: ColumnLocation,
+        decimal_mark: str | None,
+        counter: CategoryCounter | None,
     ) -> Words:
         encoder, distinct = self._encoder, find_distinct_cells(column, location)
         cells, positions = _convert_cells(distinct, encoder.category_version), distinct.positions
@@ -133,18 +135,22 @@ class LegacyDecoder:
                     "spell it as listed, or list it too",
                 )
         indexes = np.array(encoder.encode_cells(cells), dtype=np.int64)
-        if self._counter is not None:
-            self._counter.add_cells(
+        if counter is not None:
+            counter.add_cells(
                 lambda position: _replace_null(normalize_cell(_convert_to_text(cells[position]))),
                 indexes,
                 positions,
             )
-        if self._counter is not None or self._needs_warning:
-            self._report_suspect_cells(distinct, cells, location)
+        if counter is not None or self._needs_warning:
+            self._report_suspect_cells(distinct, cells, location, counter)
         return indexes[positions]
 
     def _report_suspect_cells(
-        self, distinct: DistinctCells, cells: list[object], location: ColumnLocation
+        self,
+        distinct: DistinctCells,
+        cells: list[object],
+        location: ColumnLocation,
+        counter: CategoryCounter | None,
     ) -> None:
         encoder = self._encoder
         for form, candidates in find_suspect_forms(distinct.cells, distinct.stored_type):
@@ -153,8 +159,8 @@ class LegacyDecoder:
                 continue
             is_suspect = np.isin(distinct.positions, positions)
             # The profile of a listed column counts the other forms as unlisted.
-            if self._counter is not None and (form == "notation" or not encoder.has_listed_values):
-                self._counter.form_counts[form] += int(is_suspect.sum())
+            if counter is not None and (form == "notation" or not encoder.has_listed_values):
+                counter.form_counts[form] += int(is_suspect.sum())
             if self._needs_warning:
                 self._needs_warning, index = False, int(is_suspect.argmax())
                 message = (

@@ -4,7 +4,7 @@ The setup sum of versions 3 to 5 ends with one fingerprint, or two in a warm sta
 it has one, with which an evaluation recognizes the rows of training.
 """
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from itertools import takewhile
 
 import numpy as np
@@ -31,12 +31,12 @@ def count_fingerprints(job: Job) -> int:
     return 1 if job.model.warm_start is None else 2
 
 
-def extend_row_hash(row_hash: int, row_count: int, columns: Floats) -> int:
+def extend_row_hash(row_hash: int, row_count: int, columns: Sequence[Floats]) -> int:
     """Return the hash of a table of `row_count` rows after appending the rows of `columns`.
 
     It is the sum of each row's hash times _HASH_BASE ** row_index.
     """
-    hashes = np.ones(columns.shape[1], np.uint64)
+    hashes = np.ones(len(columns[0]), np.uint64)
     for column in columns:
         hashes += column.view(np.uint64)
         hashes ^= hashes >> np.uint64(32)
@@ -44,7 +44,12 @@ def extend_row_hash(row_hash: int, row_count: int, columns: Floats) -> int:
     hashes ^= hashes >> np.uint64(32)
     powers = np.full_like(hashes, _HASH_BASE)
     powers[:1] = 1
-    return (row_hash + _shift_row_hash(int(hashes @ powers.cumprod()), row_count)) % _HASH_MODULUS
+    return join_row_hashes(row_hash, row_count, int(hashes @ powers.cumprod()))
+
+
+def join_row_hashes(row_hash: int, row_count: int, later_hash: int) -> int:
+    """Return the hash of a table of `row_count` rows after appending one with `later_hash`."""
+    return (row_hash + _shift_row_hash(later_hash, row_count)) % _HASH_MODULUS
 
 
 def list_fingerprint_terms(

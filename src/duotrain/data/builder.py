@@ -1,132 +1,154 @@
 """Builds a table's cache files. Run as a module, it serves one BuildRequest from stdin."""
 
 import os
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import BinaryIO
 
 import msgspec
 import numpy as np
+import pyarrow as pa
 from blake3 import blake3
 
 from duotrain.config.job import Job
+from duotrain.data.batch_pool import map_batches
 from duotrain.data.build_request import BuildRequest
 from duotrain.data.cache import RowFormat, Scan, replace_cache_file, write_scan
+from duotrain.data.cells import CellBatch
 from duotrain.data.child_process import serve_request
-from duotrain.data.features import ValueBatch, prepare_rows
-from duotrain.data.files import create_change_error, get_file_signature, list_table_files
-from duotrain.data.holdout_selector import HoldoutSelector
-from duotrain.data.input_summary import InputSummary
-from duotrain.data.profiler import TableProfiler
-from duotrain.data.reader import read_values
-from duotrain.data.repeated_rows import RepeatedRowFinder
-from duotrain.data.row_samples import RowSampler
-from duotrain.data.silo_names import find_holdout_entry
-from duotrain.data.statistics import Statistics, encode_moments
+from duotrain.data.features import prepare_rows
+from duotrain.data.files import (
+    create_change_error,
+    get_file_signature,
+    get_table_size,
+    list_table_files,
+)
+from duotrain.data.reader import TEXT_THREAD_COUNT, TableReader
+from duotrain.data.scanner import TableScanner
+from duotrain.data.statistics import Statistics
+from duotrain.resources import get_core_count, read_memory_limits
 from duotrain.ring.allocator import tune_allocator
+from duotrain.ring.types import Floats, Words
 
 # A table with at most this many values is prepared from its scan, in the silo's own memory.
 SMALL_TABLE_VALUE_COUNT = 2**18
 # Transposing this many values at a time stays in the processor's cache.
 _SLICE_VALUE_COUNT = 2**17
+_FILE_BYTES_PER_PROCESS = 2**25
+# A process and its batch take up to half of this.
+_MEMORY_BYTES_PER_PROCESS = 2**27
+# More would take a silo above 1 GB.
+_MAX_PROCESS_COUNT = int(os.environ.get("XP", 12))
 
 
-def build_cache_file(request: BuildRequest) -> None:
+def build_cache_file(request: BuildRequest, process_count: int = 1) -> None:
+    """The file's bytes do not depend on `process_count`. One above 1 forks this process."""
     path = Path(request.data_path)
     with replace_cache_file(Path(request.cache_path)) as file:
         if request.statistics is None:
-            write_scan(file, request.cache_key, _scan_file(request, path))
+            write_scan(file, request.cache_key, _scan_file(request, path, process_count))
             if get_file_signature(path) != request.file_signature:
                 raise create_change_error(path)
         else:
             mean, std = map(np.array, request.statistics)
-            statistics = Statistics(mean, std)
-            _write_records(file, request, path, statistics)
+            _write_records(file, request, path, Statistics(mean, std), process_count)
+
+
+def choose_process_count(path: Path) -> int:
+    counts = [_MAX_PROCESS_COUNT, get_core_count(), get_table_size(path) // _FILE_BYTES_PER_PROCESS]
+    if limits := read_memory_limits():
+        counts.append(limits.available_bytes // _MEMORY_BYTES_PER_PROCESS)
+    return max(1, min(counts))
 
 
 class _ContentHasher:
     """One hash per column makes the digest independent of where batches end."""
 
-    def __init__(self, job: Job) -> None:
+    def __init__(self, job: Job, thread_count: int) -> None:
         self._hashes = [blake3() for _ in job.data.column_names]
+        self._thread_count = thread_count
+        self._pool = ThreadPoolExecutor(thread_count)
 
-    def add_batch(self, batch: ValueBatch) -> None:
-        for column_hash, column in zip(self._hashes, batch.values, strict=True):
-            column_hash.update(column.data.cast("B"))
+    def add_values(self, values: Floats) -> None:
+        def update_hashes(first_index: int) -> None:
+            for index in range(first_index, len(self._hashes), self._thread_count):
+                self._hashes[index].update(values[index].data.cast("B"))
+
+        map_groups = self._pool.map if self._thread_count > 1 else map
+        list(map_groups(update_hashes, range(self._thread_count)))
 
     def compute_digest(self) -> bytes:
         return blake3(b"".join(each.digest() for each in self._hashes)).digest()
 
 
-def _scan_file(request: BuildRequest, path: Path) -> Scan:
-    job = request.job
-    hasher = _ContentHasher(job)
-    profiler, sampler, repeated_rows = TableProfiler(job), RowSampler(), RepeatedRowFinder()
-    inputs = InputSummary()
-    kept_batches: list[ValueBatch] = []
-    # With data.split_key, an earlier setup version must not accept a file that lacks the column.
-    is_hashed = job.get_rules().hashes_holdout or job.data.split_key
-    selector = HoldoutSelector(job.data) if is_hashed and job.data.validation_fraction else None
-    signature = request.file_signature
-    for batch in read_values(job, path, profiler=profiler, selector=selector, signature=signature):
-        hasher.add_batch(batch)
-        for index, column in enumerate(batch.values):
-            profiler.add_column(job.data.column_names[index], column)
-        repeated_rows.add_batch(batch)
-        if request.samples_rows:
-            # A row that two files share is a repetition even if its weights differ.
-            sampler.add_rows(np.delete(batch.values, -2, 0) if job.data.weight else batch.values)
-        inputs = inputs.add_values(job, batch.values, selector.batch_flags if selector else None)
-        is_small = profiler.row_count * len(batch.values) <= SMALL_TABLE_VALUE_COUNT
-        kept_batches = [*kept_batches, batch] if is_small else []
-    values = row_numbers = None
-    if kept_batches:
-        values = np.hstack([batch.values for batch in kept_batches]).tobytes()
-        row_numbers = np.hstack([batch.row_numbers for batch in kept_batches]).tobytes()
-    content_digest = hasher.compute_digest()
-    row_count, profile = profiler.row_count, profiler.create_profile()
-    moments = [profiler.moments[name] for name in job.data.numeric if job.data.standardize]
-    encoded_moments = encode_moments(row_count, moments).tobytes()
+def _count_text_threads(process_count: int) -> int:
+    return TEXT_THREAD_COUNT if process_count == 1 else 1
+
+
+def _scan_file(request: BuildRequest, path: Path, process_count: int) -> Scan:
+    job, signature = request.job, request.file_signature
+    hasher, column_count = _ContentHasher(job, process_count), len(job.data.column_names)
+    scanner = TableScanner(job, path, request.samples_rows, _count_text_threads(process_count))
+    batches = ((cells, scanner.get_hints()) for cells in scanner.reader.read_cells(signature))
+    kept: list[tuple[Floats, Words]] = []
+    for values, summary in map_batches(
+        scanner.summarize_batch, batches, column_count, process_count
+    ):
+        hasher.add_values(values)
+        scanner.add_summary(summary)
+        is_small = scanner.row_count * column_count <= SMALL_TABLE_VALUE_COUNT
+        kept = [*kept, (values.copy(), summary.row_numbers)] if is_small else []
     part_paths = list_table_files(path)
     if len(part_paths) != len(signature):
         raise create_change_error(path)
-    # MessagePack cannot encode the surrogates of a name that is not UTF-8.
-    part_names = [os.fsencode(p.relative_to(path)).decode(errors="replace") for p in part_paths]
-    suspects = profiler.find_suspect_cells(
-        find_holdout_entry(path, part_paths), repeated_rows.find_repetition(part_names)
-    )
-    findings = profile, suspects, sampler.hashes.tobytes()
-    return Scan(
-        row_count,
-        content_digest,
-        encoded_moments,
-        *findings,
-        values,
-        row_numbers,
-        inputs=msgspec.structs.replace(inputs, column_forms=profiler.get_column_forms()),
-        holdout_bitmap=memoryview(selector.create_bitmap() if selector else b""),
-        holdout_profile=selector.create_profile() if selector else None,
-    )
+    scan = scanner.create_scan(hasher.compute_digest(), part_paths)
+    if not kept:
+        return scan
+    all_values, row_numbers = (np.hstack(arrays).tobytes() for arrays in zip(*kept, strict=True))
+    return msgspec.structs.replace(scan, values=all_values, row_numbers=row_numbers)
 
 
 def _write_records(
-    file: BinaryIO, request: BuildRequest, path: Path, statistics: Statistics
+    file: BinaryIO, request: BuildRequest, path: Path, statistics: Statistics, process_count: int
 ) -> None:
-    job, key = request.job, request.cache_key
-    hasher = _ContentHasher(job)
-    row_format = RowFormat(job, key)
-    slice_size = _SLICE_VALUE_COUNT // len(job.data.column_names)
-    file.write(key)
-    row_count = 0
-    for batch in read_values(job, path):
-        hasher.add_batch(batch)
+    job, row_format = request.job, RowFormat(request.job, request.cache_key)
+    hasher, column_count = _ContentHasher(job, process_count), len(job.data.column_names)
+    reader = TableReader(job, path, _count_text_threads(process_count))
+    slice_size = _SLICE_VALUE_COUNT // column_count
+
+    def iterate_batches() -> Iterator[tuple[CellBatch, int]]:
+        first_index = 0
+        for cells in reader.read_cells():
+            yield cells, first_index
+            first_index += len(cells.row_numbers)
+
+    def write_batch(cells: CellBatch, values: Floats, first_index: int) -> None:
+        batch, _ = reader.decode_cells(cells, values)
         for start in range(0, len(batch), slice_size):
             rows = prepare_rows(job, path, batch[start : start + slice_size], statistics)
-            file.write(row_format.encode_records(rows, row_count).data)
-            row_count += len(rows)
+            records = row_format.encode_records(rows, first_index + start)
+            _write_at(file, records.data.cast("B"), row_format.get_offset(first_index + start))
+
+    _write_at(file, memoryview(request.cache_key), 0)
+    for values, _ in map_batches(write_batch, iterate_batches(), column_count, process_count):
+        hasher.add_values(values)
     if hasher.compute_digest() != request.content_digest:
         raise create_change_error(path)
 
 
+def _write_at(file: BinaryIO, content: memoryview, offset: int) -> None:
+    while content:
+        count = os.pwrite(file.fileno(), content, offset)
+        content, offset = content[count:], offset + count
+
+
+def _serve_build_request(request: BuildRequest) -> None:
+    process_count = choose_process_count(Path(request.data_path))
+    pa.set_cpu_count(process_count)
+    build_cache_file(request, process_count)
+
+
 if __name__ == "__main__":
     tune_allocator()
-    serve_request(BuildRequest, build_cache_file)
+    serve_request(BuildRequest, _serve_build_request)

@@ -15,6 +15,7 @@ from typing import BinaryIO
 import msgspec
 import numpy as np
 from blake3 import blake3
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from duotrain.atomic_file import open_replacement
@@ -31,6 +32,7 @@ from duotrain.ring.types import Words
 # Part of every cache key. Increase it when a file's layout or the meaning of a cell changes.
 _FORMAT_VERSION = 7
 _KEY_BYTES = 32
+_SET_FIELD_NAMES = "populated_columns", "column_forms"
 
 
 class Scan(msgspec.Struct, frozen=True):
@@ -46,8 +48,8 @@ class Scan(msgspec.Struct, frozen=True):
     profile: TableProfile
     suspects: SuspectCells
     row_sample: bytes
-    values: bytes | None
-    row_numbers: bytes | None
+    values: bytes | None = None
+    row_numbers: bytes | None = None
     inputs: InputSummary = InputSummary()
     holdout_bitmap: memoryview = memoryview(b"")
     holdout_profile: HoldoutProfile | None = None
@@ -74,7 +76,9 @@ def read_scan(path: Path, key: bytes) -> Scan | None:
 
 
 def write_scan(file: BinaryIO, key: bytes, scan: Scan) -> None:
-    payload = msgspec.msgpack.encode(scan)
+    # A set's order differs between processes.
+    sets = {name: sorted(getattr(scan.inputs, name)) for name in _SET_FIELD_NAMES}
+    payload = msgspec.msgpack.encode(replace(scan, inputs=replace(scan.inputs, **sets)))
     file.writelines([_compute_scan_checksum(key, payload), payload])
 
 

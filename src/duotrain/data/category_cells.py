@@ -9,7 +9,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from duotrain.config.category_folding import fold_text
-from duotrain.config.category_values import TEXT_REMEDY, CategoryError
+from duotrain.config.category_values import CategoryError
 from duotrain.config.job import CategoricalSpec
 from duotrain.data.categories import CategoryEncoder
 from duotrain.data.category_forms import find_rounded_cells
@@ -23,8 +23,6 @@ from duotrain.ring.types import Words
 
 _EXPONENT_BY_TIME_UNIT = {"s": 0, "ms": -3, "us": -6, "ns": -9}
 _ROUNDED_PROBLEM = "is a rounded number; export the column from its source as text or integers"
-# Among more distinct cells, hash collisions are expected, and one more is no reason to refuse.
-_MAX_CODE_COUNT = 1000
 _KEY_ENCODER = CategoryEncoder(CategoricalSpec(buckets=2))
 
 
@@ -93,24 +91,18 @@ def decode_key_texts(
 
 
 class CategoryDecoder:
-    """Decodes one column of one file, batch by batch."""
+    """Decodes one column of one file. What it finds in a batch goes to that batch's `counter`."""
 
-    def __init__(
-        self,
-        spec: CategoricalSpec,
-        date_format: str | None,
-        counter: CategoryCounter | None,
-        is_training: bool,
-    ) -> None:
+    def __init__(self, spec: CategoricalSpec, date_format: str | None) -> None:
         self._spec, self._encoder = spec, CategoryEncoder(spec)
-        self._date_format, self._counter = date_format, counter
-        self._checks_codes = is_training and bool(spec.buckets) and not spec.type
-        self._code_by_digit: dict[str, str] = {}
-        self._merged_code_error: DataError | None = None
-        self._has_other_values = False
+        self._date_format = date_format
 
     def decode_column(
-        self, column: pa.ChunkedArray, location: ColumnLocation, decimal_mark: str | None
+        self,
+        column: pa.ChunkedArray,
+        location: ColumnLocation,
+        decimal_mark: str | None,
+        counter: CategoryCounter | None,
     ) -> Words:
         distinct = find_distinct_cells(column, location)
         rounded_positions = find_rounded_cells(distinct.cells, distinct.stored_type)
@@ -123,15 +115,14 @@ class CategoryDecoder:
                 indexes[position], texts[position] = encode_text(text)
             except CategoryError as error:
                 raise _create_cell_error(distinct, position, location, str(error)) from None
-        self._checks_codes &= len(texts) <= _MAX_CODE_COUNT
-        if self._checks_codes:
-            self._check_merged_codes(distinct, texts, location)
-        if self._counter is not None:
-            self._counter.add_cells(texts.__getitem__, indexes, distinct.positions)
-            self._add_cell_forms(self._counter.cell_forms, raw_texts, texts)
+        if counter is not None:
+            if self._spec.buckets and not self._spec.type:
+                counter.spellings.add_cells(raw_texts, texts, distinct.positions, location)
+            counter.add_cells(texts.__getitem__, indexes, distinct.positions)
+            self._add_cell_forms(counter.cell_forms, raw_texts, texts)
             if rounded_positions and self._spec.buckets:  # A listed column counts unlisted cells.
                 is_rounded = np.isin(distinct.positions, rounded_positions)
-                self._counter.form_counts["rounded"] += int(is_rounded.sum())
+                counter.form_counts["rounded"] += int(is_rounded.sum())
         return indexes[distinct.positions]
 
     def _add_cell_forms(
@@ -168,28 +159,6 @@ class CategoryDecoder:
             if not is_null.all():
                 message = f'is a {stored_type}, but the job has type = "text"; export it as text'
                 raise _create_cell_error(distinct, int(is_null.argmin()), location, message)
-
-    def _check_merged_codes(
-        self, distinct: DistinctCells, canonical_texts: list[str], location: ColumnLocation
-    ) -> None:
-        """Refuse two spellings of one boolean, like T and Y, in a column with other values."""
-        self._has_other_values |= any(text not in ("", "0", "1") for text in canonical_texts)
-        for position, digit in enumerate(canonical_texts):
-            if digit in ("0", "1") and self._merged_code_error is None:
-                word = fold_text(str(distinct.cells[position]))
-                code = word if word.isalpha() else digit
-                if code in ("true", "false"):
-                    continue
-                if (other_code := self._code_by_digit.setdefault(digit, code)) != code:
-                    message = (
-                        f"and {other_code!r} are one category as booleans, but the column has "
-                        f"other values too; use one spelling, or {TEXT_REMEDY} if they are codes"
-                    )
-                    self._merged_code_error = _create_cell_error(
-                        distinct, position, location, message
-                    )
-        if self._merged_code_error and self._has_other_values:
-            raise self._merged_code_error
 
 
 def _convert_to_texts(distinct: DistinctCells) -> list[str]:

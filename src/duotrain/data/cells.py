@@ -34,6 +34,7 @@ class CellBatch:
     row_numbers: Words
     decimal_mark: str | None = "."
     part_index: int = 0
+    is_first: bool = False
 
 
 def fold_name(name: str) -> str:

@@ -20,6 +20,7 @@ from duotrain.data.csv_rows import (
     iterate_rows,
 )
 from duotrain.data.features import ColumnLocation
+from duotrain.data.ordered_map import map_in_threads
 
 _BATCH_ROW_COUNT = 256
 _TRAILING_TEXT_MESSAGE = (
@@ -33,7 +34,7 @@ def check_quoting(
 ) -> None:
     """Raise DataError at the first row whose quotes lose text of a declared cell, or lose rows."""
     blocks = (block for block in iterate_line_blocks(path, header) if b'"' in block)
-    if not any(_find_irregular_texts([block], header) for block in blocks):
+    if not any(map_in_threads(lambda block: _find_irregular_texts([block], header), blocks)):
         return
     cell_pattern = _compile_cell_pattern(header)
     for row_number, lines in _iterate_irregular_rows(path, header):

@@ -88,7 +88,8 @@ def read_csv_cells(
     # Arrow returns the same nulls for a blank line as for a row of empty cells.
     rows = enumerate(iterate_rows(path, header), header.row_number + 1)
     exact_rows = iterate_exact_rows(path, header)
-    for table, row_numbers in RowParser(path, header, number_names).read_tables(batch_row_count):
+    for parsed in RowParser(path, header, number_names).read_tables(batch_row_count):
+        table, row_numbers, marked_indexes = parsed
         is_skipped = _find_empty_rows(table)
         if keeps_null_rows:
             for index in np.flatnonzero(is_skipped):
@@ -96,10 +97,13 @@ def read_csv_cells(
                 is_skipped[index] = len(header.names) > 1 and next(
                     lines == ["\n"] for number, lines in rows if number == row_numbers[index]
                 )
-        table = restore_line_feeds(table.select(indexes), row_numbers, exact_rows)
+        table = restore_line_feeds(table.select(indexes), parsed, exact_rows)
         if is_skipped.any():
             table, row_numbers = table.filter(~is_skipped), row_numbers[~is_skipped]
-        columns = [unquote_column(table[str(index)], index, row_numbers) for index in indexes]
+        columns = [
+            unquote_column(cells, index, row_numbers) if index in marked_indexes else cells
+            for index, cells in zip(indexes, table.columns, strict=True)
+        ]
         yield CellBatch(columns, row_numbers, decimal_mark)
     check_quoting(path, header, indexes, number_names)
 
@@ -160,7 +164,7 @@ def _find_decimal_mark(path: Path, header: Header, number_names: dict[int, str])
     is_comma_separated = header.delimiter == ","
     has_quotes = cache(lambda: any(b'"' in block for block in iterate_line_blocks(path, header)))
     ambiguity = None
-    for table, row_numbers in RowParser(path, header, number_names).read_tables(1):
+    for table, row_numbers, _ in RowParser(path, header, number_names).read_tables(1):
         marks = []
         for index, name in number_names.items():
             if not may_contain(table.column(index), b".,"):

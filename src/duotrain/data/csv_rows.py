@@ -8,7 +8,7 @@ from collections.abc import Callable, Collection, Iterator
 from dataclasses import dataclass
 from itertools import islice, tee
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 import pyarrow as pa
@@ -19,6 +19,7 @@ from duotrain.data.cells import is_number_text
 from duotrain.data.features import ColumnLocation
 from duotrain.data.file_opening import open_data_file
 from duotrain.data.files import CODEC_BY_SUFFIX, TableSignature
+from duotrain.data.ordered_map import map_in_threads
 from duotrain.errors import DataError
 from duotrain.ring.types import Words
 
@@ -43,6 +44,19 @@ class Header:
     file_signature: TableSignature | None = None
 
 
+class ParsedRows(NamedTuple):
+    """Only a column in `marked_indexes` can have a quote or a line ending in a cell."""
+
+    table: pa.Table
+    row_numbers: Words
+    marked_indexes: set[int]
+
+
+class _Block(NamedTuple):
+    rows: pa.RecordBatch
+    marked_indexes: set[int]
+
+
 def open_text(path: Path, signature: TableSignature | None) -> io.TextIOWrapper:
     return io.TextIOWrapper(_open_bytes(path, signature), encoding="utf-8-sig", errors="replace")
 
@@ -56,6 +70,11 @@ def may_contain(column: pa.ChunkedArray, characters: bytes) -> bool:
     """Search a binary column's buffers, which is much faster than matching each cell."""
     contents = (bytes(chunk.buffers()[2] or b"") for chunk in column.chunks)
     return any(character in content for content in contents for character in characters)
+
+
+def _mark_columns(rows: pa.RecordBatch) -> _Block:
+    columns = (pa.chunked_array([column]) for column in rows.columns)
+    return _Block(rows, {i for i, column in enumerate(columns) if may_contain(column, b'"\r\n')})
 
 
 def iterate_line_blocks(path: Path, header: Header) -> Iterator[bytes]:
@@ -90,18 +109,18 @@ def iterate_exact_rows(path: Path, header: Header) -> Iterator[tuple[int, list[s
 
 
 def restore_line_feeds(
-    table: pa.Table, row_numbers: Words, exact_rows: Iterator[tuple[int, list[str]]]
+    table: pa.Table, rows: ParsedRows, exact_rows: Iterator[tuple[int, list[str]]]
 ) -> pa.Table:
-    """Take the cells with a CR from `exact_rows`. Column names are indexes in the header.
+    """Take the cells with a CR from `exact_rows`. `table` has some columns of `rows`.
 
     Arrow drops the LF of a CRLF that spans two of its blocks, even inside quotes.
     """
     columns = {
         name: table[name].to_pylist()
         for name in table.column_names
-        if may_contain(table[name], b"\r")
+        if int(name) in rows.marked_indexes and may_contain(table[name], b"\r")
     }
-    for index, row_number in enumerate(row_numbers.tolist() if columns else ()):
+    for index, row_number in enumerate(rows.row_numbers.tolist() if columns else ()):
         if names := [name for name, cells in columns.items() if b"\r" in (cells[index] or b"")]:
             row = next(row for number, row in exact_rows if number == row_number)
             for name in names:
@@ -145,63 +164,131 @@ class RowParser:
         self._number_indexes = number_indexes
         self._skipped_numbers: list[int] = []
         self._error: DataError | None = None
+        self._names = [str(index) for index in range(len(header.names))]
+        self._convert_options = arrow_csv.ConvertOptions(
+            column_types=dict.fromkeys(self._names, pa.binary()),
+            null_values=[""],
+            strings_can_be_null=True,
+        )
 
-    def read_tables(self, batch_row_count: int) -> Iterator[tuple[pa.Table, Words]]:
+    def read_tables(self, batch_row_count: int) -> Iterator[ParsedRows]:
+        """Column names are indexes in the header."""
         next_number = self._header.row_number + 1
-        for table in self._read_blocks(batch_row_count):
+        for blocks in self._group_blocks(batch_row_count):
+            table = pa.Table.from_batches([block.rows for block in blocks])
             skipped = np.array(self._skipped_numbers[:], dtype=np.int64)
             numbers = np.arange(next_number, next_number + len(table) + len(skipped))
             numbers = numbers[~np.isin(numbers, skipped)][: len(table)]
             next_number = int(numbers[-1]) + 1
             del self._skipped_numbers[: np.count_nonzero(skipped < next_number)]
-            self._check_multiline_cells(table, numbers)
-            yield table, numbers
+            marked_indexes = {index for block in blocks for index in block.marked_indexes}
+            self._check_multiline_cells(rows := ParsedRows(table, numbers, marked_indexes))
+            yield rows
 
-    def _read_blocks(self, batch_row_count: int) -> Iterator[pa.Table]:
-        names = [str(index) for index in range(len(self._header.names))]
+    def _group_blocks(self, batch_row_count: int) -> Iterator[list[_Block]]:
+        blocks: list[_Block] = []
+        row_count = 0
+        for block in self._parse_blocks():
+            blocks.append(block)
+            row_count += len(block.rows)
+            if row_count >= batch_row_count or (row_count and len(blocks) >= 32):
+                yield blocks
+                blocks, row_count = [], 0
+        if row_count:
+            yield blocks
+
+    def _parse_blocks(self) -> Iterator[_Block]:
+        """Parse blocks of lines concurrently, until one is not a sequence of valid rows.
+
+        The sequential parser then repeats the earlier rows, so that it alone reports errors.
+        """
+        parsed_count = 0
+        for block in map_in_threads(self._parse_lines, self._split_lines()):
+            if block is None:
+                break
+            parsed_count += len(block.rows)
+            yield block
+        else:
+            return
+        for rows in self._parse_sequentially():
+            if len(rows) > parsed_count:
+                yield _mark_columns(rows.slice(parsed_count))
+            parsed_count = max(0, parsed_count - len(rows))
+
+    def _split_lines(self) -> Iterator[tuple[bytes, int] | None]:
+        """Yield texts of whole lines and a blank one, each with the number of lines to skip.
+
+        A later text starts with a line feed, because Arrow would remove a byte order mark.
+        """
+        rest, skipped_count = b"", self._header.line_count
+        with _open_bytes(self._path, self._header.file_signature) as file:
+            while block := file.read(_BLOCK_BYTES):
+                if not (end := block.rfind(b"\n") + 1):
+                    yield None
+                    return
+                yield b"".join([rest, memoryview(block)[:end], b"\n"]), skipped_count
+                rest, skipped_count = b"\n" + block[end:], 1
+        if rest != b"\n":
+            yield rest + b"\n\n", skipped_count
+
+    def _parse_lines(self, lines: tuple[bytes, int] | None) -> _Block | None:
+        """Return None if a row is invalid, or if the blank line at the end is inside quotes."""
+        if lines is None:
+            return None
+        text, skipped_count = lines
+        options = self._create_options(len(text) + 1, skipped_count, None)
+        try:
+            blocks = arrow_csv.read_csv(pa.BufferReader(text), *options).to_batches()
+        except pa.ArrowInvalid:
+            return None
+        if len(blocks) != 1:
+            return None
+        if b'"' not in text:
+            return _Block(blocks[0][:-1], set())
+        is_closed = not any(column[-1].is_valid for column in blocks[0].columns)
+        return _mark_columns(blocks[0][:-1]) if is_closed else None
+
+    def _create_options(
+        self,
+        block_bytes: int,
+        skipped_count: int,
+        handle_invalid_row: Callable[[arrow_csv.InvalidRow], str] | None,
+    ) -> tuple[arrow_csv.ReadOptions, arrow_csv.ParseOptions, arrow_csv.ConvertOptions]:
         read_options = arrow_csv.ReadOptions(
             # Arrow reports the number of an invalid row only without threads.
             use_threads=False,
-            block_size=_BLOCK_BYTES,
-            skip_rows=self._header.line_count,
-            column_names=names,
+            block_size=block_bytes,
+            skip_rows=skipped_count,
+            column_names=self._names,
         )
         parse_options = arrow_csv.ParseOptions(
             delimiter=self._header.delimiter,
             newlines_in_values=True,
             ignore_empty_lines=False,
-            invalid_row_handler=self._handle_invalid_row,
+            invalid_row_handler=handle_invalid_row,
         )
-        convert_options = arrow_csv.ConvertOptions(
-            column_types=dict.fromkeys(names, pa.binary()),
-            null_values=[""],
-            strings_can_be_null=True,
+        return read_options, parse_options, self._convert_options
+
+    def _parse_sequentially(self) -> Iterator[pa.RecordBatch]:
+        options = self._create_options(
+            _BLOCK_BYTES, self._header.line_count, self._handle_invalid_row
         )
         if not isinstance(sys.unraisablehook, _DecodingErrorFilter):
             sys.unraisablehook = _DecodingErrorFilter(sys.unraisablehook)
-        blocks: list[pa.RecordBatch] = []
-        row_count = 0
         try:
             source = _open_bytes(self._path, self._header.file_signature)
-            with arrow_csv.open_csv(source, read_options, parse_options, convert_options) as reader:
-                for block in reader:
-                    blocks.append(block)
-                    row_count += len(block)
-                    if row_count >= batch_row_count or (row_count and len(blocks) >= 32):
-                        yield pa.Table.from_batches(blocks)
-                        blocks, row_count = [], 0
+            with arrow_csv.open_csv(source, *options) as reader:
+                yield from reader
         except pa.ArrowInvalid as error:
             cause = str(error).splitlines()[0][:120]
             if self._error is None and (match := _CELL_COUNT_ERROR.search(cause)):
-                counts = len(names), int(match[2])
+                counts = len(self._names), int(match[2])
                 self._handle_invalid_row(arrow_csv.InvalidRow(*counts, int(match[1]), cause))
             cause = "a row is longer than 2 MiB" if "straddl" in cause else cause
             raise self._error or DataError(
                 f"{self._path}: invalid CSV ({cause}); "
                 "close every quote, keep each row below 2 MiB and save the file as UTF-8"
             ) from None
-        if row_count:
-            yield pa.Table.from_batches(blocks)
 
     def _handle_invalid_row(self, row: arrow_csv.InvalidRow) -> str:
         row_number = row.number - self._header.line_count + self._header.row_number
@@ -220,10 +307,11 @@ class RowParser:
         )
         return "error"
 
-    def _check_multiline_cells(self, table: pa.Table, row_numbers: Words) -> None:
+    def _check_multiline_cells(self, parsed: ParsedRows) -> None:
         """Two unescaped quotes in one column make one valid cell of all the rows between them."""
-        for index, column in enumerate(table.columns):
-            if not may_contain(column, b"\r\n"):
+        table, row_numbers, marked_indexes = parsed
+        for index in sorted(marked_indexes):
+            if not may_contain(column := table.column(index), b"\r\n"):
                 continue
             is_multiline = pc.match_substring_regex(column, "[\r\n]").fill_null(False)
             rows = np.flatnonzero(is_multiline.to_numpy())

@@ -1,5 +1,7 @@
 """Finds the few values, such as codes for "missing", that dominate a column's variance."""
 
+import math
+
 import numpy as np
 
 from duotrain.data.profile import ExtremeValues
@@ -12,24 +14,46 @@ _MIN_GAP_RATIO = 3
 _MIN_COPY_COUNT = 5
 _CERTAIN_CODE_STD_RATIO_LIMIT = 4
 
+TailLimits = tuple[float, float]
+"""The `limit` of a column's low and high tail."""
+NO_TAIL_LIMITS = math.inf, math.inf
+
 
 class _TailCounter:
-    """The smallest distinct values of `sign` times a column, with their counts."""
+    """The smallest distinct values of `sign` times a column, with their counts.
 
-    def __init__(self, sign: int) -> None:
-        self._sign = sign
-        self.values: Floats = np.empty(0)
-        self.counts: Words = np.empty(0, np.int64)
+    No value above `limit` can be among them.
+    """
+
+    def __init__(self, sign: int, limit: float) -> None:
+        self._sign, self.limit = sign, limit
+        self._count_by_value: dict[float, int] = {}  # In ascending order.
+
+    @property
+    def values(self) -> Floats:
+        return np.array(list(self._count_by_value), np.float64)
+
+    @property
+    def counts(self) -> Words:
+        return np.array(list(self._count_by_value.values()), np.int64)
 
     def add_values(self, values: Floats) -> None:
-        limit = self.values[-1] if len(self.values) > _MAX_CODE_COUNT else np.inf
-        values = values[values <= limit if self._sign > 0 else values >= -limit]
+        values = values[values <= self.limit if self._sign > 0 else values >= -self.limit]
         if len(values):
             values, counts = np.unique(self._sign * values, return_counts=True)
             kept = slice(_MAX_CODE_COUNT + 1)
-            values, groups = np.unique(np.append(self.values, values[kept]), return_inverse=True)
-            totals = np.bincount(groups, np.append(self.counts, counts[kept]))
-            self.values, self.counts = values[kept], totals[kept].astype(np.int64)
+            self._add_counts(dict(zip(values[kept].tolist(), counts[kept].tolist(), strict=True)))
+
+    def add_counter(self, other: "_TailCounter") -> None:
+        if other._count_by_value:
+            self._add_counts(other._count_by_value)
+
+    def _add_counts(self, added: dict[float, int]) -> None:
+        counts = self._count_by_value
+        values = sorted(counts.keys() | added.keys())[: _MAX_CODE_COUNT + 1]
+        self._count_by_value = {each: counts.get(each, 0) + added.get(each, 0) for each in values}
+        if len(values) > _MAX_CODE_COUNT:
+            self.limit = values[-1]
 
     def count_code_indications(self, rest_ranges: Floats, std: float) -> Words:
         """Return 0 to 2 for the first i values, where row i of `rest_ranges` is without them.
@@ -49,8 +73,15 @@ class _TailCounter:
 
 
 class ExtremeValueFinder:
-    def __init__(self) -> None:
-        self._low, self._high = _TailCounter(1), _TailCounter(-1)
+    def __init__(self, limits: TailLimits) -> None:
+        self._low, self._high = _TailCounter(1, limits[0]), _TailCounter(-1, limits[1])
+
+    def get_limits(self) -> TailLimits:
+        return self._low.limit, self._high.limit
+
+    def add_finder(self, other: "ExtremeValueFinder") -> None:
+        self._low.add_counter(other._low)
+        self._high.add_counter(other._high)
 
     def add_values(self, values: Floats) -> None:
         self._low.add_values(values)

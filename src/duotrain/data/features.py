@@ -64,9 +64,13 @@ class ColumnLocation:
             raise self.create_error(index, describe(index))
 
 
-def transform_numbers(job: Job, values: Floats, location: ColumnLocation) -> Floats:
+def transform_numbers(job: Job, values: Floats, location: ColumnLocation, output: Floats) -> None:
     """Apply log1p if the job asks for it, and give null and zero one bit pattern each."""
     needs_log1p = location.name in job.data.log1p
+    np.add(values, 0.0, out=output)
+    # Both comparisons fail if the column has a null.
+    if not needs_log1p and output.min() >= -RAW_VALUE_LIMIT and output.max() <= RAW_VALUE_LIMIT:
+        return
     magnitudes = np.abs(values)
     location.refuse_cells(
         np.isinf(values) if needs_log1p else magnitudes > RAW_VALUE_LIMIT,
@@ -77,9 +81,9 @@ def transform_numbers(job: Job, values: Floats, location: ColumnLocation) -> Flo
             "correct it or add the column to data.log1p"
         ),
     )
-    result = (np.copysign(exact_math.log1p(magnitudes), values) if needs_log1p else values) + 0.0
-    result[np.isnan(result)] = np.nan
-    return result
+    if needs_log1p:
+        np.add(np.copysign(exact_math.log1p(magnitudes), values), 0.0, out=output)
+    output[np.isnan(output)] = np.nan
 
 
 def check_labels(job: Job, labels: Floats, location: ColumnLocation) -> None:

@@ -1,5 +1,7 @@
 """Selects a table's held-out rows during its scan, each by its own cells alone."""
 
+from typing import NamedTuple
+
 import numpy as np
 from numpy.typing import NDArray
 
@@ -10,6 +12,12 @@ from duotrain.data.split_hashes import NULL_KEY_HASH, Hashes, encode_input, hash
 from duotrain.ring.types import Floats
 
 
+class BatchSplit(NamedTuple):
+    is_held_out: NDArray[np.bool_]
+    hashes: Hashes
+    null_key_count: int
+
+
 class HoldoutSelector:
     """A row's key is its `data.split_key` cell, or its inputs if that is unset or null."""
 
@@ -17,24 +25,26 @@ class HoldoutSelector:
         self._threshold = int(spec.validation_fraction * 2**64)  # NumPy compares with 2**64 too.
         self._bitmap = bytearray()
         self._unpacked_flags: NDArray[np.bool_] = np.empty(0, np.bool_)
-        self.batch_flags: NDArray[np.bool_] = np.empty(0, np.bool_)
-        """Whether each row of the last `add_rows` is held out."""
         self._null_key_count = 0
         self._distinct_hashes: Hashes = np.empty(0, np.uint64)
 
-    def add_rows(self, inputs: dict[str, Floats], key_hashes: Hashes | None) -> None:
+    def split_rows(self, inputs: dict[str, Floats], key_hashes: Hashes | None) -> BatchSplit:
         """`inputs` has each input column's numbers before log1p, or its category indexes."""
-        hashes = key_hashes
+        hashes, null_key_count = key_hashes, 0
         if hashes is None or NULL_KEY_HASH in hashes:
             hashes = hash_inputs([encode_input(inputs[name]) for name in sorted(inputs)])
         if key_hashes is not None:
             is_null = key_hashes == NULL_KEY_HASH
-            self._null_key_count += int(np.count_nonzero(is_null))
+            null_key_count = int(np.count_nonzero(is_null))
             hashes = np.where(is_null, hashes, key_hashes)
+        return BatchSplit(hashes < self._threshold, hashes, null_key_count)
+
+    def add_split(self, split: BatchSplit) -> None:
+        """Add the next batch."""
+        self._null_key_count += split.null_key_count
         if len(self._distinct_hashes) <= MAX_COUNTED_KEY_COUNT:
-            self._distinct_hashes = np.union1d(self._distinct_hashes, hashes)
-        self.batch_flags = hashes < self._threshold
-        flags = np.concatenate([self._unpacked_flags, self.batch_flags])
+            self._distinct_hashes = np.union1d(self._distinct_hashes, split.hashes)
+        flags = np.concatenate([self._unpacked_flags, split.is_held_out])
         flags, self._unpacked_flags = np.split(flags, [len(flags) // 8 * 8])
         self._bitmap += _pack_flags(flags)
 

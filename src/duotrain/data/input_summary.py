@@ -1,10 +1,16 @@
 """What a table adds to the setup sum besides its moments."""
 
+import operator
+
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from duotrain.compatibility.row_fingerprints import count_fingerprints, extend_row_hash
+from duotrain.compatibility.row_fingerprints import (
+    count_fingerprints,
+    extend_row_hash,
+    join_row_hashes,
+)
 from duotrain.config.job import Job
 from duotrain.data.date_counts import ColumnForm
 from duotrain.data.weight_totals import WeightTotals
@@ -39,7 +45,7 @@ class InputSummary(msgspec.Struct, frozen=True):
         )
         row_hash = 0
         if count_fingerprints(job):
-            inputs = values[_list_hashed_columns(job)]
+            inputs = [values[index] for index in _list_hashed_columns(job)]
             row_hash = extend_row_hash(self.row_hash, self.row_count, inputs)
         totals = self.weight_totals
         if job.data.weight:
@@ -48,6 +54,15 @@ class InputSummary(msgspec.Struct, frozen=True):
                 job, weights if is_held_out is None else weights[~is_held_out]
             )
         return InputSummary(populated_columns, row_hash, self.row_count + values.shape[1], totals)
+
+    def add_summary(self, later: "InputSummary") -> "InputSummary":
+        """Return the summary after the rows of `later`."""
+        return InputSummary(
+            self.populated_columns | later.populated_columns,
+            join_row_hashes(self.row_hash, self.row_count, later.row_hash),
+            self.row_count + later.row_count,
+            WeightTotals(*map(operator.add, self.weight_totals, later.weight_totals)),
+        )
 
 
 def _list_hashed_columns(job: Job) -> list[int]:

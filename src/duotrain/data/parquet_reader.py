@@ -152,7 +152,7 @@ def _read_columns(
             return column
 
         row_count = 0
-        for batch in file.iter_batches(batch_row_count, columns=stored_names, use_threads=False):
+        for batch in file.iter_batches(batch_row_count, columns=stored_names):
             row_count += len(batch)
             yield [get_column(batch, name) for name in found_names]
         # Some writers leave the file's count at 0, so a larger `row_count` is no damage.

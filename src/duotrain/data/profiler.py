@@ -1,13 +1,14 @@
 """Accumulates a file's profile during its scan. Only the process that reads files imports this."""
 
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 
 import numpy as np
 
 from duotrain.config.job import CategoricalSpec, Job, MseSpec
 from duotrain.data.date_counts import CellForm, ColumnForm
-from duotrain.data.extreme_values import ExtremeValueFinder
+from duotrain.data.extreme_values import NO_TAIL_LIMITS, ExtremeValueFinder, TailLimits
+from duotrain.data.merged_codes import CodeSpellings
 from duotrain.data.profile import (
     CategoryProfile,
     RepeatedPart,
@@ -33,6 +34,7 @@ class CategoryCounter:
     def __init__(self, spec: CategoricalSpec) -> None:
         self.form_counts: Counter[SuspectForm] = Counter()
         self.cell_forms: set[CellForm] = set()
+        self.spellings = CodeSpellings()
         self._is_listed = spec.values is not None
         self._null_index = spec.category_count - 1 if self._is_listed else 0
         self._null_count = self._null_index_count = 0
@@ -50,6 +52,16 @@ class CategoryCounter:
         for position in candidates[:_CANDIDATE_COUNT].tolist():
             if counts[position]:
                 self._counts[get_text(position)] += int(counts[position])
+
+    def add_counter(self, later: "CategoryCounter") -> None:
+        """Add the counter of the next batch. This raises the DataError of `CodeSpellings`."""
+        self.spellings.add_spellings(later.spellings)
+        self.form_counts.update(later.form_counts)
+        if "other" not in self.cell_forms:
+            self.cell_forms |= later.cell_forms
+        self._null_count += later._null_count
+        self._null_index_count += later._null_index_count
+        self._counts.update(later._counts)
         if len(self._counts) > 2 * _MAX_TRACKED_COUNT:
             self._counts = Counter(dict(self._counts.most_common(_MAX_TRACKED_COUNT)))
 
@@ -64,9 +76,12 @@ class CategoryCounter:
 
 
 class TableProfiler:
-    """The reader fills `category_counters`, and `add_column` everything else."""
+    """In a batch's profiler, the reader fills `category_counters`, and `add_column` the rest.
 
-    def __init__(self, job: Job) -> None:
+    `tail_limits` is from the table's profiler, which adds up those of the batches.
+    """
+
+    def __init__(self, job: Job, tail_limits: Mapping[str, TailLimits] | None = None) -> None:
         self.row_count = 0
         self.moments = {name: ColumnMoments() for name in job.data.numeric}
         self.category_counters = {
@@ -77,7 +92,23 @@ class TableProfiler:
         if isinstance(job.model.loss, MseSpec):
             self.moments[job.data.label], class_count = ColumnMoments(), 0
         self._label_counts = np.zeros(class_count, np.int64)
-        self._extreme_finders = {name: ExtremeValueFinder() for name in self.moments}
+        self._extreme_finders = {
+            name: ExtremeValueFinder(tail_limits[name] if tail_limits else NO_TAIL_LIMITS)
+            for name in self.moments
+        }
+
+    def get_tail_limits(self) -> dict[str, TailLimits]:
+        return {name: finder.get_limits() for name, finder in self._extreme_finders.items()}
+
+    def add_profiler(self, later: "TableProfiler") -> None:
+        """Add the profiler of the next batch."""
+        self.row_count += later.row_count
+        self._label_counts += later._label_counts
+        for name, moments in self.moments.items():
+            moments.add_moments(later.moments[name])
+            self._extreme_finders[name].add_finder(later._extreme_finders[name])
+        for name, counter in self.category_counters.items():
+            counter.add_counter(later.category_counters[name])
 
     def add_column(self, name: str, values: Floats) -> None:
         """Add one column of a ValueBatch."""

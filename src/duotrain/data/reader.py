@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from functools import partial
+from dataclasses import replace
 from pathlib import Path
 
 import numpy as np
@@ -28,95 +28,125 @@ from duotrain.data.files import (
     is_csv_file,
     is_parquet_table,
 )
-from duotrain.data.holdout_selector import HoldoutSelector
 from duotrain.data.parquet_reader import read_parquet_cells
-from duotrain.data.profiler import TableProfiler
+from duotrain.data.profiler import CategoryCounter
 from duotrain.data.split_hashes import Hashes, check_key_dates, hash_keys
 from duotrain.errors import DataError
 from duotrain.ring.types import Floats
 
-_BATCH_VALUE_COUNT = 2**21
+_BATCH_VALUE_COUNT = 2 ** int(__import__("os").environ.get("XB", 20))
 _MAX_BATCH_ROW_COUNT = 2**16
-_TEXT_THREAD_COUNT = 4
+TEXT_THREAD_COUNT = 4
 
 
 def read_values(
-    job: Job,
-    path: Path,
-    *,
-    has_labels: bool = True,
-    profiler: TableProfiler | None = None,
-    selector: HoldoutSelector | None = None,
-    signature: TableSignature | None = None,
-    raw_names: Sequence[str] = (),
+    job: Job, path: Path, *, has_labels: bool = True, raw_names: Sequence[str] = ()
 ) -> Iterator[ValueBatch]:
-    """Yield non-empty batches of checked values. Without `has_labels`, labels and weights are 0.
+    """Yield non-empty batches of checked values. `TableReader` describes the options."""
+    reader = TableReader(job, path, TEXT_THREAD_COUNT, has_labels=has_labels, raw_names=raw_names)
+    for cells in reader.read_cells():
+        values = np.zeros((len(job.data.column_names), len(cells.row_numbers)))
+        yield reader.decode_cells(cells, values)[0]
 
-    With a `signature`, each file that is opened must match it. A `selector` receives every row.
-    The columns `raw_names` are also returned as the file stores them.
+
+class TableReader:
+    """Reads batches in order. Decoding one depends on no other, so any process can do it.
+
+    Without `has_labels`, labels and weights are not read. The columns `raw_names` are also returned
+    as the file stores them. `thread_count` threads decode the columns of a CSV file.
     """
-    names = job.data.column_names if has_labels else job.data.input_names
-    decoders = _create_category_decoders(job, path, profiler, has_labels)
-    key_name = _match_name(job.data.split_key, names) if selector and job.data.split_key else None
-    key_date_format = read_date_formats(job, path).get(key_name) if key_name else None
-    raw_names = [_match_name(name, names) for name in raw_names]
-    read_names = tuple(dict.fromkeys([*names, *([key_name] if key_name else []), *raw_names]))
-    raw_numbers: dict[str, Floats] = {}
 
-    def hash_key_column(cells: CellBatch, name: str) -> Hashes:
-        column = cells.columns[read_names.index(name)]
-        location = ColumnLocation(path, name, cells.row_numbers)
-        if not row_count and not key_date_format:
-            check_key_dates(column, location)
-        return hash_keys(column, location, cells.decimal_mark, key_date_format)
+    def __init__(
+        self,
+        job: Job,
+        path: Path,
+        thread_count: int,
+        *,
+        has_labels: bool = True,
+        reads_split_key: bool = False,
+        raw_names: Sequence[str] = (),
+    ) -> None:
+        self._job, self._path, self._has_labels = job, path, has_labels
+        self._names = names = job.data.column_names if has_labels else job.data.input_names
+        self._date_formats = read_date_formats(job, path)
+        self._decoders = _create_category_decoders(job, self._date_formats, has_labels)
+        key = job.data.split_key if reads_split_key else None
+        self._key_name = _match_name(key, names) if key else None
+        self._raw_names = [_match_name(name, names) for name in raw_names]
+        key_names = [self._key_name] if self._key_name else []
+        self._read_names = tuple(dict.fromkeys([*names, *key_names, *self._raw_names]))
+        self._is_text = is_csv_file(path)
+        # Parsing text releases the GIL for long enough to gain from threads. Converting binary
+        # columns does not: see journal/data-loading.md.
+        has_threads = self._is_text and thread_count > 1
+        self._pool = ThreadPoolExecutor(thread_count) if has_threads else None
 
-    def decode_column(cells: CellBatch, batch: ValueBatch, index: int) -> None:
-        name, column = names[index], cells.columns[index]
-        location = ColumnLocation(path, name, cells.row_numbers)
-        if name in decoders:
-            batch.values[index] = decoders[name].decode_column(column, location, cells.decimal_mark)
-        elif name == job.data.label:
-            labels = decode_numbers(column, cells.decimal_mark, location, is_label=True)
-            batch.values[index] = labels + 0.0
-            check_labels(job, batch.values[index], location)
-        elif name == job.data.weight:
-            weights = decode_numbers(column, cells.decimal_mark, location)
-            batch.values[index] = transform_row_weights(job, weights, location)
-        else:
-            numbers = decode_numbers(column, cells.decimal_mark, location)
-            batch.values[index] = transform_numbers(job, numbers, location)
-            if name in job.data.log1p:
-                raw_numbers[name] = numbers
-
-    def get_raw_column(cells: CellBatch, name: str) -> pa.ChunkedArray:
-        column = cells.columns[read_names.index(name)]
-        try:
-            return column.cast(pa.string()) if is_text else column
-        except pa.ArrowInvalid:
-            raise DataError(f"{path}: column {name!r} is not UTF-8; save it as UTF-8") from None
-
-    # Parsing text releases the GIL for long enough to gain from threads. Converting binary
-    # columns does not: see journal/data-loading.md.
-    is_text = is_csv_file(path)
-    row_count = 0
-    with ThreadPoolExecutor(_TEXT_THREAD_COUNT) as pool:
-        for cells in _prefetch_cells(
-            _read_cells(job, path, read_names, signature, has_labels), pool
-        ):
+    def read_cells(self, signature: TableSignature | None = None) -> Iterator[CellBatch]:
+        """Yield non-empty batches. With a `signature`, each file that is opened must match it."""
+        batches = _read_cells(self._job, self._path, self._read_names, signature, self._has_labels)
+        is_first = True
+        for cells in _prefetch_cells(batches):
             if len(cells.row_numbers):
-                values = np.zeros((len(job.data.column_names), len(cells.row_numbers)))
-                raw_columns = [get_raw_column(cells, name) for name in raw_names]
-                batch = ValueBatch(values, cells.row_numbers, cells.part_index, raw_columns)
-                decode, indexes = partial(decode_column, cells, batch), range(len(names))
-                list(pool.map(decode, indexes) if is_text else map(decode, indexes))
-                if selector is not None:
-                    inputs = dict(zip(job.data.input_names, values, strict=False)) | raw_numbers
-                    key_hashes = hash_key_column(cells, key_name) if key_name else None
-                    selector.add_rows(inputs, key_hashes)
-                row_count += len(batch)
-                yield batch
-    if row_count == 0:
-        raise DataError(f"{path}: the file has no rows; add at least one row or remove the file")
+                yield replace(cells, is_first=is_first)
+                is_first = False
+        if is_first:
+            raise DataError(
+                f"{self._path}: the file has no rows; add at least one row or remove the file"
+            )
+
+    def decode_cells(
+        self,
+        cells: CellBatch,
+        values: Floats,
+        counters: Mapping[str, CategoryCounter] | None = None,
+    ) -> tuple[ValueBatch, dict[str, Floats]]:
+        """Fill `values`. Return their batch, and the columns of `data.log1p` before log1p."""
+        job, raw_numbers = self._job, {}
+
+        def decode_column(index: int) -> None:
+            name, column, mark = self._names[index], cells.columns[index], cells.decimal_mark
+            location = ColumnLocation(self._path, name, cells.row_numbers)
+            if decoder := self._decoders.get(name):
+                counter = counters[name] if counters else None
+                values[index] = decoder.decode_column(column, location, mark, counter)
+            elif name == job.data.label:
+                values[index] = decode_numbers(column, mark, location, is_label=True) + 0.0
+                check_labels(job, values[index], location)
+            elif name == job.data.weight:
+                weights = decode_numbers(column, mark, location)
+                values[index] = transform_row_weights(job, weights, location)
+            else:
+                numbers = decode_numbers(column, mark, location)
+                transform_numbers(job, numbers, location, values[index])
+                if name in job.data.log1p:
+                    raw_numbers[name] = numbers
+
+        raw_columns = [self._get_raw_column(cells, name) for name in self._raw_names]
+        map_columns = self._pool.map if self._pool else map
+        list(map_columns(decode_column, range(len(self._names))))
+        return ValueBatch(values, cells.row_numbers, cells.part_index, raw_columns), raw_numbers
+
+    def hash_split_keys(self, cells: CellBatch) -> Hashes | None:
+        """Return None unless the job has `data.split_key` and `reads_split_key` is set."""
+        if (name := self._key_name) is None:
+            return None
+        column, date_format = (
+            cells.columns[self._read_names.index(name)],
+            self._date_formats.get(name),
+        )
+        location = ColumnLocation(self._path, name, cells.row_numbers)
+        if cells.is_first and not date_format:
+            check_key_dates(column, location)
+        return hash_keys(column, location, cells.decimal_mark, date_format)
+
+    def _get_raw_column(self, cells: CellBatch, name: str) -> pa.ChunkedArray:
+        column = cells.columns[self._read_names.index(name)]
+        try:
+            return column.cast(pa.string()) if self._is_text else column
+        except pa.ArrowInvalid:
+            raise DataError(
+                f"{self._path}: column {name!r} is not UTF-8; save it as UTF-8"
+            ) from None
 
 
 def _match_name(key: str, names: Sequence[str]) -> str:
@@ -127,28 +157,23 @@ def _match_name(key: str, names: Sequence[str]) -> str:
 
 
 def _create_category_decoders(
-    job: Job, path: Path, profiler: TableProfiler | None, is_training: bool
+    job: Job, date_formats: Mapping[str, str], is_training: bool
 ) -> Mapping[str, CategoryDecoder | LegacyDecoder]:
     rules, specs = job.get_rules(), job.data.categorical.items()
-    counters = {} if profiler is None else profiler.category_counters
-    date_formats = read_date_formats(job, path)
     if not rules.folds_categories:
         return {
-            name: LegacyDecoder(LegacyEncoder(spec, rules), counters.get(name), is_training)
-            for name, spec in specs
+            name: LegacyDecoder(LegacyEncoder(spec, rules), is_training) for name, spec in specs
         }
-    return {
-        name: CategoryDecoder(spec, date_formats.get(name), counters.get(name), is_training)
-        for name, spec in specs
-    }
+    return {name: CategoryDecoder(spec, date_formats.get(name)) for name, spec in specs}
 
 
-def _prefetch_cells(batches: Iterator[CellBatch], pool: ThreadPoolExecutor) -> Iterator[CellBatch]:
+def _prefetch_cells(batches: Iterator[CellBatch]) -> Iterator[CellBatch]:
     """Read the next batch while the caller works on this one."""
-    next_cells = pool.submit(next, batches, None)
-    while (cells := next_cells.result()) is not None:
+    with ThreadPoolExecutor(1) as pool:
         next_cells = pool.submit(next, batches, None)
-        yield cells
+        while (cells := next_cells.result()) is not None:
+            next_cells = pool.submit(next, batches, None)
+            yield cells
 
 
 def _read_cells(

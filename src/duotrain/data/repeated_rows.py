@@ -7,6 +7,7 @@ import math
 from collections.abc import Sequence
 
 import numpy as np
+from numpy.typing import NDArray
 
 from duotrain.data.features import ValueBatch
 from duotrain.data.profile import RepeatedPart, RepeatedRange
@@ -25,23 +26,29 @@ _FALSE_WARNING_PROBABILITY_OF_UNIQUE_PARTS = 1e-2
 _SAMPLE_TYPE = np.dtype([("priority", "u8"), ("hash", "u8"), ("row", "i8"), ("part", "i8")])
 
 
+def sample_rows(batch: ValueBatch, priority_limit: int) -> NDArray[np.void]:
+    # A sum over the columns costs a fifth of their hash, which only sampled rows need.
+    sums = batch.values.view(np.uint64).sum(axis=0)
+    priorities = hash_rows(np.stack([sums, sums]).view(np.float64))
+    indexes = np.flatnonzero(priorities <= priority_limit)
+    sample = np.empty(len(indexes), _SAMPLE_TYPE)
+    sample["priority"], sample["part"] = priorities[indexes], batch.part_index
+    sample["hash"] = hash_rows(batch.values.take(indexes, axis=1))
+    sample["row"] = batch.row_numbers[indexes]
+    return sample
+
+
 class RepeatedRowFinder:
     """The sample is in row order. It has all or none of the copies of a row, up to a limit."""
 
     def __init__(self) -> None:
         self._chunks = [np.empty(0, _SAMPLE_TYPE)]
         self._sample_size = 0
-        self._priority_limit = 2**64 - 1
+        self.priority_limit = 2**64 - 1
 
-    def add_batch(self, batch: ValueBatch) -> None:
-        # A sum over the columns costs a fifth of their hash, which only sampled rows need.
-        sums = batch.values.view(np.uint64).sum(axis=0)
-        priorities = hash_rows(np.stack([sums, sums]).view(np.float64))
-        indexes = np.flatnonzero(priorities <= self._priority_limit)
-        chunk = np.empty(len(indexes), _SAMPLE_TYPE)
-        chunk["priority"], chunk["part"] = priorities[indexes], batch.part_index
-        chunk["hash"] = hash_rows(batch.values.take(indexes, axis=1))
-        chunk["row"] = batch.row_numbers[indexes]
+    def add_sample(self, sample: NDArray[np.void]) -> None:
+        """Add the next batch's `sample_rows`, with this or an earlier `priority_limit`."""
+        chunk = sample[sample["priority"] <= self.priority_limit]
         self._chunks.append(chunk)
         self._sample_size += len(chunk)
         if self._sample_size > 2 * _MAX_SAMPLE_SIZE:
@@ -65,8 +72,8 @@ class RepeatedRowFinder:
         is_kept = np.empty(len(sample), np.bool_)
         is_kept[order] = np.arange(len(sample)) - starts.repeat(copy_counts) <= _MAX_COPY_COUNT
         while np.count_nonzero(is_kept) > _MAX_SAMPLE_SIZE:
-            self._priority_limit //= 2
-            is_kept &= sample["priority"] <= self._priority_limit
+            self.priority_limit //= 2
+            is_kept &= sample["priority"] <= self.priority_limit
         self._chunks = [sample[is_kept]]
         self._sample_size = len(self._chunks[0])
 

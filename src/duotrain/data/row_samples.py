@@ -31,9 +31,10 @@ class RowSampler:
     def __init__(self) -> None:
         self.hashes: NDArray[np.uint64] = np.zeros(0, np.uint64)
 
-    def add_rows(self, columns: Floats) -> None:
-        hashes = hash_rows(columns)
-        hashes = np.sort(np.append(self.hashes, hashes[hashes <= _get_limit(self.hashes)]))
+    def add_hashes(self, hashes: NDArray[np.uint64]) -> None:
+        """Add a result of `hash_rows`."""
+        hashes = np.append(self.hashes, np.sort(hashes[hashes <= _get_limit(self.hashes)]))
+        hashes.sort(kind="stable")  # This merges the two ascending runs.
         is_kept = np.ones(len(hashes), np.bool_)
         is_kept[_MAX_COPY_COUNT:] = hashes[_MAX_COPY_COUNT:] != hashes[:-_MAX_COPY_COUNT]
         self.hashes = hashes[is_kept][:SAMPLE_SIZE]

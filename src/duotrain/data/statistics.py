@@ -81,6 +81,11 @@ class ColumnMoments:
         variance = (self.count * self.square_total - self.total**2) / denominator**2
         return self.total / denominator, math.sqrt(variance)
 
+    def add_moments(self, other: "ColumnMoments") -> None:
+        self.count += other.count
+        self.total += other.total
+        self.square_total += other.square_total
+
     def add_values(self, values: Floats) -> None:
         """Add `values`, in which NaN is null."""
         is_null = np.isnan(values)

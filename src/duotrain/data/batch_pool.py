@@ -1,0 +1,142 @@
+"""Divides a table's batches among forked processes, and returns their results in row order.
+
+The reader alone decides where a batch ends, so no result depends on the number of processes. Cells
+and values travel through shared memory. journal/rows-beyond-memory.md has the alternatives.
+"""
+
+import mmap
+import multiprocessing
+import os
+import threading
+from collections.abc import Callable, Iterable, Iterator
+from concurrent.futures import ProcessPoolExecutor
+from dataclasses import replace
+from typing import Any, NamedTuple, TypeVar
+
+import numpy as np
+import pyarrow as pa
+
+from duotrain.data.cells import CellBatch
+from duotrain.data.ordered_map import map_in_order
+from duotrain.ring.memory_file import create_memory_file
+from duotrain.ring.types import Floats
+
+_Argument = TypeVar("_Argument")
+_Result = TypeVar("_Result")
+# Beside one batch per process: one that the caller uses, and one that waits for a process.
+_SPARE_SLOT_COUNT = 2
+
+
+class _SharedBuffer:
+    """Memory that forked processes share, and that grows with the largest batch."""
+
+    def __init__(self) -> None:
+        self.descriptor = create_memory_file("duotrain-batch")
+        self._view = memoryview(b"")
+
+    def get_view(self, size_bytes: int) -> memoryview:
+        """Only one process at a time may call this."""
+        if size_bytes > len(self._view):
+            if size_bytes > os.fstat(self.descriptor).st_size:
+                os.ftruncate(self.descriptor, 2 * size_bytes)  # Unused pages take no memory.
+            self._view = memoryview(mmap.mmap(self.descriptor, 0))
+        return self._view[:size_bytes]
+
+
+class _Slot:
+    """The cells and the values of one batch."""
+
+    def __init__(self, column_count: int) -> None:
+        self._column_count = column_count
+        self._cells, self._values = _SharedBuffer(), _SharedBuffer()
+
+    def write_cells(self, cells: CellBatch) -> int:
+        """Return the number of bytes."""
+        table = pa.table(list(cells.columns), names=list(map(str, range(len(cells.columns)))))
+
+        def write_table(sink: pa.NativeFile) -> None:
+            with pa.ipc.new_stream(sink, table.schema) as writer:
+                writer.write_table(table)
+
+        write_table(counter := pa.MockOutputStream())
+        size_bytes: int = counter.size()
+        write_table(pa.FixedSizeBufferWriter(pa.py_buffer(self._cells.get_view(size_bytes))))
+        return size_bytes
+
+    def read_columns(self, size_bytes: int) -> list[pa.ChunkedArray]:
+        return list(pa.ipc.open_stream(self._cells.get_view(size_bytes)).read_all().columns)
+
+    def get_values(self, row_count: int) -> Floats:
+        view = self._values.get_view(8 * self._column_count * row_count)
+        return np.frombuffer(view, np.float64).reshape(self._column_count, row_count)
+
+    def close(self) -> None:
+        os.close(self._cells.descriptor)
+        os.close(self._values.descriptor)
+
+
+class _Task(NamedTuple):
+    """`cells` lacks its columns, which are the first `size_bytes` of the slot."""
+
+    slot_index: int
+    size_bytes: int
+    cells: CellBatch
+    argument: Any
+
+
+_worker_state: tuple[Callable[[CellBatch, Floats, Any], Any], list[_Slot]]
+
+
+def map_batches(
+    function: Callable[[CellBatch, Floats, _Argument], _Result],
+    batches: Iterable[tuple[CellBatch, _Argument]],
+    column_count: int,
+    process_count: int,
+) -> Iterator[tuple[Floats, _Result]]:
+    """Yield `values` and `function(cells, values, argument)` for each item of `batches`.
+
+    `function` fills `values`, which is [column_count, row] and valid until the next iteration.
+    A `process_count` above 1 forks before the first item is taken, so no other thread may hold a
+    lock then.
+    """
+    if process_count == 1:
+        for cells, argument in batches:
+            values = np.empty((column_count, len(cells.row_numbers)))
+            yield values, function(cells, values, argument)
+        return
+    slots = [_Slot(column_count) for _ in range(process_count + _SPARE_SLOT_COUNT)]
+
+    def iterate_tasks() -> Iterator[_Task]:
+        for index, (cells, argument) in enumerate(batches):
+            size_bytes = slots[index % len(slots)].write_cells(cells)
+            yield _Task(index % len(slots), size_bytes, replace(cells, columns=()), argument)
+
+    context = multiprocessing.get_context("fork")
+    try:
+        with ProcessPoolExecutor(process_count, context, _start_worker, (function, slots)) as pool:
+            pool.submit(int)  # The first task forks every process.
+            results = map_in_order(pool, _run_task, iterate_tasks(), len(slots))
+            for index, (row_count, result) in enumerate(results):
+                yield slots[index % len(slots)].get_values(row_count), result
+    finally:
+        for slot in slots:
+            slot.close()
+
+
+def _start_worker(function: Callable[[CellBatch, Floats, Any], Any], slots: list[_Slot]) -> None:
+    global _worker_state
+    _worker_state = function, slots
+    threading.Thread(target=_exit_with_parent, daemon=True).start()
+
+
+def _exit_with_parent() -> None:
+    if parent := multiprocessing.parent_process():
+        parent.join()
+        os._exit(1)
+
+
+def _run_task(task: _Task) -> tuple[int, Any]:
+    function, slots = _worker_state
+    slot, row_count = slots[task.slot_index], len(task.cells.row_numbers)
+    cells = replace(task.cells, columns=slot.read_columns(task.size_bytes))
+    return row_count, function(cells, slot.get_values(row_count), task.argument)

@@ -1,0 +1,62 @@
+"""Refuses two spellings of one boolean, like T and Y, in a hashed column with other values."""
+
+from collections.abc import Sequence
+
+import numpy as np
+
+from duotrain.config.category_folding import fold_text
+from duotrain.config.category_values import TEXT_REMEDY
+from duotrain.data.features import ColumnLocation
+from duotrain.ring.types import Words
+
+# Among more distinct cells, hash collisions are expected, and one more is no reason to refuse.
+_MAX_CODE_COUNT = 1000
+
+
+class CodeSpellings:
+    """The spellings of 0 and 1 in consecutive batches of one column."""
+
+    def __init__(self) -> None:
+        self._has_few_codes = True
+        self._has_other_values = False
+        self._first_cells: dict[tuple[str, str], tuple[str, ColumnLocation]] = {}
+        """Maps a digit and its spelling to the text and the location of its first cell."""
+
+    def add_cells(
+        self,
+        texts: Sequence[str],
+        canonical_texts: Sequence[str],
+        positions: Words,
+        location: ColumnLocation,
+    ) -> None:
+        """Add a batch whose row i has the distinct cell `texts[positions[i]]`."""
+        self._has_few_codes &= len(texts) <= _MAX_CODE_COUNT
+        if not self._has_few_codes:
+            return
+        self._has_other_values |= any(text not in ("", "0", "1") for text in canonical_texts)
+        for position, digit in enumerate(canonical_texts):
+            if digit in ("0", "1") and (word := fold_text(texts[position])) not in (
+                "true",
+                "false",
+            ):
+                row_numbers = location.row_numbers[[np.argmax(positions == position)]]
+                cell = texts[position], ColumnLocation(location.path, location.name, row_numbers)
+                self._first_cells.setdefault((digit, word if word.isalpha() else digit), cell)
+
+    def add_spellings(self, later: "CodeSpellings") -> None:
+        """Add the next batch, and raise DataError once two codes have become one category."""
+        self._has_few_codes &= later._has_few_codes
+        self._has_other_values |= later._has_other_values
+        for key, cell in later._first_cells.items():
+            self._first_cells.setdefault(key, cell)
+        if not (self._has_few_codes and self._has_other_values):
+            return
+        code_by_digit: dict[str, str] = {}
+        for (digit, code), (text, location) in self._first_cells.items():
+            if (other_code := code_by_digit.setdefault(digit, code)) != code:
+                raise location.create_error(
+                    0,
+                    f"{text[:40]!a} and {other_code!r} are one category as booleans, but the "
+                    "column has other values too; use one spelling, "
+                    f"or {TEXT_REMEDY} if they are codes",
+                )
