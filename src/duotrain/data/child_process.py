@@ -14,6 +14,8 @@ from duotrain.errors import DataError, StorageError
 from duotrain.exit_status import is_transient_error
 
 _CHILD_ATTEMPT_COUNT = 3
+# Arrow's allocator would keep huge pages for each thread, a quarter of the readers' memory.
+_CHILD_ENVIRONMENT = {"OPENBLAS_NUM_THREADS": "1", "MIMALLOC_ARENA_EAGER_COMMIT": "0"}
 _Request = TypeVar("_Request", bound=msgspec.Struct)
 
 
@@ -60,7 +62,7 @@ def _run_child(module_name: str, request: msgspec.Struct) -> tuple[bytes, int]:
                 [sys.executable, "-P", "-m", module_name],
                 stdin=child_input,
                 stdout=subprocess.PIPE,
-                env={**os.environ, "OPENBLAS_NUM_THREADS": "1"},
+                env={**os.environ, **_CHILD_ENVIRONMENT},
                 # Ctrl-C then reaches only the parent, which decides how to stop.
                 process_group=0,
             )

@@ -7,6 +7,7 @@ import numpy as np
 from duotrain.ring.types import Words
 
 _WORD_BITS = 64
+_BLOCK_WORD_COUNT = 2**14
 
 
 class Holdout:
@@ -39,8 +40,15 @@ class Holdout:
         return rows
 
     def list_held_out_rows(self) -> Words:
-        bits = np.unpackbits(self._words.view(np.uint8), bitorder="little")
-        return np.flatnonzero(bits.view(np.bool_))
+        """Unpack in blocks, because a byte per row would exceed the result many times."""
+        rows, count = np.empty(self.held_out_count, np.int64), 0
+        for start in range(0, len(self._words), _BLOCK_WORD_COUNT):
+            words = self._words[start : start + _BLOCK_WORD_COUNT]
+            bits = np.unpackbits(words.view(np.uint8), bitorder="little")
+            indexes = np.flatnonzero(bits.view(np.bool_))
+            rows[count : count + len(indexes)] = indexes + start * _WORD_BITS
+            count += len(indexes)
+        return rows
 
 
 def concatenate_holdouts(holdouts: Sequence[Holdout], row_counts: Sequence[int]) -> Holdout:
