@@ -41,7 +41,7 @@ def convert_to_csv(path: Path) -> None:
 def measure_peak_child_memory() -> int:
     """Return the largest anonymous memory, in bytes, of any child process now."""
     sizes = [0]
-    for child in psutil.Process().children():
+    for child in psutil.Process().children(recursive=True):
         try:
             if "duotrain.data.builder" in child.cmdline():
                 memory = child.memory_info()

@@ -169,11 +169,11 @@ def test_error_of_the_items_follows_the_earlier_results():
         yield from range(5)
         raise OSError("item 5")
 
-    results = []
-    with ThreadPoolExecutor(2) as pool, pytest.raises(OSError, match="item 5"):
-        for result in map_in_order(pool, str, iterate_items(), 3):
-            results.append(result)
-    assert results == list("01234")
+    with ThreadPoolExecutor(2) as pool:
+        results = map_in_order(pool, str, iterate_items(), 3)
+        assert [next(results) for _ in range(5)] == list("01234")
+        with pytest.raises(OSError, match="item 5"):
+            next(results)
 
 
 def create_batches(count):

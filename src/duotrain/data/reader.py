@@ -34,7 +34,7 @@ from duotrain.data.split_hashes import Hashes, check_key_dates, hash_keys
 from duotrain.errors import DataError
 from duotrain.ring.types import Floats
 
-_BATCH_VALUE_COUNT = 2 ** int(__import__("os").environ.get("XB", 20))
+_BATCH_VALUE_COUNT = 2**20
 _MAX_BATCH_ROW_COUNT = 2**16
 TEXT_THREAD_COUNT = 4
 
