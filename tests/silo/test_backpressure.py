@@ -34,6 +34,7 @@ class StalledConnection:
         self.queued_bytes = queued_bytes
         self.hello = RouteHello(receives_sums=True)
         self.opened_tasks = set()
+        self.limit_rate = mock.Mock()
         self._has_flushed = asyncio.Event()
 
     def send(self, message, *arrays, priority=0):
@@ -85,6 +86,7 @@ async def measure_material(kind, route_count, route_row_count):
         task_pairs={},
         record_index=1,
         narrow_bit_count=0,
+        download_rate=1e6,
         chunk_plan=plan_chunks(model, kind, CHUNK_ROW_COUNT, topology, row_counts),
     )
     task, byte_counts = asyncio.create_task(ExecutorAttempt(context, command).run()), []
