@@ -38,6 +38,7 @@ from duotrain.training.silo_data import SiloData
 
 BATCH_SIZE, LARGE_BANK_ROW_COUNT = 4096, 3500
 CHUNK_ROW_COUNT = 144
+WARM_UP_STEP_COUNT = 8
 TABLE_TO_MEMORY_RATIO = 4
 
 
@@ -142,8 +143,11 @@ def read_steps(arguments, job_path, cache_path, group_paths):
     other_count = row_count * (BATCH_SIZE - LARGE_BANK_ROW_COUNT) // LARGE_BANK_ROW_COUNT
     stream, process = BatchStream(load_job(job_path), [row_count, other_count]), psutil.Process()
     step_seconds, read_seconds = 60 / arguments.rate, []
-    read_bytes, cpu_seconds = process.io_counters().read_bytes, time.process_time()
-    for step in range(1, arguments.steps + 1):
+    for step in range(1, WARM_UP_STEP_COUNT + arguments.steps + 1):
+        if step == WARM_UP_STEP_COUNT + 1:
+            print(f"longest wait of the first {step - 1} steps: {max(read_seconds) * 1e3:.0f} ms")
+            read_seconds.clear()
+            read_bytes, cpu_seconds = process.io_counters().read_bytes, time.process_time()
         start_time = time.perf_counter()
         ranks = stream.get_rows(step, 0, 0, stream.get_wait_counts(step)[0])
         if not arguments.no_prefetch:
@@ -162,10 +166,13 @@ def read_steps(arguments, job_path, cache_path, group_paths):
         f"{(process.io_counters().read_bytes - read_bytes) / arguments.steps / 1e6:.1f} MB read"
     )
     if len(indexes := data.get_validation_indexes(stream, 0)):
-        start_time = time.perf_counter()
+        start_time, read_bytes = time.perf_counter(), process.io_counters().read_bytes
         for _ in data.iterate_chunks(indexes):
             pass
-        print(f"{len(indexes):,} validation rows: {time.perf_counter() - start_time:.1f} s")
+        print(
+            f"{len(indexes):,} validation rows: {time.perf_counter() - start_time:.1f} s, "
+            f"{(process.io_counters().read_bytes - read_bytes) / 1e6:.0f} MB read"
+        )
     sys.exit(0 if share >= 0.85 else "the share is below 85%")
 
 

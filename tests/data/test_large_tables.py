@@ -68,7 +68,7 @@ def test_each_later_step_is_requested_once(open_data, monkeypatch):
     requests = record_requests(monkeypatch)
     for step in 1, 2, 2, 3, 30:  # A retry, and a jump across an epoch's end.
         data.prefetch_steps(stream, 1, step, 0)
-    for step in *range(2, 4 + PREFETCH_STEP_COUNT), *range(31, 31 + PREFETCH_STEP_COUNT):
+    for step in *range(2, 4 + PREFETCH_STEP_COUNT), 31, 32:
         assert requests.get(timeout=120) == list_step_rows(data, stream, step)
 
 
@@ -76,7 +76,7 @@ def test_silo_that_is_ahead_of_the_schedule_requests_its_own_next_rows(open_data
     data, stream = open_data(1000)
     requests = record_requests(monkeypatch)
     data.prefetch_steps(stream, 1, 1, -400)
-    requested = {row for _ in range(PREFETCH_STEP_COUNT) for row in requests.get(timeout=120)}
+    requested = {row for _ in range(2) for row in requests.get(timeout=120)}
     assert requested.issuperset(list_step_rows(data, stream, 2, -400))
 
 

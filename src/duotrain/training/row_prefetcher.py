@@ -12,6 +12,7 @@ from duotrain.ring.types import Words
 
 PREFETCH_STEP_COUNT = 4
 """`BatchStream` keeps the last 8 batches, so no batch is computed twice."""
+_MAX_ADDED_STEP_COUNT = 2  # After a start, more would delay the current step's own reads.
 
 
 class RowPrefetcher:
@@ -31,14 +32,13 @@ class RowPrefetcher:
         first_step = step + 1
         if debt < 0 < share:
             first_step += math.floor(-debt / (share * stream.job.training.batch_size))
-        steps = range(first_step, first_step + PREFETCH_STEP_COUNT)
-        for next_step in steps:
-            if next_step not in self._requested_steps:
-                count = int(stream.get_wait_counts(next_step)[silo_index])
-                ranks = stream.get_rows(next_step, silo_index, 0, count)
-                ranks -= stream.offsets[silo_index]
-                self._batches.put(self._holdout.find_training_rows(ranks))
-        self._requested_steps = steps
+        start = self._requested_steps.stop if first_step in self._requested_steps else first_step
+        stop = min(first_step + PREFETCH_STEP_COUNT, start + _MAX_ADDED_STEP_COUNT)
+        for next_step in range(start, stop):
+            count = int(stream.get_wait_counts(next_step)[silo_index])
+            ranks = stream.get_rows(next_step, silo_index, 0, count) - stream.offsets[silo_index]
+            self._batches.put(self._holdout.find_training_rows(ranks))
+        self._requested_steps = range(first_step, max(start, stop))
 
 
 def _request_batches(table: Table, batches: queue.SimpleQueue[Words | None]) -> None:
