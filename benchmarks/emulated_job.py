@@ -5,10 +5,10 @@
     python benchmarks/emulated_job.py WORK --change 20 bank-05 up_mbit=50 --congestion-control cubic
     python benchmarks/emulated_job.py WORK --fault 20 'helper-worker-[13]' stop
 
-The settings of a link are delay_ms (one way, to the network's centre), up_mbit, down_mbit, queue_ms,
-loss_percent, stall_percent and stall_ms. The faults are kill, stop (a silent loss) and slow (stopped
-for two thirds of the time). The default job is the benchmark job, with fewer banks and rows per
-batch. These options keep the load on the busiest link of two profiles:
+The settings of a link are delay_ms (one way, to the network's centre), up_mbit, down_mbit,
+queue_ms, loss_percent, stall_percent and stall_ms. The faults are kill, stop (a silent loss) and
+slow (stopped for two thirds of the time). The default job is the benchmark job, with fewer banks
+and rows per batch. These options keep the load on the busiest link of two profiles:
 
     --links continental --silos 6 --batch-size 1228 --workers 8 --machines 4
     --links constrained --silos 14 --batch-size 4096 --workers 6 --machines 1
@@ -132,8 +132,8 @@ def print_trace(party, commit_times):
         for burst in np.split(packets, 1 + np.flatnonzero(is_gap)):
             arrivals, starts, ends, sizes = burst.T
             text = (
-                f"to {1e3 * (ends[-1] - start_time):5.0f} {direction:4} {sizes.sum() / 1e3:5.0f} kB, "
-                f"longest wait {1e3 * max(starts - arrivals):.0f} ms"
+                f"to {1e3 * (ends[-1] - start_time):5.0f} {direction:4} "
+                f"{sizes.sum() / 1e3:5.0f} kB, longest wait {1e3 * max(starts - arrivals):.0f} ms"
             )
             lines.append((starts[0], text))
     for line_time, text in sorted(lines):

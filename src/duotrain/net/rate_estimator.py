@@ -33,10 +33,10 @@ MAX_BYTES_PER_SECOND = 75e6
 PACING_GAIN = 1.1
 """Above 1, so that the link never idles and a higher rate shows."""
 DRAIN_GAIN = 0.85
-MAX_QUEUE_SECONDS = 0.024
+MAX_QUEUE_SECONDS = 0.022
 DRAIN_OBSERVATION_COUNT = 3
-"""DRAIN_GAIN applies after this many consecutive delays above MAX_QUEUE_SECONDS, until one is below
-half of it."""
+"""DRAIN_GAIN applies after this many consecutive delays above MAX_QUEUE_SECONDS, until the queue is
+empty."""
 
 
 class Observation(NamedTuple):
@@ -74,7 +74,8 @@ class RateEstimator:
 
     def add_observation(self, current: Observation) -> None:
         """Call in order of `request_time`."""
-        is_long = current.queue_seconds > MAX_QUEUE_SECONDS / (1 + self._is_draining())
+        limit_seconds = MIN_QUEUE_SECONDS if self._is_draining() else MAX_QUEUE_SECONDS
+        is_long = current.queue_seconds > limit_seconds
         self._long_delay_count = is_long * (self._long_delay_count + 1)
         previous, self._previous = self._previous, current
         if previous is None:
@@ -114,14 +115,18 @@ class RateEstimator:
         expiry_time = end.request_time - WINDOW_SECONDS
         while len(samples) > MIN_SAMPLE_COUNT and samples[0].time < expiry_time:
             samples.popleft()
-        estimate = self._compute_quantile()
-        self.has_queue = estimate < math.inf
-        finite_count = sum(sample.bytes_per_second < math.inf for sample in samples)
-        if finite_count >= MIN_SAMPLE_COUNT or self.bytes_per_second < math.inf:
-            self.bytes_per_second = max(MIN_BYTES_PER_SECOND, estimate)
+        if self.bytes_per_second == math.inf:
+            # Without pacing, sparse traffic meets no queue on a slow link either.
+            self.has_queue = self._compute_quantile(0.5) < math.inf
+            finite_samples = deque(item for item in samples if item.bytes_per_second < math.inf)
+            if not self.has_queue or len(finite_samples) < MIN_SAMPLE_COUNT:
+                return
+            self._samples = finite_samples
+        self.bytes_per_second = max(MIN_BYTES_PER_SECOND, self._compute_quantile(QUANTILE))
+        self.has_queue = self.bytes_per_second < math.inf
 
-    def _compute_quantile(self) -> float:
-        remaining_bytes = QUANTILE * sum(sample.byte_count for sample in self._samples)
+    def _compute_quantile(self, fraction: float) -> float:
+        remaining_bytes = fraction * sum(sample.byte_count for sample in self._samples)
         for sample in sorted(self._samples):
             remaining_bytes -= sample.byte_count
             if remaining_bytes < 0:
