@@ -65,7 +65,8 @@ class Channel:
     async def send_message(self, message: Message) -> None:
         with _translate_errors():
             self._writer.write(msgspec.json.encode(message) + b"\n")
-            await self._writer.drain()
+            async with asyncio.timeout(TIMEOUT_SECONDS):
+                await self._writer.drain()
 
     async def receive_message(self) -> Message:
         with _translate_errors():

@@ -46,6 +46,10 @@ class Replicator:
     ) -> None:
         self._settings, self._store, self._on_submission = settings, store, on_submission
         self._connection_counts = Counter[str]()
+        self.disconnected_servers = set(settings.agent_addresses)
+        """The servers whose agents have not sent all of their statements on an open connection."""
+        if settings.is_primary:
+            self.disconnected_servers.discard(settings.name)
 
     async def run_connections(self) -> None:
         settings = self._settings
@@ -65,8 +69,9 @@ class Replicator:
                     await self._send_inventory(channel)
                     await self._replicate(channel, await channel.receive_message(), is_client=True)
             except (NetworkError, InvalidStatementError) as error:
-                if last_problem != str(error):
+                if last_problem != str(error) or server_name not in self.disconnected_servers:
                     last_problem = str(error)
+                    self.disconnected_servers.add(server_name)
                     _LOGGER.warning("no connection to the agent of %s: %s", server_name, error)
             await asyncio.sleep(RECONNECT_DELAY_SECONDS)
 
@@ -156,7 +161,8 @@ class Replicator:
             peer_keys.update(signed.compute_key() for signed in batch.statements)
             sender_name = "" if is_client else channel.peer_name
             store.add_replicated_statements(self._settings, batch.statements, sender_name)
-            if is_client and batch.is_last and channel.peer_name not in store.synchronized_servers:
+            if is_client and batch.is_last and channel.peer_name in self.disconnected_servers:
                 _LOGGER.info("synchronized with the agent of %s", channel.peer_name)
+                self.disconnected_servers.remove(channel.peer_name)
                 store.synchronized_servers.add(channel.peer_name)
                 store.notify_change()

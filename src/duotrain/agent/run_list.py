@@ -57,7 +57,7 @@ class RunInfo(msgspec.Struct, kw_only=True):
 
 
 class RunList(msgspec.Struct):
-    unsynchronized_servers: list[str]
+    disconnected_servers: list[str]
     runs: list[RunInfo]
 
 

@@ -44,15 +44,15 @@ class Agent:
         self._settings, self._store = settings, store
         self._approver = Approver(settings, store)
         self.executor = Executor(settings, store, self._approver)
+        self._replicator = Replicator(settings, store, self._write_run_list)
         self._listed_version: object = None
 
     async def run_parts(self) -> None:
         settings = self._settings
         self._store.renew_signatures(settings)
-        replicator = Replicator(settings, self._store, self._write_run_list)
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._advance_runs())
-            tasks.create_task(replicator.run_connections())
+            tasks.create_task(self._replicator.run_connections())
             tasks.create_task(self._approver.apply_policy())
             tasks.create_task(serve_decisions(settings.options.state_directory, self._decide))
 
@@ -109,7 +109,7 @@ class Agent:
     def _write_run_list(self) -> None:
         settings, store, running_ids = self._settings, self._store, self.executor.running_ids
         notes = self._approver.notes | self.executor.notes
-        server_names = store.list_unsynchronized_servers(settings)
+        server_names = sorted(self._replicator.disconnected_servers)
         version = len(store.log.keys), notes, set(running_ids), server_names
         if version == self._listed_version:
             return

@@ -123,8 +123,8 @@ def print_runs(
     runs = _select_runs(state_directory, run_ids)
     if not is_agent_running(state_directory):
         print("warning: the agent is not running, so the list may be outdated", file=sys.stderr)
-    elif names := " or ".join(read_run_list(state_directory).unsynchronized_servers):
-        print(f"warning: the agent has not yet reached that of {names}", file=sys.stderr)
+    else:
+        _warn_if_disconnected(state_directory, "the list may be outdated")
     if waits:
         runs = client.wait_for_runs([run.id for run in runs], state_directory)
     if shows_job:
@@ -145,7 +145,7 @@ def print_runs(
 def approve_runs(run_ids: RunIdsArgument, state_directory: AgentDirectoryOption) -> None:
     """Approve runs or amendments for this party."""
     client.approve_runs(run_ids, state_directory)
-    print(f"Approved {' '.join(run_ids)}")
+    _report_decision("Approved", run_ids, state_directory)
 
 
 def reject_runs(
@@ -153,7 +153,7 @@ def reject_runs(
 ) -> None:
     """Reject pending runs or amendments for this party."""
     client.reject_runs(run_ids, state_directory, reason)
-    print(f"Rejected {' '.join(run_ids)}")
+    _report_decision("Rejected", run_ids, state_directory)
 
 
 def cancel_runs(
@@ -161,7 +161,18 @@ def cancel_runs(
 ) -> None:
     """End runs at every party, for good and without a release."""
     client.cancel_runs(run_ids, state_directory, reason)
-    print(f"Cancelled {' '.join(run_ids)}")
+    _report_decision("Cancelled", run_ids, state_directory)
+
+
+def _report_decision(verb: str, run_ids: list[str], state_directory: Path) -> None:
+    print(verb, *run_ids)
+    _warn_if_disconnected(state_directory, "other parties may not learn of this until it is back")
+
+
+def _warn_if_disconnected(state_directory: Path, consequence: str) -> None:
+    if names := " or ".join(read_run_list(state_directory).disconnected_servers):
+        message = f"the agent has no connection to that of {names}, so {consequence}; see its log"
+        print(f"warning: {message}", file=sys.stderr)
 
 
 def _select_runs(state_directory: Path, prefixes: list[str] | None) -> list[RunInfo]:
