@@ -1,4 +1,4 @@
-"""What an operator sees when an agent's connection to a server's agent fails."""
+"""What an operator sees when an agent cannot connect, or cannot listen."""
 
 import asyncio
 import signal
@@ -9,6 +9,7 @@ import pytest
 from agent_harness import ALPHA, create_agent_consortium
 from cluster_harness import TIMEOUT_SECONDS, run_cli, wait_until
 from duotrain.agent import channel
+from duotrain.exit_status import EXIT_TRANSIENT_FAILURE
 from duotrain.net.errors import ConnectionClosed
 
 
@@ -53,3 +54,10 @@ def test_message_to_a_peer_that_reads_nothing_times_out(agents, monkeypatch):
     sock, peer_sock = socket.socketpair()
     with peer_sock:
         asyncio.run(send_large_message(sock))
+
+
+@pytest.mark.cluster
+def test_agent_whose_port_is_in_use_exits_with_the_transient_status(agents):
+    with socket.create_server(agents.load_settings("north").agent_addresses["north"]):
+        agents.start_agent("north")
+        assert agents.processes["north"].wait(TIMEOUT_SECONDS) == EXIT_TRANSIENT_FAILURE

@@ -146,7 +146,8 @@ async def run_agent(options: AgentOptions) -> None:
                 settings = await _wait_for_settings(settings)
                 task.cancel()
         except ExceptionGroup as group:
-            raise get_first_error(group) from None
+            error = get_first_error(group)
+            raise error from error.__cause__  # The cause shows whether the failure is transient.
         except asyncio.CancelledError:
             agent.executor.request_stop()
             deadline = time.monotonic() + STOP_TIMEOUT_SECONDS
