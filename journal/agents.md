@@ -58,8 +58,37 @@ An independent check later found [faults](bugs/agent-faults.md) and [misuses of 
 After their fixes, two consortia with a standby and a bank's replica took 60 faults during 52 submissions: kills, stops, pauses, reloads, a lost link to the helper's agent, and old or empty disks.
 No submission was lost. The 23 approved runs finished, with the reference's digest at every bank machine that still had the result, and the other 29 started no node.
 
+## Partitions, and servers on several machines
+
+A second independent check used network namespaces behind a router that drops packets silently (`benchmarks/routed_network.py`), on one machine with a load average of 30 to 200.
+`benchmarks/agent_faults.py` gives each server two machines and a standby. It keeps every replaced disk, so a step that was trained twice would show as two record hashes.
+Its checks found each of four violations that were planted in a copy: a lost run, a wrong digest, an unapproved start and a second chain.
+
+| Seed | Banks | Random faults | Of which partitions, disks | `submit` confirmed, failed | Runs approved, withheld | Digests | Violations |
+|---|---|---|---|---|---|---|---|
+| 1 | 3 | 28 | 8, 10 | 16, 1 | 8, 15 | 24 | 0 |
+| 2 | 3 | 36 | 7, 14 | 29, 0 | 11, 30 | 35 | 0 |
+| 3 | 3 | 62 | 18, 25 | 35, 2 | 15, 37 | 47 | 0 |
+| 4 | 14 | 53 | 15, 16 | 52, 1 | 11, 69 | 156 | 0 |
+| 5, after the fixes | 3 | 46 | 16, 13 | 46, 0 | 17, 47 | 51 | 0 |
+
+In each, a run first went on with every agent cut off, paused and killed, and then finished on both standbys. All jobs were `demo` jobs under `wait`, without bank replicas.
+
+| Directed case | Result |
+|---|---|
+| Every machine but one bank gets an empty disk, while that bank's agent is cut off | The pending and the finished run came back from that bank, and nothing trained again |
+| The same with old disks, from the middle of the finished run | The restarted nodes halted, because a bank had seen a later record. The run was `finished` again once the partition ended |
+| The router passes only the guide's firewall table, with three machines per server | Four runs trained at once, and finished on the standby with the reference's digest |
+| A cancelled run's standby and worker keep their ports, because their agent is dead | The next run in that slot refused them and finished |
+| A server's second machine is lost before a run | The run waited 15 s for its worker. The coordinator also waits for it at the end, which held the slot for 20 s |
+| 22 machines, 14 banks, a sweep of 8 `demo` runs and one more | 9 right digests, 4 at once |
+| 22 machines, the main job with 2 million rows and 30 steps | First commit 4.0 s after the last approval with a cold cache and 1.9 s with a warm one. One run had 441 steps per minute, and four had 704 together. They shared the cores, so this is not the `sweep` profile's ratio |
+
+The random faults found nothing. Reading the code and directed cases found [three faults](bugs/agent-connections.md).
+
 ## Limits
 
 - The rate limit does not bind a server, or two members that relay for each other. Only the limit per party does, so they can fill the other agents' disks and memory up to it.
 - A sudden allocation can exceed the memory limit between two checks.
 - A bank that has left cannot approve an amendment, so a release without it needs nodes that are started by hand.
+- A server's key for the silos depends on the job and the banks, and not on the run's ID. Two runs of one job share it, but every mask derives from it and a random attempt ID.
