@@ -33,7 +33,7 @@ BINARY_FILE = re.compile(
     r"|module-fingerprint|(term|standby)\.v1"
 )
 SILO_FILE = re.compile(
-    r"(head|snapshot-[01]|table-digest|finished|deferred-plans)\.v1|state\.lock|cache"
+    r"(head|snapshot-\d+|table-digest|finished|deferred-plans)\.v1|state\.lock|cache"
     r"|(profile|result|bank-metrics)\.json|(release|own-metrics|orchestrator-vote|helper-vote)\.v1"
     r"|continuation\.safetensors"
     r"|model(-before-rewind(-\d+){1,2})?\.safetensors|validation(-before-rewind)?\.jsonl"

@@ -8,13 +8,14 @@ import time
 import pytest
 
 from cluster_harness import create_workspace
-from duotrain.silo.snapshots import MIN_INTERVAL_SECONDS, SLOT_FILE_NAMES
+from duotrain.silo.snapshots import MIN_INTERVAL_SECONDS, SLOT_FILE_NAME
 from fault_injection.runner import start_run
 
 pytestmark = pytest.mark.cluster
 
 SILO = "bank-000"
 SERVERS = ("orchestrator", "helper")
+SLOT_FILE_NAMES = [SLOT_FILE_NAME.format(index) for index in range(2)]
 JOB = {
     "data": {"validation_fraction": 0.2},
     "model": {

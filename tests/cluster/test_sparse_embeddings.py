@@ -6,6 +6,8 @@ import pytest
 
 from cluster_harness import DIVIDED_LAYERS, create_workspace
 from duotrain import api
+from duotrain.config.job_file import load_job
+from duotrain.training.model import SplitModel
 from fault_injection.planted_bugs import AFFECTED_STEP
 from fault_injection.runner import start_run
 
@@ -40,7 +42,7 @@ def test_restarts_a_lost_worker_and_an_empty_silo_match_the_reference(tmp_path):
 
 def test_checkpoint_in_parts_reaches_the_standbys_an_empty_server_and_an_empty_silo(tmp_path):
     """Each half of the checkpoint exceeds the sizes for streaming, deferring and partial writes."""
-    merchant = {"buckets": 2**19 + 2**10, "embedding_dim": 4, "sparse": True}
+    merchant = {"buckets": 2**19 + 2**10, "embedding_dim": 4}
     training = TRAINING | {"checkpoint_interval": 3}
     job = {"data": {"categorical": {"merchant": merchant}}, "training": training}
     workspace = create_workspace(tmp_path, (300, 100), job=job)
@@ -49,6 +51,24 @@ def test_checkpoint_in_parts_reaches_the_standbys_an_empty_server_and_an_empty_s
         shutil.rmtree(workspace.run_directory / name)
     result = workspace.run_cluster(stop_step=10)
     assert result["model_digest"] == workspace.compute_reference_digest(10)
+
+
+def test_sliced_checkpoints_are_pruned_and_restore_an_empty_server_and_an_empty_silo(tmp_path):
+    merchant = {"buckets": 200_000, "embedding_dim": 4, "sparse": True}
+    job = {
+        "data": DATA | {"categorical": {"merchant": merchant}},
+        "validation": {"interval": 3, "release_best": "loss"},
+        "training": TRAINING | {"checkpoint_interval": 2},
+    }
+    workspace = create_workspace(tmp_path, (300, 100), job=job)
+    assert SplitModel(load_job(workspace.job_path)).checkpoint_slices.slice_count == 4
+    workspace.run_cluster(stop_step=15, has_standbys=True)
+    payload_paths = (workspace.run_directory / "orchestrator" / "payloads").glob("[!s]*")
+    assert sum(path.stat().st_size > 2**22 for path in payload_paths) <= 6  # Of 7, and the export.
+    for name in "orchestrator", "helper", "helper.1", "bank-001":
+        shutil.rmtree(workspace.run_directory / name)
+    result = workspace.run_cluster(stop_step=20)
+    assert result["model_digest"] == workspace.compute_reference_digest(20)
 
 
 def test_standbys_child_executors_and_the_verification_run_match_the_reference(tmp_path):

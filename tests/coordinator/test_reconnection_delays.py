@@ -104,6 +104,7 @@ def measure_welcome_times(options, arrivals, on_second_1=lambda ledger, connecti
         loop, ledger = asyncio.get_running_loop(), mock.Mock(record_count=0)
         ledger.check_silo_head, ledger.get_latest = mock.AsyncMock(), lambda kind: None
         ledger.is_other_run.return_value = False
+        ledger.list_checkpoints.return_value = []
         registry = SiloRegistry(
             options, ReleaseSource(ledger, b"", 0, True, mock.Mock()), mock.Mock()
         )
@@ -163,6 +164,7 @@ def test_replay_starts_once_an_attempt_opens_or_after_a_timeout(tmp_path, openin
         loop, ledger = asyncio.get_running_loop(), mock.Mock(record_count=0)
         ledger.check_silo_head, ledger.get_latest = mock.AsyncMock(), lambda kind: None
         ledger.is_other_run.return_value = False
+        ledger.list_checkpoints.return_value = []
         options, source = (
             create_options(tmp_path, "helper"),
             ReleaseSource(ledger, b"", 1, True, mock.Mock()),

@@ -24,6 +24,7 @@ def test_different_tag_after_the_setup_halts_before_any_record_is_sent(tmp_path)
     async def subscribe_with_tags(tags):
         ledger = mock.Mock(record_count=0, check_silo_head=mock.AsyncMock())
         ledger.get_latest.return_value = None
+        ledger.list_checkpoints.return_value = []
         ledger.is_other_run.return_value = False
         registry = SiloRegistry(
             options, ReleaseSource(ledger, b"", 1, True, MetricsStore(tmp_path)), Notifier()

@@ -16,7 +16,6 @@ from duotrain.errors import ConfigError, RangeError
 from duotrain.float_reference import FloatRun
 from duotrain.model_file import MODEL_FILE_NAME, read_model
 from duotrain.reference import CentralRun, run_reference
-from duotrain.silo.snapshots import get_snapshot_bytes
 from duotrain.training import sparse_tables, time_padding
 from duotrain.training.model import SplitModel
 from duotrain.training.silo_state import SiloState
@@ -37,12 +36,6 @@ def create_job(merchant=None, **training):
 def load_overrides(directory, overrides):
     write_job(directory / "job.toml", overrides)
     return load_job(directory / "job.toml")
-
-
-@pytest.mark.parametrize(("bucket_count", "has_snapshots"), [(500, True), (1_000_000, False)])
-def test_large_tables_have_no_snapshots(bucket_count, has_snapshots, tmp_path):
-    model = SplitModel(load_overrides(tmp_path, create_job({"buckets": bucket_count})))
-    assert bool(get_snapshot_bytes(model)) == has_snapshots
 
 
 def create_sum(model, weights, step, merchants):
@@ -138,7 +131,7 @@ def test_written_weights_follow_dropped_steps_replays_and_checkpoints(tmp_path):
 
 
 def test_step_costs_do_not_grow_with_the_table(tmp_path):
-    peaks, sum_sizes, checkpoint_rates = [], [], []
+    peaks, sum_sizes = [], []
     for bucket_count in 2**15, 2**20:
         job = load_overrides(tmp_path, create_job({"buckets": bucket_count}))
         state = SiloState(model := SplitModel(job))
@@ -155,10 +148,8 @@ def test_step_costs_do_not_grow_with_the_table(tmp_path):
         tracemalloc.stop()
         assert weights[-1] == 12345
         sum_sizes.append(model.get_sum_sizes("step"))
-        checkpoint_rates.append(state.create_checkpoint().size / job.get_checkpoint_interval())
     assert sum_sizes[0] == sum_sizes[1]
     assert peaks[1] < 1.1 * peaks[0]
-    assert checkpoint_rates[1] < 1.1 * checkpoint_rates[0]
 
 
 def test_reply_times_do_not_depend_on_the_number_of_categories(tmp_path, monkeypatch):
@@ -204,12 +195,15 @@ def test_reply_times_do_not_depend_on_the_number_of_categories(tmp_path, monkeyp
 
 
 @pytest.mark.parametrize(("batch_size", "width"), [(1, 1), (64, 1), (4096, 8)])
-def test_sums_between_default_checkpoints_are_a_few_checkpoints_long(tmp_path, batch_size, width):
-    merchant = {"buckets": 2**22, "embedding_dim": width}
-    job = load_overrides(tmp_path, create_job(merchant, batch_size=batch_size))
-    model = SplitModel(job)
-    checkpoint_size = sum(model.get_sum_sizes("checkpoint").values())
-    assert 2 < job.get_checkpoint_interval() * model.silo_sum_size / checkpoint_size <= 3
+def test_checkpoints_do_not_grow_with_the_table(tmp_path, batch_size, width):
+    word_rates = []
+    for bucket_count in 2**22, 2**23 - 1:
+        merchant = {"buckets": bucket_count, "embedding_dim": width}
+        job = load_overrides(tmp_path, create_job(merchant, batch_size=batch_size))
+        word_count = sum(SplitModel(job).get_sum_sizes("checkpoint").values())
+        assert word_count < 2**22
+        word_rates.append(word_count / job.get_checkpoint_interval())
+    assert word_rates[1] < 1.1 * word_rates[0]
 
 
 def test_table_row_past_the_limit_is_refused(tmp_path):

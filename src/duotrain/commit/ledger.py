@@ -291,6 +291,11 @@ class Ledger:
         entry = max(filter(None, matches), key=lambda match: match.header.index, default=None)
         return None if entry is None else decode_record(entry.encoded)
 
+    def list_checkpoints(self) -> list[tuple[int, int]]:
+        """Return the record index and the step of each retained checkpoint, in chain order."""
+        headers = (entry.header for entry in self._store.retained.others.values())
+        return [(header.index, header.step) for header in headers if header.kind == "checkpoint"]
+
     def list_validation_attempts(self) -> dict[bytes, int]:
         """Map the attempt ID of each validation record to its index, in chain order."""
         entries = self._store.retained.validations

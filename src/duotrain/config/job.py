@@ -34,8 +34,6 @@ MAX_CLASS_WEIGHT = 10_000
 DEFAULT_MAX_ROW_WEIGHT, MAX_ROW_WEIGHT = 16.0, 256
 CHECKPOINT_RETAINED_WORD_COUNT = 2**21
 MIN_DEFAULT_CHECKPOINT_INTERVAL, MAX_DEFAULT_CHECKPOINT_INTERVAL = 8, 50
-SPARSE_CHECKPOINT_RATIO = 3
-"""By default, the sums between two checkpoints have this many times the sparse tables' words."""
 
 Name = Annotated[str, Meta(min_length=1, max_length=256)]
 Width = Annotated[int, Meta(ge=1, le=MAX_WIDTH)]
@@ -617,13 +615,7 @@ class Job(_Spec, frozen=True, kw_only=True):
         default = min(
             max(step_count, MIN_DEFAULT_CHECKPOINT_INTERVAL), MAX_DEFAULT_CHECKPOINT_INTERVAL
         )
-        if trained_count:  # A checkpoint's cost per step must not grow with the sparse tables.
-            slot_count = 1 if isinstance(self.training.optimizer, SgdSpec) else 3
-            word_count = slot_count * self.data.sparse_parameter_count
-            default = max(
-                default, SPARSE_CHECKPOINT_RATIO * word_count // self._count_silo_sum_words()
-            )
-        return self.training.checkpoint_interval or min(default, MAX_STEP_COUNT)
+        return self.training.checkpoint_interval or default
 
     def iterate_silo_layers(self) -> Iterator[tuple[str, LayerSpec, int]]:
         """Like `iterate_layer_list`, with the layers of each residual block after that block."""

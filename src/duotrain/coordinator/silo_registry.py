@@ -299,7 +299,8 @@ class SiloRegistry:
         job, row_counts = self._options.job, dict(zip(self.names, sizes, strict=True))
         split = resolve_split(job, row_counts, hello.split_history)
         self.layout = RunLayout(job, sizes, worker_count, split.segments, held_out_counts)
-        self.rules = AttemptRules(self._options.create_model(), self.layout)
+        self._model = self._options.create_model()
+        self.rules = AttemptRules(self._model, self.layout)
         self._plan_deriver = PlanDeriver(self.layout)
         self._largest_first = sorted(range(len(sizes)), key=sizes.__getitem__, reverse=True)
         self._may_welcome.set()
@@ -338,8 +339,9 @@ class SiloRegistry:
         if self._options.identity.name == self._options.consortium.orchestrator.name:
             await delay_standby(link, self.links[link.silo_index], self._ledger)
         link.welcome_time = asyncio.get_running_loop().time()
-        checkpoint = self._ledger.get_latest("checkpoint")
-        checkpoint_index = checkpoint.index if checkpoint else 0
+        rotation = self._model.create_rotation()
+        rotation.add_checkpoints(self._ledger.list_checkpoints())
+        checkpoint_index = rotation.get_start_index()
         worker_count = len(self._options.consortium.helper.workers)
         settings = self._table_sizes, worker_count, checkpoint_index, self.silo_key.key
         export = self._ledger.get_latest("export")

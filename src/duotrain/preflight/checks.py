@@ -390,12 +390,16 @@ class Preflight:
         return f"{sizes}; fsync takes {1e3 * fsync_seconds:.1f} ms"
 
     def _estimate_disk_bytes(self) -> int:
-        """A silo stores its prepared rows; a server, two checkpoint intervals and the chain."""
+        """A silo stores its prepared rows; a server, a rotation of checkpoints and the chain."""
         training = self._job.training
         if self._role == "silo":
             return self._prepared_bytes + 100 * training.steps
-        retained_steps = min(training.steps, 2 * self._job.get_checkpoint_interval())
-        payload_bytes = WORD_BYTES * self._model.silo_sum_size * retained_steps
+        interval, slices = self._job.get_checkpoint_interval(), self._model.checkpoint_slices
+        retained_steps = min(training.steps, (slices.slice_count + 1) * interval)
+        step_size = (
+            self._model.silo_sum_size + self._model.count_checkpoint_words(slices) // interval
+        )
+        payload_bytes = WORD_BYTES * (step_size * retained_steps + 2 * slices.element_count)
         chain_bytes = training.steps * (500 + 4 * len(self._consortium.silos))
         return payload_bytes + 6 * self._largest_bytes + chain_bytes
 

@@ -441,7 +441,9 @@ class SiloAttempt:
             term = context.moments if name is Sum.SILO else state.create_server_state().ravel()
             return term[: self._sum_sizes[name]]  # A warm start sums no moments.
         if kind == "checkpoint":
-            return context.follower.state.create_checkpoint()
+            return context.follower.state.create_checkpoint(
+                context.model.get_checkpoint_span(self.attempt.step)
+            )
         if kind == "export":
             return context.follower.state.export_weights()
         memory, size = context.executors.memory, self._sum_sizes[name]

@@ -34,7 +34,7 @@ from duotrain.runtime.run_end import RunEndFile
 from duotrain.silo.metrics_encryption import decrypt_metrics
 from duotrain.silo.release_store import ReleaseStore, read_verified_result
 from duotrain.silo.released_sums import MaskedSum
-from duotrain.silo.snapshots import Snapshot, SnapshotStore, get_snapshot_bytes
+from duotrain.silo.snapshots import SnapshotStore
 from duotrain.silo.validation_log import ValidationLog
 from duotrain.training.model import SplitModel, Sum
 from duotrain.training.silo_state import SiloState
@@ -87,7 +87,9 @@ class SiloFollower:
         self._prepared: _EarlySum | None = None
         self._early_summary: _EarlySum | None = None
         self._state_directory = state_directory
-        self._verified_checkpoint_index = self._subscribed_checkpoint_index = 0
+        self._subscribed_checkpoint_index = 0
+        self._verified_checkpoints = model.create_rotation()
+        self._loaded_checkpoints = model.create_rotation()  # Since the replay last skipped steps.
         self._end_file = RunEndFile(
             state_directory, consortium.run.bind_job_hash(get_job_hash(model.job))
         )
@@ -97,15 +99,13 @@ class SiloFollower:
         lacks_validations = logged_count < self.releases.get_validation_count()
         self._needs_replay = lacks_validations or self.releases.has_unconfirmed_categories()
         self.setup_sum = b""
-        self._snapshots = SnapshotStore(state_directory, get_snapshot_bytes(model), consortium)
+        self._snapshots = SnapshotStore(state_directory, model, consortium)
         valid_head = None if heads.is_rewinding else heads.head
-        if snapshot := self._snapshots.load_snapshot(valid_head, heads.setup_hash):
+        if snapshot := self._snapshots.restore_state(self.state, valid_head, heads.setup_hash):
             heads.resume_after(snapshot.record)
             self.record, self.setup_sum = snapshot.record, snapshot.setup_sum
             self._weight_record = snapshot.record
             self.state.apply_setup(np.frombuffer(snapshot.setup_sum, np.int64).copy())
-            checkpoint = np.frombuffer(snapshot.checkpoint, np.int64)
-            self.state.load_checkpoint(checkpoint, snapshot.record.step)
 
     def _find_final_export_hash(self) -> bytes:
         run_end, head = self._end_file.run_end, self.heads.head
@@ -120,6 +120,10 @@ class SiloFollower:
     def index(self) -> int:
         return -1 if self.record is None else self.record.index
 
+    def get_complete_index(self) -> int:
+        """Return `index`, or -1 while the state needs the payloads of further checkpoints."""
+        return -1 if self.state.is_partial else self.index
+
     def get_complete_export_hash(self) -> bytes:
         """Return `export_hash`, or nothing if the servers must first restore an output file."""
         return b"" if self._needs_replay else self.export_hash
@@ -133,7 +137,8 @@ class SiloFollower:
         return Ancestors(self.setup_attempt, self.state.step, step_hash, parent_hash)
 
     def get_report(self) -> messages.Applied:
-        return messages.Applied(self.index, self._verified_checkpoint_index, self.state.has_stopped)
+        verified_index = self._verified_checkpoints.get_start_index()
+        return messages.Applied(self.index, verified_index, self.state.has_stopped)
 
     def create_subscription(self, configs: Sequence[messages.SessionConfig]) -> messages.Subscribe:
         """If the servers name different exports, the newer one is among the next records."""
@@ -160,7 +165,8 @@ class SiloFollower:
 
     def can_prepare_step(self, step: int) -> bool:
         """A replay that skips the step's record would never compare the prepared sum with it."""
-        return self.state.step == step - 1 and self.index >= self._subscribed_checkpoint_index
+        is_subscribed = self.get_complete_index() >= self._subscribed_checkpoint_index
+        return self.state.step == step - 1 and is_subscribed
 
     def prepare_step(self, attempt_id: bytes, masked: MaskedSum, weights: Words) -> None:
         """Set weights to the encoded weights after the next step, which has not committed yet."""
@@ -254,13 +260,13 @@ class SiloFollower:
                 self.setup_attempt, self.setup_sum = record.attempt, released.tobytes()
                 self.state.apply_setup(released)
             case "step":
-                self.state.check_step(record.step - 1)
+                self.state.check_step(record.step - 1, allows_partial=True)
                 self.releases.discard_validation(record, self._logged_release_hash)
                 self._save_snapshot_if_due()
-                self.state.apply_step(released, record.step)
+                self._snapshots.add_update(self.state.apply_step(released, record.step))
             case "checkpoint":
                 self.releases.discard_validation(record, self._logged_release_hash)
-                self.state.load_checkpoint(released, record.step)
+                self._load_checkpoint(record, released)
             case "validation":
                 if self._is_next_record(record):
                     if self._model.hides_logits and is_release(self._job, record.kind, record.step):
@@ -273,12 +279,17 @@ class SiloFollower:
                 self._last_summary = kept | {record.index: released}
                 self.validations.add_entry(record.attempt, record.step, released)
 
+    def _load_checkpoint(self, record: Record, released: Words) -> None:
+        if record.step != self.state.step:
+            self._loaded_checkpoints = self._model.create_rotation()
+        span = self._model.get_checkpoint_span(record.step)
+        self.state.load_checkpoint(released, record.step, span)
+        self._loaded_checkpoints.add_checkpoints([(record.index, record.step)])
+        self.state.is_partial = not self._loaded_checkpoints.get_start_index()
+
     def _save_snapshot_if_due(self) -> None:
-        if self.record is not None and self.record.kind == "step" and self._snapshots.is_due():
-            self.state.check_step(self.record.step)
-            checkpoint = self.state.create_checkpoint().tobytes()
-            snapshot = Snapshot(self.record, self.setup_sum, checkpoint, self.heads.setup_hash)
-            self._snapshots.start_write(snapshot)
+        if (record := self.record) and record.kind == "step" and not self.state.is_partial:
+            self._snapshots.save_if_due(self.state, record, self.setup_sum, self.heads.setup_hash)
 
     def _apply_export(self, record: Record, released: LazyWords, fingerprints: list[bytes]) -> None:
         """Only the chain's newest export is written, so no replay takes the files back."""
@@ -313,9 +324,10 @@ class SiloFollower:
         model = self._model
         silo_size = len(released) - self._exported_server_size
         weights, exported, seal = released[:silo_size], slice_lazily(released, silo_size), None
-        if self._is_next_record(record) or record.index == self.index:
+        state_index = self.get_complete_index()
+        if record.index in (state_index, state_index + 1):
             seal = create_export_seal(model, record, self._silo_names, fingerprints)
-        if self._is_next_record(record):
+        if record.index == state_index + 1:
             self.state.check_step(record.step)
             logged_weights, weights = weights, self.state.export_weights()
             if logged_weights.size and not np.array_equal(logged_weights, weights):
@@ -365,11 +377,11 @@ class SiloFollower:
     def _verify_checkpoint(self, record: Record, seeds: Sequence[Seed]) -> None:
         """Compute the stored payload from this silo's state, and compare it with the record."""
         self.state.check_step(record.step)
-        payload = self.state.create_checkpoint()
+        payload = self.state.create_checkpoint(self._model.get_checkpoint_span(record.step))
         payload += draw_released_mask(self._job, seeds, len(payload))
         if compute_payload_digest(payload) != record.payload_digests["released"]:
             raise HaltError(
                 f"this silo's state differs from the checkpoint of step {record.step}; "
                 "check that all silos use the same duotrain release and warm-start file"
             )
-        self._verified_checkpoint_index = record.index
+        self._verified_checkpoints.add_checkpoints([(record.index, record.step)])

@@ -388,7 +388,7 @@ class Silo:
         reader = ReleaseReader(inbox, self._connections, self._sums, self._changes)
         while True:
             masked: Words | LazyWords | None
-            releases, masked = await reader.read_release(follower.index)
+            releases, masked = await reader.read_release(follower.get_complete_index())
             if (record := releases[0].record).kind == "export" and masked is not None:
                 size, directory = follower.export_size, self._options.state_directory
                 masked = await reader.read_export(record, masked, size, directory, self._monitor)

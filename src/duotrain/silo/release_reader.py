@@ -37,7 +37,7 @@ class ReleaseReader:
         self._changes = changes
 
     async def read_release(self, applied_index: int) -> tuple[list[messages.Release], Words | None]:
-        """Return the masked payload too, except for a checkpoint of the silo's own state."""
+        """Return the masked payload too, except for a checkpoint that follows applied_index."""
         items = [await self._inbox.get(index) for index in range(2)]
         releases = [release for release, _ in items]
         if not all(isinstance(release, messages.Release) for release in releases):
@@ -51,7 +51,8 @@ class ReleaseReader:
         if record.kind == "checkpoint" and record.index == applied_index + 1:
             return releases, None
         missing_indexes = [index for index in range(2) if not releases[index].has_payload]
-        if missing_indexes and (payload := await self._wait_for_sum(record)) is not None:
+        is_sum = missing_indexes and record.kind != "checkpoint"
+        if is_sum and (payload := await self._wait_for_sum(record)) is not None:
             return releases, payload
         halves = [half for _, half in items]
         for index in missing_indexes:

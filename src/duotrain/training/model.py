@@ -26,6 +26,7 @@ from duotrain.ring.wire import FULL_RING, Ring
 from duotrain.training.best_validation import count_best_rows, count_header_words
 from duotrain.training.setup_results import count_setup_words
 from duotrain.training.shards import count_parts, create_shards
+from duotrain.training.table_slices import Rotation, TableSlices
 from duotrain.training.topology import Topology, split_evenly
 
 MIN_SHARD_SIZE = 8_000
@@ -94,6 +95,12 @@ class SplitModel:
         """The words of a step's silo sum."""
         self.has_sketches = not is_frozen and job.data.sparse_parameter_count > 0
         """Whether that sum ends with sketches, whose words are uniform in the whole ring."""
+        self.checkpoint_row_count = self.silo_optimizer.slot_count + bool(count_best_rows(job))
+        self.checkpoint_slices = TableSlices.divide(
+            job.data.sparse_parameter_count * self.has_sketches,
+            self.checkpoint_row_count,
+            job.get_checkpoint_interval() * self.silo_sum_size,
+        )
         self.trains_silo_weights = self.trained_silo_size > 0
         """If false, no silo gets a cut gradient, a summed gradient or a clip factor."""
         self.server = ServerModel(job, self.silo.output_width, self.trains_silo_weights)
@@ -201,13 +208,22 @@ class SplitModel:
                 sizes[Sum.SERVER] = slot_count * parameter_count
                 sizes[Sum.SILO] = count_setup_words(self.job)
             case "checkpoint":
-                sizes[Sum.SILO] = self.silo_optimizer.slot_count * self.trained_silo_size
-                sizes[Sum.SILO] += STOPPING_WORDS
-                if self.job.validation.release_best:
-                    sizes[Sum.SILO] += self.trained_silo_size + count_header_words(self.job)
+                sizes[Sum.SILO] = self.count_checkpoint_words(self.checkpoint_slices)
             case "export":  # A silo that skips this step can still build the model.
                 sizes[Sum.SILO] = self.silo.layout.size + count_header_words(self.job)
         return {name: size for name, size in sorted(sizes.items()) if size}
+
+    def count_checkpoint_words(self, slices: TableSlices) -> int:
+        column_count = self.trained_silo_size - slices.element_count + slices.size
+        trailer_size = count_header_words(self.job) + STOPPING_WORDS
+        return self.checkpoint_row_count * column_count + trailer_size
+
+    def get_checkpoint_span(self, step: int) -> slice:
+        """Return the elements of the sparse tables that the checkpoint after this step has."""
+        return self.checkpoint_slices.get_span(step // self.job.get_checkpoint_interval())
+
+    def create_rotation(self) -> Rotation:
+        return Rotation(self.checkpoint_slices, self.job.get_checkpoint_interval())
 
     def list_parts(self, kind: str, name: Sum) -> list[SumPart]:
         """The spans of Sum.SERVER are in order of shard; see `take_part`."""

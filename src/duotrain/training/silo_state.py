@@ -51,6 +51,8 @@ from duotrain.training.warm_start import (
     read_warm_start,
 )
 
+WHOLE_TABLES = slice(None)
+
 
 class SiloState:
     def __init__(self, model: SplitModel, is_fixed_point: bool = True) -> None:
@@ -108,6 +110,8 @@ class SiloState:
         self._exported_candidate: Candidate | None = None
         self.step = 0
         """The last step that the weights include."""
+        self.is_partial = False
+        """Whether a replay has yet to load a slice of the sparse tables. The caller sets it."""
         self._next_state = np.empty_like(self._optimizer_state)
         self._prepared: tuple[Words, TableUpdate] | None = None
         """The array from which `_next_state` was computed, and the tables' part of that step."""
@@ -141,10 +145,12 @@ class SiloState:
             state = self._model.server.create_state(self._initial_server_weights)
         return np.pad(state, ((0, count_best_rows(self._model.job)), (0, 0)))
 
-    def check_step(self, expected_step: int) -> None:
+    def check_step(self, expected_step: int, allows_partial: bool = False) -> None:
         """Call before each use of the weights. A position in the log does not imply their step."""
         if self.step != expected_step:
             raise RuntimeError(f"the weights have step {self.step}, expected {expected_step}")
+        if self.is_partial and not allows_partial:
+            raise RuntimeError(f"the replay up to step {self.step} lacks a slice of the tables")
 
     def encode_weights(self) -> Words:
         """Return a new array. With sparse tables, `write_weights` is much faster."""
@@ -202,7 +208,7 @@ class SiloState:
             check_fingerprint(job, released, self._warm_statistics.row_fingerprint)
         self.statistics = decode_statistics(job, released, self._warm_statistics)
 
-    def apply_step(self, released: Words, step: int) -> None:
+    def apply_step(self, released: Words, step: int) -> TableUpdate:
         if self._prepared is not None and self._prepared[0] is released:
             update = self._prepared[1]
             self._optimizer_state, self._next_state = self._next_state, self._optimizer_state
@@ -211,6 +217,7 @@ class SiloState:
         self._tables.apply_update(update)
         self.step, self._prepared, self.metrics = step, None, {}
         self._exported_candidate = None
+        return update
 
     def _update_state(
         self, released: Words, step: int, next_state: Floats, weights: Words | None
@@ -224,17 +231,17 @@ class SiloState:
             state, gradient_sum, step, clip_factor, next_state, weights
         )
 
-    def _list_trained_states(self) -> list[Floats]:
+    def _list_trained_states(self, span: slice = WHOLE_TABLES) -> list[Floats]:
         """Return the optimizer's state of the trained weights, in consecutive ranges of columns."""
-        return [self._optimizer_state, *[self._tables.state] * self._model.has_sketches]
+        return [self._optimizer_state, *[self._tables.state[:, span]] * self._model.has_sketches]
 
     def _copy_trained_weights(self) -> Floats:
         return np.concatenate([state[0] for state in self._list_trained_states()])
 
-    def _load_trained_state(self, state: Floats) -> None:
+    def _load_trained_state(self, state: Floats, span: slice = WHOLE_TABLES) -> None:
         self._optimizer_state[:], table_state = np.hsplit(state, [self._optimizer_state.shape[1]])
         if self._model.has_sketches:
-            self._tables.load_state(table_state)
+            self._tables.load_span(span, table_state)
 
     def apply_validation(self, summary: Words, step: int) -> None:
         """Only validations at the job's interval count, so where a run pauses changes nothing."""
@@ -277,24 +284,45 @@ class SiloState:
             return self.select_release(step).step == step
         return self.best.step == step - 1
 
-    def create_checkpoint(self) -> Words:
+    def create_checkpoint(self, span: slice = WHOLE_TABLES) -> Words:
+        """span selects elements of the sparse tables. The rest of the state is always included."""
         parts = [
-            *(row for rows in zip(*self._list_trained_states(), strict=True) for row in rows),
+            *(row for rows in zip(*self._list_trained_states(span), strict=True) for row in rows),
             self._stopping_state,
             np.array([self.has_stopped], float),
         ]
         if self._model.job.validation.release_best:
-            parts.insert(-2, self.best.encode_words())
+            dense, tables = np.split(self.best.silo_weights, [self._optimizer_state.shape[1]])
+            best = self.best._replace(silo_weights=np.append(dense, tables[span]))
+            parts.insert(-2, best.encode_words())
         return np.concatenate([part.view(np.int64) for part in parts])
 
-    def load_checkpoint(self, checkpoint: Words, step: int) -> None:
+    def load_checkpoint(
+        self,
+        checkpoint: Words,
+        step: int,
+        span: slice = WHOLE_TABLES,
+        changes: Sequence[tuple[Words, Floats]] = (),
+    ) -> None:
+        """changes has the indexes and state of the `TableUpdate` of each step up to this one.
+
+        They advance the elements outside span.
+        """
         values: Floats = checkpoint.view(np.float64)
-        shape = len(self._optimizer_state), self._model.trained_silo_size
-        size = len(values) - STOPPING_WORDS
-        if self._model.job.validation.release_best:
-            size = shape[0] * shape[1]
-            self.best = Candidate.decode_words(checkpoint[size:-STOPPING_WORDS])
-        self._load_trained_state(values[:size].reshape(shape))
+        row_count, dense_size = self._optimizer_state.shape
+        size = row_count * sum(state.shape[1] for state in self._list_trained_states(span))
+        best, has_best = self.best, bool(self._model.job.validation.release_best)
+        if has_best:
+            best = Candidate.decode_words(checkpoint[size:-STOPPING_WORDS])
+        best_dense, best_tables = np.split(self.best.silo_weights, [dense_size])
+        for change_step, change in enumerate(changes, step - len(changes) + 1):
+            self._tables.load_elements(*change)
+            if change_step == best.step:
+                best_tables[:] = self._tables.state[0]
+        if has_best:
+            best_dense[:], best_tables[span] = np.split(best.silo_weights, [dense_size])
+            self.best = best._replace(silo_weights=self.best.silo_weights)
+        self._load_trained_state(values[:size].reshape(row_count, -1 if size else 0), span)
         self._stopping_state = values[-STOPPING_WORDS:-1].copy()
         self.has_stopped = bool(values[-1])
         self.step, self._prepared, self.metrics = step, None, {}

@@ -54,19 +54,32 @@ class SparseTables:
         self.state = weights[None]
         if model.trains_silo_weights:
             self.state = model.sparse_optimizer.create_state(weights)
-        self.checksum = self.written_checksum = 0
+        self.checksum = self.written_checksum = self._hash_span(slice(None))
         """A sum of hashes of the weights, and that of the weights of the last `write_weights`."""
         self._target: Words | None = None
         self._stale_indexes: list[Words] = []  # Where `_target` differs from `state`.
         self._decoded: tuple[int, Words, SparseGradient] | None = None
-        self.load_state(self.state)
 
-    def load_state(self, state: Floats) -> None:
-        self.state[:] = state
-        self._target = None
-        spans = iterate_spans(self.state.shape[1])
-        terms = (_sum_hashes(np.arange(s.start, s.stop), self.state[0, s]) for s in spans)
-        self.checksum = sum(terms) % 2**64
+    def load_span(self, span: slice, state: Floats) -> None:
+        checksum = self.checksum - self._hash_span(span)
+        self.state[:, span], self._target = state, None
+        self.checksum = (checksum + self._hash_span(span)) % 2**64
+
+    def load_elements(self, indexes: Words, state: Floats) -> None:
+        """indexes must be distinct."""
+        checksum = self.checksum - _sum_hashes(indexes, self.state[0, indexes])
+        self.state[:, indexes], self._target = state, None
+        self.checksum = (checksum + _sum_hashes(indexes, state[0])) % 2**64
+
+    def _hash_span(self, span: slice) -> int:
+        start, weights = span.start or 0, self.state[0, span]
+        return (
+            sum(
+                _sum_hashes(np.arange(start + part.start, start + part.stop), weights[part])
+                for part in iterate_spans(len(weights))
+            )
+            % 2**64
+        )
 
     def decode_gradient(self, silo_sum: Words, step: int) -> SparseGradient:
         """Raise RangeError if a sketch does not decode. Repeating a call costs a comparison."""

@@ -16,6 +16,8 @@ from duotrain.ring.types import Words
 from duotrain.training.schedule import ChainHead
 
 MAX_INTERVAL_STEPS = 25
+TABLE_INTERVAL_FACTOR = 6
+"""The steps between two snapshots update about this many times the sparse parameter count."""
 SLOT_COUNT = 2
 """No bank is more than one sum ahead of another, so all have one of each other's last two."""
 
@@ -33,9 +35,10 @@ class SnapshotStore:
     def __init__(self, directory: Path, job: Job, head_hash: bytes) -> None:
         self._paths = [directory / f"snapshot-{index}.v1" for index in range(SLOT_COUNT)]
         self._head_hash = head_hash
-        self._interval = job.get_checkpoint_interval()
-        if not job.data.sparse_parameter_count:  # Otherwise, it grows with a snapshot's size.
-            self._interval = min(self._interval, MAX_INTERVAL_STEPS)
+        self._interval = min(job.get_checkpoint_interval(), MAX_INTERVAL_STEPS)
+        if job.data.sparse_parameter_count:  # A snapshot has the whole tables.
+            step_count = job.data.sparse_parameter_count // job.count_updated_silo_parameters()
+            self._interval = max(self._interval, TABLE_INTERVAL_FACTOR * step_count)
 
     def list_steps(self) -> list[int]:
         return [item.position.step for item in map(self._read_content, self._paths) if item]
