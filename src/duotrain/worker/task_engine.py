@@ -20,6 +20,7 @@ class TaskLink:
     """
 
     def __init__(self, work: Work, task: TaskId, pair: Pair, owner: Connection) -> None:
+        self.result_rate: int | None = None
         self._header = TaskWords(work.attempt.id, task)
         self._mailbox = work.mailbox
         self._peer_outbox = work.get_outbox(pair)
@@ -38,6 +39,7 @@ class TaskLink:
         return words
 
     def send_to_owner(self, words: Words) -> None:
+        self._owner.limit_rate(self.result_rate)
         self._owner.send(self._header, words)
 
     async def receive_material(self, phase: int) -> Words:
@@ -53,11 +55,12 @@ class TaskLink:
 
 async def create_engine(work: Work, task: TaskId, pair: Pair, ring: Ring) -> tuple[Any, TaskLink]:
     """Wait for the dealer's seed. Return a ServerEngine, or its stand-in in plaintext mode."""
-    seed, owner = await work.mailbox.get((task, "seed"))
+    message, owner = await work.mailbox.get((task, "seed"))
     link = TaskLink(work, task, pair, owner)
+    link.result_rate = message.result_rate
     if work.is_plaintext:
         return PlaintextServerEngine(link), link
-    stream = Stream(Seed(seed))
+    stream = Stream(Seed(message.seed))
     is_narrow = task.route_index is not None and work.attempt.has_narrow_upload
     bit_count = is_narrow * work.model.server.input_bit_count
     return ServerEngine(work.server_index, task.primary_index, stream, link, ring, bit_count), link
