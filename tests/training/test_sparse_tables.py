@@ -153,7 +153,7 @@ def test_step_costs_do_not_grow_with_the_table(tmp_path):
 
 
 def test_reply_times_do_not_depend_on_the_number_of_categories(tmp_path, monkeypatch):
-    """The clock advances by the number of decoded, updated and encoded elements."""
+    """Processor time advances by the number of decoded, updated and encoded elements."""
     clock = SimpleNamespace(seconds=0.0)
 
     def advance_clock(seconds):
@@ -168,10 +168,12 @@ def test_reply_times_do_not_depend_on_the_number_of_categories(tmp_path, monkeyp
         function = getattr(owner, name)
         monkeypatch.setattr(owner, name, call_function)
 
-    clock.perf_counter = clock.thread_time = lambda: clock.seconds
-    clock.sleep = advance_clock
-    for module in sparse_tables, time_padding:
-        monkeypatch.setattr(module, "time", clock)
+    def poll_clock():
+        advance_clock(1 / 8)
+        return clock.seconds
+
+    monkeypatch.setattr(sparse_tables, "time", SimpleNamespace(thread_time=lambda: clock.seconds))
+    monkeypatch.setattr(time_padding, "time", SimpleNamespace(thread_time=poll_clock))
     model = SplitModel(load_overrides(tmp_path, create_job()))
     charge_elements(model.silo, "decode_sparse_gradient", lambda _, result: len(result[0]))
     charge_elements(model.sparse_optimizer, "update", lambda arguments, _: len(arguments[1]))

@@ -10,7 +10,11 @@ MARGIN = 1.25
 
 @contextlib.contextmanager
 def pad_duration(largest_input_seconds: float) -> Iterator[None]:
-    """Block the thread, because an event loop that answered earlier would show the duration."""
-    deadline = time.perf_counter() + MARGIN * largest_input_seconds
+    """Pad the thread's processor time, which a busy machine stretches equally for every input.
+
+    A sleep would end before a large input's computation there. See journal/sparse-embeddings.md.
+    """
+    deadline = time.thread_time() + MARGIN * largest_input_seconds
     yield
-    time.sleep(max(0.0, deadline - time.perf_counter()))
+    while time.thread_time() < deadline:
+        pass
