@@ -6,3 +6,4 @@
 
 1. Which chain of messages sets the step time?
 2. The server machines are a fifth busy, but each has two single-threaded workers on 8 cores. Are the workers the limit? Then 16 workers on the same machines would be faster.
+3. After the fixes, what does each gain by itself, and what limits `regional`?
