@@ -7,23 +7,38 @@
  */
 
 #if LANE_COUNT == 8
-/* IFMA multiplies modulo 2**52 and adds in one instruction. This is Winograd's inner product. */
+/* IFMA multiplies modulo 2**52 and adds in one instruction. Winograd's inner product halves the
+ * multiplications but needs two additions for each. Using it for two thirds of the depth balances
+ * the two kinds of instruction. */
 INLINE int get_narrow_bit_limit(void) { return __builtin_cpu_supports("avx512ifma") ? 52 : 0; }
 
 INLINE void prepare_narrow_strip(Vector *strip, DepthBlock block, bool is_left) {
     (void)is_left;
+    block.depth = block.depth / 3 * 2;
     add_correction(strip, block);
 }
+
+#define ADD_LOW_PRODUCT(sum, left, right) \
+    sum = _mm512_madd52lo_epu64(sum, (__m512i)(left), (__m512i)(right))
 
 __attribute__((target("avx512f,avx512dq,avx512vl,avx512ifma,fma"), noinline)) static void
 multiply_narrow_tile(const Vector *a, const Vector *b, DepthBlock block, Tile tile) {
     __m512i sums[TILE_ROWS][TILE_VECTORS] = {0};
-    for (ptrdiff_t index = 0; index < block.depth; index += 2) {
+    ptrdiff_t paired_depth = block.depth / 3 * 2, index = paired_depth;
+    for (ptrdiff_t pair = 0; pair < paired_depth; pair += 2, index++) {
         FOR_EACH_TILE_VECTOR(row, vector, TILE_VECTORS) {
-            const Vector *b_pair = b + vector * block.strip_size + index;
-            sums[row][vector] = _mm512_madd52lo_epu64(
-                sums[row][vector], (__m512i)(*get_packed_element(a, block, row, index) + b_pair[1]),
-                (__m512i)(*get_packed_element(a, block, row, index + 1) + b_pair[0]));
+            const Vector *b_strip = b + vector * block.strip_size;
+            ADD_LOW_PRODUCT(sums[row][vector],
+                            *get_packed_element(a, block, row, pair) + b_strip[pair + 1],
+                            *get_packed_element(a, block, row, pair + 1) + b_strip[pair]);
+            ADD_LOW_PRODUCT(sums[row][vector], b_strip[index],
+                            _mm512_set1_epi64(*get_packed_element(a, block, row, index)));
+        }
+    }
+    for (; index < block.depth; index++) {
+        FOR_EACH_TILE_VECTOR(row, vector, TILE_VECTORS) {
+            ADD_LOW_PRODUCT(sums[row][vector], b[vector * block.strip_size + index],
+                            _mm512_set1_epi64(*get_packed_element(a, block, row, index)));
         }
     }
     FOR_EACH_TILE_VECTOR(row, vector, TILE_VECTORS) {
