@@ -4,7 +4,6 @@ import math
 from typing import NamedTuple
 
 from duotrain.nn.layers import Linear
-from duotrain.ring.types import Words
 
 
 class Block(NamedTuple):
@@ -22,10 +21,11 @@ class Block(NamedTuple):
     def size(self) -> int:
         return math.prod(self.shape)
 
-    def get_view(self, parameters: Words) -> Words:
-        """The last axis of parameters is the flat parameter vector, and becomes two axes."""
-        shape = (*parameters.shape[:-1], -1, self.layer.out_features)
-        return parameters[..., self.layer.indexes].reshape(shape)[..., self.rows, self.columns]
+    def get_rectangle(self) -> tuple[int, int, int, int]:
+        """Return the block's position in the flat parameter vector, for `take_rectangles`."""
+        row_stride = self.layer.out_features
+        start = self.layer.indexes.start + self.rows.start * row_stride + self.columns.start
+        return start, *self.shape, row_stride
 
 
 def get_row_count(layer: Linear) -> int:

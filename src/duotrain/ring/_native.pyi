@@ -18,6 +18,15 @@ def matmul(a: Words, b: Words, bit_count: int = 64, /) -> Words:
     The higher bits of the result are unspecified, and differ between instruction sets.
     """
 
+def take_rectangles(flat: Words, rectangles: Words, /) -> Words:
+    """Return the concatenated rectangles of a vector, or of each row of a matrix.
+
+    Each row of `rectangles` has a start index, a row count, a column count and a row stride.
+    """
+
+def put_rectangles(flat: Words, rectangles: Words, joined: Words, /) -> None:
+    """Reverse `take_rectangles`, in place. flat must not overlap joined."""
+
 def round_shift(a: Words, shift: int, /) -> Words:
     """Return (a + 2**(shift - 1)) >> shift, for `shift` in 1..63. The addition wraps."""
 

@@ -4,44 +4,34 @@ A pair keeps the state of its shards between attempts, adds up their gradients a
 No result depends on the division.
 """
 
-import itertools
-from collections.abc import Iterator, Sequence
-from typing import NamedTuple
+from collections.abc import Sequence
 
 import numpy as np
 
 from duotrain.nn.blocks import Block, get_row_count
 from duotrain.nn.fused_layers import FusedLayers
 from duotrain.nn.layers import Linear
+from duotrain.ring.kernels import put_rectangles, take_rectangles
 from duotrain.ring.types import Words
 from duotrain.training.topology import split_evenly
 
 
-class Shard(NamedTuple):
+class Shard:
     """Some of the server parameters. offset is the size of all shards before this one."""
 
-    blocks: tuple[Block, ...]
-    offset: int
-    size: int
+    def __init__(self, blocks: Sequence[Block], offset: int) -> None:
+        self.blocks = tuple(blocks)
+        self.offset = offset
+        self.size = sum(block.size for block in blocks)
+        self._rectangles = np.array([block.get_rectangle() for block in blocks], np.int64)
 
     def take(self, parameters: Words) -> Words:
         """Return this shard's elements of the last axis, as a new array."""
-        values = np.empty((*parameters.shape[:-1], self.size), np.int64)
-        for block, view in self._iterate_views(values):
-            view[...] = block.get_view(parameters)
-        return values
+        return take_rectangles(parameters, self._rectangles)
 
     def put(self, parameters: Words, values: Words) -> None:
         """Reverse `take`."""
-        for block, view in self._iterate_views(values):
-            block.get_view(parameters)[...] = view
-
-    def _iterate_views(self, values: Words) -> Iterator[tuple[Block, Words]]:
-        start = 0
-        for block in self.blocks:
-            span = values[..., start : start + block.size]
-            yield block, span.reshape(*values.shape[:-1], *block.shape)
-            start += block.size
+        put_rectangles(parameters, self._rectangles, values)
 
 
 def count_parts(size: int, worker_count: int, min_size: int, max_size: int) -> int:
@@ -53,9 +43,11 @@ def count_parts(size: int, worker_count: int, min_size: int, max_size: int) -> i
 def create_shards(linears: Sequence[Linear], fused: FusedLayers | None, count: int) -> list[Shard]:
     """Return at most count shards that cover every parameter once."""
     groups = _group_rows(linears, count) if fused is None else _group_units(fused, count)
-    sizes = [sum(block.size for block in blocks) for blocks in groups]
-    offsets = itertools.accumulate(sizes, initial=0)
-    return [Shard(tuple(item[0]), *item[1:]) for item in zip(groups, offsets, sizes, strict=False)]
+    shards, offset = [], 0
+    for blocks in groups:
+        shards.append(Shard(blocks, offset))
+        offset += shards[-1].size
+    return shards
 
 
 def join_shards(shards: Sequence[Shard], values: Words) -> Words:

@@ -24,6 +24,7 @@
 #include "lookup.h"
 #include "matmul.h"
 #include "narrowing.h"
+#include "rectangles.h"
 #include "silo_layers.h"
 #include "silo_optimizer.h"
 #include "silo_records.h"
@@ -53,6 +54,7 @@ const KernelTable TABLE = {
     .run_gates = run_gates,
     .permute_rows = permute_rows,
     .sum_selected_rows = sum_selected_rows,
+    .copy_rectangles = copy_rectangles,
     .silo.finish_linear = finish_linear,
     .silo.zero_inactive = zero_inactive,
     .silo.scale_rows = scale_rows,

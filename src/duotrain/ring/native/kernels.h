@@ -29,6 +29,11 @@ typedef struct {
 
 #define MAX_NODE_SIZE 6
 
+/* Some rows and columns of a row-major matrix inside a flat vector. All fields count words. */
+typedef struct {
+    int64_t start, row_count, column_count, row_stride;
+} Rectangle;
+
 /* The kernels compiled for one instruction set. Pointer arguments are C-contiguous arrays. */
 typedef struct {
     const char *name;
@@ -74,6 +79,8 @@ typedef struct {
     void (*permute_rows)(word *rows, int bit_count, ptrdiff_t row_size, const word *planes,
                          ptrdiff_t plane_size);
     void (*sum_selected_rows)(const word *planes, Matrix table, ptrdiff_t count, word *output);
+    void (*copy_rectangles)(const Rectangle *rectangles, ptrdiff_t rectangle_count, word *flat,
+                            word *joined, bool writes_flat);
 } KernelTable;
 
 extern const KernelTable portable_kernels;

@@ -6,6 +6,8 @@
 #include "lookup_bindings.h"
 #include "silo_bindings.h"
 
+#include "rectangle_bindings.h"
+
 static const KernelTable *supported_tables[4];
 static int supported_count;
 
@@ -311,5 +313,6 @@ PyMODINIT_FUNC PyInit__native(void) {
     if (module && PyModule_AddFunctions(module, silo_methods) < 0) Py_CLEAR(module);
     if (module && PyModule_AddFunctions(module, lookup_methods) < 0) Py_CLEAR(module);
     if (module && PyModule_AddFunctions(module, comparison_methods) < 0) Py_CLEAR(module);
+    if (module && PyModule_AddFunctions(module, rectangle_methods) < 0) Py_CLEAR(module);
     return module;
 }
