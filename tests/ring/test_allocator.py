@@ -1,6 +1,7 @@
 import platform
 import subprocess
 import sys
+from pathlib import Path
 
 import pytest
 
@@ -25,3 +26,26 @@ print(resource.getrusage(resource.RUSAGE_SELF).ru_minflt - start)
 def test_freed_arrays_are_reused_without_page_faults():
     """The default settings cause about 40,000 page faults in this program."""
     assert int(subprocess.check_output([sys.executable, "-c", PROGRAM])) < 1000
+
+
+HUGE_PAGE_PROGRAM = """
+import re
+from pathlib import Path
+import numpy as np
+from duotrain.ring.allocator import tune_allocator
+
+assert tune_allocator()
+arrays = [np.ones(1 << 16) for _ in range(64)]
+text = Path("/proc/self/smaps").read_text()
+for start, stop, flags in re.findall(r"(?ms)^(\\w+)-(\\w+) .*?^VmFlags:(.*?)$", text):
+    if int(start, 16) <= arrays[-1].ctypes.data < int(stop, 16):
+        print(flags)
+"""
+
+
+@pytest.mark.skipif(platform.libc_ver()[0] != "glibc", reason="the settings are glibc's")
+@pytest.mark.skipif(
+    not Path("/sys/kernel/mm/transparent_hugepage").exists(), reason="the kernel has no huge pages"
+)
+def test_heap_requests_huge_pages():
+    assert b"hg" in subprocess.check_output([sys.executable, "-c", HUGE_PAGE_PROGRAM]).split()
