@@ -48,7 +48,7 @@ from duotrain.preflight.measurements import (
     read_measurement,
     write_measurement,
 )
-from duotrain.preflight.prediction import compute_step_bound
+from duotrain.preflight.prediction import StepPredictor
 from duotrain.protocol.data_messages import Message
 from duotrain.protocol.release_policy import (
     MIN_PRIVATE_ROW_COUNT,
@@ -390,12 +390,16 @@ class Preflight:
         return f"{sizes}; fsync takes {1e3 * fsync_seconds:.1f} ms"
 
     def _estimate_disk_bytes(self) -> int:
-        """A silo stores its prepared rows; a server, two checkpoint intervals and the chain."""
+        """A silo stores its prepared rows; a server, a rotation of checkpoints and the chain."""
         training = self._job.training
         if self._role == "silo":
             return self._prepared_bytes + 100 * training.steps
-        retained_steps = min(training.steps, 2 * self._job.get_checkpoint_interval())
-        payload_bytes = WORD_BYTES * self._model.silo_sum_size * retained_steps
+        interval, slices = self._job.get_checkpoint_interval(), self._model.checkpoint_slices
+        retained_steps = min(training.steps, (slices.slice_count + 1) * interval)
+        step_size = (
+            self._model.silo_sum_size + self._model.count_checkpoint_words(slices) // interval
+        )
+        payload_bytes = WORD_BYTES * (step_size * retained_steps + 2 * slices.element_count)
         chain_bytes = training.steps * (500 + 4 * len(self._consortium.silos))
         return payload_bytes + 6 * self._largest_bytes + chain_bytes
 
@@ -481,11 +485,13 @@ class Preflight:
         ]
         by_party = {item.party: item for item in (*measurements, own_measurement)}
         model = SplitModel(self._job, len(self._consortium.helper.workers))
-        bound = compute_step_bound(model, self._consortium, by_party, options.total_row_count)
+        predictor = StepPredictor(model, self._consortium, by_party, options.total_row_count)
+        estimate, bound = predictor.estimate_step(), predictor.compute_bound()
         message = (
-            f"at most {60 / bound.seconds:,.0f} steps per minute (at least "
-            f"{format_duration(self._job.training.steps * bound.seconds)} in all), limited by the "
-            f"{bound.resource} of {bound.party}; this bound omits computation"
+            f"about {60 / estimate.seconds:,.0f} steps per minute "
+            f"({format_duration(self._job.training.steps * estimate.seconds)} in all) and at most "
+            f"{60 / bound.seconds:,.0f}, limited by the {estimate.resource} of {estimate.party}; "
+            "this assumes that no processor is saturated"
         )
         if unknown_count := 2 + len(self._consortium.silos) - len(by_party):
             message += f", and {unknown_count} other parties may be slower (see --with)"

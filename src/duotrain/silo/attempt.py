@@ -331,6 +331,7 @@ class SiloAttempt:
         if attempt.kind == "step":
             debt, count = attempt.debts[silo_index] if attempt.debts else 0, attempt.row_counts
             indexes = layout.stream.get_rows(attempt.step, silo_index, debt, count[silo_index])
+            context.data.prefetch_steps(layout.stream, silo_index, attempt.step, debt)
             ranks = indexes - int(layout.stream.offsets[silo_index])
             return context.data.holdout.find_training_rows(ranks)
         if attempt.kind == "validation":
@@ -443,7 +444,9 @@ class SiloAttempt:
             term = context.moments if name is Sum.SILO else state.create_server_state().ravel()
             return term[: self._sum_sizes[name]]  # A warm start sums no moments.
         if kind == "checkpoint":
-            return context.follower.state.create_checkpoint()
+            return context.follower.state.create_checkpoint(
+                context.model.get_checkpoint_span(self.attempt.step)
+            )
         if kind == "export":
             return context.follower.state.export_weights()
         memory, size = context.executors.memory, self._sum_sizes[name]
