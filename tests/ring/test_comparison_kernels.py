@@ -88,6 +88,21 @@ def test_converted_shares_add_up_to_the_bits(generator, count):
     )
 
 
+@given(generators, element_counts, st.integers(1, 62))
+def test_widened_shares_add_up_to_the_value(generator, count, bit_count):
+    bias = 2 ** (bit_count - 1)
+    value, draw = generator.integers(-bias, bias, count), draw_words(generator, count)
+    pad = draw - bias
+    carries = (value < (draw & 2**bit_count - 1) - bias).astype(np.int64)
+    np.testing.assert_array_equal(
+        kernels.get_carry_plane(value, pad, bit_count), kernels.get_bit_plane(carries, 0)
+    )
+    shares, (plane, masks) = [value - pad, draw], mask_bits(generator, carries)
+    for j in 0, 1:
+        kernels.widen_share(shares[j], bit_count, bias * j, plane, masks[j], j)
+    np.testing.assert_array_equal(sum(shares), value)
+
+
 @given(generators, element_counts, st.integers(0, 62))
 def test_shifted_shares_lack_only_the_carry(generator, count, shift):
     value, pad = draw_words(generator, count) & (2**63 - 1), draw_words(generator, count)
@@ -110,6 +125,8 @@ def create_zeros(*shape):
         (kernels.compute_group_tables, (b"\2", create_zeros(3, 1)), "masks must have the shape"),
         (kernels.evaluate_leaves, (b"\1", create_zeros(1, 1), create_zeros(1, 2), 0), "dealt must"),
         (kernels.merge_groups, (b"\2", *[create_zeros(4, 1)] * 4, 0), "opened must"),
+        (kernels.get_carry_plane, (create_zeros(2), create_zeros(1), 5), "pad must have 2"),
+        (kernels.widen_share, (create_zeros(2), 5, 0, *[create_zeros(1)] * 2, 0), "share must"),
         (kernels.get_bit_plane, (create_zeros(1), 64), "bit_index must"),
         (kernels.convert_bits, (create_zeros(1), create_zeros(65), 0), "size of mask_share"),
         (kernels.convert_bits, (create_zeros(1), create_zeros(1), 2), "server_index must"),

@@ -281,12 +281,10 @@ class DealerEngine(CompoundOperations):
         carry_mask = first ^ second
         self._deal_plane(carry_mask, value.shape, Ring(self._ring.bit_count - bit_count))
         pad = self._pads.draw_words(value.shape)
-        secondary_share = (pad & 2**bit_count - 1) - 2 ** (bit_count - 1)
         pad -= 2 ** (bit_count - 1)
 
         def open_carries() -> Words:
-            difference = np.subtract(value.evaluate(), secondary_share, out=secondary_share)
-            return kernels.get_bit_plane(difference, 63) ^ carry_mask
+            return kernels.get_carry_plane(value.evaluate(), pad, bit_count) ^ carry_mask
 
         opened = LazyArray(plane_shape, open_carries), np.zeros(plane_shape, np.int64), FULL_RING
         self._pending_phases[0] += opened, (value, pad, Ring(bit_count))

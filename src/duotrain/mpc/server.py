@@ -271,12 +271,8 @@ class ServerEngine(CompoundOperations):
         carry_mask = await self._take_words(shape, 0, Ring(self._ring.bit_count - bit_count))
         opened = await self._take_material(plane_shape, 1)
         share = await self.take_with_inputs(shape, Ring(bit_count))
-        share &= 2**bit_count - 1
-        if not self.is_primary:
-            share -= 2 ** (bit_count - 1)
-        carries = kernels.convert_bits(opened, carry_mask, self.server_index)
-        carries <<= bit_count
-        share -= carries
+        bias = 0 if self.is_primary else 2 ** (bit_count - 1)
+        kernels.widen_share(share, bit_count, bias, opened, carry_mask, self.server_index)
         return share
 
     async def receive_masked_inputs(self, *shapes: Shape) -> list[Secret]:

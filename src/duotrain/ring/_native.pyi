@@ -45,6 +45,14 @@ def get_bit_plane(a: Words, bit_index: int, /) -> Words:
 def convert_bits(plane: Words, mask_share: Words, server_index: int, /) -> Words:
     """Turn an additive share of mask bits into one of each mask bit XOR its bit of plane."""
 
+def get_carry_plane(value: Words, pad: Words, bit_count: int, /) -> Words:
+    """Return the plane of value < the signed number in the low `bit_count` bits of pad."""
+
+def widen_share(
+    share: Words, bit_count: int, bias: int, plane: Words, mask_share: Words, server_index: int, /
+) -> None:
+    """Set share to its low `bit_count` bits, minus bias, minus `convert_bits` << bit_count."""
+
 def shift_share(
     share: Words, shift: int, plane: Words, mask_share: Words, server_index: int, /
 ) -> Words:

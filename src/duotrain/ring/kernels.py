@@ -16,6 +16,7 @@ from duotrain.ring._native import (
     evaluate_leaves,
     from_bit_plane,
     get_bit_plane,
+    get_carry_plane,
     get_instruction_set,
     get_row_maxima,
     get_row_norms,
@@ -34,6 +35,7 @@ from duotrain.ring._native import (
     take_rectangles,
     to_bit_planes,
     unpack_low_bits,
+    widen_share,
 )
 
 __all__ = [
@@ -43,6 +45,7 @@ __all__ = [
     "evaluate_leaves",
     "from_bit_plane",
     "get_bit_plane",
+    "get_carry_plane",
     "get_instruction_set",
     "get_row_maxima",
     "get_row_norms",
@@ -61,6 +64,7 @@ __all__ = [
     "take_rectangles",
     "to_bit_planes",
     "unpack_low_bits",
+    "widen_share",
 ]
 
 

@@ -47,6 +47,22 @@ static int convert_floats(PyObject *object, PyArrayObject **array) {
     return convert_array(object, NPY_FLOAT64, NPY_ARRAY_IN_ARRAY, array);
 }
 
+/* An array that a kernel writes to is never converted, because the copy would take the result. */
+static int convert_output(PyObject *object, int type, PyArrayObject **array) {
+    PyArrayObject *candidate = (PyArrayObject *)object;
+    if (PyArray_Check(object) && PyArray_TYPE(candidate) == type && PyArray_ISCARRAY(candidate)) {
+        *array = (PyArrayObject *)Py_NewRef(object);
+        return 1;
+    }
+    PyErr_Format(PyExc_TypeError, "an output must be a writable C-contiguous array of %s",
+                 type == NPY_INT64 ? "int64" : "float64");
+    return 0;
+}
+
+static int convert_word_output(PyObject *object, PyArrayObject **array) {
+    return convert_output(object, NPY_INT64, array);
+}
+
 /* Keys are reduced modulo 2**64. */
 static int convert_key(PyObject *object, word *key) {
     *key = PyLong_AsUnsignedLongLongMask(object);
@@ -62,6 +78,14 @@ static bool check_range(const char *name, Py_ssize_t value, Py_ssize_t low, Py_s
 static bool check_matrix(const char *name, PyArrayObject *array) {
     if (PyArray_NDIM(array) == 2) return true;
     PyErr_Format(PyExc_ValueError, "%s must have 2 dimensions, got %d", name, PyArray_NDIM(array));
+    return false;
+}
+
+/* An omitted array passes. */
+static bool check_element_count(const char *name, PyArrayObject *array, npy_intp count) {
+    if (!array || PyArray_SIZE(array) == count) return true;
+    PyErr_Format(PyExc_ValueError, "%s must have %zd elements, got %zd", name, count,
+                 PyArray_SIZE(array));
     return false;
 }
 

@@ -162,6 +162,38 @@ static PyObject *shift_share(PyObject *Py_UNUSED(module), PyObject *arguments) {
     return result;
 }
 
+static PyObject *widen_share(PyObject *Py_UNUSED(module), PyObject *arguments) {
+    SCOPED_ARRAY *share = NULL, *plane = NULL, *mask_share = NULL;
+    int bit_count;
+    word bias, one;
+    if (!PyArg_ParseTuple(arguments, "O&iO&O&O&O&:widen_share", convert_word_output, &share,
+                          &bit_count, convert_key, &bias, convert_words, &plane, convert_words,
+                          &mask_share, convert_server_index, &one) ||
+        !check_range("bit_count", bit_count, 1, 63) || !check_opened_plane(plane, mask_share) ||
+        !check_element_count("share", share, PyArray_SIZE(mask_share)))
+        return NULL;
+    npy_intp count = PyArray_SIZE(share);
+    RUN_KERNEL(count, kernels->widen_share(PyArray_DATA(share), bit_count, bias, PyArray_DATA(plane),
+                                           PyArray_DATA(mask_share), count, one));
+    Py_RETURN_NONE;
+}
+
+static PyObject *get_carry_plane(PyObject *Py_UNUSED(module), PyObject *arguments) {
+    SCOPED_ARRAY *value = NULL, *pad = NULL;
+    int bit_count;
+    if (!PyArg_ParseTuple(arguments, "O&O&i:get_carry_plane", convert_words, &value, convert_words,
+                          &pad, &bit_count) ||
+        !check_range("bit_count", bit_count, 1, 63) ||
+        !check_element_count("pad", pad, PyArray_SIZE(value)))
+        return NULL;
+    npy_intp count = PyArray_SIZE(value);
+    PyObject *result = create_vector(divide_rounding_up(count, 64));
+    if (!result) return NULL;
+    RUN_KERNEL(count, kernels->get_carry_plane(PyArray_DATA(value), PyArray_DATA(pad), bit_count,
+                                               count, get_data(result)));
+    return result;
+}
+
 static PyMethodDef comparison_methods[] = {
     {"compute_leaf_tables", compute_leaf_tables, METH_VARARGS, NULL},
     {"compute_group_tables", compute_group_tables, METH_VARARGS, NULL},
@@ -170,5 +202,7 @@ static PyMethodDef comparison_methods[] = {
     {"get_bit_plane", get_bit_plane, METH_VARARGS, NULL},
     {"convert_bits", convert_bits, METH_VARARGS, NULL},
     {"shift_share", shift_share, METH_VARARGS, NULL},
+    {"widen_share", widen_share, METH_VARARGS, NULL},
+    {"get_carry_plane", get_carry_plane, METH_VARARGS, NULL},
     {NULL, NULL, 0, NULL},
 };

@@ -73,6 +73,10 @@ typedef struct {
                          word *output);
     void (*shift_share)(const word *share, int shift, const word *plane, const word *mask_share,
                         ptrdiff_t count, word one, word *output);
+    void (*widen_share)(word *share, int bit_count, word bias, const word *plane,
+                        const word *mask_share, ptrdiff_t count, word one);
+    void (*get_carry_plane)(const word *value, const word *pad, int bit_count, ptrdiff_t count,
+                            word *output);
     /* Each gate is four indexes into rows. */
     void (*run_gates)(const int64_t *gates, ptrdiff_t gate_count, word *const *rows,
                       ptrdiff_t word_count);

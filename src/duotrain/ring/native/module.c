@@ -4,9 +4,8 @@
 #include "bindings.h"
 #include "comparison_bindings.h"
 #include "lookup_bindings.h"
-#include "silo_bindings.h"
-
 #include "rectangle_bindings.h"
+#include "silo_bindings.h"
 
 static const KernelTable *supported_tables[4];
 static int supported_count;

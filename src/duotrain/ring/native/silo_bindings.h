@@ -3,22 +3,6 @@
 /* A record is copied to the stack. */
 #define MAX_RECORD_WIDTH 65536
 
-/* An array that a kernel writes to is never converted, because the copy would take the result. */
-static int convert_output(PyObject *object, int type, PyArrayObject **array) {
-    PyArrayObject *candidate = (PyArrayObject *)object;
-    if (PyArray_Check(object) && PyArray_TYPE(candidate) == type && PyArray_ISCARRAY(candidate)) {
-        *array = (PyArrayObject *)Py_NewRef(object);
-        return 1;
-    }
-    PyErr_Format(PyExc_TypeError, "an output must be a writable C-contiguous array of %s",
-                 type == NPY_INT64 ? "int64" : "float64");
-    return 0;
-}
-
-static int convert_word_output(PyObject *object, PyArrayObject **array) {
-    return convert_output(object, NPY_INT64, array);
-}
-
 static int convert_float_output(PyObject *object, PyArrayObject **array) {
     return convert_output(object, NPY_FLOAT64, array);
 }
@@ -42,14 +26,6 @@ static int convert_flags(PyObject *object, PyArrayObject **array) {
 
 static int convert_records(PyObject *object, PyArrayObject **array) {
     return convert_array(object, NPY_INT32, NPY_ARRAY_IN_ARRAY, array);
-}
-
-/* An omitted array passes. */
-static bool check_element_count(const char *name, PyArrayObject *array, npy_intp count) {
-    if (!array || PyArray_SIZE(array) == count) return true;
-    PyErr_Format(PyExc_ValueError, "%s must have %zd elements, got %zd", name, count,
-                 PyArray_SIZE(array));
-    return false;
 }
 
 static void *get_optional_data(PyArrayObject *array) { return array ? PyArray_DATA(array) : NULL; }
