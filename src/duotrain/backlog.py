@@ -45,7 +45,8 @@ class Backlog:
     def __del__(self) -> None:
         self._process_bytes[0] -= self._byte_count
 
-    def add_item(self, item: object) -> None:
+    def add_item(self, item: object) -> int:
+        """Return the item's bytes, with which `remove_bytes` is faster than `remove_item`."""
         byte_count = ITEM_BYTES + _count_bytes(item)
         if self._process_bytes[0] + byte_count > read_backlog_limit():
             gc.collect()  # A closed attempt's queues may be part of a reference cycle.
@@ -56,9 +57,12 @@ class Backlog:
                 )
         self._byte_count += byte_count
         self._process_bytes[0] += byte_count
+        return byte_count
 
     def remove_item(self, item: object) -> None:
-        byte_count = ITEM_BYTES + _count_bytes(item)
+        self.remove_bytes(ITEM_BYTES + _count_bytes(item))
+
+    def remove_bytes(self, byte_count: int) -> None:
         self._byte_count -= byte_count
         self._process_bytes[0] -= byte_count
 
@@ -80,8 +84,12 @@ class CountedQueue(asyncio.Queue[Any]):
 
 
 def _count_bytes(item: object) -> int:
-    if isinstance(item, np.ndarray):
-        return item.nbytes
-    if isinstance(item, tuple):
-        return sum(map(_count_bytes, item))
-    return len(_encoder.encode(item)) if isinstance(item, msgspec.Struct) else 0
+    byte_count = 0
+    for part in item if isinstance(item, tuple) else (item,):
+        if isinstance(part, np.ndarray):
+            byte_count += part.nbytes
+        elif isinstance(part, tuple):
+            byte_count += _count_bytes(part)
+        elif isinstance(part, msgspec.Struct):
+            byte_count += len(_encoder.encode(part))
+    return byte_count

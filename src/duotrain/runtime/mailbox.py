@@ -16,14 +16,15 @@ class Mailbox:
     """One first-in, first-out queue per key, each with a single consumer."""
 
     def __init__(self) -> None:
-        self._queues: defaultdict[Hashable, deque[Any]] = defaultdict(deque)
+        self._queues: defaultdict[Hashable, deque[tuple[Any, int]]] = defaultdict(deque)
+        """Each item with its bytes."""
         self._waiters: dict[Hashable, asyncio.Future[None]] = {}
         self._backlog = Backlog()
 
     def put(self, key: Hashable, item: object) -> None:
         """Raise BacklogFullError if all queues of this process together hold too much."""
-        self._backlog.add_item(item)
-        self._queues[key].append(item)
+        byte_count = self._backlog.add_item(item)
+        self._queues[key].append((item, byte_count))
         waiter = self._waiters.pop(key, None)
         if waiter is not None and not waiter.done():
             waiter.set_result(None)
@@ -35,15 +36,17 @@ class Mailbox:
         queue = self._queues[key]
         if len(queue) == 1:
             del self._queues[key]
-        self._backlog.remove_item(queue[0])
-        return queue.popleft()
+        item, byte_count = queue.popleft()
+        self._backlog.remove_bytes(byte_count)
+        return item
 
     async def get_all(self, key: Hashable) -> list[Any]:
         """Wait for one item, and return it with all that are queued behind it."""
-        first_item, other_items = await self.get(key), self._queues.pop(key, ())
-        for item in other_items:
-            self._backlog.remove_item(item)
-        return [first_item, *other_items]
+        items = [await self.get(key)]
+        for item, byte_count in self._queues.pop(key, ()):
+            self._backlog.remove_bytes(byte_count)
+            items.append(item)
+        return items
 
 
 class Mailboxes:
