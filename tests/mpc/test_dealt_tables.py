@@ -74,7 +74,7 @@ def test_interpolation_takes_four_rounds(seed, count, sharing):
 @given(st.data(), sharings)
 def test_widened_engine_sums_selected_products_in_64_bits(data, sharing):
     async def program(engine, narrow):
-        wide = engine.widen()
+        wide = engine.select_ring(64)
         low = await engine.mask(narrow)
         value = await wide.mask_high_bits(await wide.extend(low, 43), low, 43)
         squares = await wide.mask_for_owner(wide.multiply(value, value))

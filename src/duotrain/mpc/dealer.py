@@ -109,9 +109,9 @@ class DealerEngine(CompoundOperations):
 
         return decode_output
 
-    def widen(self) -> Self:
+    def select_ring(self, bit_count: int) -> Self:
         engine = copy.copy(self)
-        engine._ring = FULL_RING
+        engine._ring = Ring(bit_count)
         return engine
 
     def deal_with_inputs(self, value: LazyArray) -> None:

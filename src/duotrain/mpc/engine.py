@@ -92,8 +92,8 @@ class Interpolation(NamedTuple, Generic[T]):
 class Engine(Protocol[T]):
     """Every result equals the plain engine's, whatever the masks are."""
 
-    def widen(self) -> Self:
-        """Return an engine for the same task whose ring has 64 bits. Both remain usable."""
+    def select_ring(self, bit_count: int) -> Self:
+        """Return an engine for the same task whose ring has bit_count bits. Both remain usable."""
 
     def add_constant(self, value: T, constant: int | Words) -> T:
         """Add a public constant that broadcasts to the shape of value."""

@@ -45,7 +45,7 @@ class PlainEngine:
         self._owner = owner
         self._inputs = () if owner is None else next(owner)
 
-    def widen(self) -> Self:
+    def select_ring(self, bit_count: int) -> Self:
         return self
 
     def add_constant(self, value: Words, constant: int | Words) -> Words:

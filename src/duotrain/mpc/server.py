@@ -87,9 +87,9 @@ class ServerEngine(CompoundOperations):
         self._material = [_NO_WORDS]
         """The unused words of each phase so far."""
 
-    def widen(self) -> Self:
+    def select_ring(self, bit_count: int) -> Self:
         engine = copy.copy(self)
-        engine._ring = FULL_RING
+        engine._ring = Ring(bit_count)
         return engine
 
     async def take_with_inputs(self, shape: Shape, ring: Ring | None = None) -> Words:

@@ -21,7 +21,7 @@ and multiply them during the rounds of the comparison that gives s.
 """
 
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 
@@ -44,14 +44,15 @@ class FusedLayers:
         return _count_u_bits(self.hidden, self.output) < self.ring_bits
 
     async def compute_signs(self, tape: Tape[T], inputs: T) -> T:
-        """Return s, masked."""
+        """Return s, masked. The product of owned inputs needs only the comparison's bits."""
         engine = tape.engine
-        preactivations = await self.hidden.forward(tape, inputs)
+        sign_tape = replace(tape, engine=engine.select_ring(self.relu.bit_count + 1))
+        preactivations = await self.hidden.forward(sign_tape, inputs)
         return await engine.mask(await engine.is_positive(preactivations, self.relu.bit_count))
 
     async def compute_outputs(self, tape: Tape[T], inputs: T, wide_unit: T) -> tuple[T, T]:
         """Return the vector of outputs and s, in 64 bits like wide_unit, in the rounds of s."""
-        engine, wide = tape.engine, tape.engine.widen()
+        engine, wide = tape.engine, tape.engine.select_ring(64)
         preactivations = await engine.absorb_offset(await self.hidden.forward(tape, inputs))
         bit_count = self.relu.bit_count + 1
         low, extended, column = await engine.gather(

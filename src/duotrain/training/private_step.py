@@ -27,7 +27,7 @@ async def train_private_rows(
     loss: SharedLoss, engine: Engine[T], model: SplitModel, port: RowPort[T], row_count: int
 ) -> None:
     """The range checks follow the gradient, because only the commit waits for them."""
-    server, fused, wide = model.server, model.fused, engine.widen()
+    server, fused, wide = model.server, model.fused, engine.select_ring(64)
     shapes = (row_count, server.input_width), (row_count, 1)
     inputs, unit, constants = await engine.receive_inputs(
         *shapes, wide_shapes=[(1 + loss.constant_count, row_count)]
