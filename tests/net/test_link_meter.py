@@ -127,7 +127,7 @@ class ModelledLink:
             times = *[arrival_time + clock_offset] * 2, arrival_time + trip_seconds
             self.call_later(times[2] - self.now, lambda: self._meter.handle_reply(path, *times))
 
-        path = PathMeter(role, send_request, lambda: 0)
+        path = PathMeter(role, send_request, lambda: 0, lambda: 0)
         self._meter.add_path(path)
 
 

@@ -128,6 +128,7 @@ class Connection:
                 self.peer_role,
                 lambda: self.stream.write_from_thread([frames.TIME_REQUEST_FRAME]),
                 lambda: self.bytes_sent + self.bytes_received,
+                self.stream.sender.count_unsent_bytes,
             )
             self._meters = meter, path
             meter.add_path(path)

@@ -38,11 +38,16 @@ class PathMeter:
     """One connection's part in the rounds. `get_byte_count` returns its traffic so far."""
 
     def __init__(
-        self, peer_role: str, send_request: Callable[[], None], get_byte_count: Callable[[], int]
+        self,
+        peer_role: str,
+        send_request: Callable[[], None],
+        get_byte_count: Callable[[], int],
+        count_unsent_bytes: Callable[[], int],
     ) -> None:
         self.peer_role = peer_role
         self.send_request = send_request
         self.get_byte_count = get_byte_count
+        self.count_unsent_bytes = count_unsent_bytes
         self.pending_rounds: deque[_Round] = deque()
         self.round_trip_seconds = 0.0
         self._window_index = 0
@@ -119,13 +124,20 @@ class LinkMeter:
 
     def _has_idled_since_round(self, now: float) -> bool:
         busy_time = max(self._link.get_free_time(), self._round_time + MIN_QUEUE_SECONDS)
-        return self._link.get_byte_counts()[0] == self._sent_bytes and busy_time < now
+        return busy_time < now and self._link.get_byte_counts()[0] == self._sent_bytes
+
+    def _count_transmitted_bytes(self) -> float:
+        """A request overtakes what TCP holds, as in slow start, which would show a faster link."""
+        sent_bytes = self._link.get_byte_counts()[0]
+        if sent_bytes > self._sent_bytes:
+            sent_bytes -= sum(path.count_unsent_bytes() for path in self._paths)
+        return max(sent_bytes, self._sent_bytes)
 
     def _run_round(self) -> None:
         now, self._timer = time.monotonic(), None
         if now - self._selection_time > MINIMUM_WINDOW_SECONDS:
             self._select_targets(now)
-        item = _Round(now, self._link.get_byte_counts()[0], [])
+        item = _Round(now, self._count_transmitted_bytes(), [])
         for path in self._targets:
             if len(path.pending_rounds) < MAX_PENDING_ROUND_COUNT:
                 path.pending_rounds.append(item)
@@ -155,6 +167,7 @@ class LinkMeter:
         self._selection_time = now
 
     def _publish_rates(self) -> None:
-        estimator = self._estimator
-        rate = estimator.bytes_per_second if estimator.has_measurement else math.inf
-        self._link.set_measured_rates(LinkRates(rate, rate), estimator.get_pacing_rate())
+        """An access link is seldom slower down than up, so one estimate serves both."""
+        estimator, rate = self._estimator, self._estimator.bytes_per_second
+        rates = LinkRates(rate if estimator.has_measurement else math.inf, rate)
+        self._link.set_measured_rates(rates, estimator.get_pacing_rate())

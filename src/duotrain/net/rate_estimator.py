@@ -24,8 +24,8 @@ MAX_GAP_SECONDS = 0.04
 MIN_SAMPLE_COUNT = 3
 WINDOW_SECONDS = 2.0
 QUANTILE = 0.8
-INITIAL_BYTES_PER_SECOND = 12.5e6
-"""A first burst without pacing could block a slow link for seconds."""
+INITIAL_BYTES_PER_SECOND = 6.25e6
+"""Low, because the estimate doubles within a round trip, but takes seconds to fall."""
 MIN_BYTES_PER_SECOND = 125_000.0
 MAX_BYTES_PER_SECOND = 75e6
 """A faster link is not paced, and its estimate is infinite."""

@@ -10,7 +10,7 @@ import numpy as np
 from duotrain.net.errors import ProtocolError
 from duotrain.net.frames import Part
 from duotrain.net.send_thread import SendThread
-from duotrain.net.sockets import count_unacknowledged_bytes
+from duotrain.net.sockets import count_unacknowledged_bytes, count_unsent_bytes
 from duotrain.net.tls import CHUNK_BYTES, TlsSession
 
 MIN_DEFERRED_BYTES = 2**24
@@ -98,6 +98,11 @@ class TlsSender:
             if not self._is_writable:
                 return 0
             return self.bytes_sent - count_unacknowledged_bytes(self._socket)
+
+    def count_unsent_bytes(self) -> int:
+        """Return the bytes that are written but have not left the host."""
+        with self._lock:
+            return self.backlog_bytes + count_unsent_bytes(self._socket) if self._is_writable else 0
 
     def release(self) -> None:
         """Discard the backlog. Afterwards no thread uses the socket or the session."""

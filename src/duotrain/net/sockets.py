@@ -29,6 +29,7 @@ MAX_RETRANSMISSION_MILLISECONDS = 1000  # The lowest value that Linux accepts.
 _TCP_RTO_MAX_MS, _TCP_RTO_MIN_US, _TCP_DELACK_MAX_US = 44, 45, 46  # In linux/tcp.h since 6.15.
 _SO_TIMESTAMPNS, _SO_MAX_PACING_RATE = 35, 47  # In asm-generic/socket.h.
 _UNLIMITED_PACING_RATE = 2**32 - 1
+_SIOCOUTQNSD = 0x894B  # In linux/sockios.h.
 _TIMESPEC = struct.Struct("@ll")
 _TIMESTAMP_SPACE_BYTES = socket.CMSG_SPACE(_TIMESPEC.size)
 
@@ -86,7 +87,16 @@ def set_max_pacing_rate(sock: socket.socket, bytes_per_second: int | None) -> No
 
 def count_unacknowledged_bytes(sock: socket.socket) -> int:
     """Return the bytes that the kernel has taken and that the peer's TCP has not acknowledged."""
-    byte_count: int = struct.unpack("i", fcntl.ioctl(sock, termios.TIOCOUTQ, bytes(4)))[0]
+    return _read_queue_size(sock, termios.TIOCOUTQ)
+
+
+def count_unsent_bytes(sock: socket.socket) -> int:
+    """Return the bytes that the kernel has taken, and that TCP's window or pacing still holds."""
+    return _read_queue_size(sock, _SIOCOUTQNSD)
+
+
+def _read_queue_size(sock: socket.socket, request: int) -> int:
+    byte_count: int = struct.unpack("i", fcntl.ioctl(sock, request, bytes(4)))[0]
     return byte_count
 
 
