@@ -163,6 +163,7 @@ def test_jitter_and_stalls_do_not_slow_the_pacing(
 def test_endless_upload_fills_the_link_with_a_short_queue(monkeypatch, round_trip_seconds):
     model = ModelledLink(monkeypatch, 2 * SLOW_RATE, round_trip_seconds)
     model.run_steps(4)
+    model.queue_samples.clear()
     assert model.run_endless_upload(20) > 0.95 * 20 * 2 * SLOW_RATE
     assert max(model.queue_samples) < 0.045
 
