@@ -140,7 +140,7 @@ def test_estimate_approaches_the_rate_of_a_slow_link(monkeypatch, rate, round_tr
     assert model.link.round_trip_seconds == pytest.approx(round_trip_seconds, abs=0.002)
     model.queue_samples.clear()
     model.run_steps(4)
-    assert max(model.queue_samples) < 0.05
+    assert max(model.queue_samples) < 0.035 + 0.1 * round_trip_seconds
 
 
 @pytest.mark.parametrize(

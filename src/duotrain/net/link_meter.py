@@ -16,7 +16,9 @@ from typing import NamedTuple
 from duotrain.net.access_link import AccessLink, LinkRates
 from duotrain.net.rate_estimator import MIN_QUEUE_SECONDS, Observation, RateEstimator
 
-ROUND_INTERVAL_SECONDS = 0.008
+MIN_INTERVAL_SECONDS, MAX_INTERVAL_SECONDS = 0.008, 0.02
+INTERVAL_BYTES = 2**18
+"""The link's capacity between two rounds. The coordinators answer the rounds of every silo."""
 START_BYTES = 2**16
 """The traffic after which rounds start, so that a silo with little data sends few."""
 MAX_PENDING_ROUND_COUNT = 256
@@ -145,14 +147,15 @@ class LinkMeter:
         if item.sent_bytes > self._sent_bytes:
             self._busy_time = now
         self._sent_bytes, self._round_time = item.sent_bytes, now
-        self._sampled_seconds += ROUND_INTERVAL_SECONDS
+        seconds = INTERVAL_BYTES / self._estimator.bytes_per_second
+        seconds = min(max(seconds, MIN_INTERVAL_SECONDS), MAX_INTERVAL_SECONDS)
+        self._sampled_seconds += seconds
         if self._sampled_seconds >= SAMPLING_SECONDS:
             self._sampled_seconds = 0.0
             if not self._estimator.has_queue:
                 self._resume_time = now + SUSPENSION_SECONDS
         if self._resume_time <= now < self._busy_time + MAX_IDLE_SECONDS:
-            loop = asyncio.get_running_loop()
-            self._timer = loop.call_later(ROUND_INTERVAL_SECONDS, self._run_round)
+            self._timer = asyncio.get_running_loop().call_later(seconds, self._run_round)
 
     def _select_targets(self, now: float) -> None:
         """For each role, choose the connection with the least traffic among those that answer."""

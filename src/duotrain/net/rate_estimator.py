@@ -19,7 +19,7 @@ OVERLOAD_SECONDS = 0.015
 """If the queue has grown by this much in a span, TCP may still hold some of the span's bytes. The
 span then lasts until the queue is empty. Otherwise it ends with its bytes, because other traffic
 may keep the queue filled."""
-MAX_GAP_SECONDS = 0.04
+MAX_GAP_SECONDS = 0.06
 """The queue may have emptied between two observations that were requested further apart."""
 MIN_SAMPLE_COUNT = 3
 WINDOW_SECONDS = 2.0
@@ -34,7 +34,7 @@ PACING_GAIN = 1.1
 """Above 1, so that the link never idles and a higher rate shows."""
 DRAIN_GAIN = 0.85
 MAX_QUEUE_SECONDS = 0.022
-DRAIN_OBSERVATION_COUNT = 3
+DRAIN_OBSERVATION_COUNT = 2
 """DRAIN_GAIN applies after this many consecutive delays above MAX_QUEUE_SECONDS, until the queue is
 empty."""
 
