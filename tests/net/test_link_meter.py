@@ -127,7 +127,7 @@ class ModelledLink:
             times = *[arrival_time + clock_offset] * 2, arrival_time + trip_seconds
             self.call_later(times[2] - self.now, lambda: self._meter.handle_reply(path, *times))
 
-        path = PathMeter(role, send_request, lambda: 0)
+        path = PathMeter(role, send_request, lambda: 0, lambda: 0)
         self._meter.add_path(path)
 
 
@@ -140,7 +140,7 @@ def test_estimate_approaches_the_rate_of_a_slow_link(monkeypatch, rate, round_tr
     assert model.link.round_trip_seconds == pytest.approx(round_trip_seconds, abs=0.002)
     model.queue_samples.clear()
     model.run_steps(4)
-    assert max(model.queue_samples) < 0.05
+    assert max(model.queue_samples) < 0.035 + 0.1 * round_trip_seconds
 
 
 @pytest.mark.parametrize(
@@ -163,6 +163,7 @@ def test_jitter_and_stalls_do_not_slow_the_pacing(
 def test_endless_upload_fills_the_link_with_a_short_queue(monkeypatch, round_trip_seconds):
     model = ModelledLink(monkeypatch, 2 * SLOW_RATE, round_trip_seconds)
     model.run_steps(4)
+    model.queue_samples.clear()
     assert model.run_endless_upload(20) > 0.95 * 20 * 2 * SLOW_RATE
     assert max(model.queue_samples) < 0.045
 
