@@ -1,0 +1,56 @@
+"""The simulated time of a takeover, and the stalls that must cause none."""
+
+import pytest
+
+from simulation.scenario import SERVER_NAMES
+from simulation.standby_runs import start_run
+from simulation.test_failover import remove_delay_outliers  # noqa: F401
+from simulation.test_standbys import begin_training, each_server, get_other_name
+
+
+def list_events(run, text):
+    return [line for line in run.world.trace if text in line]
+
+
+@each_server
+@pytest.mark.parametrize(("fault", "max_gap_seconds"), [("isolation", 1.0), ("kill", 0.4)])
+def test_workers_on_the_coordinators_machine_add_no_wait(name, fault, max_gap_seconds):
+    with start_run(worker_count=3) as run:
+        begin_training(run)
+        for lost_name in name, f"{name}/worker-0":
+            run.lose_node(lost_name, fault)
+        assert run.measure_gap() < max_gap_seconds
+        (event,) = list_events(run, " membership: ")
+        assert f"['{name}/worker-0']" in event
+
+
+@each_server
+@pytest.mark.parametrize("fault", ["isolation", "kill"])
+def test_silent_worker_of_the_other_server_gets_the_timeout_of_the_logs_steps(name, fault):
+    with start_run(worker_count=2) as run:
+        begin_training(run)
+        run.lose_node(name, fault)
+        run.lose_node(f"{get_other_name(name)}/worker-1", "isolation")
+        assert run.measure_gap() < 1.5
+
+
+@each_server
+def test_worker_that_reaches_the_new_coordinator_late_stays_a_member(name):
+    with start_run(worker_count=3) as run:
+        begin_training(run)
+        link = run.nodes[f"{name}/worker-1"], run.nodes[f"{name}.1"]
+        run.world.network.blocked_until[link] = run.world.scheduler.now + 0.4
+        run.lose_node(name, "kill")
+        run.advance_by(3)
+        assert not list_events(run, " membership: ")
+
+
+@each_server
+def test_short_stalls_raise_the_timeout_above_longer_ones(name):
+    with start_run() as run:
+        begin_training(run)
+        for pause_seconds in 0.2, 0.4, 0.9:
+            run.nodes[name].process.pause(pause_seconds)
+            run.advance_by(3)
+        assert not list_events(run, "lose_replica")
+        assert run.get_active_names() == sorted(SERVER_NAMES)
