@@ -16,6 +16,7 @@ from duotrain.ring._native import (
     evaluate_leaves,
     from_bit_plane,
     get_bit_plane,
+    get_carry_plane,
     get_instruction_set,
     get_row_maxima,
     get_row_norms,
@@ -24,14 +25,17 @@ from duotrain.ring._native import (
     merge_groups,
     pack_low_bits,
     permute_rows,
+    put_rectangles,
     round_shift,
     run_gates,
     select_share,
     set_instruction_set,
     shift_share,
     sum_selected_rows,
+    take_rectangles,
     to_bit_planes,
     unpack_low_bits,
+    widen_share,
 )
 
 __all__ = [
@@ -41,6 +45,7 @@ __all__ = [
     "evaluate_leaves",
     "from_bit_plane",
     "get_bit_plane",
+    "get_carry_plane",
     "get_instruction_set",
     "get_row_maxima",
     "get_row_norms",
@@ -49,14 +54,17 @@ __all__ = [
     "merge_groups",
     "pack_low_bits",
     "permute_rows",
+    "put_rectangles",
     "round_shift",
     "run_gates",
     "select_share",
     "set_instruction_set",
     "shift_share",
     "sum_selected_rows",
+    "take_rectangles",
     "to_bit_planes",
     "unpack_low_bits",
+    "widen_share",
 ]
 
 

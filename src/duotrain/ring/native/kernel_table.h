@@ -24,6 +24,7 @@
 #include "lookup.h"
 #include "matmul.h"
 #include "narrowing.h"
+#include "rectangles.h"
 #include "silo_layers.h"
 #include "silo_optimizer.h"
 #include "silo_records.h"
@@ -50,9 +51,12 @@ const KernelTable TABLE = {
     .get_bit_plane = get_bit_plane,
     .convert_bits = convert_bits,
     .shift_share = shift_share,
+    .widen_share = widen_share,
+    .get_carry_plane = get_carry_plane,
     .run_gates = run_gates,
     .permute_rows = permute_rows,
     .sum_selected_rows = sum_selected_rows,
+    .copy_rectangles = copy_rectangles,
     .silo.finish_linear = finish_linear,
     .silo.zero_inactive = zero_inactive,
     .silo.scale_rows = scale_rows,
