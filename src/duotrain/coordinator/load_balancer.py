@@ -19,7 +19,8 @@ HYSTERESIS = 0.75
 
 LATENESS_SMOOTHING = 0.2
 MIN_LATENESS = 0.15
-"""A silo that finishes this fraction of a step after the median silo counts as having more rows."""
+"""A silo that finishes this fraction of a step after the first quarter of the silos counts as having
+more rows. The median would hide the slow links where most silos have one."""
 MAX_IDLE_LATENESS = 0.08
 
 ROW_COST_BYTES = 5392
@@ -126,9 +127,9 @@ class SiloBalancer:
         """done_times maps each participant to the time of its Done."""
         self._unmeasured_step_count = max(0, self._unmeasured_step_count - 1)
         end_times = {i: t + self._term_mbit / self._get_rate(i) for i, t in done_times.items()}
-        median_time = statistics.median_low(end_times.values() or [0.0])
+        quartile_time = sorted(end_times.values() or [0.0])[len(end_times) // 4]
         for silo_index, end_time in end_times.items():
-            lateness = min(1.0, (end_time - median_time) / max(step_seconds, 1e-3))
+            lateness = min(1.0, (end_time - quartile_time) / max(step_seconds, 1e-3))
             previous = self._lateness.get(silo_index, 0.0)
             self._lateness[silo_index] = previous + LATENESS_SMOOTHING * (lateness - previous)
 
