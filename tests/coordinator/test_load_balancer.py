@@ -62,6 +62,16 @@ def test_late_small_silo_stops_dealing():
     assert sorted(balancer.choose_dealers(row_counts, 0, [400] * 3)) == [1, 2, 3]
 
 
+def test_slow_links_are_found_although_most_silos_have_one():
+    balancer = SiloBalancer(4096)
+    balancer.configure_links(10**6, is_remote=True)
+    for silo_index in range(3, 9):
+        balancer.record_rate(silo_index, 50)
+    for _ in range(3):
+        balancer.record_step(dict.fromkeys(range(9), 0.0), 0.5)
+    assert [*filter(balancer.is_limited_by_link, range(9))] == [*range(3, 9)]
+
+
 def test_silo_deals_only_while_its_link_is_as_fast_as_the_others():
     balancer, row_counts = SiloBalancer(4096), {0: 3000, 1: 1000, 2: 96}
     balancer.configure_links(10**6, is_remote=False)

@@ -19,8 +19,8 @@ HYSTERESIS = 0.75
 
 LATENESS_SMOOTHING = 0.2
 MIN_LATENESS = 0.15
-"""A silo that finishes this fraction of a step after the first quarter of the silos counts as having
-more rows. The median would hide the slow links where most silos have one."""
+"""A silo that finishes this fraction of a step after the first quarter of the silos counts as
+having more rows. The median would hide the slow links where most silos have one."""
 MAX_IDLE_LATENESS = 0.08
 
 ROW_COST_BYTES = 5392
