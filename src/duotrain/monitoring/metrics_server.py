@@ -7,10 +7,11 @@ import math
 import socket
 import sys
 import threading
+from collections import Counter
 from collections.abc import Iterator
 from http import HTTPStatus
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
-from typing import TYPE_CHECKING, get_args
+from typing import TYPE_CHECKING, Protocol, get_args
 
 import msgspec
 from prometheus_client import CONTENT_TYPE_LATEST, CollectorRegistry, ProcessCollector
@@ -24,7 +25,6 @@ from duotrain.monitoring.status_files import NodeStatus, State
 
 if TYPE_CHECKING:
     from duotrain.config.consortium import Address
-    from duotrain.monitoring.monitor import Monitor
 
 MAX_HEALTHY_WAIT_SECONDS = 60.0
 REQUEST_TIMEOUT_SECONDS = 10
@@ -36,8 +36,19 @@ _PHASES = (
 _LINKS = "silos_to_orchestrator", "orchestrator_to_silos", "between_servers", "inside_orchestrator"
 
 
+class MetricSource(Protocol):
+    """The part of a node's `Monitor` that the endpoint reads."""
+
+    round_count: int
+    event_counts: Counter[str]
+    seconds_by_phase: dict[str, float]
+    bytes_by_link: dict[str, int]
+
+    def get_status(self) -> NodeStatus: ...
+
+
 class _MonitorCollector(Collector):
-    def __init__(self, monitor: Monitor) -> None:
+    def __init__(self, monitor: MetricSource) -> None:
         self._monitor = monitor
 
     def collect(self) -> Iterator[Metric]:
@@ -78,7 +89,7 @@ def is_healthy(status: NodeStatus) -> bool:
 
 
 @contextlib.contextmanager
-def serve_metrics(monitor: Monitor, address: Address) -> Iterator[None]:
+def serve_metrics(monitor: MetricSource, address: Address) -> Iterator[None]:
     """Serve the endpoint from a background thread for the duration of the context."""
     registry = CollectorRegistry()
     registry.register(_MonitorCollector(monitor))
