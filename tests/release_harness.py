@@ -73,12 +73,19 @@ def list_steps(run, kind):
 
 
 @contextlib.contextmanager
-def create_private_run(directory, planted_bug="", row_counts=(200, 100), **training):
-    """The smaller bank deals for each export."""
+def create_private_run(
+    directory, planted_bug="", row_counts=(200, 100), allows_steps_option=True, **training
+):
+    """The smaller bank deals for each export.
+
+    With allows_steps_option, only the nodes' memory of a release prevents a second one.
+    """
     job = {"model": {"silo": []}, "data": {"validation_fraction": 0.1}, "training": training}
     workspace = create_workspace(directory, row_counts, job)
     with runner.create_run(workspace, planted_bug=planted_bug) as run:
         run.control.set_release_minimums()
+        if allows_steps_option:
+            run.control.allow_steps_option()
         run.nodes[REFUSING_NAME].flags[CONSENT_FLAG] = None
         yield run
 

@@ -39,6 +39,7 @@ def test_early_end_needs_both_operators_and_no_rows_follow_without_every_consent
     workspace = create_workspace(tmp_path, (200, 100), PRIVATE_JOB)
     with create_run(workspace) as run:
         run.control.set_release_minimums()
+        run.control.allow_steps_option()
         set_flags(run, ["bank-001"], allow_gradient_sharing=None)
         set_flags(run, ["orchestrator"], steps=5)
         set_flags(run, ["helper"], steps=6)
@@ -71,6 +72,7 @@ def test_early_end_needs_both_operators_and_no_rows_follow_without_every_consent
 def test_helper_and_silo_each_refuse_rows_after_a_release(tmp_path, bug):
     with create_run(create_workspace(tmp_path, (200, 100), PRIVATE_JOB), planted_bug=bug) as run:
         run.control.set_release_minimums()
+        run.control.allow_steps_option()
         set_flags(run, ["bank-001"], allow_gradient_sharing=None)
         set_flags(run, SERVERS, steps=2)
         run.start_nodes(*run.nodes)
@@ -87,6 +89,7 @@ def test_no_step_follows_the_validation_of_an_interrupted_release(tmp_path):
     workspace = create_workspace(tmp_path, (200, 100), PRIVATE_JOB)
     with create_run(workspace) as run:
         run.control.set_release_minimums()
+        run.control.allow_steps_option()
         set_flags(run, ["bank-001"], allow_gradient_sharing=None)
         set_flags(run, SERVERS, steps=2)
         run.control.set_step_limit(None)
@@ -189,6 +192,7 @@ def test_release_needs_no_absent_bank_and_the_run_can_resume_with_it(tmp_path):
     workspace = create_workspace(tmp_path, (50, 200, 100), job)
     with create_run(workspace) as run:
         run.control.set_release_minimums()
+        run.control.allow_steps_option()
         run.start_nodes(*run.nodes)
         run.advance_to(3)
         run.control.add_kill("orchestrator", "before store record validation")

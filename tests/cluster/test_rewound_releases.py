@@ -7,7 +7,10 @@ import shutil
 import pytest
 
 from cluster_harness import run_cli
+from duotrain.cli.rewind import approve_rewind
 from duotrain.commit.record import SERVER_NAMES
+from duotrain.config.consortium import load_consortium
+from duotrain.config.run_table import RunTable
 from duotrain.model_file import RESULT_FILE_NAME, read_result
 from fault_injection import runner
 from release_harness import (
@@ -109,23 +112,25 @@ def test_spare_replicas_do_not_retrain_a_lost_release_under_defer(tmp_path, bug,
         assert request_model(run, 6, OTHER_NAME)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="only state directories store a release by --steps"
-)
-def test_unnoticed_loss_of_a_release_by_steps_option_gives_no_second_model(tmp_path):
-    with create_private_run(tmp_path, steps=8) as run:
+@pytest.mark.parametrize(("bug", "node_name"), REFUSING_NODES)
+def test_unnoticed_loss_of_an_early_release_gives_no_second_model(tmp_path, bug, node_name):
+    with create_private_run(tmp_path, bug, allows_steps_option=False, steps=8) as run:
         train_until_step(run, 2)
         back_up_servers(run)
-        release_model(run, 6)
+        assert "`duotrain consortium --release-step 6`" in expect_halt(run, 6, node_name)
+        assert list_steps(run, "validation") == list_steps(run, "export") == []
+        run.set_run_table(release_step=6)
+        result = release_model(run, None)
         restore_servers_and_empty_silos(run)
-        assert not request_model(run, 8, OTHER_NAME)
+        assert "run.release_step is 6" in expect_halt(run, 8, "orchestrator")
+        assert release_model(run, None) == result
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the halt message knows only one replica's release"
-)
-def test_rewind_that_a_spare_replica_caused_does_not_retrain_a_release_under_defer(tmp_path):
-    with create_private_run(tmp_path, steps=6, **DEFER_SETTINGS) as run:
+@pytest.mark.parametrize(("bug", "node_name"), REFUSING_NODES)
+def test_rewind_that_a_spare_replica_caused_does_not_retrain_a_release_under_defer(
+    tmp_path, bug, node_name
+):
+    with create_private_run(tmp_path, bug, steps=6, **DEFER_SETTINGS) as run:
         train_until_step(run, 2)
         back_up_servers(run)
         train_until_step(run, 4)
@@ -135,7 +140,34 @@ def test_rewind_that_a_spare_replica_caused_does_not_retrain_a_release_under_def
         delete_state(run, *run.silo_names)
         shutil.copytree(tmp_path / "spares", run.workspace.run_directory, dirs_exist_ok=True)
         rewind_run(run)
-        assert not request_model(run, 6, OTHER_NAME)
+        assert "--lost-release 0 if none" in expect_halt(run, None, node_name)
+        assert list_steps(run, "step") == [1, 2]
+
+
+@pytest.mark.parametrize("is_all_zero", [False, True])
+def test_retraining_that_can_differ_continues_once_no_release_is_declared_lost(
+    tmp_path, is_all_zero
+):
+    with create_private_run(tmp_path, steps=6, **({} if is_all_zero else DEFER_SETTINGS)) as run:
+        train_until_step(run, 2)
+        if not is_all_zero:
+            back_up_servers(run)
+        train_until_step(run, 4)
+        rewind_run(run)
+        assert "--lost-release 0 if none" in expect_halt(run, None, "orchestrator")
+        for path in map(run.get_consortium_path, (*SERVER_NAMES, *run.silo_names)):
+            record_hash = load_consortium(path).run.rewind_hash
+            approve_rewind(record_hash=record_hash, lost_release_step=0, consortium_path=path)
+        assert release_model(run, None)["steps"] == 6
+
+
+def test_only_a_lost_release_outlives_the_next_rewind():
+    record_hash = "ab" * 32
+    table = RunTable().add_rewind(1, record_hash, 0)
+    assert table.add_rewind(1, record_hash, None) == table
+    assert table.add_rewind(2, record_hash, None).lost_release_step is None
+    table = table.add_rewind(1, record_hash, 6)
+    assert {table.add_rewind(2, record_hash, step).lost_release_step for step in (None, 0)} == {6}
 
 
 def test_release_step_outlives_the_loss_of_every_state_directory(tmp_path):
@@ -308,7 +340,7 @@ def test_backup_from_before_an_all_zero_rewind_releases_no_second_model(tmp_path
         for name in (*SERVER_NAMES, *run.silo_names):
             shutil.copytree(run.get_state_directory(name), tmp_path / "first-chain" / name)
         rewind_run(run)
-        run.set_run_table(release_step=3)
+        run.set_run_table(release_step=3, lost_release_step=0)
         release_model(run, 3)
         run.set_run_table(release_step=4)
         delete_state(run, *SERVER_NAMES)

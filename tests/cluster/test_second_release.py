@@ -131,7 +131,7 @@ def restore_newer_backup_after_validation(run, newer_step):
         backup_directory.rename(backup_directory.with_suffix(suffix))
     backup_directory.with_suffix(".older").rename(backup_directory)
     rewind_run(run)
-    run.set_run_table(release_step=3)
+    run.set_run_table(release_step=3, lost_release_step=0)
     interrupt_release(run, 3)
     run.set_run_table(release_step=None)
     shutil.rmtree(backup_directory)

@@ -33,6 +33,7 @@ class Control:
         self.straggler_flag_path = directory / "straggler_hooks"
         self.minimums_path = directory / "release_minimums"
         """A node that starts while this file exists installs the hooks of stragglers.py."""
+        self.steps_option_path = directory / "steps_option"
         self._history_path = directory / "history.jsonl"
         self._kills_path = directory / "kills.jsonl"
         self._limit_path = directory / "step_limit"
@@ -88,6 +89,10 @@ class Control:
     def set_release_minimums(self, step_count: int = 0, row_count: int = 0) -> None:
         """Let nodes that start from now on release a small private model without consent."""
         self.minimums_path.write_text(f"{step_count} {row_count}")
+
+    def allow_steps_option(self) -> None:
+        """Let --steps release a private model without `run.release_step`, as in a stored run."""
+        self.steps_option_path.touch()
 
     def get_full_flag_path(self, node_name: str) -> Path:
         """While this file exists, every write under the node's state directory gets ENOSPC."""

@@ -35,6 +35,10 @@ def run_node(control_directory: str, run_directory: str, bug_name: str, *argumen
 
         minimums = map(int, control.minimums_path.read_text().split())
         release_policy.MIN_PRIVATE_STEP_COUNT, release_policy.MIN_PRIVATE_ROW_COUNT = minimums
+    if control.steps_option_path.exists():
+        from duotrain.config.run_rules import RunRules
+
+        RunRules.requires_release_step = False
     Hooks(control, node_name).install(role=arguments[0])
     if bug_name:
         from fault_injection.planted_bugs import PLANTED_BUGS

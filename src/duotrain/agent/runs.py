@@ -142,12 +142,7 @@ def _amend_table(table: RunTable, amendment: Amendment) -> RunTable:
     if amendment.release_step is not None:
         table = replace(table, release_step=amendment.release_step)
     if (rewind := amendment.rewind) and rewind.count >= table.rewind_count:
-        table = replace(
-            table,
-            rewind_count=rewind.count,
-            rewind_hash=rewind.record_hash,
-            lost_release_step=rewind.lost_release_step or table.lost_release_step,
-        )
+        table = table.add_rewind(rewind.count, rewind.record_hash, rewind.lost_release_step)
     return table
 
 

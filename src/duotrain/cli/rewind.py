@@ -14,7 +14,7 @@ from duotrain.commit.errors import IncompleteChainError
 from duotrain.commit.files import LOCK_FILE_NAME
 from duotrain.commit.record import EMPTY_CHAIN_HASH
 from duotrain.config.consortium import load_consortium, write_consortium
-from duotrain.config.run_table import RunTable, check_record_hash
+from duotrain.config.run_table import check_record_hash
 from duotrain.errors import ConfigError
 from duotrain.launcher.run_directory import RunDirectory
 from duotrain.monitoring.status_files import read_node_status
@@ -42,7 +42,7 @@ def approve_rewind(
     ] = None,
     lost_release_step: Annotated[
         int | None,
-        Option("--lost-release", min=1, help="The step of a lost release, from the halt message."),
+        Option("--lost-release", min=0, help="The step of a lost release, or 0 if there is none."),
     ] = None,
     consortium_path: Annotated[
         Path | None,
@@ -83,10 +83,9 @@ def approve_rewind(
                 f"--count is {count}, but {path} already approves rewind {table.rewind_count}; "
                 "copy the command from the newest halt message, or another party's [run] table"
             )
-        step = table.release_step if release_step is None else release_step
-        table = RunTable(
-            table.id, count, record_hash, step, lost_release_step or table.lost_release_step
-        )
+        table = table.add_rewind(count, record_hash, lost_release_step)
+        if release_step is not None:
+            table = msgspec.structs.replace(table, release_step=release_step)
         changes.append((path, consortium, table))
     for path, consortium, table in changes:
         if table == consortium.run:

@@ -74,7 +74,7 @@ def submit_runs(
         int | None, Option("--rewind-count", min=1, help="The --count of the halt message.")
     ] = None,
     lost_release_step: Annotated[
-        int | None, Option("--lost-release", min=1, help="As in the halt message.")
+        int | None, Option("--lost-release", min=0, help="As in the halt message.")
     ] = None,
 ) -> None:
     """Submit runs to the consortium's agents, and print one ID per line."""

@@ -32,6 +32,11 @@ class RunRules(msgspec.Struct, frozen=True):
         return self.setup_version >= 6
 
     @property
+    def requires_release_step(self) -> bool:
+        """Whether a private job's early release needs `run.release_step`, also without a table."""
+        return self.setup_version >= 6
+
+    @property
     def folds_categories(self) -> bool:
         """Whether letter case, typography and a writer's notation leave a category unchanged."""
         return self.category_version >= 4

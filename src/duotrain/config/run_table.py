@@ -48,9 +48,10 @@ class RunTable(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_def
         id: The run's name. Without one, the hash of the setup record identifies the run.
         rewind_count: How many rewinds are approved. Only a head with a lower count is discarded.
         rewind_hash: The record, in hexadecimal, that survived the newest rewind.
-        release_step: The step whose model is released. None means the servers' --steps, or else
-            training.steps.
-        lost_release_step: The step of a private job's release that a rewind has discarded.
+        release_step: The step whose model is released. None means training.steps, or with every
+            bank's consent the servers' --steps.
+        lost_release_step: The step of a private job's release that a rewind has discarded. 0
+            states that there is none, and None that it is unknown.
     """
 
     id: str | None = None
@@ -78,6 +79,15 @@ class RunTable(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_def
             raise InvalidRunTableError(
                 "run.rewind_count and run.rewind_hash need each other; `duotrain rewind` sets both"
             )
+
+    def add_rewind(self, count: int, record_hash: str, lost_release_step: int | None) -> "RunTable":
+        """A lost release outlives further rewinds. The statement that there is none does not."""
+        is_repeated = (count, record_hash) == (self.rewind_count, self.rewind_hash)
+        if lost_release_step is None and (self.lost_release_step or is_repeated):
+            lost_release_step = self.lost_release_step
+        elif lost_release_step == 0:
+            lost_release_step = self.lost_release_step or 0
+        return RunTable(self.id, count, record_hash, self.release_step, lost_release_step)
 
     def get_rewind_hash(self) -> bytes | None:
         return None if self.rewind_hash is None else bytes.fromhex(self.rewind_hash)

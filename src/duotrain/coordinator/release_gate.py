@@ -26,6 +26,7 @@ from duotrain.protocol.release_policy import (
     describe_shortfall,
     is_release,
     is_release_step,
+    may_have_lost_release,
     refuse_second_release,
     repeats_release,
     requires_consent,
@@ -63,7 +64,7 @@ class ReleaseGate:
             is_scheduled = kinds <= {"step", "checkpoint"} or (
                 is_interval_export and not self._is_private
             )
-            has_lost_release = self._context.ledger.run.lost_release_step is not None
+            has_lost_release = self._is_private and may_have_lost_release(self._context.ledger.run)
             if not is_scheduled or has_lost_release or self._list_rewound_releases():
                 silos.require_every_silo()
 
@@ -87,10 +88,8 @@ class ReleaseGate:
             self._check_new_model(step)
         elif kind == "setup":
             self._check_minimums(self._context.model.job.training.steps)
-        if (run := self._context.ledger.run).lost_release_step:
-            check_lost_release(
-                self._context.model.job, run, kind, step, self._list_refusing_names()
-            )
+        if may_have_lost_release(run := self._context.ledger.run):
+            check_lost_release(job, run, kind, step, self._list_refusing_names())
 
     def check_stop_step(self, stop_step: int) -> None:
         """Raise an error before the silos send any row toward an export that would be refused.
@@ -138,7 +137,7 @@ class ReleaseGate:
         return bool(
             describe_shortfall(job, step, context.silos.layout.stream.training_row_count)
             or not is_release_step(job, context.ledger.run, step)
-            or context.ledger.run.lost_release_step not in (None, step)
+            or context.ledger.run.lost_release_step not in (None, 0, step)
             or any(release.parent_hash != context.ledger.head_hash for release in releases)
         )
 

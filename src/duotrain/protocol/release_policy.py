@@ -211,15 +211,16 @@ def check_steps_option(job: Job, run: RunTable, stop_step: int | None) -> None:
 
 
 def is_release_step(job: Job, run: RunTable, step: int) -> bool:
-    """Return whether the table approves the model of step. Without a table, the servers decide.
+    """Return whether the job or the table approves the model of step.
 
-    With row weights they do not, because only the banks can check the minimum of rows.
+    In a new run the servers' --steps does not, because only state directories would remember it.
     """
     if run.release_step is not None:
         return step == run.release_step
     if step >= get_earliest_end_step(job) and is_validation_due(job, step):
         return True  # Early stopping may end the run here.
-    return (run == RunTable() and not job.data.weight) or step in (0, job.training.steps)
+    allows_any_step = run == RunTable() and not job.get_rules().requires_release_step
+    return allows_any_step or step in (0, job.training.steps)
 
 
 def check_release_step(job: Job, run: RunTable, step: int, refusing_names: Sequence[str]) -> None:
@@ -359,21 +360,34 @@ def format_rewind_options(job: Job, hello: SiloHello) -> str:
     return f"{end_option} --lost-release {release.step}"
 
 
+def may_have_lost_release(run: RunTable) -> bool:
+    return bool(run.rewind_count if run.lost_release_step is None else run.lost_release_step)
+
+
 def check_lost_release(
     job: Job, run: RunTable, kind: Kind, step: int, refusing_names: Sequence[str]
 ) -> None:
-    """Raise RunHalted if the record can lead to another model than that of run.lost_release_step.
+    """Raise RunHalted if the record can lead to another model than one that a rewind discarded.
 
     Retraining repeats the lost steps only if their plans are final, and the first record, which
-    pins every bank's data, has survived.
+    pins every bank's data, has survived. Other retraining needs run.lost_release_step = 0, because
+    the replicas that are connected may never have seen the release.
     """
     lost_step = run.lost_release_step
-    if not lost_step or not refusing_names:
+    if not (refusing_names and may_have_lost_release(run)):
         return
-    if kind == "setup":
-        is_repetition = False
-    elif kind == "step":
-        is_repetition = job.training.straggler_policy == "wait" and step <= lost_step
+    can_differ = kind == "setup" or (kind == "step" and job.training.straggler_policy != "wait")
+    if lost_step is None:
+        if can_differ:
+            raise RunHalted(
+                f"retraining after rewind {run.rewind_count} can give another model, and the [run] "
+                "table does not state whether a release was lost; ask every bank, and repeat "
+                "`duotrain rewind` with --lost-release N if one has the model of step N, or with "
+                "--lost-release 0 if none has a model of this run"
+            )
+        return
+    if kind in ("setup", "step"):
+        is_repetition = not can_differ and step <= lost_step
     else:
         is_repetition = kind == "checkpoint" or step in (0, lost_step)
         is_repetition |= not is_release(job, kind, step) and step < lost_step
