@@ -12,4 +12,6 @@ No forged signature or altered weight passed. These cases did, with valid signat
 | One server's file from mid-run, or two of the other server's | The report: both logs have the same steps | Each of two parties needs an authenticated log of full length |
 | Unsigned files | The report: the file is the released model | Not shown |
 
-Evidence that all parties wrote before a rewind still passes, because it is a true account of the run at that time.
+Evidence that all parties wrote before a rewind first kept passing, as a true account of the run at that time. But the audit then called a discarded
+model verified, although the `--consortium` file named the rewind. A head with a lower `rewind_count` is now a finding, unless it is the `rewind_hash` or lies in a
+current log. With the consortium file of that time, the evidence still passes.

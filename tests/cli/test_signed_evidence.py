@@ -373,6 +373,18 @@ def test_evidence_of_another_run_than_the_consortium_file_fails(run):
         assert run.read_audit(*arguments, *TRUST_OPTIONS)["checks"] == {"agreement"}
 
 
+def test_evidence_that_a_rewind_of_the_consortium_file_discarded_fails(run):
+    run.store_results()
+    paths, consortium = run.write_files(), load_consortium(CONSORTIUM_PATH)
+    slot = read_current_slot(RUN / BANK)
+    for record_hash, expected in (slot.setup_hash, {"agreement"}), (slot.head.record_hash, set()):
+        table = consortium.run.add_rewind(1, record_hash.hex(), None)
+        write_consortium(CONSORTIUM_PATH, msgspec.structs.replace(consortium, run=table))
+        for arguments in paths, paths[2:]:
+            result = run.read_audit(*arguments, *TRUST_OPTIONS)
+            assert (result["checks"], result["is_verified"]) == (expected, not expected)
+
+
 def test_earlier_release_is_not_the_newest_model(run, invoke):
     run.store_results()
     paths = run.write_files()

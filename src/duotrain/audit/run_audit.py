@@ -22,6 +22,7 @@ from duotrain.commit.audit import AuditResult, audit_evidence
 from duotrain.commit.evidence import Finding, NodeEvidence
 from duotrain.commit.record import decode_record
 from duotrain.config.consortium import Consortium, Role, load_consortium
+from duotrain.config.run_table import RunTable
 from duotrain.errors import ConfigError
 
 _NO_MODEL_MESSAGE = (
@@ -108,6 +109,8 @@ def audit_run(
     findings = [*_check_sources(nodes, consortium_path is not None)]
     if not any(finding.check in ("agreement", "silo_head") for finding in audit.findings):
         findings += _check_runs(run_names, consortium if consortium_path else None)
+        if consortium and consortium_path:
+            findings += _check_rewind(evidence, consortium.run)
     findings += _check_models(holders)
     # Where a trusted node has a model, no other node may name the model or its ONNX export.
     trusted_summaries = [model for node, model in holders if node.is_trusted]
@@ -216,6 +219,33 @@ def _check_runs(run_names: Sequence[_RunName], consortium: Consortium | None) ->
             first, second, *_ = sources
             return [Finding("agreement", f"{first} and {second} are of different runs")]
     return []
+
+
+def _check_rewind(nodes: Sequence[NodeEvidence], run: RunTable) -> list[Finding]:
+    """Return a finding if the newest rewind of `run` may have discarded a node's head."""
+    outdated_nodes, current_hashes = [], {run.rewind_hash}
+    for node in nodes:
+        chain, head = node.chain, node.silo_head
+        if chain and chain.confirmed_count:
+            entry = chain.entries[chain.confirmed_count - 1]
+            head_hash, count = entry.record_hash.hex(), decode_record(entry.encoded).rewind_count
+        elif head:
+            head_hash, count = head.record_hash.hex(), head.rewind_count
+        else:
+            continue
+        if count < run.rewind_count and head_hash != run.rewind_hash:
+            outdated_nodes.append((node.name, head_hash))
+        elif chain:
+            current_hashes.update(entry.record_hash.hex() for entry in chain.entries)
+    return [
+        Finding(
+            "agreement",
+            f"{name} precedes rewind {run.rewind_count} of the --consortium file, which may have "
+            "discarded its records; add a server's current evidence, or write this evidence again",
+        )
+        for name, head_hash in outdated_nodes
+        if head_hash not in current_hashes
+    ][:1]
 
 
 def _describe_later_release(
