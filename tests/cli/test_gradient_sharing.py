@@ -129,6 +129,21 @@ def test_validation_option_allows_nothing_else(
     assert (outcome.exit_status == 0) == is_accepted
 
 
+@pytest.mark.parametrize(
+    ("fraction", "options", "is_accepted"),
+    [(0.125, [], True), (0.1999999, [], False), (1 / 3, ["--allow-intermediate-validation"], True)],
+)
+def test_fraction_that_can_single_out_a_row_needs_the_validation_option(
+    invoke, create_consortium, tmp_path, fraction, options, is_accepted
+):
+    data = {"data": {"validation_fraction": fraction}}
+    create_workspace(tmp_path, job=NO_SILO_LAYERS | MINIMAL_TRAINING | data)
+    create_consortium()
+    outcome = invoke("check", *ARGUMENTS, "--offline", *options)
+    assert (outcome.exit_status == 0) == is_accepted
+    assert ("3 decimal places" in " ".join(outcome.stdout.split())) != is_accepted
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="this job gives banks their logits")
 def test_every_job_without_silo_weights_or_exports_needs_no_option(
     invoke, create_consortium, tmp_path

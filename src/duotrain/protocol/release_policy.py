@@ -21,6 +21,9 @@ MIN_PRIVATE_ROW_COUNT = 100_000
 """With fewer steps or distinct training rows, a model minus its initial weights is close to one
 gradient, so its release needs every bank's consent. See journal/release-minimums.md."""
 
+FRACTION_DIGIT_COUNT = 3
+"""Two fractions then differ by about 100 or more of MIN_PRIVATE_ROW_COUNT rows."""
+
 _EVALUATION_DISCLOSURE = (
     "this run gives the banks exact metrics of a model that it has not trained, and the difference "
     "of two such runs shows the loss and the labels of the rows that only one of them has"
@@ -96,7 +99,20 @@ def check_gradient_sharing(
             )
     elif model.job.validation.interval:
         _check_intermediate_validation(model.job, allows_intermediate_validation)
+    elif not allows_intermediate_validation:
+        _check_fraction_resolution(model.job.data.validation_fraction)
     check_job_size(model.job, model.job.training.steps)
+
+
+def _check_fraction_resolution(fraction: float) -> None:
+    """The split hashes are public, so two close fractions can enclose one chosen row or key."""
+    if fraction != round(fraction, FRACTION_DIGIT_COUNT):
+        raise ConfigError(
+            f"data.validation_fraction is {fraction}, and a second run with a nearly equal "
+            "fraction would show the bank, label and loss of single rows; use at most "
+            f"{FRACTION_DIGIT_COUNT} decimal places, or pass {VALIDATION_OPTION} if this bank "
+            "accepts it"
+        )
 
 
 def check_untrained_validation(job: Job, kind: Kind, step: int, is_allowed: bool) -> None:
