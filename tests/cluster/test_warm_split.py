@@ -24,7 +24,8 @@ def workspaces(tmp_path):
     first = create_workspace(tmp_path / "first", ROW_COUNTS, JOB)
     first.run_cluster()
     model_path = first.run_directory / "bank-001" / "model.safetensors"
-    job = JOB | {"model": {"warm_start": str(model_path)}}
+    data = JOB["data"] | {"stable_inputs": True}
+    job = JOB | {"data": data, "model": {"warm_start": str(model_path)}}
     return first, create_workspace(tmp_path / "second", ROW_COUNTS, job), model_path
 
 
@@ -41,6 +42,20 @@ def test_banks_keep_their_held_out_rows_when_one_leaves_and_one_joins(workspaces
     np.testing.assert_array_equal(rows[rows < 200], earlier_rows[earlier_rows >= 400] - 400)
     assert 65 < np.count_nonzero(rows >= 200) < 95
     assert second.run_reference().items() <= second.run_cluster().items()
+
+
+def test_export_with_fewer_digits_holds_out_no_trained_row(tmp_path):
+    table = create_table(sum(ROW_COUNTS))
+    first = create_workspace(tmp_path / "first", ROW_COUNTS, JOB, table)
+    api.train_reference(first.job_path, first.data_directory, first.run_directory)
+    job = JOB | {"model": {"warm_start": str(first.run_directory / "model.safetensors")}}
+    assert "validation" in create_workspace(tmp_path / "cut", (100, 500), job, table).run_cluster()
+    table = table.drop_columns("f0").append_column("f0", [table["f0"].to_numpy().round(4)])
+    second = create_workspace(tmp_path / "rounded", ROW_COUNTS, job, table)
+    for train in second.run_reference, second.run_cluster:
+        with pytest.raises(DuotrainError, match=r"set data\.stable_inputs = true"):
+            train()
+    assert second.read_log() == []
 
 
 def test_file_of_an_earlier_setup_version_starts_no_run(workspaces):

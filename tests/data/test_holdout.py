@@ -118,10 +118,10 @@ def test_holdout_depends_only_on_the_input_values(scan_holdout, options):
     np.testing.assert_array_equal(scan_holdout(**options)[0], scan_holdout()[0])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="other inputs are another key")
-def test_export_with_fewer_digits_holds_out_no_trained_row(scan_holdout):
-    is_held_out, _ = scan_holdout({"z": COLUMNS["z"].round(4)})
-    assert not (is_held_out & ~scan_holdout()[0]).any()
+def test_inputs_do_not_affect_the_holdout_of_a_job_with_a_key(scan_holdout):
+    cards = {"card": [None] * 1000 + CARDS[1000:]}
+    is_held_out, _ = scan_holdout(cards | {"z": COLUMNS["z"].round(4)}, split_key="card")
+    np.testing.assert_array_equal(is_held_out, scan_holdout(cards, split_key="card")[0])
 
 
 def test_holdout_does_not_depend_on_the_row_order_or_the_batches(scan_holdout, monkeypatch):
@@ -200,11 +200,11 @@ def test_placeholder_key_is_named(scan_holdout, placeholder):
     assert "if that value is a placeholder" in warning
 
 
-def test_inputs_decide_for_a_null_key(scan_holdout):
+def test_row_with_a_null_key_is_trained_on(scan_holdout):
     cards = [None, "", "NULL", "nan"] * 250 + list(map(str, CARDS[1000:]))
     is_held_out, summary = scan_holdout({"card": cards}, split_key="card")
     by_key, other_summary = scan_holdout(split_key="card")
-    np.testing.assert_array_equal(is_held_out, np.r_[scan_holdout()[0][:1000], by_key[1000:]])
+    np.testing.assert_array_equal(is_held_out, np.r_[[False] * 1000, by_key[1000:]])
     assert "'card' is null in 50% of the rows" in summary.profile.warnings[0]
     assert summary.content_digest != other_summary.content_digest
 

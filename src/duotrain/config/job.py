@@ -123,6 +123,7 @@ class DataSpec(_Spec, frozen=True):
     validation_fraction: UnitInterval = 0.0
     categorical: dict[Name, CategoricalSpec] = {}
     split_key: Name | msgspec.UnsetType = msgspec.UNSET
+    stable_inputs: bool | msgspec.UnsetType = msgspec.UNSET
     bins: Annotated[int, Meta(ge=0, le=MAX_BIN_COUNT)] | msgspec.UnsetType = msgspec.UNSET
     weight: Name | msgspec.UnsetType = msgspec.UNSET
     max_weight: Annotated[float, Meta(ge=1, le=MAX_ROW_WEIGHT)] | msgspec.UnsetType = msgspec.UNSET
@@ -134,6 +135,8 @@ class DataSpec(_Spec, frozen=True):
             bool(self.weight) or not self.max_weight,
             "max_weight has no effect without a column of row weights; set weight",
         )
+        if self.stable_inputs is False:
+            msgspec.structs.force_setattr(self, "stable_inputs", msgspec.UNSET)
         if self.bins == 0:
             msgspec.structs.force_setattr(self, "bins", msgspec.UNSET)
         _require_true(

@@ -11,7 +11,10 @@ from duotrain.ring.types import Floats
 
 
 class HoldoutSelector:
-    """A row's key is its `data.split_key` cell, or its inputs if that is unset or null."""
+    """A row's key is its `data.split_key` cell, or its inputs if that is unset.
+
+    A row with a null key is trained on, so that with a key no input decides a row's side.
+    """
 
     def __init__(self, spec: DataSpec) -> None:
         self._threshold = int(spec.validation_fraction * 2**64)  # NumPy compares with 2**64 too.
@@ -24,13 +27,12 @@ class HoldoutSelector:
 
     def add_rows(self, inputs: dict[str, Floats], key_hashes: Hashes | None) -> None:
         """`inputs` has each input column's numbers before log1p, or its category indexes."""
-        hashes = key_hashes
-        if hashes is None or NULL_KEY_HASH in hashes:
+        if key_hashes is None:
             hashes = hash_inputs([encode_input(inputs[name]) for name in sorted(inputs)])
-        if key_hashes is not None:
+        else:
             is_null = key_hashes == NULL_KEY_HASH
             self._null_key_count += int(np.count_nonzero(is_null))
-            hashes = np.where(is_null, hashes, key_hashes)
+            hashes = np.where(is_null, np.uint64(2**64 - 1), key_hashes)
         if len(self._distinct_hashes) <= MAX_COUNTED_KEY_COUNT:
             self._distinct_hashes = np.union1d(self._distinct_hashes, hashes)
         self.batch_flags = hashes < self._threshold

@@ -131,8 +131,8 @@ def find_holdout_anomalies(
     if holdout.null_key_count >= _NULL_KEY_SHARE_LIMIT * row_count:
         yield (
             f"data.split_key {spec.split_key!r} is null in "
-            f"{format_share(holdout.null_key_count, row_count)} of the rows, so their inputs "
-            "decide whether they are held out; check that the export fills it"
+            f"{format_share(holdout.null_key_count, row_count)} of the rows, so they are never "
+            "held out; check that the export fills it"
         )
     expected_count = spec.validation_fraction * row_count
     variance = expected_count * (1 - spec.validation_fraction)

@@ -97,6 +97,8 @@ def check_date_forms(job: Job, released: Words) -> None:
 def decode_statistics(job: Job, released: Words, earlier: Statistics | None) -> Statistics:
     """`earlier` is from the warm-start file. A column is untrained if no run had values of it."""
     span = _get_flag_span(job)
+    if earlier is not None and len(released) == count_setup_words(job):
+        _check_unchanged_keys(job, released, earlier)
     if earlier is not None and job.training.is_evaluation:
         _check_new_rows(job, released, earlier)
         return earlier
@@ -116,6 +118,22 @@ def decode_statistics(job: Job, released: Words, earlier: Statistics | None) -> 
         row_fingerprint=decode_fingerprint(job, released),
         earlier_fingerprints=earlier.list_fingerprints() if earlier else (),
     )
+
+
+def _check_unchanged_keys(job: Job, released: Words, earlier: Statistics) -> None:
+    """Without a split key, a trained row with a rounded input looks like a new row."""
+    spec = job.data
+    if spec.split_key or spec.stable_inputs or spec.validation_fraction in (0, 1):
+        return
+    is_unchanged = decode_fingerprint(job, released) == earlier.row_fingerprint
+    if job.get_rules().hashes_holdout and not is_unchanged:
+        raise ConfigError(
+            "model.warm_start: validation could use rows of training, as the silos' rows are not "
+            "those of the file's run, and without data.split_key a row with a rounded or "
+            "recomputed input can change sides; set data.stable_inputs = true if every earlier row "
+            "is absent or has the same inputs, or set data.validation_fraction = 0 and give the "
+            "silos validation files of new rows, then start a new run with empty state directories"
+        )
 
 
 def _check_new_rows(job: Job, released: Words, earlier: Statistics) -> None:
