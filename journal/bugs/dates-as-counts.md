@@ -1,6 +1,6 @@
 # One bank's dates as day counts were other categories
 
-**Status.** Fixed for training rows. Open for validation files, `predict` and ONNX, for durations in microseconds, and for rounded floats.
+**Status.** Fixed. This entry covers training rows; [cell-forms.md](../cell-forms.md) has scoring, durations and rounded floats.
 
 **Symptom.** One bank exported a hashed column as dates, and another as a spreadsheet's 45352. The run trained without a message. The strict
 xfail for this had become a passing test of the limit.
@@ -15,4 +15,4 @@ xfail for this had become a passing test of the limit.
 Null, numbers of up to four digits, runs of nines and dates without separators set no flag, because they occur on both sides. A duration's canonical
 text is its count of seconds, so a count beside a duration is valid and cannot be refused. Scoring would need the forms in the model file.
 
-**Tests.** `tests/data/test_date_counts.py`.
+**Tests.** `tests/data/test_cell_forms.py`.

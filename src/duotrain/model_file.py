@@ -24,6 +24,7 @@ from duotrain.commit.files import translate_os_errors
 from duotrain.compatibility.positional_split import SplitHistory, remove_unreliable_holdouts
 from duotrain.config.job import Job
 from duotrain.config.run_rules import CATEGORY_VERSION, RunRules
+from duotrain.data.cell_forms import ColumnForm
 from duotrain.data.statistics import Statistics
 from duotrain.errors import ConfigError
 from duotrain.nn.module_fingerprint import (
@@ -100,6 +101,7 @@ class _Metadata(_Version):
     row_fingerprint: int | None = None
     tied_tensors: dict[str, str] = {}
     earlier_fingerprints: tuple[int, ...] = ()
+    column_forms: tuple[ColumnForm, ...] | msgspec.UnsetType = msgspec.UNSET
     best_step: int | msgspec.UnsetType = msgspec.UNSET
     training_state: dict[str, Any] | msgspec.UnsetType = msgspec.UNSET
     training_state_digest: str | msgspec.UnsetType = msgspec.UNSET
@@ -166,6 +168,7 @@ def save_model(path: Path, model: Model, state: TrainingState | None = None) -> 
         split_history=model.split_history,
         tied_tensors=model.tied_tensors,
         earlier_fingerprints=statistics.earlier_fingerprints,
+        column_forms=statistics.column_forms or msgspec.UNSET,
         best_step=msgspec.UNSET if model.best_step is None else model.best_step,
         training_state=state.header if state else msgspec.UNSET,
         training_state_digest=state.compute_digest() if state else msgspec.UNSET,
@@ -231,6 +234,7 @@ def read_model(path: Path) -> Model:
         metadata.untrained_columns,
         metadata.row_fingerprint,
         metadata.earlier_fingerprints,
+        metadata.column_forms or (),
     )
     return Model(
         metadata.job.replace_rules(metadata.get_rules()),

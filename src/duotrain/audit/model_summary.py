@@ -85,6 +85,7 @@ def compute_scoring_digest(model: Model) -> str:
         statistics.std.astype("<f8").tobytes(),
         statistics.untrained_columns,
         sorted(model.tied_tensors.items()),
+        *statistics.column_forms,
     )
     return hashlib.sha256(msgspec.json.encode(fields)).hexdigest()
 

@@ -42,8 +42,8 @@ class RunRules(msgspec.Struct, frozen=True):
         return self.category_version >= 4
 
     @property
-    def compares_date_forms(self) -> bool:
-        """Whether the setup refuses a column with dates in some rows and counts in the others."""
+    def compares_cell_forms(self) -> bool:
+        """Whether the setup refuses a column that mixes dates or durations with numbers."""
         return self.setup_version >= 6
 
     @property

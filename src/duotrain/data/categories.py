@@ -1,5 +1,6 @@
 """Maps the cells of a categorical column to category indexes."""
 
+import re
 from collections.abc import Iterable
 from contextlib import suppress
 
@@ -10,6 +11,7 @@ from duotrain.config.category_values import (
     DATE_DIGITS_TEXT,
     DIGIT_BY_BOOLEAN_CATEGORY,
     NULL_TEXT,
+    TEXT_REMEDY,
     VALUE_TEXT,
     CategoryError,
     normalize_value,
@@ -18,6 +20,9 @@ from duotrain.config.job import CategoricalSpec
 
 AMBIGUOUS_INDEX = -1
 BIT_TEXT = "\x01"  # How MySQL exports a true BIT(1).
+# SQLite, R and spreadsheets write 15 significant digits, and other writers up to 17.
+FRACTION_TEXT = re.compile(r"-?[0-9]+\.[0-9]+")
+LONG_NUMBER_TEXT = re.compile(r"-?[0.]*[1-9](?:\.?[0-9]){14,}")
 _WORD_PAIRS = {"t", "f"}, {"y", "n"}, {"yes", "no"}
 
 
@@ -67,6 +72,12 @@ class CategoryEncoder:
         """Return the index and the listed or canonical text, or raise CategoryError."""
         if self.spec.buckets:
             canonical = self.normalize_text(text, has_decimal_commas)
+            is_fraction = not self.spec.type and FRACTION_TEXT.fullmatch(canonical)
+            if is_fraction and LONG_NUMBER_TEXT.fullmatch(canonical):
+                raise CategoryError(
+                    "has 15 or more significant digits, which another export may round to another "
+                    f"category; round it, declare the column as numeric, or {TEXT_REMEDY}"
+                )
             return hash_text(canonical) % self.spec.buckets, canonical
         key = self._fold_text(text)
         index = self.exact_indexes.get(text.strip(), self.folded_indexes.get(key))

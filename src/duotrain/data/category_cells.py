@@ -1,6 +1,6 @@
 """Converts an Arrow column of any storage type to category indexes."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass
 from decimal import Decimal
 
@@ -13,8 +13,8 @@ from duotrain.config.category_values import TEXT_REMEDY, CategoryError
 from duotrain.config.job import CategoricalSpec
 from duotrain.data.categories import CategoryEncoder
 from duotrain.data.category_forms import find_rounded_cells
+from duotrain.data.cell_forms import CellForm, classify_cell, describe_conflict
 from duotrain.data.cells import simplify_type
-from duotrain.data.date_counts import CellForm, classify_cell
 from duotrain.data.date_formats import convert_date
 from duotrain.data.features import ColumnLocation
 from duotrain.data.profiler import CategoryCounter
@@ -101,7 +101,10 @@ class CategoryDecoder:
         date_format: str | None,
         counter: CategoryCounter | None,
         is_training: bool,
+        conflicts: Mapping[CellForm, CellForm],
     ) -> None:
+        """`conflicts` is a result of `find_conflicts`."""
+        self._conflicts = conflicts
         self._spec, self._encoder = spec, CategoryEncoder(spec)
         self._date_format, self._counter = date_format, counter
         self._checks_codes = is_training and bool(spec.buckets) and not spec.type
@@ -123,26 +126,33 @@ class CategoryDecoder:
                 indexes[position], texts[position] = encode_text(text)
             except CategoryError as error:
                 raise _create_cell_error(distinct, position, location, str(error)) from None
+        if self._conflicts:
+            for position, form in enumerate(self._classify_cells(distinct, raw_texts, texts)):
+                if form and form in self._conflicts:
+                    message = describe_conflict(self._conflicts[form])
+                    raise _create_cell_error(distinct, position, location, message)
         self._checks_codes &= len(texts) <= _MAX_CODE_COUNT
         if self._checks_codes:
             self._check_merged_codes(distinct, texts, location)
         if self._counter is not None:
             self._counter.add_cells(texts.__getitem__, indexes, distinct.positions)
-            self._add_cell_forms(self._counter.cell_forms, raw_texts, texts)
+            forms = self._counter.cell_forms
+            for form in filter(None, self._classify_cells(distinct, raw_texts, texts)):
+                forms.add(form)
+                if "other" in forms:  # No further cell changes the setup's result.
+                    break
             if rounded_positions and self._spec.buckets:  # A listed column counts unlisted cells.
                 is_rounded = np.isin(distinct.positions, rounded_positions)
                 self._counter.form_counts["rounded"] += int(is_rounded.sum())
         return indexes[distinct.positions]
 
-    def _add_cell_forms(
-        self, forms: set[CellForm], texts: list[str], canonical_texts: list[str]
-    ) -> None:
-        """After a cell of the form "other", no further cell changes the setup's result."""
+    def _classify_cells(
+        self, distinct: DistinctCells, texts: list[str], canonical_texts: list[str]
+    ) -> Iterator[CellForm | None]:
+        stored_type, is_date = distinct.stored_type, bool(self._date_format)
+        is_duration = pa.types.is_duration(stored_type) or pa.types.is_time(stored_type)
         for text, canonical_text in zip(texts, canonical_texts, strict=True):
-            if "other" in forms:
-                break
-            if form := classify_cell(text, canonical_text, bool(self._date_format)):
-                forms.add(form)
+            yield classify_cell(text, canonical_text, is_date, is_duration)
 
     def _select_encoding(
         self, stored_type: pa.DataType, has_decimal_commas: bool

@@ -1,12 +1,14 @@
 """What a table adds to the setup sum besides its moments."""
 
+from collections.abc import Sequence
+
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
 from duotrain.compatibility.row_fingerprints import count_fingerprints, extend_row_hash
 from duotrain.config.job import Job
-from duotrain.data.date_counts import ColumnForm
+from duotrain.data.cell_forms import ColumnForm
 from duotrain.data.weight_totals import WeightTotals
 from duotrain.ring.types import Floats
 
@@ -48,6 +50,16 @@ class InputSummary(msgspec.Struct, frozen=True):
                 job, weights if is_held_out is None else weights[~is_held_out]
             )
         return InputSummary(populated_columns, row_hash, self.row_count + values.shape[1], totals)
+
+    def add_validation_forms(self, summaries: Sequence["InputSummary"]) -> "InputSummary":
+        """A validation file's column with other cells adds no form, so it disables no check."""
+        forms = self.column_forms.union(
+            (name, form)
+            for summary in summaries
+            for name, form in summary.column_forms
+            if (name, "other") not in summary.column_forms
+        )
+        return msgspec.structs.replace(self, column_forms=forms)
 
 
 def _list_hashed_columns(job: Job) -> list[int]:

@@ -6,7 +6,7 @@ from collections.abc import Callable
 import numpy as np
 
 from duotrain.config.job import CategoricalSpec, Job, MseSpec
-from duotrain.data.date_counts import CellForm, ColumnForm
+from duotrain.data.cell_forms import CellForm, ColumnForm
 from duotrain.data.extreme_values import ExtremeValueFinder
 from duotrain.data.profile import (
     CategoryProfile,

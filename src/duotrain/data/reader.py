@@ -1,6 +1,6 @@
 """Streams a Parquet or CSV file as checked values. Silos import this only in a child process."""
 
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
@@ -11,6 +11,7 @@ import pyarrow as pa
 from duotrain.compatibility.categories import LegacyDecoder, LegacyEncoder
 from duotrain.config.job import Job
 from duotrain.data.category_cells import CategoryDecoder
+from duotrain.data.cell_forms import ColumnForm, find_conflicts
 from duotrain.data.cells import CellBatch, decode_numbers, fold_name
 from duotrain.data.csv_reader import read_csv_cells
 from duotrain.data.date_formats import read_date_formats
@@ -49,14 +50,16 @@ def read_values(
     selector: HoldoutSelector | None = None,
     signature: TableSignature | None = None,
     raw_names: Sequence[str] = (),
+    column_forms: Collection[ColumnForm] = (),
 ) -> Iterator[ValueBatch]:
     """Yield non-empty batches of checked values. Without `has_labels`, labels and weights are 0.
 
     With a `signature`, each file that is opened must match it. A `selector` receives every row.
-    The columns `raw_names` are also returned as the file stores them.
+    The columns `raw_names` are also returned as the file stores them. A cell that conflicts with
+    `column_forms`, those of a model's training, is refused.
     """
     names = job.data.column_names if has_labels else job.data.input_names
-    decoders = _create_category_decoders(job, path, profiler, has_labels)
+    decoders = _create_category_decoders(job, path, profiler, has_labels, column_forms)
     key_name = _match_name(job.data.split_key, names) if selector and job.data.split_key else None
     key_date_format = read_date_formats(job, path).get(key_name) if key_name else None
     raw_names = [_match_name(name, names) for name in raw_names]
@@ -127,7 +130,11 @@ def _match_name(key: str, names: Sequence[str]) -> str:
 
 
 def _create_category_decoders(
-    job: Job, path: Path, profiler: TableProfiler | None, is_training: bool
+    job: Job,
+    path: Path,
+    profiler: TableProfiler | None,
+    is_training: bool,
+    column_forms: Collection[ColumnForm],
 ) -> Mapping[str, CategoryDecoder | LegacyDecoder]:
     rules, specs = job.get_rules(), job.data.categorical.items()
     counters = {} if profiler is None else profiler.category_counters
@@ -138,7 +145,13 @@ def _create_category_decoders(
             for name, spec in specs
         }
     return {
-        name: CategoryDecoder(spec, date_formats.get(name), counters.get(name), is_training)
+        name: CategoryDecoder(
+            spec,
+            date_formats.get(name),
+            counters.get(name),
+            is_training,
+            find_conflicts(column_forms, name),
+        )
         for name, spec in specs
     }
 

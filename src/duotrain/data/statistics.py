@@ -11,6 +11,7 @@ from dataclasses import dataclass, replace
 import numpy as np
 
 from duotrain.config.job import Job
+from duotrain.data.cell_forms import ColumnForm
 from duotrain.data.input_summary import get_null_values
 from duotrain.data.rows import Rows
 from duotrain.errors import HaltError
@@ -46,6 +47,8 @@ class Statistics:
     """Of the inputs in all training files, in order. None if unknown."""
     earlier_fingerprints: tuple[int, ...] = ()
     """The `row_fingerprint` of each earlier run in a chain of warm starts."""
+    column_forms: tuple[ColumnForm, ...] = ()
+    """The sorted forms of the hashed columns' cells, in this run and in the earlier ones."""
 
     def list_fingerprints(self) -> tuple[int, ...]:
         own = () if self.row_fingerprint is None else (self.row_fingerprint,)

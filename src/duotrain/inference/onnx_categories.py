@@ -1,10 +1,28 @@
 """Repeats `CategoryEncoder` in an ONNX graph, from a column's raw text to category indexes."""
 
+import re
+from collections.abc import Collection
+
 from onnx import helper
 
 from duotrain.config.category_values import DIGIT_BY_BOOLEAN_CATEGORY, VALUE_TEXT
 from duotrain.config.job import CategoricalSpec
-from duotrain.data.categories import AMBIGUOUS_INDEX, BIT_TEXT, CategoryEncoder
+from duotrain.data.categories import (
+    AMBIGUOUS_INDEX,
+    BIT_TEXT,
+    FRACTION_TEXT,
+    LONG_NUMBER_TEXT,
+    CategoryEncoder,
+)
+from duotrain.data.cell_forms import (
+    CANONICAL_DATE,
+    CANONICAL_NUMBER,
+    DATE_NOTATION,
+    DURATION_NOTATION,
+    PLACEHOLDER,
+    SHORT_NUMBER,
+    CellForm,
+)
 from duotrain.inference.onnx_builder import GraphBuilder
 from duotrain.inference.onnx_folding import add_folding
 from duotrain.inference.onnx_text import (
@@ -17,7 +35,10 @@ from duotrain.inference.onnx_values import add_value_normalization
 
 
 def add_category_indexes(
-    builder: GraphBuilder, spec: CategoricalSpec, raw_texts: str
+    builder: GraphBuilder,
+    spec: CategoricalSpec,
+    raw_texts: str,
+    refused_forms: Collection[CellForm],
 ) -> tuple[str, str]:
     """Return the int64 index of each of `raw_texts`, and whether the text is invalid."""
     add_node, add_constant = builder.add_node, builder.add_constant
@@ -28,12 +49,17 @@ def add_category_indexes(
     )
     builder.nodes.append(helper.make_node("Unique", [raw_texts], [distinct_texts, "", positions]))
     positions = add_node("Slice", positions, add_constant([0]), add_constant([-1]))
-    indexes, is_invalid = _add_encoding(builder, CategoryEncoder(spec), distinct_texts)
+    indexes, is_invalid = _add_encoding(
+        builder, CategoryEncoder(spec), distinct_texts, refused_forms
+    )
     return add_node("Gather", indexes, positions), add_node("Gather", is_invalid, positions)
 
 
 def _add_encoding(
-    builder: GraphBuilder, encoder: CategoryEncoder, raw_texts: str
+    builder: GraphBuilder,
+    encoder: CategoryEncoder,
+    raw_texts: str,
+    refused_forms: Collection[CellForm],
 ) -> tuple[str, str]:
     add_node, spec = builder.add_node, encoder.spec
     folded_texts, is_unreadable = add_folding(
@@ -45,6 +71,12 @@ def _add_encoding(
         texts, is_refused = _add_normalization(builder, encoder, raw_texts, folded_texts)
         is_invalid = add_node("Or", is_invalid, is_refused)
     if spec.values is None:
+        if not spec.type:
+            is_long_fraction = _add_conjunction(
+                builder, (texts, FRACTION_TEXT, True), (texts, LONG_NUMBER_TEXT, True)
+            )
+            flags = (_add_form_test(builder, form, folded_texts, texts) for form in refused_forms)
+            is_invalid = builder.add_any(is_invalid, is_long_fraction, *flags)
         return add_bucket_indexes(builder, texts, spec.category_count), is_invalid
     other_index = len(spec.values)
     indexes = add_index_lookup(builder, texts, encoder.canonical_indexes, other_index)
@@ -58,6 +90,27 @@ def _add_encoding(
         is_invalid = add_node("Or", add_node("And", is_absent, is_invalid), is_key_invalid)
     is_ambiguous = add_node("Equal", indexes, builder.add_constant(AMBIGUOUS_INDEX))
     return indexes, add_node("Or", is_invalid, is_ambiguous)
+
+
+def _add_form_test(builder: GraphBuilder, form: CellForm, folded_texts: str, texts: str) -> str:
+    """Return whether `classify_cell` gives `form`, which is not "other". `texts` are canonical."""
+    if form == "date":
+        return _add_conjunction(
+            builder, (texts, CANONICAL_DATE, True), (folded_texts, DATE_NOTATION, True)
+        )
+    tests = [(texts, CANONICAL_NUMBER, True), (folded_texts, DURATION_NOTATION, form == "duration")]
+    if form != "duration":
+        tests += (texts, PLACEHOLDER, False), (texts, SHORT_NUMBER, form == "number")
+    return _add_conjunction(builder, *tests)
+
+
+def _add_conjunction(builder: GraphBuilder, *tests: tuple[str, re.Pattern[str], bool]) -> str:
+    """Return whether all tests hold. Each has texts, a pattern and whether they must match."""
+    failures = []
+    for texts, pattern, must_match in tests:
+        is_match = add_match(builder, texts, pattern.pattern)
+        failures.append(builder.add_node("Not", is_match) if must_match else is_match)
+    return builder.add_node("Not", builder.add_any(*failures))
 
 
 def _add_normalization(

@@ -27,6 +27,7 @@ from duotrain.config.job import (
     TorchSpec,
     iterate_branch,
 )
+from duotrain.data.cell_forms import find_conflicts
 from duotrain.data.input_summary import get_null_values
 from duotrain.data.rows import FEATURE_FRACTION_BITS, FEATURE_LIMIT
 from duotrain.data.statistics import RAW_VALUE_LIMIT
@@ -170,14 +171,13 @@ def _add_categorical_inputs(builder: GraphBuilder) -> Sequence[_InputPart]:
     add_node, add_constant = builder.add_node, builder.add_constant
     texts = builder.add_input("categorical", TensorProto.STRING, len(columns))
     parts = []
-    add_indexes = (
-        add_category_indexes
-        if builder.model.job.get_rules().folds_categories
-        else add_legacy_indexes
-    )
     for column_index, (name, spec) in enumerate(columns):
         column = add_node("Gather", texts, add_constant(column_index), axis=1)
-        indexes, is_invalid = add_indexes(builder, spec, column)
+        if builder.model.job.get_rules().folds_categories:
+            refused_forms = find_conflicts(builder.model.statistics.column_forms, name)
+            indexes, is_invalid = add_category_indexes(builder, spec, column, refused_forms)
+        else:
+            indexes, is_invalid = add_legacy_indexes(builder, spec, column)
         if name in (builder.model.statistics.untrained_columns or ()):
             null_index = add_constant(get_null_values(builder.model.job)[name])
             indexes = add_node("Clip", indexes, null_index, null_index)

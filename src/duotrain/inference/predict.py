@@ -37,7 +37,8 @@ def iterate_scores(
         clear_untrained_categories(job, model.statistics, rows)
         return float_model.compute_logits(weights, rows)
 
-    batches = read_values(job, data_path, has_labels=False, raw_names=id_names)
+    forms = model.statistics.column_forms
+    batches = read_values(job, data_path, has_labels=False, raw_names=id_names, column_forms=forms)
     libraries = ThreadpoolController()
     thread_count = min(get_core_count(), _MAX_THREAD_COUNT)
     with ThreadPoolExecutor(thread_count) as pool:

@@ -18,7 +18,12 @@ from duotrain.compatibility.row_fingerprints import (
     list_fingerprint_terms,
 )
 from duotrain.config.job import Job
-from duotrain.data.date_counts import CELL_FORMS, create_mixed_forms_error, list_compared_columns
+from duotrain.data.cell_forms import (
+    CELL_FORMS,
+    ColumnForm,
+    check_column_forms,
+    list_compared_columns,
+)
 from duotrain.data.input_summary import get_null_values
 from duotrain.data.statistics import (
     Statistics,
@@ -45,8 +50,7 @@ def create_setup_term(
     job: Job, silo_name: str, summary: DataSummary, row_counts: Mapping[str, int]
 ) -> Words:
     flags = [name in summary.inputs.populated_columns for name in _list_flagged_columns(job)]
-    forms, names = summary.inputs.column_forms, list_compared_columns(job)
-    flags += [(name, form) in forms for form in CELL_FORMS for name in names]
+    flags += [item in summary.inputs.column_forms for item in _list_column_forms(job)]
     hashes = list_fingerprint_terms(job, silo_name, summary.inputs.row_hash, row_counts)
     totals = summary.inputs.weight_totals if job.data.weight else ()
     words = np.array([*flags, *totals, *hashes], np.int64)
@@ -61,10 +65,11 @@ async def reduce_setup_sum(engine: Engine[T], job: Job, summed_terms: T) -> T:
         parts.append(await _reduce_flags(engine, summed_terms[span.start : span.stop]))
     if span := _get_form_span(job):
         flags = await _reduce_flags(engine, summed_terms[span.start : span.stop])
-        size = len(span) // len(CELL_FORMS)
-        has_date, has_count, has_other = flags[:size], flags[size : 2 * size], flags[2 * size :]
-        # Only the sum 2 rounds to 1. The copies keep the size of the released sum.
-        parts += [await engine.truncate(has_date + has_count - has_other, 2)] * len(CELL_FORMS)
+        start = len(span) - len(list_compared_columns(job))
+        has_other = engine.concatenate([flags[start:]] * (len(CELL_FORMS) - 1))
+        # A column with other cells discloses no further form: only the sum 2 rounds to 1.
+        sums = engine.add_constant(flags[:start] - has_other, 1)
+        parts += [await engine.truncate(sums, 2), flags[start:]]
     if span := _get_weight_span(job):
         parts += await _cap_weight_sum(engine, summed_terms[span.start : span.stop])
     if count_fingerprints(job):
@@ -87,18 +92,25 @@ async def _cap_weight_sum(engine: Engine[T], totals: T) -> list[T]:
     return [totals[:2], weight_sum - await engine.select(is_sufficient, excess)]
 
 
-def check_date_forms(job: Job, released: Words) -> None:
-    """Raise ConfigError if a column has dates and counts, and no other cell that suggests codes."""
-    if len(released) == count_setup_words(job):
-        for name in compress(list_compared_columns(job), released[_get_form_span(job).start :]):
-            raise create_mixed_forms_error(name)
+def _decode_column_forms(
+    job: Job, released: Words, earlier: Statistics | None
+) -> tuple[ColumnForm, ...]:
+    forms = set(compress(_list_column_forms(job), released[_get_form_span(job).start :]))
+    forms.update(earlier.column_forms if earlier else ())
+    compared_names = list_compared_columns(job)
+    return tuple(sorted(item for item in forms if item[0] in compared_names))
 
 
 def decode_statistics(job: Job, released: Words, earlier: Statistics | None) -> Statistics:
-    """`earlier` is from the warm-start file. A column is untrained if no run had values of it."""
-    span = _get_flag_span(job)
-    if earlier is not None and len(released) == count_setup_words(job):
-        _check_unchanged_keys(job, released, earlier)
+    """`earlier` is from the warm-start file. A column is untrained if no run had values of it.
+
+    Raise ConfigError if a column has conflicting forms, or validation could use trained rows.
+    """
+    span, column_forms = _get_flag_span(job), _decode_column_forms(job, released, earlier)
+    if len(released) == count_setup_words(job):
+        check_column_forms(column_forms)
+        if earlier is not None:
+            _check_unchanged_keys(job, released, earlier)
     if earlier is not None and job.training.is_evaluation:
         _check_new_rows(job, released, earlier)
         return earlier
@@ -117,6 +129,7 @@ def decode_statistics(job: Job, released: Words, earlier: Statistics | None) -> 
         statistics,
         row_fingerprint=decode_fingerprint(job, released),
         earlier_fingerprints=earlier.list_fingerprints() if earlier else (),
+        column_forms=column_forms,
     )
 
 
@@ -160,9 +173,15 @@ def _get_flag_span(job: Job) -> range:
     return range(start, start + len(_list_flagged_columns(job)))
 
 
+def _list_column_forms(job: Job) -> list[ColumnForm]:
+    """The form "other" is last."""
+    names = list_compared_columns(job)
+    return [(name, form) for form in CELL_FORMS for name in names]
+
+
 def _get_form_span(job: Job) -> range:
     start = _get_flag_span(job).stop
-    return range(start, start + len(CELL_FORMS) * len(list_compared_columns(job)))
+    return range(start, start + len(_list_column_forms(job)))
 
 
 def _get_weight_span(job: Job) -> range:

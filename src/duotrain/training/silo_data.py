@@ -97,7 +97,7 @@ class SiloData:
             digest,
             training.moments,
             profile,
-            training.inputs,
+            training.inputs.add_validation_forms([summary.inputs for summary in others]),
             self.holdout.held_out_count,
         )
 

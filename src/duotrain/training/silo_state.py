@@ -37,7 +37,6 @@ from duotrain.training.model import STOPPING_WORDS, SplitModel
 from duotrain.training.run_layout import RunLayout
 from duotrain.training.sealed_state import NO_SEAL, Seal
 from duotrain.training.setup_results import (
-    check_date_forms,
     create_setup_term,
     decode_statistics,
     decode_weight_totals,
@@ -78,6 +77,8 @@ class SiloState:
                 )
             if statistics.earlier_fingerprints:
                 self.warm_start_digest += msgspec.msgpack.encode(statistics.earlier_fingerprints)
+            if statistics.column_forms:
+                self.warm_start_digest += msgspec.msgpack.encode(statistics.column_forms)
             silo_weights, server_weights = (layout.from_tensors(tensors) for layout in layouts)
             if job.training.is_continuation:
                 continuation = read_continuation(model, earlier_model, server_weights)
@@ -191,10 +192,9 @@ class SiloState:
         self._tables.write_weights(weights, update)
 
     def apply_setup(self, released: Words) -> None:
-        """Raise ConfigError if the row weights are too small, a column mixes dates and counts, or
+        """Raise ConfigError if the row weights are too small, a column has conflicting forms, or
         the held-out rows are not those of the warm-start file."""
         job = self._model.job
-        check_date_forms(job, released)
         self.weight_totals = decode_weight_totals(job, released)
         if self.weight_totals is not None:
             self.weight_totals.check_mean(job)

@@ -21,6 +21,7 @@ def find_differing_columns(model: Model, replayed: Model) -> tuple[str, ...]:
         differs &= (actual.std != 1) | (expected.std != ALL_NULL_STD)
     differs |= actual.mean != expected.mean
     names = set(actual.untrained_columns or ()) ^ set(expected.untrained_columns or ())
+    names.update(name for name, _ in set(actual.column_forms) ^ set(expected.column_forms))
     return tuple(dict.fromkeys([*compress(model.job.data.numeric, differs), *sorted(names)]))
 
 
