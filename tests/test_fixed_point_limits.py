@@ -18,8 +18,16 @@ from duotrain.reference import run_reference
 from duotrain.ring.fixed import encode_fixed
 from duotrain.training.plain_rows import create_central_model
 from gradient_bound import measure_gradient_errors
-from scale_harness import list_layers
 from torch_oracle import OracleData, OracleRun, compute_distance
+from whole_run import OPTIMIZERS, STEP_COUNT, SmallRun
+
+
+def check_gradient(job, data, tensors, step):
+    indexes = data.stream.get_stream_rows(step)
+    numeric = encode_fixed(data.numeric[indexes], FEATURE_FRACTION_BITS)
+    rows = Rows(numeric, data.categories[indexes], data.labels[indexes])
+    errors, bounds, _ = measure_gradient_errors(create_central_model(job), tensors, rows).T
+    assert (errors <= bounds).all(), step
 
 
 def test_unstable_job_keeps_the_tolerance_of_one_update(tmp_path):
@@ -28,29 +36,22 @@ def test_unstable_job_keeps_the_tolerance_of_one_update(tmp_path):
     job, data_directory = load_job(tmp_path / "job.toml"), tmp_path / "data"
     model = msgspec.structs.replace(job.model, loss=BceSpec(pos_weight=1000.0))
     job = msgspec.structs.replace(job, model=model)
-    data, central_model = OracleData(job, data_directory), create_central_model(job)
+    data = OracleData(job, data_directory)
     run = OracleRun(job, data)
     rounded = {name: np.round(value * 2**16) / 2**16 for name, value in run.train_until(0).items()}
     for step in range(0, 101, 25):
-        tensors, indexes = run.train_until(step), data.stream.get_stream_rows(step + 1)
-        numeric = encode_fixed(data.numeric[indexes], FEATURE_FRACTION_BITS)
-        rows = Rows(numeric, data.categories[indexes], data.labels[indexes])
-        errors, bounds, _ = measure_gradient_errors(central_model, tensors, rows).T
-        assert (errors <= bounds).all(), step
+        check_gradient(job, data, tensors := run.train_until(step), step + 1)
     assert compute_distance(OracleRun(job, data, tensors=rounded).train_until(100), tensors) > 2e-4
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="runs separate once a rounding switches a ReLU"
-)
-def test_job_with_small_batches_is_within_the_benchmark_tolerance(tmp_path):
-    layers = list_layers(32, 16, 1)
-    overrides = {"model": {"silo": layers[:2], "server": layers[2:]}, "training": {"steps": 1000}}
-    workspace = create_workspace(tmp_path, (6000, 4000), overrides)
-    job = load_job(workspace.job_path)
-    run_reference(job, workspace.data_directory, tmp_path)
-    expected = OracleRun(job, OracleData(job, workspace.data_directory)).train_until(1000)
-    assert compute_distance(read_model(tmp_path / MODEL_FILE_NAME).tensors, expected) <= 2e-3
+@pytest.mark.parametrize("optimizer_name", OPTIMIZERS)
+def test_small_job_leaves_float64_only_through_its_own_sensitivity(tmp_path, optimizer_name):
+    run = SmallRun(tmp_path, optimizer_name, batch_size=32, seed=7)
+    assert compute_distance(run.tensors, run.train_with_replayed_signs()) <= 2e-3
+    assert all(magnitude <= bound for magnitude, bound in run.replay.switched_inputs)
+    for step in range(1, STEP_COUNT + 1, 111):
+        check_gradient(run.job, run.data, run.replay.step_tensors[step], step)
+    assert compute_distance(run.train_from_rounded_weights(), run.train_oracle()) > 2e-3
 
 
 def create_high_rate_arguments(directory, **precision):
