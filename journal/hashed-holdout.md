@@ -41,3 +41,18 @@ then with twice today's sample. The pass that prepares the rows is unchanged.
 
 Hashing the inputs costs about 60 ns per row, as the fingerprint did. Extrapolated to 214 million rows, that is 13 s,
 against 28 s for an integer key and about 130 s for a text key. No table of that size was scanned.
+
+## A warm start without a key
+
+An export with four digits instead of 17 gave every row a new key, so a fifth of the trained rows were validated on. No program can detect that:
+the same bytes are also a file of new rows. So the ambiguous case is refused.
+
+| Option | Assessment |
+|---|---|
+| A key from coarsely rounded inputs | Every rounding has boundaries, and a recomputed input still moves the row |
+| Store each column's digit count in the model | Misses recomputed inputs, and one bank's rounding among many |
+| Always require `split_key` | Needs foresight in the first run, and refuses a plain continuation |
+| **Chosen:** the row fingerprint must be the file's, or the job declares `stable_inputs` | The same rows need no setting, and a new month needs one line |
+
+The fingerprint omits listed columns, so a job with them always needs the declaration. A null key no longer falls back to the inputs, which had the same
+hole: such a row is trained on. That reverses the choice in the first table, at the cost of a validation without those rows, of which the profile warns.

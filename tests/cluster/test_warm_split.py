@@ -58,6 +58,18 @@ def test_export_with_fewer_digits_holds_out_no_trained_row(tmp_path):
     assert second.read_log() == []
 
 
+def test_recomputed_listed_column_holds_out_no_trained_row(tmp_path):
+    """The row fingerprint omits that column."""
+    job = JOB | {"data": JOB["data"] | {"categorical": {"channel": {"values": ["pos", "web"]}}}}
+    table = create_table(sum(ROW_COUNTS))
+    first = create_workspace(tmp_path / "first", ROW_COUNTS, job, table)
+    api.train_reference(first.job_path, first.data_directory, first.run_directory)
+    job["model"] = {"warm_start": str(first.run_directory / "model.safetensors")}
+    table = table.drop_columns("channel").append_column("channel", [["web"] * len(table)])
+    with pytest.raises(ConfigError, match=r"set data\.stable_inputs = true"):
+        create_workspace(tmp_path / "second", ROW_COUNTS, job, table).run_reference()
+
+
 def test_file_of_an_earlier_setup_version_starts_no_run(workspaces):
     _, second, model_path = workspaces
     model = read_model(model_path)

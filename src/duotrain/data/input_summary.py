@@ -41,7 +41,7 @@ class InputSummary(msgspec.Struct, frozen=True):
         )
         row_hash = 0
         if count_fingerprints(job):
-            inputs = values[_list_hashed_columns(job)]
+            inputs = values[list_fingerprint_columns(job)]
             row_hash = extend_row_hash(self.row_hash, self.row_count, inputs)
         totals = self.weight_totals
         if job.data.weight:
@@ -62,7 +62,7 @@ class InputSummary(msgspec.Struct, frozen=True):
         return msgspec.structs.replace(self, column_forms=forms)
 
 
-def _list_hashed_columns(job: Job) -> list[int]:
+def list_fingerprint_columns(job: Job) -> list[int]:
     """Omit listed columns, whose indexes change with an added value, unless no other exists."""
     names, specs = job.data.input_names, job.data.categorical
     indexes = list(range(len(names)))

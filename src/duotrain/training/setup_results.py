@@ -24,7 +24,7 @@ from duotrain.data.cell_forms import (
     check_column_forms,
     list_compared_columns,
 )
-from duotrain.data.input_summary import get_null_values
+from duotrain.data.input_summary import get_null_values, list_fingerprint_columns
 from duotrain.data.statistics import (
     Statistics,
     compute_statistics,
@@ -139,13 +139,15 @@ def _check_unchanged_keys(job: Job, released: Words, earlier: Statistics) -> Non
     if spec.split_key or spec.stable_inputs or spec.validation_fraction in (0, 1):
         return
     is_unchanged = decode_fingerprint(job, released) == earlier.row_fingerprint
+    is_unchanged &= len(list_fingerprint_columns(job)) == len(spec.input_names)
     if job.get_rules().hashes_holdout and not is_unchanged:
         raise ConfigError(
-            "model.warm_start: validation could use rows of training, as the silos' rows are not "
-            "those of the file's run, and without data.split_key a row with a rounded or "
-            "recomputed input can change sides; set data.stable_inputs = true if every earlier row "
-            "is absent or has the same inputs, or set data.validation_fraction = 0 and give the "
-            "silos validation files of new rows, then start a new run with empty state directories"
+            "model.warm_start: validation could use rows of training, as the silos' rows may "
+            "differ from those of the file's run, and without data.split_key a row with a rounded "
+            "or recomputed input can change sides; set data.stable_inputs = true if every earlier "
+            "row is absent or has the same inputs, or set data.validation_fraction = 0 and give "
+            "the silos validation files of new rows, then start a new run with empty state "
+            "directories"
         )
 
 
