@@ -56,3 +56,20 @@ the same bytes are also a file of new rows. So the ambiguous case is refused.
 
 The fingerprint omits listed columns, so a job with them always needs the declaration. A null key no longer falls back to the inputs, which had the same
 hole: such a row is trained on. That reverses the choice in the first table, at the cost of a validation without those rows, of which the profile warns.
+
+## The held-out count
+
+A changed count shows which bank changed its keys, and without `split_key` its inputs. This is a limit, because three requirements exclude each other:
+
+1. The model does not depend on how the table is cut, so the training rows are a function of the whole table. Each bank's rows in each step are public, and add up to its training count.
+2. A row keeps its side when rows are reordered or banks merge, so its side is a function of its cells.
+3. The count does not depend on the cells. By 1 and 2, a bank with one row shows that row's side.
+
+| Option | Gives up |
+|---|---|
+| Pad or round each bank's count by dropping rows | 1 |
+| Split by position without a key, or salt the hash with all banks' fingerprint | 2. A job that named no key in its first run could then never validate on a grown table |
+| Refuse a fraction without `split_key` | Every earlier job file with a fraction, and changed keys still show |
+
+The disclosure is one bit per pair of runs with equal table sizes, and a bank that adds or removes a row shows its edit anyway. What could be removed was: with a key, no
+input affects the count, and a private job's fraction [cannot single out a row](bugs/evaluation-without-consent.md).

@@ -1,9 +1,10 @@
 """Banks receive neither each other's table digests nor the carries of the validation sums."""
 
 import numpy as np
+import pyarrow as pa
 import pytest
 
-from cluster_harness import create_table, create_workspace, write_silos
+from cluster_harness import create_table, create_workspace
 from duotrain.commit.history import read_history
 from duotrain.commit.record import SERVER_NAMES, derive_release_seed
 from duotrain.config.job_file import load_job
@@ -24,18 +25,22 @@ def test_roster_does_not_show_whose_table_is_unchanged(tmp_path):
     assert len(rosters[0] | rosters[1]) == 2 * len(rosters[0]) == 6
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the public held-out count depends on the inputs"
+@pytest.mark.parametrize(
+    ("data", "edited_names"),
+    [({}, ["is_fraud"]), ({"split_key": "card"}, ["amount", "f0", "f1", "f2", "is_fraud"])],
 )
-def test_held_out_count_does_not_show_whose_inputs_changed(tmp_path):
-    job, held_out_counts = {"data": {"validation_fraction": 0.2}, "training": {"steps": 1}}, []
+def test_held_out_count_depends_only_on_the_split_keys(tmp_path, data, edited_names):
+    job = {"data": {"validation_fraction": 0.2} | data, "training": {"steps": 1}}
+    columns, held_out_counts = create_table(500).to_pydict(), []
+    columns["card"] = [None] * 100 + list(range(400))
     for seed in range(2):
-        workspace = create_workspace(tmp_path / str(seed), (300, 200), job)
-        write_silos(workspace.data_directory, create_table(300, seed), (300,))
+        columns |= create_table(500, seed).select(edited_names).to_pydict()
+        workspace = create_workspace(tmp_path / str(seed), (300, 200), job, pa.table(columns))
         workspace.run_cluster()
         roster = read_history(workspace.run_directory / "helper").roster
         held_out_counts.append([entry.held_out_count for entry in roster])
     assert held_out_counts[0] == held_out_counts[1]
+    assert all(held_out_counts[0])
 
 
 @pytest.mark.parametrize(
