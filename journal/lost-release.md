@@ -14,6 +14,16 @@ Under `defer`, spare replicas retrained steps 3 to 6 without consent, and the pl
 The replica that exposes the loss is connected at that moment, so the halt message can name its release. Every party installs the table, and no restore undoes that.
 Both coordinators and each silo apply `check_lost_release`, and the test plants a bug in the first two in turn. Under `wait`, retraining up to that step stays allowed.
 
-**What remains.** If both servers are rolled back and no replica that remembers the release ever connects, nothing halts and no table changes. Without `release_step`, both
-servers' `--steps` can then release another step. The state is identical to that of a run which never released, so only refusing every `--steps` of a private job
-would close it. 0.2.0 documents that option, and a second run of the job discloses the same, so it stays, and is listed as a known issue.
+## The table is the only source of a release
+
+Two cases were left, and both took a fact from state directories: that `--steps` had released a model, and that no release was lost if the halting replica knew none.
+
+| Case | Rule for new runs | Rejected |
+|---|---|---|
+| A release by `--steps` | It needs `release_step` or every bank's consent. Runs of 0.2.0 keep the option | Keeping it for compatibility, as at first |
+| A spare causes the halt | Retraining that can differ, under `defer` or from a new setup, needs `lost_release_step`, and 0 states that none was lost | Collecting the releases of all connected replicas, which fails if the one with the model is down. A table that names the record to release, which makes every party act at the end of every run |
+
+This is the first option of the table above, with a way to continue. A further rewind resets the 0, but never a lost step.
+
+**What remains.** If both servers are rolled back and no replica that remembers the release ever connects, nothing halts and no table changes. The files are identical to those of a run that never went further, so no program can refuse one and continue the other.
+The step is fixed, so under `wait` the model is the same. Under `defer`, or with other data after the loss of the setup, it is a second run of the job.

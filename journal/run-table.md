@@ -43,3 +43,14 @@ for a rewind, 59 then lost records again, and none had a violation. The first se
 | `ignore_the_rewind_hash` | 13 |
 
 An evidence file's checksum covers its decoded fields, so its head keeps the unused `rewind_hash`, and its format version stays.
+
+## An ID for every new file
+
+This was considered again, to keep an earlier run's replica from halting a new run. The halt needs the same job hash, the same table and a replica that missed its run's end.
+The files are then those of one run whose servers lost every step, which must halt. Only a value that the operators change between the runs tells them apart.
+
+| Option | Assessment |
+|---|---|
+| `consortium` draws an ID for a new file | The next run usually keeps the file, or replaces it in place, which must keep the table for a certificate rotation. So the ID repeats, and a test shows that a reused ID halts too. Parties that assemble their own files would refuse each other |
+| Nodes refuse a new run without an ID | Refuses every deployment that follows 0.2.0's guide, and cannot detect a reused ID either |
+| **Chosen:** `consortium` asks for an ID, and the halt is a stated limit | It loses no data, and names the replica and the remedy. `local` and agents draw an ID for every run |

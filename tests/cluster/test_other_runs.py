@@ -59,17 +59,26 @@ def test_nodes_of_an_earlier_run_do_not_halt_the_setup(workspace):
         run.finish_and_verify(checks_history=False)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="its files are those of a run that lost every step"
-)
-def test_replica_of_an_earlier_run_does_not_halt_a_run_without_an_id(workspace):
+@pytest.mark.parametrize("run_id", [None, "reused"])
+def test_earlier_replica_halts_a_run_with_its_table_until_the_run_has_a_new_id(workspace, run_id):
+    """Its files are those of a run that lost every step, so only the table can tell them apart."""
     with create_run(workspace) as run:
+        run.set_run_table(id=run_id)
         finish_earlier_run(run, directory := workspace.run_directory / "earlier")
         (directory / SILO / "finished.v1").unlink()  # The replica then retries forever.
         names = [run.start_copy(name) for name in SERVER_NAMES]
         names.append(run.start_copy(SILO, replica=1, **{"state-dir": directory / SILO}))
         run.wait_until(lambda: any(run.nodes[name].process.poll() for name in names), "an exit")
-        assert "The servers lack record" not in "".join(map(run.read_output, names))
+        assert "state directory of an earlier run" in "".join(map(run.read_output, names))
+        run.stop_nodes(*names)
+        for name in names:
+            del run.nodes[name]
+        run.set_run_table(id="june")
+        copy_name = run.start_copy(SILO, replica=1, **{"state-dir": directory / SILO})
+        assert "the consortium file to run 'june'" in run.wait_for_failure(copy_name)
+        del run.nodes[copy_name]
+        run.start_nodes(*run.nodes)
+        run.finish_and_verify(checks_history=False)
 
 
 @pytest.mark.parametrize("run_id", [None, "june"])

@@ -204,6 +204,8 @@ def assemble_consortium(
     create_console().print(create_table(("Party", "Role", "Expires", "Fingerprint"), rows))
     for key, value in msgspec.to_builtins(consortium.run).items():
         print(f"run.{key}: {value}")
+    if consortium.run.id is None and not show:
+        print("The file has no run.id. Before a new run starts, name it with --run-id.")
 
 
 def print_proxy_config(
