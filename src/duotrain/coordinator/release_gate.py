@@ -148,8 +148,8 @@ class ReleaseGate:
             if hello.release and hello.release.step == step
         }
         names = [name for name in self._list_refusing_names() if name not in holder_names]
-        check_release_step(self._context.model.job, self._context.ledger.run, step, names)
         self._check_minimums(step)
+        check_release_step(self._context.model.job, self._context.ledger.run, step, names)
 
     def _check_minimums(self, step: int) -> None:
         row_count = self._context.silos.layout.stream.training_row_count
