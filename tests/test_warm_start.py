@@ -26,7 +26,10 @@ GELU = {"type": "gelu"}
 TABLE = create_table(900)
 BANK_ROWS = {"a": np.r_[:300], "b": np.r_[300:500], "c": np.r_[500:600]}
 """Indexes into TABLE."""
-HOLDOUT_JOB = {"data": {"validation_fraction": 0.2}, "training": {"batch_size": 100, "steps": 8}}
+HOLDOUT_JOB = {
+    "data": {"validation_fraction": 0.2, "stable_inputs": True},
+    "training": {"batch_size": 100, "steps": 8},
+}
 
 
 class RandomFeatures(nn.Module):

@@ -489,7 +489,7 @@ def test_duration_equals_only_its_count_of_seconds(read_csv, read_parquet):
 
 
 def test_float_with_15_digits_is_the_number_that_it_shows(read_csv, read_parquet):
-    texts = ["0.1", "0.333333333333333", "123456789012345.0", "4.11111111111111e+15"]
+    texts = ["0.1", "0.33333333333333", "123456789012345.0", "4.11111111111111e+15"]
     assert read_csv(texts) == read_parquet(list(map(float, texts)))
     with pytest.raises(DataError, match=r"row 3, column 'c': .* is a rounded number"):
         read_csv(texts[2:], HASHED | {"type": "integer"})

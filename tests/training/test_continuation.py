@@ -231,7 +231,7 @@ def test_evaluation_needs_consent_and_gradient_sharing_only_for_a_histogram(tmp_
 
 @pytest.mark.parametrize("name", ["sgd", "no-server-layers"])
 def test_evaluation_refuses_the_rows_of_any_earlier_run(tmp_path, name):
-    job = JOBS[name]
+    job = merge_jobs(JOBS[name], {"data": {"stable_inputs": True}})
     first = stop_centrally(tmp_path, job)
     write_silos(first.data_directory, create_table(300, seed=1), (100, 100, 100))
     second = create_next_workspace(first, job, first.run_directory)

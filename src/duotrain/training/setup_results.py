@@ -104,13 +104,11 @@ def _decode_column_forms(
 def decode_statistics(job: Job, released: Words, earlier: Statistics | None) -> Statistics:
     """`earlier` is from the warm-start file. A column is untrained if no run had values of it.
 
-    Raise ConfigError if a column has conflicting forms, or validation could use trained rows.
+    Raise ConfigError if a column has conflicting forms, or an evaluation has the trained rows.
     """
     span, column_forms = _get_flag_span(job), _decode_column_forms(job, released, earlier)
     if len(released) == count_setup_words(job):
         check_column_forms(column_forms)
-        if earlier is not None:
-            _check_unchanged_keys(job, released, earlier)
     if earlier is not None and job.training.is_evaluation:
         _check_new_rows(job, released, earlier)
         return earlier
@@ -133,10 +131,15 @@ def decode_statistics(job: Job, released: Words, earlier: Statistics | None) -> 
     )
 
 
-def _check_unchanged_keys(job: Job, released: Words, earlier: Statistics) -> None:
-    """Without a split key, a trained row with a rounded input looks like a new row."""
+def check_unchanged_keys(job: Job, released: Words, earlier: Statistics) -> None:
+    """Raise ConfigError if a warm start may hold out a trained row whose inputs have changed.
+
+    Without a split key, such a row looks like a new one.
+    """
     spec = job.data
     if spec.split_key or spec.stable_inputs or spec.validation_fraction in (0, 1):
+        return
+    if len(released) != count_setup_words(job):  # The run has another setup version.
         return
     is_unchanged = decode_fingerprint(job, released) == earlier.row_fingerprint
     is_unchanged &= len(list_fingerprint_columns(job)) == len(spec.input_names)

@@ -37,6 +37,7 @@ from duotrain.training.model import STOPPING_WORDS, SplitModel
 from duotrain.training.run_layout import RunLayout
 from duotrain.training.sealed_state import NO_SEAL, Seal
 from duotrain.training.setup_results import (
+    check_unchanged_keys,
     create_setup_term,
     decode_statistics,
     decode_weight_totals,
@@ -200,6 +201,8 @@ class SiloState:
             self.weight_totals.check_mean(job)
         if self._warm_statistics is not None:
             check_fingerprint(job, released, self._warm_statistics.row_fingerprint)
+            if not self.model_refusal:  # Its remedy comes first.
+                check_unchanged_keys(job, released, self._warm_statistics)
         self.statistics = decode_statistics(job, released, self._warm_statistics)
 
     def apply_step(self, released: Words, step: int) -> None:
