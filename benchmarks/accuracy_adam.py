@@ -88,6 +88,7 @@ class Experiment:
         write_synthetic(directory, SILO_COUNT, setting.row_count, **options)
         document = msgspec.to_builtins(load_job(directory / "job.toml"))
         document["data"]["validation_fraction"] = setting.validation_fraction
+        document["data"]["stable_inputs"] = True  # The perturbed weights are a warm start.
         document["model"]["loss"] = {"type": "bce", "pos_weight": setting.pos_weight}
         document["precision"]["gradient_scale"] = setting.gradient_scale
         document["training"] |= {
