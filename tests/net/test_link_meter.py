@@ -1,4 +1,4 @@
-"""The meter in a closed loop with a modelled link, on a virtual clock."""
+"""The meter in a closed loop with a modelled uplink, on a virtual clock."""
 
 import heapq
 import itertools
@@ -12,107 +12,170 @@ import pytest
 from duotrain.net import link_meter
 from duotrain.net.access_link import AccessLink
 from duotrain.net.link_meter import LinkMeter, PathMeter
-from duotrain.net.link_scheduler import MIN_LEAD_SECONDS
+from duotrain.net.link_scheduler import MAX_LEAD_SECONDS, MIN_FRAGMENT_BYTES, MIN_LEAD_SECONDS
 
 TICK_SECONDS = 0.001
-FRAGMENT_BYTES = 2**15
-SLOW_RATE, FAST_RATE = 12.5e6, 1.25e9
+START_TIME = 1000.0
+SLOW_RATE, FAST_RATE = 6.25e6, 125e6
+
+
+class Stalls:
+    """A resource that is unavailable for `share` of the time, in spans of random length."""
+
+    def __init__(self, share, mean_seconds, seed):
+        self._share, self._mean_seconds, self._random = share, mean_seconds, Random(seed)
+        self._spans = [(0.0, START_TIME)]
+
+    def skip_stall(self, now):
+        while self._share and self._spans[-1][1] <= now:
+            start_time = self._spans[-1][1] + self._draw_seconds() * (1 / self._share - 1)
+            self._spans.append((start_time, start_time + self._draw_seconds()))
+        return next(max(now, end) for start, end in reversed(self._spans) if start <= now)
+
+    def _draw_seconds(self):
+        return self._random.expovariate(1 / self._mean_seconds)
 
 
 class ModelledLink:
-    """A node sends and receives 1.2 MB at a time, through one FIFO queue per direction."""
+    """A silo uploads through one unbounded FIFO queue, so no pacing can be faster than none."""
 
-    def __init__(self, monkeypatch, bytes_per_second, trip_seconds=0.01):
-        self.now, self.bytes_per_second = 1000.0, bytes_per_second
+    def __init__(self, monkeypatch, bytes_per_second, round_trip_seconds=0.02, is_paced=True):
+        self.now, self.bytes_per_second = START_TIME, bytes_per_second
         self.link, self.queue_samples, self.request_count = AccessLink(), [], 0
         self.get_extra_delay = lambda peer_index: 0.0
-        self._trip_seconds, self._free_times = trip_seconds, [0.0, 0.0]
+        self._link_stalls = self._process_stalls = Stalls(0, 0, 0)
+        self._round_trip_seconds, self._is_paced = round_trip_seconds, is_paced
+        self._free_time = self._departure_time = 0.0
         self._events, self._numbers, self._unsent_bytes = [], itertools.count(), 0
         monkeypatch.setattr(link_meter, "time", SimpleNamespace(monotonic=lambda: self.now))
         monkeypatch.setattr(link_meter, "asyncio", SimpleNamespace(get_running_loop=lambda: self))
-        self._meter = LinkMeter(self.link, is_silo=True)
+        self._meter = LinkMeter(self.link)
         for peer_index, role in enumerate(["orchestrator", "helper"]):
             self._add_path(peer_index, role)
 
-    def call_later(self, seconds, callback, *arguments):
-        event = [self.now + seconds, next(self._numbers), lambda: callback(*arguments)]
+    def call_later(self, seconds, callback):
+        event = [self.now + seconds, next(self._numbers), callback]
         heapq.heappush(self._events, event)
         return SimpleNamespace(cancel=lambda: event.__setitem__(2, lambda: None))
 
-    def run_steps(self, seconds, step_seconds=0.25):
-        """Return the estimates at the end, and keep the uplink's delays of this call."""
-        self.queue_samples.clear()
-        for tick in range(round(seconds / TICK_SECONDS)):
-            self.now += TICK_SECONDS
+    def add_noise(self, stall_share, stall_seconds, jitter_seconds):
+        random = Random(0)
+        self._link_stalls = Stalls(stall_share, stall_seconds, 1)
+        self._process_stalls = Stalls(stall_share / 2, stall_seconds, 2)
+        self.get_extra_delay = lambda _: jitter_seconds * random.expovariate(1)
+
+    def run_steps(self, step_count):
+        """Return the seconds taken. A step sends chunks of rows, and after their results a term."""
+        start_time = self.now
+        for _ in range(step_count):
+            for _ in range(8):
+                self._queue_upload(100_000)
+                self._run_until(self.now + 0.006)
+            self._wait_for_result()
+            self._queue_upload(1_200_000)
+            self._wait_for_result()
+        return self.now - start_time
+
+    def run_endless_upload(self, seconds):
+        """Return the bytes that have left the link."""
+        self._queue_upload(2**40)
+        self._run_until(self.now + seconds)
+        return 2**40 - self._unsent_bytes - (self._free_time - self.now) * self.bytes_per_second
+
+    def _queue_upload(self, byte_count):
+        self._meter.prepare_upload(byte_count)
+        self._unsent_bytes += byte_count
+        self._send_fragments()
+
+    def _wait_for_result(self):
+        while self._unsent_bytes:
+            self._run_until(self.now + TICK_SECONDS)
+        self._run_until(self._departure_time + self._round_trip_seconds + 0.025)
+
+    def _run_until(self, end_time):
+        while self.now < end_time:
+            self.now = self._process_stalls.skip_stall(self.now + TICK_SECONDS)
             while self._events and self._events[0][0] <= self.now:
                 heapq.heappop(self._events)[2]()
-            if self._unsent_bytes <= 0 and not tick % round(step_seconds / TICK_SECONDS):
-                self._unsent_bytes = 1_200_000
-                self._meter.prepare_upload(self._unsent_bytes)
             self._send_fragments()
-        return self.link.rates
 
     def _send_fragments(self):
-        link = self.link
-        while self._unsent_bytes > 0 and link.get_free_time() < self.now + MIN_LEAD_SECONDS:
-            self._unsent_bytes -= FRAGMENT_BYTES
-            link.reserve_time(self.now, FRAGMENT_BYTES / link.get_pacing_rate())
-            link.count_sent_bytes(FRAGMENT_BYTES)
-            self.queue_samples.append(self._enter_queue(0, FRAGMENT_BYTES))
-            seconds = self._enter_queue(1, FRAGMENT_BYTES) + self._trip_seconds
-            self.call_later(seconds, self._meter.count_download, FRAGMENT_BYTES)
+        link, lead_seconds = self.link, max(0.0, self.link.get_free_time() - self.now)
+        if self._unsent_bytes and lead_seconds <= MIN_LEAD_SECONDS:
+            rate = link.get_pacing_rate() if self._is_paced else math.inf
+            max_bytes = max(MIN_FRAGMENT_BYTES, rate * (MAX_LEAD_SECONDS - lead_seconds))
+            byte_count = int(min(self._unsent_bytes, max_bytes))
+            self._unsent_bytes -= byte_count
+            link.reserve_time(self.now, byte_count / rate)
+            link.count_sent_bytes(byte_count)
+            self._departure_time = self._enter_queue(byte_count)
+            self.queue_samples.append(self._free_time - self.now)
 
-    def _enter_queue(self, direction, byte_count):
-        start_time = max(self.now, self._free_times[direction])
-        self._free_times[direction] = start_time + byte_count / self.bytes_per_second
-        return self._free_times[direction] - self.now
+    def _enter_queue(self, byte_count):
+        self._free_time = max(self.now, self._free_time) + byte_count / self.bytes_per_second
+        return self._link_stalls.skip_stall(self._free_time)
 
     def _add_path(self, peer_index, role):
-        clock_offset, last_arrival_time = 777.0 * peer_index - 300, 0.0
+        clock_offset, arrival_time = 777.0 * peer_index - 300, 0.0
 
         def send_request():
-            nonlocal last_arrival_time
+            nonlocal arrival_time
             self.request_count += 1
-            seconds = (
-                self._enter_queue(0, 0) + self._trip_seconds + self.get_extra_delay(peer_index)
-            )
-            last_arrival_time = max(last_arrival_time + 1e-6, self.now + seconds)
-            self.call_later(last_arrival_time - self.now, send_reply)
+            trip_seconds = self._round_trip_seconds / 2
+            seconds = trip_seconds + self.get_extra_delay(peer_index)
+            arrival_time = max(arrival_time, self._enter_queue(0) + seconds)
+            times = *[arrival_time + clock_offset] * 2, arrival_time + trip_seconds
+            self.call_later(times[2] - self.now, lambda: self._meter.handle_reply(path, *times))
 
-        def send_reply():
-            times = [self.now + clock_offset] * 2
-            seconds = self._enter_queue(1, 1) + self._trip_seconds
-            self.call_later(seconds, lambda: self._meter.handle_reply(path, *times, self.now))
-
-        path = PathMeter(role, send_request, lambda: 0)
+        path = PathMeter(role, send_request, lambda: 0, lambda: 0)
         self._meter.add_path(path)
 
 
-@pytest.mark.parametrize("trip_seconds", [0.001, 0.01, 0.04, 0.1])
-@pytest.mark.parametrize("rate", [6e6, SLOW_RATE, 25e6])
-def test_estimates_approach_the_rate_of_a_slow_link(monkeypatch, rate, trip_seconds):
-    model = ModelledLink(monkeypatch, rate, trip_seconds)
-    rates = model.run_steps(4)
-    assert rates.upload == pytest.approx(rate, rel=0.1)
-    if 1_200_000 / rate > 2 * trip_seconds:  # A shorter download ends before enough replies.
-        assert rates.download == pytest.approx(rate, rel=0.25)
+@pytest.mark.parametrize("round_trip_seconds", [0.002, 0.02, 0.08, 0.2])
+@pytest.mark.parametrize("rate", [2e6, SLOW_RATE, 25e6])
+def test_estimate_approaches_the_rate_of_a_slow_link(monkeypatch, rate, round_trip_seconds):
+    model = ModelledLink(monkeypatch, rate, round_trip_seconds)
+    model.run_steps(8)
+    assert model.link.rates.upload == pytest.approx(rate, rel=0.1)
+    assert model.link.round_trip_seconds == pytest.approx(round_trip_seconds, abs=0.002)
+    model.queue_samples.clear()
+    model.run_steps(4)
+    assert max(model.queue_samples) < 0.035 + 0.1 * round_trip_seconds
 
 
-@pytest.mark.parametrize("trip_seconds", [0.01, 0.04])
-def test_endless_upload_fills_the_link_with_a_short_queue(monkeypatch, trip_seconds):
-    model = ModelledLink(monkeypatch, SLOW_RATE, trip_seconds)
-    model.run_steps(2)
-    model.run_steps(20, TICK_SECONDS)
-    assert len(model.queue_samples) * FRAGMENT_BYTES > 0.93 * 20 * SLOW_RATE
+@pytest.mark.parametrize(
+    ("noise", "min_share"),
+    [((0, 0, 0.004), 0.98), ((0.3, 0.02, 0.003), 0.95), ((0.7, 0.03, 0.006), 0.85)],
+)
+@pytest.mark.parametrize(("rate", "round_trip_seconds"), [(SLOW_RATE, 0.08), (FAST_RATE, 0.02)])
+def test_jitter_and_stalls_do_not_slow_the_pacing(
+    monkeypatch, rate, round_trip_seconds, noise, min_share
+):
+    durations = []
+    for is_paced in False, True:
+        model = ModelledLink(monkeypatch, rate, round_trip_seconds, is_paced)
+        model.add_noise(*noise)
+        durations.append(model.run_steps(40))
+    assert durations[0] / durations[1] > min_share
+
+
+@pytest.mark.parametrize("round_trip_seconds", [0.02, 0.08])
+def test_endless_upload_fills_the_link_with_a_short_queue(monkeypatch, round_trip_seconds):
+    model = ModelledLink(monkeypatch, 2 * SLOW_RATE, round_trip_seconds)
+    model.run_steps(4)
+    model.queue_samples.clear()
+    assert model.run_endless_upload(20) > 0.95 * 20 * 2 * SLOW_RATE
     assert max(model.queue_samples) < 0.045
 
 
 def test_estimate_follows_a_rate_that_falls_and_rises(monkeypatch):
     model = ModelledLink(monkeypatch, FAST_RATE)
-    for rate in FAST_RATE, SLOW_RATE, 6e6, 30e6, FAST_RATE:
-        model.bytes_per_second = rate
+    for rate in FAST_RATE, 2 * SLOW_RATE, SLOW_RATE, 30e6, FAST_RATE:
+        model.bytes_per_second, end_time = rate, model.now + 5
+        while model.now < end_time:
+            model.run_steps(1)
         expected = math.inf if rate == FAST_RATE else rate
-        assert model.run_steps(5).upload == pytest.approx(expected, rel=0.1)
+        assert model.link.rates.upload == pytest.approx(expected, rel=0.1)
 
 
 @pytest.mark.parametrize("cause", ["none", "one slow peer", "stalls"])
@@ -123,20 +186,20 @@ def test_fast_link_is_not_paced_and_seldom_measured(monkeypatch, cause):
         "one slow peer": lambda index: index * random.uniform(0, 0.1),
         "stalls": lambda _: max(0.0, 0.06 - model.now % 0.47),
     }[cause]
-    model.run_steps(3)
+    model.run_steps(20)
     for _ in range(80):
-        model.run_steps(0.25)
+        model.run_steps(1)
         assert model.link.get_pacing_rate() == math.inf
-    assert model.request_count < 23 * 40
+    assert model.request_count < 60 * (model.now - START_TIME)
 
 
-def test_standing_queue_of_other_traffic_does_not_starve_the_node(monkeypatch):
+def test_standing_queue_of_other_traffic_does_not_starve_the_silo(monkeypatch):
     model = ModelledLink(monkeypatch, SLOW_RATE)
-    model.run_steps(3)
+    model.run_steps(8)
     model.get_extra_delay = lambda _: 0.03 + 0.02 * (model.now % 1.7)
     rates = []
-    for _ in range(80):
-        model.run_steps(0.25)
+    for _ in range(50):
+        model.run_steps(1)
         rates.append(model.link.get_pacing_rate())
     assert min(rates) > 0.4 * SLOW_RATE
     assert statistics.median(rates) > 0.8 * SLOW_RATE
