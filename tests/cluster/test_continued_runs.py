@@ -136,7 +136,7 @@ def test_evaluation_gives_the_reference_metrics_and_no_histogram(tmp_path):
 
 def test_release_at_step_0_evaluates_no_warm_start_without_consent(tmp_path):
     job = {
-        "data": {"validation_fraction": 0.2},
+        "data": {"validation_fraction": 0.2, "stable_inputs": True},
         "model": {"silo": []},
         "training": {"steps": 1000, "batch_size": 100},
     }

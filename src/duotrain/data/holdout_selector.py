@@ -19,7 +19,10 @@ class BatchSplit(NamedTuple):
 
 
 class HoldoutSelector:
-    """A row's key is its `data.split_key` cell, or its inputs if that is unset or null."""
+    """A row's key is its `data.split_key` cell, or its inputs if that is unset.
+
+    A row with a null key is trained on, so that with a key no input decides a row's side.
+    """
 
     def __init__(self, spec: DataSpec) -> None:
         self._threshold = int(spec.validation_fraction * 2**64)  # NumPy compares with 2**64 too.
@@ -30,13 +33,13 @@ class HoldoutSelector:
 
     def split_rows(self, inputs: dict[str, Floats], key_hashes: Hashes | None) -> BatchSplit:
         """`inputs` has each input column's numbers before log1p, or its category indexes."""
-        hashes, null_key_count = key_hashes, 0
-        if hashes is None or NULL_KEY_HASH in hashes:
+        null_key_count = 0
+        if key_hashes is None:
             hashes = hash_inputs([encode_input(inputs[name]) for name in sorted(inputs)])
-        if key_hashes is not None:
+        else:
             is_null = key_hashes == NULL_KEY_HASH
             null_key_count = int(np.count_nonzero(is_null))
-            hashes = np.where(is_null, hashes, key_hashes)
+            hashes = np.where(is_null, np.uint64(2**64 - 1), key_hashes)
         return BatchSplit(hashes < self._threshold, hashes, null_key_count)
 
     def add_split(self, split: BatchSplit) -> None:

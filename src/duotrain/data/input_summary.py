@@ -1,6 +1,7 @@
 """What a table adds to the setup sum besides its moments."""
 
 import operator
+from collections.abc import Sequence
 
 import msgspec
 import numpy as np
@@ -12,7 +13,7 @@ from duotrain.compatibility.row_fingerprints import (
     join_row_hashes,
 )
 from duotrain.config.job import Job
-from duotrain.data.date_counts import ColumnForm
+from duotrain.data.cell_forms import ColumnForm
 from duotrain.data.weight_totals import WeightTotals
 from duotrain.ring.types import Floats
 
@@ -45,7 +46,7 @@ class InputSummary(msgspec.Struct, frozen=True):
         )
         row_hash = 0
         if count_fingerprints(job):
-            inputs = [values[index] for index in _list_hashed_columns(job)]
+            inputs = [values[index] for index in list_fingerprint_columns(job)]
             row_hash = extend_row_hash(self.row_hash, self.row_count, inputs)
         totals = self.weight_totals
         if job.data.weight:
@@ -64,8 +65,18 @@ class InputSummary(msgspec.Struct, frozen=True):
             WeightTotals(*map(operator.add, self.weight_totals, later.weight_totals)),
         )
 
+    def add_validation_forms(self, summaries: Sequence["InputSummary"]) -> "InputSummary":
+        """A validation file's column with other cells adds no form, so it disables no check."""
+        forms = self.column_forms.union(
+            (name, form)
+            for summary in summaries
+            for name, form in summary.column_forms
+            if (name, "other") not in summary.column_forms
+        )
+        return msgspec.structs.replace(self, column_forms=forms)
 
-def _list_hashed_columns(job: Job) -> list[int]:
+
+def list_fingerprint_columns(job: Job) -> list[int]:
     """Omit listed columns, whose indexes change with an added value, unless no other exists."""
     names, specs = job.data.input_names, job.data.categorical
     indexes = list(range(len(names)))
