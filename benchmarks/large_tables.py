@@ -69,6 +69,15 @@ def restart_node(deployment, network, name, disk):
     return step
 
 
+def has_final_models(deployment, step_count):
+    paths = [
+        deployment.directory / n.name / "result.json" for n in deployment.nodes if n.role == "silo"
+    ]
+    with contextlib.suppress(FileNotFoundError):
+        return all(json.loads(path.read_text())["steps"] == step_count for path in paths)
+    return False
+
+
 def measure_run(arguments, deployment, network):
     peaks, has_ended, restart_steps = Counter(), threading.Event(), []
     with network.connect_parties(60000, "bbr", arguments.machines):
@@ -81,7 +90,7 @@ def measure_run(arguments, deployment, network):
                 restart_steps.append(restart_node(deployment, network, name, disk))
             wait_until(deployment, lambda step: step >= arguments.steps - RESTART_STEP_COUNT)
             print("MB before the export:", {name: size // 10**6 for name, size in peaks.items()})
-            wait_until(deployment, lambda _: all(deployment.list_digests()))
+            wait_until(deployment, lambda _: has_final_models(deployment, arguments.steps))
             end_time = time.time()
         finally:
             has_ended.set()
