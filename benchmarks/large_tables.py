@@ -125,7 +125,7 @@ def main():
     for name, default in (defaults | {"buckets": 10**6, "workers": 2, "machines": 1}).items():
         parser.add_argument(f"--{name}", type=int, default=default, help=f"default: {default}")
     sys.stdout.reconfigure(line_buffering=True)
-    parser.set_defaults(largest_share=0)
+    parser.set_defaults(largest_share=0, trace=None)
     arguments = parser.parse_args()
     signal.signal(signal.SIGTERM, signal.default_int_handler)  # The namespaces are then removed.
     job_path, data_directory = create_job(arguments)

@@ -93,3 +93,13 @@ def test_every_width_keeps_its_extreme_integers(bit_count):
     words[:2] = -(2 ** (bit_count - 1)), 2 ** (bit_count - 1) - 1
     packed = encoding.pack(encoding.clear_high_bits(words.copy()))
     assert np.array_equal(encoding.extend_sign(encoding.unpack(packed, SIZE)), words)
+
+
+@pytest.mark.parametrize(
+    ("step_count", "expected_bit_count"),
+    [(1024, 48), (1025, 49), (14_649, 52), (61_000, 54), (2**22 + 1, 0)],
+)
+def test_width_grows_by_one_bit_per_doubling_of_the_steps(tmp_path, step_count, expected_bit_count):
+    write_job(tmp_path / "job.toml", {"training": {"batch_size": 16384, "steps": step_count}})
+    model = SplitModel(load_job(tmp_path / "job.toml"))
+    assert choose_sum_bit_count(model, "step", 60) == expected_bit_count

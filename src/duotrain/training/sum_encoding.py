@@ -17,6 +17,8 @@ MIN_SUM_BIT_COUNT, MAX_SUM_BIT_COUNT = 48, 60
 ROW_MARGIN_BITS = 6
 """Each silo's share holds a gradient element of 2**6 times the loss's largest weight. One fraud row
 gives up to about 2**2, and an overflow would show the servers that the silo had such a row."""
+MARGIN_STEP_COUNT = 1024
+"""The terms grow with the weights, so the margin has one more bit per doubling of this count."""
 
 
 class SumEncoding(NamedTuple):
@@ -82,6 +84,7 @@ def choose_sum_bit_count(model: SplitModel, kind: str, silo_count: int) -> int:
     row_bits = model.silo.gradient_fraction_bits + model.job.get_loss_weight_bits()
     share_bits = 2 + (silo_count - 1).bit_length()  # The sign, and the equally divided half.
     bit_count = max(MIN_SUM_BIT_COUNT, row_bits + ROW_MARGIN_BITS + share_bits)
+    bit_count += ((model.job.training.steps - 1) // MARGIN_STEP_COUNT).bit_length()
     return bit_count if bit_count <= MAX_SUM_BIT_COUNT else 0
 
 
