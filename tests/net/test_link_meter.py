@@ -1,4 +1,4 @@
-"""The meter in a closed loop with a modelled uplink, on a virtual clock."""
+"""The meter in a closed loop with a modelled link, on a virtual clock."""
 
 import heapq
 import itertools
@@ -16,6 +16,7 @@ from duotrain.net.link_scheduler import MAX_LEAD_SECONDS, MIN_FRAGMENT_BYTES, MI
 
 TICK_SECONDS = 0.001
 START_TIME = 1000.0
+RESULT_PACKET_COUNT, PACKET_BYTES = 12, 60_000
 SLOW_RATE, FAST_RATE = 6.25e6, 125e6
 
 
@@ -37,15 +38,16 @@ class Stalls:
 
 
 class ModelledLink:
-    """A silo uploads through one unbounded FIFO queue, so no pacing can be faster than none."""
+    """Each direction is one unbounded FIFO queue, so no pacing can be faster than none."""
 
     def __init__(self, monkeypatch, bytes_per_second, round_trip_seconds=0.02, is_paced=True):
         self.now, self.bytes_per_second = START_TIME, bytes_per_second
+        self.download_factor, self.unsent_tcp_bytes, self.tcp_resume_time = 1, 0, 0.0
         self.link, self.queue_samples, self.request_count = AccessLink(), [], 0
         self.get_extra_delay = lambda peer_index: 0.0
         self._link_stalls = self._process_stalls = Stalls(0, 0, 0)
         self._round_trip_seconds, self._is_paced = round_trip_seconds, is_paced
-        self._free_time = self._departure_time = 0.0
+        self._free_time = self._departure_time = self._downlink_free_time = 0.0
         self._events, self._numbers, self._unsent_bytes = [], itertools.count(), 0
         monkeypatch.setattr(link_meter, "time", SimpleNamespace(monotonic=lambda: self.now))
         monkeypatch.setattr(link_meter, "asyncio", SimpleNamespace(get_running_loop=lambda: self))
@@ -88,9 +90,21 @@ class ModelledLink:
         self._send_fragments()
 
     def _wait_for_result(self):
-        while self._unsent_bytes:
+        while self._unsent_bytes or self.unsent_tcp_bytes:
             self._run_until(self.now + TICK_SECONDS)
-        self._run_until(self._departure_time + self._round_trip_seconds + 0.025)
+        self._run_until(self._departure_time + self._round_trip_seconds)
+        send_time = self.now
+        for _ in range(RESULT_PACKET_COUNT):
+            seconds = self._enter_downlink(PACKET_BYTES) - self.now
+            self.call_later(seconds, lambda: self._meter.count_download(PACKET_BYTES))
+            send_time += self._is_paced * PACKET_BYTES / (1.25 * self.link.rates.download)
+            self._run_until(send_time)
+        self._run_until(self._downlink_free_time + 0.025)
+
+    def _enter_downlink(self, byte_count):
+        seconds = byte_count / (self.download_factor * self.bytes_per_second)
+        self._downlink_free_time = max(self.now, self._downlink_free_time) + seconds
+        return self._link_stalls.skip_stall(self._downlink_free_time)
 
     def _run_until(self, end_time):
         while self.now < end_time:
@@ -108,8 +122,11 @@ class ModelledLink:
             self._unsent_bytes -= byte_count
             link.reserve_time(self.now, byte_count / rate)
             link.count_sent_bytes(byte_count)
-            self._departure_time = self._enter_queue(byte_count)
+            self.unsent_tcp_bytes += byte_count
+        if self.unsent_tcp_bytes and self.now >= self.tcp_resume_time:
+            self._departure_time = self._enter_queue(self.unsent_tcp_bytes)
             self.queue_samples.append(self._free_time - self.now)
+            self.unsent_tcp_bytes = 0
 
     def _enter_queue(self, byte_count):
         self._free_time = max(self.now, self._free_time) + byte_count / self.bytes_per_second
@@ -124,10 +141,16 @@ class ModelledLink:
             trip_seconds = self._round_trip_seconds / 2
             seconds = trip_seconds + self.get_extra_delay(peer_index)
             arrival_time = max(arrival_time, self._enter_queue(0) + seconds)
-            times = *[arrival_time + clock_offset] * 2, arrival_time + trip_seconds
-            self.call_later(times[2] - self.now, lambda: self._meter.handle_reply(path, *times))
+            peer_times = [arrival_time + clock_offset] * 2
+            due_time = arrival_time + trip_seconds
+            self.call_later(due_time - self.now, lambda: queue_reply(peer_times, due_time))
 
-        path = PathMeter(role, send_request, lambda: 0, lambda: 0)
+        def queue_reply(peer_times, due_time):
+            seconds = self._enter_downlink(0) - self.now
+            times = *peer_times, due_time + seconds
+            self.call_later(seconds, lambda: self._meter.handle_reply(path, *times))
+
+        path = PathMeter(role, send_request, lambda: 0, lambda: peer_index * self.unsent_tcp_bytes)
         self._meter.add_path(path)
 
 
@@ -168,6 +191,28 @@ def test_endless_upload_fills_the_link_with_a_short_queue(monkeypatch, round_tri
     assert max(model.queue_samples) < 0.045
 
 
+def test_bytes_that_tcp_holds_do_not_raise_the_estimate(monkeypatch):
+    model = ModelledLink(monkeypatch, SLOW_RATE)
+    model.tcp_resume_time = math.inf
+    model.run_endless_upload(0.3)
+    assert model.unsent_tcp_bytes > 1_000_000
+    assert model.link.get_pacing_rate() < 1.2 * SLOW_RATE
+
+
+@pytest.mark.parametrize("noise", [(0, 0, 0), (0.3, 0.02, 0.003)])
+@pytest.mark.parametrize(("factor", "max_error"), [(1, 1.3), (4, 2), (10, math.inf)])
+def test_download_estimate_is_not_far_below_the_downlink(monkeypatch, factor, max_error, noise):
+    model = ModelledLink(monkeypatch, 2.5e6, 0.04)
+    model.download_factor = factor
+    model.add_noise(*noise)
+    model.run_steps(8)
+    ratios = []
+    for _ in range(20):
+        model.run_steps(1)
+        ratios.append(model.link.rates.download / (factor * model.bytes_per_second))
+    assert 0.8 < statistics.median(ratios) <= max_error, ratios
+
+
 def test_estimate_follows_a_rate_that_falls_and_rises(monkeypatch):
     model = ModelledLink(monkeypatch, FAST_RATE)
     for rate in FAST_RATE, 2 * SLOW_RATE, SLOW_RATE, 30e6, FAST_RATE:
@@ -187,10 +232,11 @@ def test_fast_link_is_not_paced_and_seldom_measured(monkeypatch, cause):
         "stalls": lambda _: max(0.0, 0.06 - model.now % 0.47),
     }[cause]
     model.run_steps(20)
+    model.request_count, start_time = 0, model.now
     for _ in range(80):
         model.run_steps(1)
         assert model.link.get_pacing_rate() == math.inf
-    assert model.request_count < 60 * (model.now - START_TIME)
+    assert model.request_count < 60 * (model.now - start_time)
 
 
 def test_standing_queue_of_other_traffic_does_not_starve_the_silo(monkeypatch):

@@ -122,7 +122,7 @@ class Connection:
         """Take part in measuring a silo's link. A server has no `meter`, and only replies."""
         if self.is_closed:
             return
-        self.stream.enable_timestamps()
+        self.stream.measure_input(meter.count_download if meter else lambda _: None)
         if meter is not None:
             path = PathMeter(
                 self.peer_role,

@@ -1,4 +1,4 @@
-"""Measures the queue of a silo's uplink, end to end, while it carries data.
+"""Measures the queues of a silo's link in both directions, end to end, while it carries data.
 
 A round sends a timestamp request to both servers at once, on connections that carry little else.
 The smaller of the two delays is that of the queue that all of the silo's connections share. The
@@ -27,13 +27,20 @@ MINIMUM_WINDOW_SECONDS = 2.0
 SAMPLING_SECONDS, SUSPENSION_SECONDS = 0.4, 2.0
 """On a link without a queue, rounds run for the first time and then stop for the second."""
 MAX_IDLE_SECONDS = 0.08
-"""Rounds continue this long after the last upload, to show when the queue is empty."""
+"""Rounds continue this long after the last data, to show when the queues are empty."""
+MIN_BUSY_BYTES = 2**12
+
+INITIAL_BYTES_PER_SECOND = 6.25e6
+"""Low, because an estimate doubles within a round trip, but takes seconds to fall."""
+UPLOAD_QUANTILE = 0.8
+DOWNLOAD_QUANTILE = 0.5
+"""The download's estimate is at least the upload's, so only its upward errors matter."""
 
 
 class _Round(NamedTuple):
     time: float
     sent_bytes: float
-    queue_delays: list[float]
+    queue_delays: list[tuple[float, float]]
 
 
 class PathMeter:
@@ -55,9 +62,8 @@ class PathMeter:
         self._window_index = 0
         self._minima = self._previous_minima = (math.inf, math.inf)
 
-    def subtract_minimum(self, upload_seconds: float, download_seconds: float) -> float:
-        """Return the uplink's queueing delay. Both arguments include the clocks' difference."""
-        delays = upload_seconds, download_seconds
+    def subtract_minima(self, delays: tuple[float, float]) -> tuple[float, float]:
+        """Return the queueing delays, up and down. `delays` include the clocks' difference."""
         if (index := int(time.monotonic() / MINIMUM_WINDOW_SECONDS)) != self._window_index:
             is_adjacent = index == self._window_index + 1
             self._previous_minima = self._minima if is_adjacent else delays
@@ -65,7 +71,7 @@ class PathMeter:
         self._minima = min(self._minima[0], delays[0]), min(self._minima[1], delays[1])
         upload, download = map(min, self._minima, self._previous_minima)
         self.round_trip_seconds = max(0.0, upload + download)
-        return upload_seconds - upload
+        return delays[0] - upload, delays[1] - download
 
 
 class LinkMeter:
@@ -76,11 +82,12 @@ class LinkMeter:
         self._paths: dict[PathMeter, None] = {}
         self._targets: list[PathMeter] = []
         self._selection_time = -math.inf
-        self._estimator = RateEstimator()
+        self._upload = RateEstimator(INITIAL_BYTES_PER_SECOND, UPLOAD_QUANTILE)
+        self._download = RateEstimator(0.0, DOWNLOAD_QUANTILE)
         self._publish_rates()
         self._timer: asyncio.TimerHandle | None = None
         self._unmeasured_bytes = 0
-        self._sent_bytes = self._round_time = self._busy_time = 0.0
+        self._sent_bytes = self._total_bytes = self._round_time = self._busy_time = 0.0
         self._completed_round_time = self._resume_time = -math.inf
         self._sampled_seconds = 0.0
 
@@ -108,6 +115,10 @@ class LinkMeter:
             self._timer.cancel()
             self._run_round()
 
+    def count_download(self, byte_count: int) -> None:
+        """Call after reading from a path's socket."""
+        self._link.count_received_bytes(byte_count)
+
     def handle_reply(
         self, path: PathMeter, peer_arrival_time: float, peer_send_time: float, arrival_time: float
     ) -> None:
@@ -116,13 +127,11 @@ class LinkMeter:
             return
         item = path.pending_rounds.popleft()
         delays = peer_arrival_time - item.time, arrival_time - peer_send_time
-        item.queue_delays.append(path.subtract_minimum(*delays))
+        item.queue_delays.append(path.subtract_minima(delays))
         if len(item.queue_delays) == 2 and item.time > self._completed_round_time:
             self._completed_round_time = item.time
             self._link.round_trip_seconds = path.round_trip_seconds
-            observation = Observation(item.time, min(item.queue_delays), item.sent_bytes)
-            self._estimator.add_observation(observation)
-            self._publish_rates()
+            self._complete_round(item)
 
     def _has_idled_since_round(self, now: float) -> bool:
         busy_time = max(self._link.get_free_time(), self._round_time + MIN_QUEUE_SECONDS)
@@ -144,15 +153,17 @@ class LinkMeter:
             if len(path.pending_rounds) < MAX_PENDING_ROUND_COUNT:
                 path.pending_rounds.append(item)
                 path.send_request()
-        if item.sent_bytes > self._sent_bytes:
+        total_bytes = sum(self._link.get_byte_counts())
+        if total_bytes >= self._total_bytes + MIN_BUSY_BYTES:
             self._busy_time = now
+        self._total_bytes = total_bytes
         self._sent_bytes, self._round_time = item.sent_bytes, now
-        seconds = INTERVAL_BYTES / self._estimator.bytes_per_second
+        seconds = INTERVAL_BYTES / self._upload.bytes_per_second
         seconds = min(max(seconds, MIN_INTERVAL_SECONDS), MAX_INTERVAL_SECONDS)
         self._sampled_seconds += seconds
         if self._sampled_seconds >= SAMPLING_SECONDS:
             self._sampled_seconds = 0.0
-            if not self._estimator.has_queue:
+            if not self._upload.has_queue:
                 self._resume_time = now + SUSPENSION_SECONDS
         if self._resume_time <= now < self._busy_time + MAX_IDLE_SECONDS:
             self._timer = asyncio.get_running_loop().call_later(seconds, self._run_round)
@@ -169,8 +180,18 @@ class LinkMeter:
         self._targets = list({path.peer_role: path for path in paths}.values())
         self._selection_time = now
 
+    def _complete_round(self, item: _Round) -> None:
+        upload_seconds, download_seconds = map(min, *item.queue_delays)
+        self._upload.add_observation(Observation(item.time, upload_seconds, item.sent_bytes))
+        entry_time = time.monotonic() - download_seconds
+        received_bytes = self._link.get_byte_counts()[1]
+        self._download.add_observation(Observation(entry_time, download_seconds, received_bytes))
+        self._publish_rates()
+
     def _publish_rates(self) -> None:
-        """An access link is seldom slower down than up, so one estimate serves both."""
-        estimator, rate = self._estimator, self._estimator.bytes_per_second
-        rates = LinkRates(rate if estimator.has_measurement else math.inf, rate)
-        self._link.set_measured_rates(rates, estimator.get_pacing_rate())
+        """An access link is seldom slower down than up, and a downlink's samples are noisier."""
+        upload, download = self._upload, self._download
+        upload_rate = upload.bytes_per_second if upload.has_measurement else math.inf
+        download.bytes_per_second = max(download.bytes_per_second, upload.bytes_per_second)
+        rates = LinkRates(upload_rate, download.bytes_per_second)
+        self._link.set_measured_rates(rates, upload.get_pacing_rate())

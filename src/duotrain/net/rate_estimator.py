@@ -1,9 +1,9 @@
-"""Estimates the rate of an uplink from its queueing delays. No I/O.
+"""Estimates the rate of one direction of a link from its queueing delays. No I/O.
 
 While the link's queue is not empty, bytes leave it at the link's rate. So each span with a queue
 gives a sample. Bytes that met no queue count as a sample of twice the estimate. Jitter and stalls
-only add delay, so they only lower a sample, and the estimate is a high quantile by bytes. It falls
-only if nearly all data is delayed. journal/link-scheduler.md has the alternatives.
+only add delay, so they only lower a sample, and the estimate is a quantile by bytes. With a high
+one, it falls only if nearly all data is delayed. journal/link-meter.md has the alternatives.
 """
 
 import math
@@ -23,9 +23,6 @@ MAX_GAP_SECONDS = 0.06
 """The queue may have emptied between two observations that were requested further apart."""
 MIN_SAMPLE_COUNT = 3
 WINDOW_SECONDS = 2.0
-QUANTILE = 0.8
-INITIAL_BYTES_PER_SECOND = 6.25e6
-"""Low, because the estimate doubles within a round trip, but takes seconds to fall."""
 MIN_BYTES_PER_SECOND = 125_000.0
 MAX_BYTES_PER_SECOND = 75e6
 """A faster link is not paced, and its estimate is infinite."""
@@ -56,12 +53,13 @@ class _Sample(NamedTuple):
 class RateEstimator:
     """`bytes_per_second` is the estimate, and starts as an assumption."""
 
-    def __init__(self) -> None:
-        self.bytes_per_second = INITIAL_BYTES_PER_SECOND
+    def __init__(self, bytes_per_second: float, quantile: float) -> None:
+        self.bytes_per_second = bytes_per_second
         self.has_queue = True
         """Whether the estimate is finite, or may be after a few more samples."""
         self.has_measurement = False
         """Whether any span has had a queue."""
+        self._quantile = quantile
         self._samples: deque[_Sample] = deque()
         self._previous: Observation | None = None
         self._span_start: Observation | None = None
@@ -117,12 +115,12 @@ class RateEstimator:
             samples.popleft()
         if self.bytes_per_second == math.inf:
             # Without pacing, sparse traffic meets no queue on a slow link either.
-            self.has_queue = self._compute_quantile(0.5) < math.inf
+            self.has_queue = self._compute_quantile(1 / 3) < math.inf
             finite_samples = deque(item for item in samples if item.bytes_per_second < math.inf)
-            if not self.has_queue or len(finite_samples) < MIN_SAMPLE_COUNT:
+            if self._compute_quantile(0.5) == math.inf or len(finite_samples) < MIN_SAMPLE_COUNT:
                 return
             self._samples = finite_samples
-        self.bytes_per_second = max(MIN_BYTES_PER_SECOND, self._compute_quantile(QUANTILE))
+        self.bytes_per_second = max(MIN_BYTES_PER_SECOND, self._compute_quantile(self._quantile))
         self.has_queue = self.bytes_per_second < math.inf
 
     def _compute_quantile(self, fraction: float) -> float:

@@ -68,8 +68,8 @@ class TlsStream:
         self.is_released = False
         self.error: ConnectionClosed | None = None
         self.timestamp = b""
-        """The kernel's timestamp of the latest input, after `enable_timestamps`."""
-        self._has_timestamps = False
+        """The kernel's timestamp of the latest input, after `measure_input`."""
+        self._count_input: Callable[[int], None] | None = None
         self._max_rate: int | None = None
         self._socket = sock
         self._consumer = consumer
@@ -123,9 +123,9 @@ class TlsStream:
             self.abort(f"it left more than {self.max_queued_bytes} bytes unread")
         return self.error is None
 
-    def enable_timestamps(self) -> None:
-        """Keep `timestamp` current."""
-        self._has_timestamps = True
+    def measure_input(self, count_input: Callable[[int], None]) -> None:
+        """Call `count_input` with the size of each read, and keep `timestamp` current."""
+        self._count_input = count_input
         enable_arrival_times(self._socket)
 
     def limit_rate(self, bytes_per_second: int | None) -> None:
@@ -180,12 +180,13 @@ class TlsStream:
             if not self.is_reading:
                 return
             try:
-                if not self._has_timestamps:
+                if self._count_input is None:
                     byte_count = self._socket.recv_into(self._input_buffer)
                 else:
                     byte_count, self.timestamp = read_with_timestamp(
                         self._socket, self._input_buffer
                     )
+                    self._count_input(byte_count)
             except BlockingIOError:
                 return
             except OSError as error:
