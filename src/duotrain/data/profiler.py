@@ -6,7 +6,7 @@ from collections.abc import Callable, Mapping
 import numpy as np
 
 from duotrain.config.job import CategoricalSpec, Job, MseSpec
-from duotrain.data.date_counts import CellForm, ColumnForm
+from duotrain.data.cell_forms import CellForm, ColumnForm
 from duotrain.data.extreme_values import NO_TAIL_LIMITS, ExtremeValueFinder, TailLimits
 from duotrain.data.merged_codes import CodeSpellings
 from duotrain.data.profile import (
