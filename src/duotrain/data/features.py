@@ -52,7 +52,7 @@ class ColumnLocation:
     def create_error(self, index: int, message: str) -> DataError:
         row = f"row {self.row_numbers[index]}"
         if self.path.is_dir():
-            from duotrain.data.parquet_reader import describe_part_row
+            from duotrain.data.part_rows import describe_part_row
 
             row += f" ({describe_part_row(self.path, int(self.row_numbers[index]))})"
         return DataError(f"{self.path}: {row}, column {self.name!r}: {message}")

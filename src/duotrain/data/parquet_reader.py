@@ -77,16 +77,6 @@ def read_parquet_cells(
             raise create_read_error(part_path, error) from error
 
 
-def describe_part_row(directory: Path, row_number: int) -> str:
-    """Return the part file of a row of `directory`, and the row's number in that file."""
-    for part_path in list_table_files(directory):
-        row_count = pq.read_metadata(part_path).num_rows
-        if row_number <= row_count:
-            break
-        row_number -= row_count
-    return f"row {row_number} of {part_path.relative_to(directory)}"
-
-
 def _parse_partition(relative_path: Path) -> dict[str, pa.Scalar]:
     """Return the columns that Hive and Spark store only in directory names, as `name=value`."""
     pairs = (name.split("=", 1) for name in relative_path.parent.parts if "=" in name)
