@@ -29,3 +29,12 @@ it changes the whole process.
 
 Output parameters and a buffer pool would also avoid the faults. They were not built, because they
 would put buffer lifetimes into the protocol code.
+
+## Later: huge pages
+
+On Zen 3, the rates of single runs [showed no gain](single-host.md#what-failed) from huge pages, but they varied by 14%. In
+[simultaneous runs](processor-time.md#method) on an Intel machine, `GLIBC_TUNABLES=glibc.malloc.hugetlb=1` saved 3.2% and 3.5% of a step's processor time.
+
+An operator starts a node, so it cannot rely on that variable. `tune_allocator()` instead extends the heap by 128 MiB of untouched
+address space and calls `madvise` on it. That saved 2.3%, and a step's page faults fell from 323 to 17. A heap that grows further uses small pages for the
+rest. The request has an effect only where transparent huge pages are set to `madvise`; with `always`, the heap has them anyway.

@@ -132,3 +132,42 @@ loaded Zen 5, GMAC/s:
 - **Packing a step's weights once was not built.** All packing is 12% of a narrow product on AVX-512
   and 4% on AVX2. The weights are under half of that, and the dealer would have to hold them packed
   too, for about 3% of a task.
+
+## Later: AMX
+
+This and the next sections were measured on a virtual Intel Xeon. `amx.c` splits words into signed 8-bit limbs. A ring of n bytes needs
+n(n+1)/2 limb products, and two operands of 3 limbs need 9. One instruction computes 16,384 limb products in 7 ns, so the roofline of 43
+bits is 111 GMAC/s. Median GMAC/s:
+
+| Rows x depth x columns | Operand bits, ring | Limb products | Quiet: AVX-512 | AMX | Busy: AVX-512 | AMX |
+|---|---|---|---|---|---|---|
+| 256 x 256 x 512 | 20, 20, 64 | 9 | 34 | 66 | 20 | 38 |
+| 256 x 512 x 128 | 22, 63, 43 | 15 | 27 | 55 | 17 | 23 |
+| 144 x 512 x 128 | 63, 63, 37 | 15 | 26 | 54 | | |
+| 64 x 512 x 128 | 63, 63, 45 | 21 | 27 | 42 | 16 | 17 |
+| 512 x 144 x 128, `A.T` | 63, 63, 43 | 21 | | | 17 | 13 |
+| 256 x 512 x 128 | 63, 63, 64 | 36 | 13 | 28 | 8 | 11 |
+
+The busy columns precede the balanced IFMA kernel. Wrong guess: that AMX would win by a factor of three everywhere. On the busy machine, a
+register-only loop took 15 ns per instruction, and 27 ns with one tile load each, from L1 or L2 alike. The likely cause is the core's other hardware thread.
+So `matmul` compares the padded tiles' limb products with a cost of the vector kernels that was measured in the busy state. Other products keep the vector kernels.
+
+- The limb count follows the operands' magnitudes, but is at least 3. A chunk's gradient could otherwise need more limbs, and
+  more time, exactly if it has a fraud row. As with the float64 kernel, an extreme value still changes the time.
+- **VNNI was not built.** At two instructions per cycle, 8-bit limbs give 6 MAC per cycle for 43 bits, and 16-bit limbs 11. IFMA gives 12 on Intel and 24 on Zen 5.
+
+The ring tests pass under AddressSanitizer and UndefinedBehaviorSanitizer, which do not see the tile instructions' accesses.
+
+## Later: balancing IFMA
+
+Winograd's inner product takes two additions per multiplication, and a plain product takes the one port that multiplies. Using Winograd for two thirds
+of the depth needs 8 instructions per 48 MAC instead of 9, half of them multiplications. The three products of a row task went from 22.2, 22.0 and 22.3 GMAC/s to
+25.7, 25.9 and 26.7. By instruction count, Zen 4 and Zen 5 should gain up to 12%; neither was measured.
+
+## Later: no gain on AVX2
+
+- **float64 for the low limb,** with 16-bit cross terms, fits 39 bits, or 45 if one operand has 17. It has 8 instructions per 16 MAC instead of 12, and
+  ran at 9.4 GMAC/s against 9.1. The count was the wrong measure: its four FMAs have only two ports, and the registers do not suffice to interleave the cross terms.
+- **Removing GCC's register copies** from the inner loops, 8 of 32 instructions in one, changed nothing.
+- **Counted, not built:** 8-bit cross terms for up to 38 bits (10 instructions), and two `vpmulld` products with an 11-bit limb for 43 bits (10 on Zen 3, 12 on Intel).
+  Each would save at most 2% to 4% of a step. One level of Strassen's algorithm would save about 6% of a product of this size.
