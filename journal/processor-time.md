@@ -72,7 +72,7 @@ Counting bytes once removes about 20,000 of the workers' 280,000 calls per step.
 | The interpreter's objects in huge pages too (`PYTHONMALLOC=malloc`) | 1,296 against 1,311. It needs an environment variable |
 | [Cheaper AVX2 products](matrix-product.md#later-no-gain-on-avx2) | No gain |
 | An own VAES stream | Not built. OpenSSL's GCM already uses VAES, at 12 GB/s here, and the project writes no cipher |
-| Drawing a small bank's masks before the sum arrives | Not built. It would move about 1 ms of a 600 ms step |
+| Drawing a small bank's masks before the sum arrives | Not built. By the profile, it would move about 2 ms of a 600 ms step |
 
 Wrong guesses: that AMX would make products three times as fast, that the TLS copies were slow because of their buffers, and that
 fusing the row task's elementwise passes would matter. On 128 columns, none of those passes exceeds 1% of a worker.
