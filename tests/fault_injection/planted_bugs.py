@@ -124,8 +124,8 @@ def assume_slow_links() -> None:
     link_meter.START_BYTES = sum_window.BURST_SECONDS = 0
 
     @wrap_function(RateEstimator, "__init__")
-    def initialize(original, estimator, *_):
-        original(estimator, 2e7)
+    def initialize(original, estimator, _, *arguments):
+        original(estimator, 2e7, *arguments)
         estimator.has_measurement = True
 
     RateEstimator.add_observation = lambda *_: None
