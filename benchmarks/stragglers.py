@@ -4,6 +4,11 @@ On one machine, one run per remedy goes through the faults in turn, each for --p
 
     python benchmarks/stragglers.py local WORK --remedies wait replica defer
 
+With the fault `every`, each bank pauses once per --interval-seconds on average, so pauses overlap:
+
+    python benchmarks/stragglers.py local WORK --remedies wait defer --faults none every \\
+        --profile many-silos --silos 140 --rows 250000 --steps 30000 --periods 3 --stop-early
+
 On several machines, start this beside `main_job.py run` on every silo host. With synchronized
 clocks, the hosts choose the same directory in each period, and the one that has it pauses it:
 
@@ -43,7 +48,7 @@ from duotrain.launcher.results import summarize_commit_times
 from duotrain.monitoring.status_files import EVENTS_FILE, read_json_lines, read_node_status
 
 REMEDIES = ("wait", "replica", "defer")
-FAULTS = ("none", "random", "largest", "child", "slow")
+FAULTS = ("none", "random", "largest", "child", "slow", "every")
 WARMUP_STEP_COUNT = 10
 SLOW_PAUSE_SECONDS, SLOW_PERIOD_SECONDS = 0.016, 0.02
 
@@ -75,6 +80,19 @@ def slow_down_processes(process_ids, seconds):
     while time.time() < end_time:
         pause_processes(process_ids, SLOW_PAUSE_SECONDS)
         time.sleep(SLOW_PERIOD_SECONDS - SLOW_PAUSE_SECONDS)
+
+
+def pause_every_bank(arguments, state_directories, seconds, generator):
+    """Start pauses as a Poisson process, conditioned on its expected count."""
+    count = round(seconds * len(state_directories) / arguments.interval_seconds)
+    start_time = time.time()
+    with ThreadPoolExecutor(max(1, count)) as executor:
+        for offset in sorted(generator.uniform(0, seconds) for _ in range(count)):
+            process_ids = list_process_ids(generator.choice(state_directories))
+            time.sleep(max(0.0, start_time + offset - time.time()))
+            executor.submit(pause_processes, process_ids, arguments.pause_seconds)
+        time.sleep(max(0.0, start_time + seconds - time.time()))
+        return start_time, time.time()
 
 
 def run_period(fault, state_directory, end_time, pause_seconds):
@@ -153,6 +171,10 @@ def inject_faults(arguments, launcher, is_finished, generator):
     intervals = {}
     for fault in arguments.faults:
         start_time = time.time()
+        if fault == "every":
+            seconds = arguments.periods * arguments.period_seconds
+            intervals[fault] = pause_every_bank(arguments, directories, seconds, generator)
+            continue
         for _ in range(arguments.periods):
             directory = generator.choice(directories) if fault == "random" else directories[0]
             end_time = time.time() + arguments.period_seconds
@@ -178,17 +200,21 @@ def measure_remedy(arguments, remedy, generator):
         try:
             result = executor.submit(launcher.run)
             intervals = inject_faults(arguments, launcher, result.done, generator)
-            digest = result.result()["model_digest"]
+            digest = None if arguments.stop_early else result.result()["model_digest"]
         finally:
             launcher.request_stop()
     directory = run_directory / "orchestrator"
     last_commit_time = read_history(directory).get_steps()[-1].committed_at
     for fault, (start_time, end_time) in intervals.items():
-        if end_time > last_commit_time:
+        if end_time > last_commit_time and not arguments.stop_early:
             print(remedy, fault, "is not measured, because the run ended; raise --steps")
             continue
         summary = summarize_interval(directory, start_time, end_time)
         print(remedy, fault, json.dumps(summary), flush=True)
+    if digest is None:
+        compute_final_debts(job_path, directory)
+        print(f"{remedy}: full batches; the run was stopped, so it has no digest", flush=True)
+        return
     if remedy == "defer":
         check_digest(digest, compute_replay_digest(job_path, data_directory, directory))
     else:
@@ -199,7 +225,7 @@ def measure_remedy(arguments, remedy, generator):
 
 
 def run_locally(arguments):
-    generator = random.Random()
+    generator = random.Random(arguments.seed)
     for _ in range(arguments.runs):
         for remedy in arguments.remedies:
             measure_remedy(arguments, remedy, generator)
@@ -246,6 +272,8 @@ def main():
     local.add_argument("--faults", nargs="+", choices=FAULTS, default=FAULTS)
     local.add_argument("--profile", default="benchmark")
     local.add_argument("--workers", type=int)
+    local.add_argument("--interval-seconds", type=float, default=600.0, help="of the fault `every`")
+    local.add_argument("--stop-early", action="store_true", help="stop after the last fault")
     local.add_argument("--largest-share", type=float, default=0, help="default: 1/rank sizes")
     defaults = {"silos": 14, "rows": 2_000_000, "steps": 2000, "seed": 7, "periods": 2, "runs": 1}
     for name, default in defaults.items():
