@@ -23,6 +23,7 @@ from duotrain.commit.record import (
     derive_release_seed,
 )
 from duotrain.concurrency import Notifier, discard_futures, run_all
+from duotrain.coordinator.final_plan import FinalPlanStore
 from duotrain.coordinator.range_checks import PASSED_KEY, RangeChecks
 from duotrain.coordinator.silo_registry import SiloRegistry
 from duotrain.coordinator.worker_pool import WorkerPool
@@ -74,6 +75,7 @@ class ServerContext(NamedTuple):
     monitor: Monitor
     other_table_names: set[str]
     """The parties whose newest connection had another `[run]` table."""
+    final_plan: FinalPlanStore
 
     def report_state(
         self,
@@ -103,6 +105,7 @@ class CoordinatorAttempt:
         self._is_plaintext = context.model.job.mode == "plaintext"
         self._is_computing = context.server_index in get_computing_servers(context.model.job)
         self._digests: dict[PayloadName, bytes] = {}
+        self.has_released_parts = asyncio.Event()
         self._has_record = False
         self._abandoned = threading.Event()
         self._has_committed_parent = asyncio.Event()
@@ -147,7 +150,7 @@ class CoordinatorAttempt:
             attempt = self.attempt
             self._context.monitor.record_dropped_attempt(attempt.id, attempt.kind, attempt.step)
         self._context.mailboxes.close(self.attempt.id)
-        self._context.workers.broadcast(messages.Close(self.attempt.id))
+        self._context.workers.close_attempt(self.attempt.id)
         discard_futures([self._task, *self._background_tasks])
         if not self._has_record:  # Closing does not stop a commit.
             self._abandoned.set()
@@ -176,6 +179,19 @@ class CoordinatorAttempt:
         record = await context.ledger.add_tags(record)
         self._has_record = True
         return record
+
+    def finalize_plan(self) -> asyncio.Future[None]:
+        """Allow the step no other plan. Once that is durable, the workers send their seed."""
+        attempt, context = self.attempt, self._context
+        plan = messages.FinalPlan(attempt.step, attempt.debts, attempt.row_counts)
+        write = context.final_plan.store_plan(plan)
+
+        async def notify_workers() -> None:
+            if await write:
+                context.workers.broadcast(messages.FinalizePlan(attempt.id))
+
+        self._background_tasks.append(task := asyncio.create_task(notify_workers()))
+        return task
 
     async def commit_record(self, record: Record) -> None:
         """Return once both servers hold the record. Only then do the silos get it."""
@@ -325,6 +341,7 @@ class CoordinatorAttempt:
         parts = self._context.model.list_released_parts(self.attempt.kind)
         payload = np.empty(sum(part.size for part in parts), np.int64)
         await self._join_parts(payload)
+        self.has_released_parts.set()
         await self._wait_if_queued()
         await self._stage_payload("released", payload)
 

@@ -46,6 +46,7 @@ HEARTBEAT_TIMEOUT_SECONDS = liveness.TIMEOUT_TICKS * liveness.TICK_SECONDS
 class _Probe:
     start_time: float
     min_timeout_seconds: float = 0.0
+    step_fraction: float = TIMEOUT_STEP_FRACTION
     is_joining: bool = False
     has_ping_in_flight: bool = False
     is_stalled: bool = False
@@ -108,13 +109,21 @@ class LatenessDetector:
         self._peak_latencies.pop(link, None)
         self._starting_links.discard(link)
 
-    def probe_links(self, links: Iterable[SiloLink], min_timeout_seconds: float = 0.0) -> None:
+    def probe_links(
+        self,
+        links: Iterable[SiloLink],
+        min_timeout_seconds: float = 0.0,
+        step_fraction: float = TIMEOUT_STEP_FRACTION,
+    ) -> None:
         """Each link has at most one Ping in flight.
 
         min_timeout_seconds marks a time of unusual load, whose latencies do not adapt the timeout.
+        step_fraction is a new probe's timeout, in median step times.
         """
         for link in links:
-            probe = self._probes.setdefault(link, _Probe(self.clock_seconds, min_timeout_seconds))
+            if (probe := self._probes.get(link)) is None:
+                probe = _Probe(self.clock_seconds, min_timeout_seconds, step_fraction)
+                self._probes[link] = probe
             if not probe.has_ping_in_flight:
                 probe.has_ping_in_flight = True
                 link.connection.send(messages.Ping())
@@ -185,7 +194,7 @@ class LatenessDetector:
             self._get_stall_timeout() if self.is_stalled(link) else 0.0,
             MIN_TIMEOUT_SECONDS,
             self._probes[link].min_timeout_seconds,
-            TIMEOUT_STEP_FRACTION * self.step_seconds,
+            self._probes[link].step_fraction * self.step_seconds,
             LATENCY_MARGIN * self._peak_latencies.get(link, 0.0),
         )
 

@@ -65,7 +65,9 @@ class Helper:
         self._approval_request = ""
         self._cause: messages.WaitCause = ""
         self._plans = PlanHistory(options.state_directory)
-        self._resumed_step = context.ledger.head.step + 1 if context.ledger.head else None
+        step_count, head = 1 + context.model.finalizes_plans, context.ledger.head
+        self._resumed_steps = range(head.step + 1, head.step + 1 + step_count) if head else ()
+        """The steps that can have a sum of an earlier session. Silos run at most one step ahead."""
         self._peer_link = peer_link
         self._context = context
         self._inbox = inbox
@@ -159,7 +161,12 @@ class Helper:
                     self._begin_attempt(begin)
                 case ChainCommit(attempt_id):
                     self._check_decision(attempt_id)
-                case messages.Close(proposal_id):
+                case messages.FinalizePlan(attempt_id):
+                    self._finalize_plan(attempt_id)
+                case messages.Close(proposal_id, is_retained):
+                    proposal = self._proposals.get(proposal_id)
+                    if is_retained and proposal and proposal.execution:
+                        self._context.workers.retain_attempt(proposal.execution.attempt.id)
                     self._close_proposals(proposal_id)
                 case messages.RunEnded() as run_end:
                     self._check_run_end(run_end)
@@ -235,6 +242,27 @@ class Helper:
         proposal.begin_time = asyncio.get_running_loop().time()
         proposal.begin.set_result(begin)
 
+    def _finalize_plan(self, attempt_id: bytes) -> None:
+        """Only the step after the head has begun, so its plan replaces no other open step's."""
+        proposal = self._proposals.get(attempt_id[:NONCE_BYTES])
+        execution = proposal.execution if proposal and proposal.begin.done() else None
+        if not execution or execution.attempt.id != attempt_id:
+            raise ProtocolViolation("the orchestrator finalized an attempt that has not begun")
+        if execution.attempt.kind != "step" or not self._context.model.finalizes_plans:
+            refuse_attempt(execution.attempt, "its kind or the job has no plan to finalize")
+        execution.finalize_plan().add_done_callback(self._check_task)
+
+    def _admit_plan(self, attempt: messages.Attempt) -> bool:
+        """An orchestrator that has lost the step's final plan gets it before the refusal."""
+        context, layout = self._context, self._context.silos.layout
+        if attempt.kind == "step":
+            final_counts = context.final_plan.find_counts(layout, attempt.step, attempt.debts)
+            if final_counts is not None and final_counts != attempt.row_counts:
+                context.peer.send(messages.FinalPlan(attempt.step, attempt.debts, final_counts))
+                return False
+        reports = self._list_plan_reports() if self._may_lack_plans(attempt.step) else None
+        return admit_attempt(self._plans, layout, attempt, context.ledger.head, reports)
+
     def _check_decision(self, attempt_id: bytes) -> None:
         """The ledger would wait forever for the record of any other attempt."""
         begins = (proposal.begin for proposal in self._proposals.values())
@@ -253,7 +281,7 @@ class Helper:
             self._proposals.popitem()[1].task.cancel()
             self._cache_id = b""
 
-    def _check_task(self, task: asyncio.Task[None]) -> None:
+    def _check_task(self, task: asyncio.Future[None]) -> None:
         if self._error.done():
             discard_futures([task])
         elif not task.cancelled() and (error := task.exception()):
@@ -265,8 +293,7 @@ class Helper:
         await context.changes.wait_until(lambda: self._is_ready(attempt, proposal.parent))
         await self._check_kind(attempt, proposal.parent)
         silos.rules.check_plan(attempt, silos.validation_counts)
-        reports = self._list_plan_reports() if self._may_lack_plans(attempt.step) else None
-        if not admit_attempt(self._plans, silos.layout, attempt, context.ledger.head, reports):
+        if not self._admit_plan(attempt):
             context.peer.send(messages.Failure(attempt.id, PLAN_REFUSAL))
             return
         nonce = secrets.token_bytes(NONCE_BYTES)
@@ -293,13 +320,12 @@ class Helper:
             context.changes.notify()
 
     def _may_lack_plans(self, step: int) -> bool:
-        """After a rewind, the silos also have plans of a later step than the session's first."""
+        """After a rewind, the silos also have plans of a later step than `_resumed_steps`."""
         reports = self._list_plan_reports() if self._context.ledger.run.rewind_count else []
         reported_steps = {entry.step for _, report in reports for entry in report or ()}
-        return step == self._resumed_step or step in reported_steps
+        return step in self._resumed_steps or step in reported_steps
 
     def _list_plan_reports(self) -> list[tuple[int, PlanReport]]:
-        """Only a session's first step can have an earlier sum: rows follow the parent's commit."""
         silos = self._context.silos
         hellos = [*silos.hellos.items(), *((x.silo_index, x.hello) for x in silos.iterate_links())]
         return [(silo_index, hello.deferred_plans) for silo_index, hello in hellos]

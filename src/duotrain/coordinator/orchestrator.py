@@ -27,11 +27,13 @@ from duotrain.coordinator.release_gate import ReleaseGate
 from duotrain.coordinator.retry_policy import RetryPolicy
 from duotrain.coordinator.step_timing import StepTimingLog
 from duotrain.coordinator.stream_planner import StreamPlanner
+from duotrain.coordinator.top_up import TopUpBase
 from duotrain.errors import ConfigError, DuotrainError, RangeError
 from duotrain.monitoring.wait_report import WaitFilter, WaitForwarder
 from duotrain.protocol import messages
-from duotrain.protocol.attempts import allows_narrow_sum, may_shorten_chunks
+from duotrain.protocol.attempts import admit_attempt, allows_narrow_sum, may_shorten_chunks
 from duotrain.protocol.failures import SUM_OVERFLOW, ProtocolViolation, RunHalted, quote_failure
+from duotrain.protocol.top_ups import allows_top_ups
 from duotrain.ring.types import WORD_BYTES
 from duotrain.runtime.links import ExclusiveLink, refuse_message
 from duotrain.runtime.options import NodeOptions
@@ -50,7 +52,7 @@ from duotrain.training.topology import (
 )
 
 PIPELINE_DEPTH = 3
-"""Open attempts. There is one less if plans can change, because no step then runs ahead."""
+"""Open attempts. There is one less if plans can change, because each pause discards them."""
 STATUS_INTERVAL_SECONDS = 0.1
 MAX_STATUS_MESSAGES_PER_SECOND = 2000
 
@@ -77,7 +79,9 @@ class OpenAttempt:
         self.state_digests: set[bytes] = set()
         self.progress_counts: dict[SiloLink, int] = {}
         self.failed_link: SiloLink | None = None
-        self.is_committing = False
+        self.is_committing = self.is_plan_final = self.is_retained = False
+        self.base: TopUpBase | None = None
+        self.last_done_time = 0.0
         self.begin_time: float | None = None
 
     def fail(self, failure: messages.Failure, link: SiloLink | None = None) -> None:
@@ -105,7 +109,14 @@ class Orchestrator:
         is_streamed = context.model.is_streamed
         self._waits = PartyWaits(context)
         self._peer_link = peer_link
-        self._stragglers = StragglerPolicy(context, self._is_server_down, is_streamed)
+        may_top_up = allows_top_ups(context.model, len(options.consortium.silos))
+        self._stragglers = StragglerPolicy(
+            context,
+            self._is_server_down,
+            is_streamed,
+            options.state_directory if may_top_up else None,
+        )
+        self._base: TopUpBase | None = None  # Between a late attempt and the plan of its retry.
         self._membership = Membership(
             context, options.consortium, self._stragglers.clock, lambda: peer_link.is_silent
         )
@@ -323,7 +334,12 @@ class Orchestrator:
                 await asyncio.sleep(TICK_SECONDS)
             else:
                 await context.changes.wait_for_change()
-        attempt.unfinished_links = set(plan.links)
+        base, self._base = self._base, None
+        kept_silos = base.choose_kept_silos(context.silos.layout, plan) if base else []
+        attempt.base = base = base if kept_silos else None
+        kept_indexes = set(kept_silos)
+        links = [link for link in plan.links if link.silo_index not in kept_indexes]
+        attempt.unfinished_links = set(links)
         counts = plan.row_counts or [0] * len(context.silos.names)
         row_counts = {link.silo_index: counts[link.silo_index] for link in plan.links}
         silo_loads = self._stragglers.silo_loads
@@ -338,9 +354,11 @@ class Orchestrator:
             list(row_counts),
             plan.row_counts,
             list(position.debts),
-            self._choose_dealers(kind, row_counts),
+            self._choose_dealers(kind, {x.silo_index: counts[x.silo_index] for x in links}),
             self._cache_id if kind in UPDATE_KINDS else b"",
-            self._membership.choose_weights(requested_weights),
+            base.attempt.worker_weights
+            if base
+            else self._membership.choose_weights(requested_weights),
             self._worker_machines,
             kind in UPDATE_KINDS and self._cache_id == self._newest_step_id,
             chunk_row_count=self._chunk_row_count,
@@ -350,9 +368,12 @@ class Orchestrator:
                 plan.links[0].hello.state_origin, position.step + (kind == "step")
             ),
             sum_bit_count=self._choose_sum_bit_count(kind),
+            base_id=base.attempt.id if base else b"",
+            kept_silos=kept_silos,
         )
         context.peer.send(messages.Propose(proposal))
         acceptance = await attempt.acceptance
+        admit_attempt(self._stragglers.plans, context.silos.layout, proposal, context.ledger.head)
         accepted = context.silos.rules.bind_proposal(proposal, acceptance.nonce)
         announcement = messages.Announce(accepted, acceptance.nonce, acceptance.approval)
         attempt.execution = CoordinatorAttempt(context, accepted)
@@ -363,7 +384,7 @@ class Orchestrator:
             self._newest_step_id = accepted.id
         for link in context.silos.iterate_links():
             link.connection.on_transfer = self._timing.meter.count_silo
-        for link in plan.links:
+        for link in links:
             link.connection.send(announcement)
         if self._stream is not None:
             self._stream.record_announcement(accepted, context.silos.layout.table_sizes)
@@ -442,8 +463,8 @@ class Orchestrator:
             end_times = execution.end_times
             sum_time = end_times.get("silo_sum", end_times.get("server_sum", -math.inf))
             self._stragglers.record_step(
-                record.attempt,
-                self._checkpoint_seconds + seconds,
+                b"" if attempt.base else record.attempt,  # A top-up's times are not a step's.
+                self._checkpoint_seconds + (attempt.base.seconds if attempt.base else seconds),
                 end_times["commit"] - sum_time,
                 end_times["commit"] - execution.opening_time,
             )
@@ -476,6 +497,11 @@ class Orchestrator:
                     f"the silos' weights differ at step {attempt.position.step}; check that all "
                     "use the same duotrain release and warm-start file, then start a new run"
                 )
+            if attempt.kind == "step" and context.model.finalizes_plans:
+                await execution.has_released_parts.wait()  # No pause can delay the commit now.
+                attempt.is_plan_final = True
+                context.peer.send(messages.FinalizePlan(execution.attempt.id))
+                await execution.finalize_plan()
 
         async def compute_record() -> Record:
             seed_hash = attempt.acceptance.result().seed_hash
@@ -487,15 +513,27 @@ class Orchestrator:
         )
         outcome = await run_first(compute_record(), remedy)
         if isinstance(outcome, str):
+            self._retain_attempt(attempt, execution)
             raise AttemptFailedError(outcome)
         return execution, outcome
+
+    def _retain_attempt(self, attempt: OpenAttempt, execution: CoordinatorAttempt) -> None:
+        """Offer a late attempt as the base of a top-up, if its terms are valid."""
+        has_valid_terms = len(attempt.state_digests) == 1 and not attempt.failure.done()
+        is_base = attempt.kind == "step" and self._stragglers.allows_top_ups and not attempt.base
+        if is_base and has_valid_terms:
+            finished_links = set(cast("Plan", attempt.plan).links) - attempt.unfinished_links
+            seconds = attempt.last_done_time - cast("float", attempt.begin_time)
+            self._base = TopUpBase(execution.attempt, finished_links, seconds)
+            self._context.workers.retain_attempt(execution.attempt.id)
+            attempt.is_retained = True
 
     def _drop_attempts(self) -> None:
         if self._stream is not None:
             self._stream.record_abort()
         for attempt in reversed(self._attempts):  # Each would start when its parent closes.
             discard_futures([attempt.opening])
-            self._context.peer.send(messages.Close(attempt.proposal_id))
+            self._context.peer.send(messages.Close(attempt.proposal_id, attempt.is_retained))
             if attempt.execution is not None and attempt.plan is not None:
                 attempt.execution.close()
                 for link in attempt.plan.links:
@@ -520,14 +558,14 @@ class Orchestrator:
         self._handle_failure(messages.Failure(attempt_id, reason))
 
     def _handle_worker_loss(self, reason: str) -> None:
-        self._is_cache_lost = True
+        self._is_cache_lost, self._base = True, None
         self._handle_failure(messages.Failure(b"", reason))
 
     def _handle_disconnection(self, link: SiloLink) -> None:
         self._membership.remove_link(link)
         self._stragglers.remove_link(link)
         for attempt in self._attempts:
-            if attempt.plan is not None and link in attempt.plan.links:
+            if attempt.plan and link in attempt.plan.links and not attempt.is_plan_final:
                 attempt.fail(messages.Failure(b"", f"{link.name} is disconnected"))
 
     def _handle_silo_message(self, link: SiloLink, message: Any) -> None:
@@ -542,6 +580,7 @@ class Orchestrator:
         if isinstance(message, messages.Done):
             for attempt in self._find_attempts(message.attempt_id):
                 attempt.unfinished_links.discard(link)
+                attempt.last_done_time = asyncio.get_running_loop().time()
                 attempt.state_digests.add(message.state_digest)
                 if self._stream is not None:
                     self._stream.record_done(link.silo_index, message.attempt_id)
@@ -569,6 +608,8 @@ class Orchestrator:
                     if not self._context.silos.rules.are_valid_weights(weights):
                         raise ProtocolViolation("the helper's worker weights are not valid")
                     self._helper_weights = weights
+                case messages.FinalPlan():
+                    self._context.final_plan.plan = message
                 case messages.LinkReport():
                     self._membership.handle_report(message, 1)
                 case messages.Waiting():

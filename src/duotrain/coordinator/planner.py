@@ -5,7 +5,8 @@ import math
 import statistics
 from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Collection
-from typing import Any, NamedTuple
+from pathlib import Path
+from typing import Any, NamedTuple, cast
 
 from duotrain.coordinator.attempt import ServerContext
 from duotrain.coordinator.failure_detector import (
@@ -32,6 +33,12 @@ PROBE_INTERVAL_STEPS = 0.25
 MAX_EARLY_PROBE_LINK_COUNT = 64
 """Early probes cost two messages per link in nearly every step, to find a pause sooner."""
 
+TAIL_FRACTION = 1 / 8
+"""With more links, a step's last participants are probed once they are at most this fraction."""
+TAIL_TIMEOUT_STEPS = 0.2
+"""The others have finished by then, and a wrong verdict costs only a top-up."""
+TAIL_OVERDUE_STEPS = 2.5
+
 MAX_FIRST_PROBE_SECONDS = MIN_ATTEMPT_TIMEOUT_SECONDS / 3
 """Only a Pong tells the ProgressWatchdog that a silo computes."""
 
@@ -46,9 +53,6 @@ VALIDATION_TIMEOUT_FRACTION = 0.25
 SLOWNESS_WINDOW_STEPS = 5
 MIN_SLOWNESS = 2.0
 MAX_TIMED_ATTEMPT_COUNT = 8
-
-RETAINED_STEP_COUNT = MAX_OPEN_ATTEMPT_COUNT + 16
-"""More steps than can be open at once, because an abort plans each of them again."""
 
 
 class Plan(NamedTuple):
@@ -68,7 +72,10 @@ class StragglerPolicy:
         context: ServerContext,
         is_server_down: Callable[[], object],
         is_streamed: bool = False,
+        top_up_directory: Path | None = None,
     ) -> None:
+        """If the job allows top-ups, the deferred plans are stored in top_up_directory."""
+        self.allows_top_ups = top_up_directory is not None
         self._is_streamed = is_streamed
         self.silo_loads = SiloBalancer(context.model.job.training.batch_size)
         self._context = context
@@ -79,7 +86,7 @@ class StragglerPolicy:
         self.failures = ReplicaFailures(lambda: self._detector.clock_seconds, is_server_down)
         self._late_seconds: dict[str, float] = {}
         self._running_links: list[SiloLink] = []
-        self._plans = PlanHistory()
+        self.plans = PlanHistory(top_up_directory)
         self._has_lost_silo = False
         self._confirmation_seconds = -math.inf
         self.is_confirming = False
@@ -202,15 +209,10 @@ class StragglerPolicy:
 
     def find_plan(self, kind: Kind, position: ChainHead) -> Plan | None:
         """Return the plan to propose, or None while a silo that it needs has no connection."""
-        plan, layout = self._choose_plan(kind, position), self._silos.layout
-        self.is_confirming = False
-        if plan is not None and kind == "step":
-            if not self._confirm_participants(position, plan):
-                self.is_confirming = True
-                return None
-            self._plans.discard_steps(position.step - RETAINED_STEP_COUNT)
-            self._plans.admit_plan(layout, position.step + 1, position.debts, plan.row_counts)
-        return plan
+        plan = self._choose_plan(kind, position)
+        is_step = plan is not None and kind == "step"
+        self.is_confirming = is_step and not self._confirm_participants(position, cast(Plan, plan))
+        return None if self.is_confirming else plan
 
     def _confirm_participants(self, position: ChainHead, plan: Plan) -> bool:
         """Return whether a deferred plan's silos have answered since the last disconnection.
@@ -251,29 +253,44 @@ class StragglerPolicy:
             self._retried_index, self._retry_counts = position.record_index, Counter()
         self._running_links = plan.links
         next_probe_seconds = self._get_first_probe_seconds(plan)
+        max_tail_count, next_tail_seconds = self._get_max_tail_count(kind, plan), 0.0
         try:
             while True:
                 elapsed_seconds = detector.clock_seconds - start_clock
-                if elapsed_seconds >= next_probe_seconds:
+                is_tail = 0 < len(unfinished_links) <= max_tail_count
+                is_tail &= elapsed_seconds < TAIL_OVERDUE_STEPS * step_seconds
+                if is_tail and elapsed_seconds >= next_tail_seconds:
+                    detector.probe_links(unfinished_links, step_fraction=TAIL_TIMEOUT_STEPS)
+                    next_tail_seconds = elapsed_seconds + MIN_PROBE_INTERVAL_SECONDS
+                if not is_tail and elapsed_seconds >= next_probe_seconds:
                     self._probe_replicas(kind, plan)
                     interval = PROBE_INTERVAL_STEPS * max(step_seconds, elapsed_seconds / 2)
                     interval = max(MIN_PROBE_INTERVAL_SECONDS, interval)
                     next_probe_seconds = elapsed_seconds + min(MAX_PROBE_INTERVAL_SECONDS, interval)
                 is_overdue = elapsed_seconds >= self._overdue_steps * step_seconds
-                candidates = plan.links if is_overdue else unfinished_links
+                candidates = plan.links if is_overdue and not is_tail else unfinished_links
                 late_links = [link for link in candidates if detector.is_late(link)]
                 self._report_links(late_links, elapsed_seconds)
                 late_names = sorted(link.name for link in late_links)
                 retry_count = max((self._retry_counts[name] for name in late_names), default=0)
                 may_retry = elapsed_seconds >= (2**retry_count - 1) * step_seconds
+                if is_tail:  # One top-up then covers every pause of the step.
+                    may_retry &= len(late_links) == len(unfinished_links)
                 if late_links and may_retry and self._has_remedy(kind, position):
                     self._retry_counts.update(late_names)
                     self._late_abort_counts.update(map(_get_replica_key, late_links))
-                    self._probe_replicas(kind, plan)  # One cause often stops further replicas.
+                    if not is_tail:  # One cause often stops further replicas.
+                        self._probe_replicas(kind, plan)
                     return f"late: {', '.join(late_names)}"
                 await asyncio.sleep(max(TICK_SECONDS, step_seconds / 50))
         finally:
             self._late_seconds = {}
+
+    def _get_max_tail_count(self, kind: Kind, plan: Plan) -> int:
+        has_many_links = len(plan.links) > MAX_EARLY_PROBE_LINK_COUNT
+        if kind != "step" or not self.allows_top_ups or not has_many_links:
+            return 0
+        return min(MAX_EARLY_PROBE_LINK_COUNT, int(TAIL_FRACTION * len(plan.links)))
 
     def _get_first_probe_seconds(self, plan: Plan) -> float:
         """A Ping also reveals a half-open connection, so an early one has an absolute limit."""
@@ -351,8 +368,12 @@ class StragglerPolicy:
         return row_counts, {index: best_links[index] for index in participants}
 
     def _plan_step(self, position: ChainHead, late_silos: set[int]) -> list[int]:
-        layout, step = self._silos.layout, position.step + 1
-        return self._plans.choose_plan(layout, step, position.debts, late_silos)
+        """The helper may have named the final plan, so the privacy bounds apply to it too."""
+        key = self._silos.layout, position.step + 1, position.debts
+        final_counts = self._context.final_plan.find_counts(*key)
+        if final_counts is not None and self.plans.is_admissible(*key, final_counts):
+            return final_counts
+        return self.plans.choose_plan(*key, late_silos)
 
     def _choose_replica(self, links: list[SiloLink]) -> SiloLink | None:
         """Among equal replicas, prefer the lowest replica index and then the newest connection."""

@@ -26,6 +26,7 @@ from duotrain.coordinator.attempt import ServerContext
 from duotrain.coordinator.attempt_failures import AttemptFailures
 from duotrain.coordinator.copy_router import CopyRouter
 from duotrain.coordinator.failover import Failover
+from duotrain.coordinator.final_plan import FinalPlanStore
 from duotrain.coordinator.helper import Helper
 from duotrain.coordinator.log_follower import ObsoleteChainError
 from duotrain.coordinator.log_sender import RunOutcome
@@ -136,6 +137,7 @@ class Coordinator:
         self._changes = Notifier()
         self._mailboxes = Mailboxes()
         self._fingerprints = fingerprints
+        self._final_plan = FinalPlanStore(options.state_directory, len(options.consortium.silos))
         self._metrics = metrics
         self._finder = CoordinatorFinder(endpoint, options.consortium.helper)
         self._peer = ExclusiveLink(self._other_server.name)
@@ -460,6 +462,7 @@ class Coordinator:
             self._fingerprints,
             self._monitor,
             self._endpoint.other_table_names,
+            self._final_plan,
         )
         if not self._shutdown.has_ended:
             has_ended = self._changes.wait_until(lambda: self._shutdown.has_ended)

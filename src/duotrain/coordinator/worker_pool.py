@@ -50,6 +50,7 @@ class WorkerPool:
         self._reported_steps: list[messages.Progress | None] = [None] * worker_count
         self._run_end: messages.RunEnded | None = None
         self._message_count = 0
+        self._retained_id = self._top_up_id = b""
 
     @property
     def has_pair(self) -> bool:
@@ -75,11 +76,32 @@ class WorkerPool:
 
     def send_assignment(self, assignment: data_messages.Assignment, owners: list[Pair]) -> None:
         """A cache_id always names the newest attempt with an update."""
+        attempt = assignment.attempt
+        if attempt.base_id and attempt.base_id == self._retained_id and not self._top_up_id:
+            self._top_up_id = attempt.id
+        elif not self._top_up_id:
+            self._close_retained_attempt()
         cached_workers = self._cached_owner_workers if assignment.attempt.cache_id else ()
         self.broadcast(msgspec.structs.replace(assignment, cached_owner_workers=cached_workers))
         if assignment.attempt.kind in UPDATE_KINDS:
             server_index = self._report.node.server_index
             self._cached_owner_workers = tuple(pair[server_index] for pair in owners)
+
+    def retain_attempt(self, attempt_id: bytes) -> None:
+        """Let the attempt run until its top-up closes, or until any other attempt is assigned."""
+        self._close_retained_attempt()
+        self._retained_id = attempt_id
+
+    def close_attempt(self, attempt_id: bytes) -> None:
+        if attempt_id == self._top_up_id:
+            self._close_retained_attempt()
+        if attempt_id != self._retained_id:
+            self.broadcast(messages.Close(attempt_id))
+
+    def _close_retained_attempt(self) -> None:
+        if self._retained_id:
+            self.broadcast(messages.Close(self._retained_id))
+        self._retained_id = self._top_up_id = b""
 
     def get_unfinished_names(self) -> list[str]:
         return [

@@ -15,6 +15,7 @@ let one silo dominate the batch, or the difference from the step's plan without 
 `PlanHistory` applies the second bound between the deferred plans of one step.
 """
 
+import functools
 from collections.abc import Collection
 
 import numpy as np
@@ -45,7 +46,10 @@ def plan_step(
     counts = plan_repayment(stream, step, debts)
     if not counts[is_late].any():
         return counts
-    return _plan_deferral(stream, step, debts, counts, is_late)
+    deferred_counts = _plan_deferral(stream, step, debts, counts, is_late)
+    if deferred_counts is not None:
+        _get_step_cache(stream, step, debts.tobytes()).newest_counts = deferred_counts.copy()
+    return deferred_counts
 
 
 def are_plans_mixed(training: TrainingSpec, counts: Words, other_counts: Words) -> bool:
@@ -76,7 +80,8 @@ def check_plan(
     """
     debts, counts = np.asarray(debts, dtype=np.int64), np.asarray(counts)
     base_counts = plan_repayment(stream, step, debts)
-    if np.array_equal(counts, base_counts):
+    newest_counts = _get_step_cache(stream, step, debts.tobytes()).newest_counts
+    if np.array_equal(counts, base_counts) or np.array_equal(counts, newest_counts):
         return
     if counts.shape == debts.shape:
         is_late = counts == 0
@@ -97,6 +102,23 @@ def check_plan(
 
 def plan_repayment(stream: BatchStream, step: int, debts: Words) -> Words:
     """Return the plan for when no silo is late."""
+    debts = np.asarray(debts, dtype=np.int64)
+    return _get_step_cache(stream, step, debts.tobytes()).base_counts.copy()
+
+
+class _StepCache:
+    """A silo derives a plan from its message, checks it and admits it, all for the same debts."""
+
+    def __init__(self, stream: BatchStream, step: int, debts: bytes) -> None:
+        self.base_counts = _compute_repayment(stream, step, np.frombuffer(debts, np.int64))
+        self.newest_counts = self.base_counts
+        """The newest result of `plan_step`."""
+
+
+_get_step_cache = functools.lru_cache(maxsize=4)(_StepCache)
+
+
+def _compute_repayment(stream: BatchStream, step: int, debts: Words) -> Words:
     wait_counts = stream.get_wait_counts(step)
     if stream.job.training.straggler_policy == "defer":
         # Computed at once, the totals would delay the retry after a pause, or a restart.

@@ -17,6 +17,7 @@ from duotrain.config.job_file import get_job_hash
 from duotrain.net.frames import PROTOCOL_VERSION
 from duotrain.protocol.failures import ProtocolViolation
 from duotrain.protocol.messages import NONCE_BYTES, Announce, Attempt
+from duotrain.protocol.top_ups import is_valid_top_up
 from duotrain.ring.prg import Seed
 from duotrain.training.model import SplitModel
 from duotrain.training.plan_history import PlanHistory, PlanReport
@@ -76,6 +77,9 @@ class AttemptRules:
         task_count = len(list_parameter_tasks(self._model, attempt.kind))
         if len(attempt.dealers) != task_count or not {*attempt.dealers} <= {*attempt.participants}:
             refuse_attempt(attempt, "its dealers are not one participant per task")
+        is_top_up = attempt.base_id or attempt.kept_silos
+        if is_top_up and not is_valid_top_up(self._model, layout, attempt):
+            refuse_attempt(attempt, "its base_id and kept_silos are not those of a valid top-up")
         if attempt.has_narrow_upload and not self._model.may_narrow_upload(attempt.kind):
             refuse_attempt(attempt, "it sets has_narrow_upload, which its kind or the job excludes")
         narrow_bit_count = choose_sum_bit_count(self._model, attempt.kind, len(layout.table_sizes))

@@ -56,6 +56,7 @@ class Attempt(msgspec.Struct, frozen=True):
     chunk_row_count is the most rows of one row task. slow_silos get shorter ones. With
     has_narrow_upload, most bytes of the activations travel with the material. state_origin is
     that of a continued run, up to step 1. sum_bit_count is the width of a narrow silo sum, or 0.
+    In a top-up, kept_silos compute nothing, and the workers take their terms from base_id.
     """
 
     id: bytes
@@ -76,6 +77,8 @@ class Attempt(msgspec.Struct, frozen=True):
     has_narrow_upload: bool = False
     state_origin: StateOrigin | None = None
     sum_bit_count: int = 0
+    base_id: bytes = b""
+    kept_silos: list[int] = []
 
     @property
     def state_shift(self) -> int | None:
@@ -208,9 +211,13 @@ class Announce(BaseMessage, frozen=True):
 
 
 class Close(BaseMessage, frozen=True):
-    """The attempt is over: destroy its seeds and material. Away from the orchestrator."""
+    """The attempt is over: destroy its seeds and material. Away from the orchestrator.
+
+    With is_retained, the helper's workers retain the attempt for a top-up.
+    """
 
     attempt_id: bytes
+    is_retained: bool = False
 
 
 class Failure(BaseMessage, frozen=True):
@@ -278,6 +285,21 @@ class Begin(BaseMessage, frozen=True):
     attempt_id: bytes
     head_hash: bytes
     seed_hash: bytes
+
+
+class FinalizePlan(BaseMessage, frozen=True):
+    """Orchestrator to helper: every retry of this step must have the attempt's plan.
+    Coordinator to worker, once it has stored that: send the ReleaseSeed."""
+
+    attempt_id: bytes
+
+
+class FinalPlan(BaseMessage, frozen=True):
+    """Helper to orchestrator, before it refuses another plan of the step. Fields as in Attempt."""
+
+    step: int
+    debts: list[int]
+    row_counts: list[int]
 
 
 class Opening(BaseMessage, frozen=True):
@@ -495,6 +517,6 @@ ControlMessage = (
     | KnownReplicas | Propose | Accept | Begin | Opening | Waiting | DiskFault | LedgerMessage
     | WorkerWeights | Echo | RoundTrip | ProbeLinks | LinkReport | Members | Progress | Traffic
     | SessionConfig | Subscribe | Release | PayloadRequest | ReleasedHalf | Applied | Done
-    | SetupVersion | OwnMetrics
+    | SetupVersion | OwnMetrics | FinalizePlan | FinalPlan
     | CheckShare | ChecksPassed | FailedCheck
 )  # fmt: skip

@@ -280,10 +280,14 @@ class SiloAttempt:
             context.sums.newest_step = attempt.step
 
     def _can_run_ahead(self) -> bool:
-        """Any retry of the parent step gives the same weights, provided that its plan is final."""
+        """Any retry of the parent step gives the same weights, provided that its plan is final.
+
+        Under `defer`, the servers' seeds show that it is.
+        """
         context, attempt = self._context, self.attempt
         parent_id = attempt.parent_attempts[0]
-        if attempt.kind != "step" or not context.model.has_final_plans:
+        model = context.model
+        if attempt.kind != "step" or not (model.has_final_plans or model.finalizes_plans):
             return False
         if not context.follower.can_prepare_step(self._parent_step):
             return False
@@ -318,7 +322,7 @@ class SiloAttempt:
         """Return local row indexes, after checking the orchestrator's plan against the job."""
         context, attempt = self._context, self.attempt
         layout, silo_index = context.layout, context.silo_index
-        if silo_index not in attempt.participants:
+        if silo_index not in attempt.participants or silo_index in attempt.kept_silos:
             refuse_attempt(attempt, "this silo is not among its participants")
         context.rules.check_plan(attempt, attempt.row_counts)  # Only the helper knows all counts.
         if attempt.kind == "setup" and (refusal := context.follower.state.model_refusal):

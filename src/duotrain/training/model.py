@@ -129,6 +129,9 @@ class SplitModel:
         """The factor reveals the gradient's norm, so only silos with weights to update get it."""
         self.has_final_plans = job.training.straggler_policy == "wait"
         """Whether every attempt at a step has the same rows, and therefore the same sums."""
+        may_run_ahead = self.trains_silo_weights and job.mode == "secure"
+        self.finalizes_plans = may_run_ahead and not self.has_final_plans
+        """Whether the servers make a plan final once its sum is complete, and then send seeds."""
         is_sgd = isinstance(job.training.optimizer, SgdSpec)
         min_size = MIN_SHARD_SIZE if is_sgd else MIN_ADAM_SHARD_SIZE
         shard_count = self._count_parts(self.server.layout.size, min_size, MAX_SHARD_SIZE)

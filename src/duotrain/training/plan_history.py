@@ -5,12 +5,15 @@ step gives them a difference of sums. The step's plan without late silos is alwa
 never stored: `check_plan` has compared each deferred plan with it. So a step can always finish by
 waiting, and a run without late silos writes nothing.
 
-A sum exists only once the helper and every participant have stored its plan. The helper cannot
-tell a restored file from a current one, so each session also takes the silos' copies into account.
+A sum exists only once the helper and every silo that computes in it have stored its plan. The
+helper cannot tell a restored file from a current one, so each session also takes the silos' copies
+into account. Few silos compute in a top-up, so it needs most of the largest ones as witnesses.
 """
 
 import contextlib
-from collections.abc import Collection, Iterable, Sequence
+import functools
+import itertools
+from collections.abc import Collection, Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import Annotated, cast
 
@@ -20,12 +23,16 @@ import numpy as np
 from duotrain.atomic_file import sync_path
 from duotrain.commit.errors import DiskFullError
 from duotrain.commit.files import add_checksum, read_checked_file, translate_os_errors
-from duotrain.data.deferral import are_plans_mixed, can_fill_batch, plan_step
+from duotrain.data.deferral import MIN_MOVED_ROW_COUNT, are_plans_mixed, can_fill_batch, plan_step
 from duotrain.output_file import replace_file
+from duotrain.ring.types import Words
 from duotrain.training.run_layout import RunLayout
 
 PLANS_FILE_NAME = "deferred-plans.v1"
 MAX_DEFERRED_PLAN_COUNT = 2
+MIN_TOP_UP_SILO_COUNT = 8
+WITNESS_COUNT, WITNESS_QUORUM = 5, 3
+MAX_PADDING_SILO_COUNT = 4
 PLAN_REFUSAL = "the step's earlier attempts rule out this deferred plan"
 """Not final: an orchestrator that has restarted does not know those attempts."""
 
@@ -67,12 +74,16 @@ class PlanHistory:
     ) -> list[int]:
         """Return an admissible plan without late_silos, or else the plan that waits for them."""
         if late_silos and layout.job.training.straggler_policy == "defer":
-            counts = plan_step(layout.stream, step, layout.expand_debts(debts), late_silos)
-            if counts is not None and self._is_admissible(layout, step, debts, counts.tolist()):
-                return list(counts.tolist())
-            for earlier_counts in self._list_plans(step, debts):
-                if not any(earlier_counts[index] for index in late_silos):
-                    return earlier_counts
+            earlier_plans = self._list_plans(step, debts)
+            plans = _iterate_padded_plans(layout, step, layout.expand_debts(debts), late_silos)
+            is_admissible = functools.partial(self.is_admissible, layout, step, debts)
+            candidates = itertools.chain(
+                filter(is_admissible, itertools.islice(plans, 1)),
+                (plan for plan in earlier_plans if not any(plan[i] for i in late_silos)),
+                filter(is_admissible, plans if len(earlier_plans) == 1 else ()),
+            )
+            if counts := next(candidates, None):
+                return counts
         return layout.get_base_counts(step, debts)
 
     def admit_plan(
@@ -94,7 +105,7 @@ class PlanHistory:
         if counts in self._list_plans(step, debts):
             # A restore in place can leave another run's file, which never saw the reported plans.
             return _can_add_plan(layout, counts, reported or ())
-        if reported is None or not self._is_admissible(layout, step, debts, counts, reported):
+        if reported is None or not self.is_admissible(layout, step, debts, counts, reported):
             return False
         entries = [*self._entries, _Entry(step, list(debts), counts)]
         if self._is_durable:
@@ -145,7 +156,7 @@ class PlanHistory:
         key = step, list(debts)
         return [entry.counts for entry in self._entries if (entry.step, entry.debts) == key]
 
-    def _is_admissible(
+    def is_admissible(
         self,
         layout: RunLayout,
         step: int,
@@ -159,6 +170,36 @@ class PlanHistory:
             or _can_add_plan(layout, counts, [*plans, *reported_plans])
             or counts == layout.get_base_counts(step, debts)
         )
+
+
+def list_witnesses(layout: RunLayout) -> list[int]:
+    """Return the indexes of the largest silos, the largest first."""
+    sizes = layout.table_sizes
+    return sorted(range(len(sizes)), key=sizes.__getitem__, reverse=True)[:WITNESS_COUNT]
+
+
+def has_witness_quorum(layout: RunLayout, silo_indexes: Collection[int]) -> bool:
+    """Return whether a top-up in which only these silos compute is possible."""
+    witness_count = sum(index in silo_indexes for index in list_witnesses(layout))
+    return len(layout.table_sizes) >= MIN_TOP_UP_SILO_COUNT and witness_count >= WITNESS_QUORUM
+
+
+def _iterate_padded_plans(
+    layout: RunLayout, step: int, debts: Words, late_silos: Collection[int]
+) -> Iterator[list[int]]:
+    """Yield the plan without late_silos, and then plans without further small silos too.
+
+    Two plans that differ by a late silo with one or two rows are not mixed without such padding.
+    """
+    absent_silos = list(late_silos)
+    for _ in range(1 + MAX_PADDING_SILO_COUNT):
+        if (counts := plan_step(layout.stream, step, debts, absent_silos)) is None:
+            return
+        yield counts.tolist()
+        small_counts = counts * (counts < MIN_MOVED_ROW_COUNT) * (debts <= 0)
+        if not small_counts.any():
+            return
+        absent_silos.append(int(small_counts.argmax()))
 
 
 def _can_add_plan(layout: RunLayout, counts: list[int], plans: Iterable[list[int]]) -> bool:
@@ -182,4 +223,4 @@ def _list_reported_plans(
             plans += (e.counts for e in report if (e.step, e.debts, len(e.counts)) == key)
     if can_fill_batch(layout.stream, step, layout.expand_debts(debts), unreported_silos):
         return None
-    return plans
+    return None if has_witness_quorum(layout, unreported_silos) else plans

@@ -14,12 +14,15 @@ from duotrain.worker.work import Work
 class WorkerAttempt:
     """inputs holds the newest step's values. Only a step has results that differ from them."""
 
-    def __init__(self, work: Work, inputs: ShardValues) -> None:
+    def __init__(
+        self, work: Work, inputs: ShardValues, base: "WorkerAttempt | None" = None
+    ) -> None:
         self.spec = work.attempt
         self.inputs = inputs
         self.results = ShardValues() if work.attempt.kind == "step" else inputs
         self.work = work
-        self._sums = sums = Sums(work, self.results)
+        self._sums: Sums = Sums(work, self.results, base._sums if base else None)
+        sums = self._sums
         self._rows = RowTasks(work, sums)
         self._moves = ShardMoves(work, inputs)
         windows = [(TaskWindow(), TaskWindow()) for _ in work.owner_workers]

@@ -20,6 +20,7 @@ from duotrain.net.endpoint import Endpoint
 from duotrain.protocol import data_messages, messages
 from duotrain.protocol.failures import describe_failure
 from duotrain.protocol.nodes import NodeId, get_node_name, has_weight, list_workers
+from duotrain.protocol.top_ups import can_keep_terms
 from duotrain.ring.types import Words
 from duotrain.runtime.congestion_detector import CongestionDetector
 from duotrain.runtime.coordinator_finder import CoordinatorFinder
@@ -39,6 +40,7 @@ from duotrain.worker.links import WorkerLinks, hold_sums
 from duotrain.worker.peer_outbox import is_valid_batch, split_batch
 from duotrain.worker.round_trips import RoundTripMeter
 from duotrain.worker.state_cache import ShardValues, StateCache
+from duotrain.worker.sums import FINAL_PLAN_KEY
 from duotrain.worker.upload_progress import report_upload_progress
 from duotrain.worker.work import Work, WorkerContext
 
@@ -283,6 +285,8 @@ class Worker:
             case messages.Close(attempt_id):
                 self._close_attempt(attempt_id)
                 self._start_queued_attempts()
+            case messages.FinalizePlan(attempt_id):
+                self._mailboxes.put(attempt_id, FINAL_PLAN_KEY, True)
             case messages.ProbeLinks():
                 self._prober.probe_links()
             case messages.Progress(committed_step, head_index):
@@ -322,6 +326,8 @@ class Worker:
         work = Work(self._context, assignment, self._mailboxes.open(spec.id))
         inputs = self._cache.find_entry(spec.cache_id)
         lacks_state = inputs is None and self._index in assignment.cached_owner_workers
+        base = self._attempts[spec.base_id][0] if spec.base_id in self._attempts else None
+        lacks_state |= bool(spec.base_id) and not (base and can_keep_terms(spec, base.spec))
         if spec.worker_weights != self._newest_weights:
             self._newest_weights = spec.worker_weights
             self._publish_state()
@@ -340,7 +346,7 @@ class Worker:
         silo_parts = self._context.model.list_parts("step", Sum.SILO)
         self._links.sum_part_count = sum(part.owner_index == 0 for part in silo_parts)
         self._links.other_group_silos = work.list_other_group_silos()
-        attempt = WorkerAttempt(work, inputs or ShardValues())
+        attempt = WorkerAttempt(work, inputs or ShardValues(), base)
         if spec.kind in UPDATE_KINDS:
             self._cache.add_entry(spec.id, attempt.results)
         self._attempts[spec.id] = attempt, (task := asyncio.create_task(attempt.run()))

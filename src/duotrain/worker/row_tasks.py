@@ -1,8 +1,8 @@
 """The server layers on the chunks of a worker's routes, in one attempt."""
 
 import asyncio
-from collections.abc import Sequence
-from typing import Any
+from collections.abc import Awaitable, Callable, Sequence
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -19,9 +19,18 @@ from duotrain.worker.task_engine import create_engine
 from duotrain.worker.work import Work, get_share
 
 
-class RowTasks:
-    """This is also the `RowPort` of each task."""
+class SiloRowPort(NamedTuple):
+    """The `RowPort` of one silo's tasks."""
 
+    load_weights: Callable[..., Awaitable[Any]]
+    sums: Sums
+    silo_index: int
+
+    def add_term(self, name: Sum, parts: Sequence[Any]) -> None:
+        self.sums.add_row_term(self.silo_index, name, map(get_share, parts))
+
+
+class RowTasks:
     def __init__(self, work: Work, sums: Sums) -> None:
         self.round_count = 0
         self._work = work
@@ -38,9 +47,6 @@ class RowTasks:
     async def load_weights(self, row_index: int = 0) -> Any:
         future = self._weights[row_index]  # A cancelled task must not cancel it for the others.
         return future.result() if future.done() else await asyncio.shield(future)
-
-    def add_term(self, name: Sum, parts: Sequence[Any]) -> None:
-        self._sums.add_term(name, map(get_share, parts))
 
     async def _receive_weights(self, row_index: int) -> None:
         work, shards = self._work, dict(enumerate(self._work.model.shards))
@@ -67,6 +73,7 @@ class RowTasks:
     async def _run_route(self, silo_index: int, route_index: int, row_count: int) -> None:
         work, chunks = self._work, self._work.split_route(silo_index, row_count)
         program = get_row_pass(work.model, work.attempt.kind).run_rows
+        port: Any = SiloRowPort(self.load_weights, self._sums, silo_index)
 
         async def run_chunk(index: int) -> None:
             task, pair = (
@@ -76,7 +83,7 @@ class RowTasks:
             engine, link = await create_engine(work, task, pair, self._ring)
             await self.load_weights()  # All tasks would otherwise resume and send at once.
             await link.wait_for_capacity()
-            await program(engine, work.model, self, chunks[index].stop - chunks[index].start)
+            await program(engine, work.model, port, chunks[index].stop - chunks[index].start)
             self.round_count = engine.round_count
 
         await run_window(run_chunk, len(chunks), CHUNK_WINDOW)

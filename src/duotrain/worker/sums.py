@@ -1,8 +1,10 @@
 """A worker's part in the sums of one attempt: it adds up terms, and masks what the silos get."""
 
 import asyncio
-from collections import defaultdict
-from collections.abc import Iterable
+import functools
+from collections import Counter, defaultdict
+from collections.abc import Hashable, Iterable
+from typing import Any
 
 import numpy as np
 
@@ -10,6 +12,7 @@ from duotrain.concurrency import run_all
 from duotrain.net.connection import Connection
 from duotrain.protocol import data_messages
 from duotrain.protocol.sharing import derive_payload_seed, draw_term_pad
+from duotrain.protocol.top_ups import allows_top_ups
 from duotrain.ring.prg import Seed, Stream
 from duotrain.ring.types import Words
 from duotrain.ring.wire import check_payload_size
@@ -17,8 +20,10 @@ from duotrain.training.model import Sum, SumPart
 from duotrain.training.sum_encoding import SumEncoding, get_term_encoding
 from duotrain.worker.links import send_to_silo
 from duotrain.worker.state_cache import ShardValues
+from duotrain.worker.term_archive import TermArchive
 from duotrain.worker.work import Work
 
+FINAL_PLAN_KEY = "is plan final"
 MAX_PARTS_PER_ITERATION = 64
 """A sum with more parts, such as a checkpoint of sparse tables, handles one per iteration."""
 
@@ -26,12 +31,18 @@ MAX_PARTS_PER_ITERATION = 64
 class Sums:
     """A part is finished only once it has every expected term, so no batch is ever partial."""
 
-    def __init__(self, work: Work, results: ShardValues) -> None:
+    def __init__(self, work: Work, results: ShardValues, base: "Sums | None" = None) -> None:
+        """base is that of the attempt whose terms a top-up keeps."""
         self._work = work
         self._results = results
         self._sizes = work.model.get_sum_sizes(work.attempt.kind)
         self._has_sub_bins = Sum.SUB_BINS in self._sizes
-        self._missing_counts = work.term_counts.copy()
+        self._base = base
+        self._term_counts = work.term_counts + self._count_kept_terms()
+        self._missing_counts = self._term_counts.copy()
+        is_base = work.attempt.kind == "step" and base is None
+        is_base &= allows_top_ups(work.model, len(work.assignment.table_sizes))
+        self._archive = TermArchive() if is_base else None
         self._task_totals: dict[Sum, Words] = {}
         self._has_task_terms: dict[Sum, asyncio.Event] = defaultdict(asyncio.Event)
         self._seeds: dict[int, Seed] = {}
@@ -50,13 +61,43 @@ class Sums:
 
     async def run(self) -> None:
         work = self._work
+        if self._base is not None and self._base._archive is not None:
+            kept_silos = set(work.attempt.kept_silos)
+            self._base._archive.subscribe(functools.partial(self._keep_term, kept_silos))
         parts = [
             part
             for name in self._sizes
             for part in work.model.list_parts(work.attempt.kind, name)
-            if work.term_counts[name] or part.owner_index in work.collected_owners
+            if self._term_counts[name] or part.owner_index in work.collected_owners
         ]
         await run_all([self._receive_seeds(), *map(self._sum_part, parts)])
+
+    def _count_kept_terms(self) -> Counter[Sum]:
+        if self._base is None:
+            return Counter()
+        base_work, kept_silos = self._base._work, set(self._work.attempt.kept_silos)
+        chunk_count = sum(
+            len(base_work.split_route(silo_index, row_count))
+            for silo_index, _, row_count in base_work.routes
+            if silo_index in kept_silos
+        )
+        return Counter({Sum.SERVER: chunk_count, Sum.ROW_CHECKS: chunk_count})
+
+    def _keep_term(self, kept_silos: set[int], key: Hashable, silo_index: int, value: Any) -> None:
+        """key is the sum of a row task's term, or else the mailbox key of a silo's message."""
+        if silo_index not in kept_silos:
+            return
+        if isinstance(key, Sum):
+            self.add_term(key, [value])
+        else:
+            self._work.mailbox.put(key, (silo_index, value))
+
+    def add_row_term(self, silo_index: int, name: Sum, parts: Iterable[Words]) -> None:
+        """Add the term of one chunk of a silo's rows."""
+        if self._archive is not None:
+            parts = [term := np.concatenate(list(parts))]
+            self._archive.add_entry(name, silo_index, term)
+        self.add_term(name, parts)
 
     def add_term(self, name: Sum, parts: Iterable[Words], indexes: Words | None = None) -> None:
         """Add one task's term. It has consecutive parts, or one part for the given indexes."""
@@ -145,10 +186,14 @@ class Sums:
                 if silo_index in self._seeds or silo_index not in work.collected_silos:
                     raise ValueError(f"unexpected seed from silo {silo_index}")
                 self._seeds[silo_index] = Seed(seed)
+                if self._archive is not None:
+                    self._archive.add_entry("term seed", silo_index, seed)
         self._has_seeds.set()
         is_first_collector = 0 in work.collected_owners
         has_silo_gradient = attempt.kind == "step" and Sum.SILO in self._sizes
         is_sum_final = self._has_sub_bins or (has_silo_gradient and work.model.has_final_plans)
+        if is_first_collector and has_silo_gradient and work.model.finalizes_plans:
+            is_sum_final = await work.mailbox.get(FINAL_PLAN_KEY)
         if is_first_collector and is_sum_final:
             seed = work.assignment.release_seed
             message = data_messages.ReleaseSeed(attempt.id, attempt.step, seed, self._has_sub_bins)
@@ -158,7 +203,7 @@ class Sums:
         work, attempt = self._work, self._work.attempt
         ring = work.model.get_ring(attempt.kind, part.name)
         silo_indexes = work.list_term_silos(part)
-        is_owner, has_tasks = work.is_owner(part.owner_index), work.term_counts[part.name]
+        is_owner, has_tasks = work.is_owner(part.owner_index), self._term_counts[part.name]
         if not (is_owner or has_tasks or silo_indexes):
             return
         if not (is_owner or silo_indexes):  # No copy of the whole model is allocated steps ahead.
@@ -200,12 +245,12 @@ class Sums:
         self, key: str, part: SumPart, senders: set[int], total: Words, remaining_count: int = 0
     ) -> None:
         """Remove each sender from senders, until at most remaining_count are left."""
-        encoding = self._get_term_encoding(part)
+        encoding, mailbox_key = self._get_term_encoding(part), (key, part.name, part.part_index)
         while len(senders) > remaining_count:
-            for sender, words in await self._work.mailbox.get_all(
-                (key, part.name, part.part_index)
-            ):
+            for sender, words in await self._work.mailbox.get_all(mailbox_key):
                 senders.remove(sender)
+                if self._archive is not None and key == "term":
+                    self._archive.add_entry(mailbox_key, sender, words)
                 total += encoding.unpack(words, total.size)
 
     async def _finish_part(self, part: SumPart, total: Words) -> None:

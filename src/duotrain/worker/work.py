@@ -119,13 +119,14 @@ class Work:
         return pair[self.server_index] == self.worker_index
 
     def _assign_rows(self) -> None:
+        kept_silos = set(self.attempt.kept_silos)
         for silo_index in self.attempt.participants:
             pairs, row_count = self.topology.routes[silo_index], self.attempt.row_counts[silo_index]
             spans = split_evenly(row_count, len(pairs)) if pairs[1:] else [slice(0, row_count)]
             for route_index, span in enumerate(spans):
                 if span.stop > span.start:
                     self.row_workers.add(pairs[route_index][self.server_index])
-                    if self._is_member(pairs[route_index]):
+                    if self._is_member(pairs[route_index]) and silo_index not in kept_silos:
                         self.routes.append((silo_index, route_index, span.stop - span.start))
 
 

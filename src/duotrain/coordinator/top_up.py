@@ -1,0 +1,33 @@
+"""The orchestrator's choice of the silos whose terms a retry keeps; see protocol/top_ups.py."""
+
+from typing import NamedTuple
+
+from duotrain.coordinator.planner import Plan
+from duotrain.coordinator.record_stream import SiloLink
+from duotrain.protocol.messages import Attempt
+from duotrain.training.plan_history import has_witness_quorum, list_witnesses
+from duotrain.training.run_layout import RunLayout
+
+
+class TopUpBase(NamedTuple):
+    """A dropped attempt that the workers retain. seconds is the time until its last Done."""
+
+    attempt: Attempt
+    finished_links: set[SiloLink]
+    seconds: float
+
+    def choose_kept_silos(self, layout: RunLayout, plan: Plan) -> list[int]:
+        """Return no silo if most would have to compute again."""
+        participants = {link.silo_index for link in plan.links}
+        kept_silos = {
+            index
+            for link in self.finished_links.intersection(plan.links)
+            if plan.row_counts[index := link.silo_index] == self.attempt.row_counts[index]
+        }
+        for index in reversed(list_witnesses(layout)):
+            if has_witness_quorum(layout, participants - kept_silos):
+                break
+            kept_silos.discard(index)
+        is_useful = 2 * len(kept_silos) >= len(participants)
+        has_quorum = has_witness_quorum(layout, participants - kept_silos)
+        return sorted(kept_silos) if is_useful and has_quorum else []

@@ -1,0 +1,49 @@
+"""When a retry under `defer` may be a top-up, which keeps most silos' terms of the late attempt.
+
+Only the silos whose row counts change compute again, so a pause of one of many silos costs much
+less than a step. journal/top-ups.md has the privacy argument.
+"""
+
+from duotrain.protocol.messages import Attempt
+from duotrain.ring.types import WORD_BYTES
+from duotrain.training.model import SplitModel
+from duotrain.training.plan_history import MIN_TOP_UP_SILO_COUNT, has_witness_quorum
+from duotrain.training.row_memory import SLOW_CHUNK_ROW_COUNT
+from duotrain.training.run_layout import RunLayout
+
+MAX_ARCHIVE_BYTES = 2**27
+"""The terms that an average worker retains of one attempt."""
+
+
+def allows_top_ups(model: SplitModel, silo_count: int) -> bool:
+    if not model.finalizes_plans or silo_count < MIN_TOP_UP_SILO_COUNT:
+        return False
+    chunk_count = silo_count + model.job.training.batch_size // SLOW_CHUNK_ROW_COUNT
+    word_count = (chunk_count + silo_count) * model.server.layout.size
+    word_count += silo_count * model.silo_sum_size
+    return WORD_BYTES * word_count <= MAX_ARCHIVE_BYTES * model.worker_count
+
+
+def is_valid_top_up(model: SplitModel, layout: RunLayout, attempt: Attempt) -> bool:
+    """Check the fields that need no earlier attempt. Each worker checks `can_keep_terms`."""
+    kept_silos, participants = set(attempt.kept_silos), set(attempt.participants)
+    return (
+        attempt.kind == "step"
+        and allows_top_ups(model, len(layout.table_sizes))
+        and bool(attempt.base_id and kept_silos)
+        and attempt.kept_silos == sorted(kept_silos & participants)
+        and kept_silos.isdisjoint(attempt.dealers)
+        and has_witness_quorum(layout, participants - kept_silos)
+    )
+
+
+def can_keep_terms(attempt: Attempt, base: Attempt) -> bool:
+    """Return whether base has the terms of the kept silos' rows and weights in attempt."""
+
+    def describe_terms(item: Attempt) -> tuple[object, ...]:
+        position = item.kind, item.index, item.step, item.parent_attempts[-1:], item.debts
+        layout = item.worker_weights, item.worker_machines, item.sum_bit_count
+        return position, layout, [item.row_counts[index] for index in attempt.kept_silos]
+
+    is_complete_step = base.kind == "step" and not base.kept_silos
+    return is_complete_step and describe_terms(attempt) == describe_terms(base)
