@@ -30,7 +30,7 @@ TEXT_FILE = re.compile(
 )
 BINARY_FILE = re.compile(
     r"chain\.sqlite(-wal|-shm)?|(finished|deferred-plans|pending-nodes)\.v1|state\.lock"
-    r"|module-fingerprint|(term|standby)\.v1"
+    r"|module-fingerprint|(term|standby|final-plan)\.v1"
 )
 SILO_FILE = re.compile(
     r"(head|snapshot-[01]|table-digest|finished|deferred-plans)\.v1|state\.lock|cache"

@@ -138,7 +138,7 @@ def test_attempt_that_is_closed_only_at_a_silo_is_retried(tmp_path):
 
 
 @pytest.mark.parametrize("planted_bug", ["", "release_seeds_under_defer"])
-def test_no_silo_gets_a_seed_before_the_commit_under_defer(tmp_path, planted_bug):
+def test_no_silo_gets_a_seed_before_the_plan_is_final_under_defer(tmp_path, planted_bug):
     workspace = create_divided_workspace(tmp_path, "defer")
     with start_run(workspace, worker_count=2, planted_bug=planted_bug) as run:
         run.finish_and_verify(checks_history=False)

@@ -31,7 +31,8 @@ MESSAGE_FIELDS: dict[str, Callable[[Any], dict[str, Any]]] = {
     "ChainSynchronized": lambda message: {"hash": message.head_hash.hex()},
     "Release": lambda message: {"hash": compute_record_hash(message.record).hex()},
     "PayloadRequest": lambda message: {"index": message.index},
-    "ReleaseSeed": lambda message: {"step": message.step},
+    "ReleaseSeed": lambda message: {"step": message.step, "attempt": message.attempt_id.hex()},
+    "FinalizePlan": lambda message: {"attempt": message.attempt_id.hex()},
     "Done": lambda message: {"attempt": message.attempt_id.hex()},
 }
 

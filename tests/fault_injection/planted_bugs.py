@@ -19,14 +19,13 @@ from duotrain.net.connection import Connection
 from duotrain.net.rate_estimator import RateEstimator
 from duotrain.protocol import messages
 from duotrain.protocol.attempts import AttemptRules
-from duotrain.protocol.data_messages import ReleaseSeed
 from duotrain.silo import sum_window
 from duotrain.silo.attempt import SiloAttempt
 from duotrain.training import model
 from duotrain.training.silo_state import SiloState
 from duotrain.training.topology import MAX_WORKER_WEIGHT
 from duotrain.worker.links import WorkerLinks
-from duotrain.worker.sums import Sums
+from duotrain.worker.sums import FINAL_PLAN_KEY, Sums
 from fault_injection.hooks import wrap_function
 
 AFFECTED_STEP = 3
@@ -93,11 +92,8 @@ def skip_silo() -> None:
 def release_seeds_under_defer() -> None:
     @wrap_function(Sums, "_receive_seeds")
     async def receive_seeds(original, sums):
+        sums._work.mailbox.put(FINAL_PLAN_KEY, True)
         await original(sums)
-        work = sums._work
-        if work.attempt.kind == "step":
-            seed = work.assignment.release_seed
-            work.links.send_to_silos(ReleaseSeed(work.attempt.id, work.attempt.step, seed))
 
 
 def send_wrong_sum() -> None:

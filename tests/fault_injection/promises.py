@@ -86,10 +86,21 @@ def _check_order(events: Sequence[Event], chain: History) -> Iterator[str]:
 
 
 def _check_early_releases(events: Sequence[Event], job: Job) -> Iterator[str]:
-    """If a retry can have other rows, no seed of a sum leaves a server before its commit."""
+    """If a retry can have other rows, no seed of a sum leaves a server before its plan is final."""
+    final_attempts = set()  # With the server. The simulation checks that they are durable.
+    seeded_steps = defaultdict(set)  # By server.
     for event in events if job.training.straggler_policy != "wait" else ():
-        if event.get("type") == "ReleaseSeed" or event["event"] == "run_ahead":
-            yield f"{event['node']} used the seed of step {event['step']} before its commit"
+        server = _get_party_name(event)
+        match event:
+            case {"type": "FinalizePlan", "attempt": attempt}:
+                final_attempts.add((server, attempt))
+            case {"type": "ReleaseSeed", "attempt": attempt, "step": step}:
+                seeded_steps[server].add(step)
+                if (server, attempt) not in final_attempts:
+                    yield f"{event['node']} sent the seed of step {step} before its plan was final"
+            case {"event": "run_ahead", "step": step}:
+                if not all(step in seeded_steps[name] for name in SERVER_NAMES):
+                    yield f"{event['node']} used the sum of step {step} without both seeds"
 
 
 def _check_batches(events: Sequence[Event], chain: History, job: Job) -> Iterator[str]:

@@ -161,6 +161,7 @@ class World:
         monitor = SimpleNamespace(record_event=lambda event, **fields: None)
         model = SimpleNamespace(job=job, has_final_plans=remedy != "defer", has_server_layers=True)
         context = SimpleNamespace(model=model, silos=silos, ledger=self._ledger, monitor=monitor)
+        context.final_plan = SimpleNamespace(find_counts=lambda *arguments: None)
         self.policy = StragglerPolicy(context, self.is_server_down)
 
     def add_partition(self, partition):
@@ -206,12 +207,12 @@ class World:
                 await self._wait_for_worker()
                 plan = None
             start_time, is_retry = self.loop.time(), plan is None
-            plan = plan or self.policy.find_plan("step", position)
+            plan = plan or self._open_step(position)
             layout.check_counts(step, position.debts, plan.row_counts)
             debts = layout.get_next_debts(step, position.debts, plan.row_counts)
             next_position = ChainHead(step, "step", step, debts=debts)
             is_last = step == layout.job.training.steps
-            successor = None if is_last else self.policy.find_plan("step", next_position)
+            successor = None if is_last else self._open_step(next_position)
             self.on_attempt(step, plan)
             unfinished_links = set(plan.links)
             reason = await run_first(
@@ -234,6 +235,12 @@ class World:
             if step == self.validation_step:
                 await self._run_validation(position)
                 self._validating_links, plan = [], None
+
+    def _open_step(self, position):
+        if plan := self.policy.find_plan("step", position):
+            key = self._layout, position.step + 1, position.debts
+            assert self.policy.plans.admit_plan(*key, plan.row_counts)
+        return plan
 
     async def _wait_for_worker(self):
         """Probes that began in the failed attempt go on during the outage."""

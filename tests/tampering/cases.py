@@ -58,12 +58,12 @@ CONTROL_ROUTES = {
     Link(ORCHESTRATOR, HELPER): {
         **BETWEEN_COORDINATORS,
         **dict.fromkeys(["PeerHello", "Propose", "Begin", "ChainCommit", "Finish"], "new"),
-        **dict.fromkeys(["Close", "CopyHello", "ProbeLinks"]),
+        **dict.fromkeys(["Close", "CopyHello", "ProbeLinks", "FinalizePlan"]),
     },
     Link(HELPER, ORCHESTRATOR): {
         **BETWEEN_COORDINATORS,
         **dict.fromkeys(["KnownReplicas", "Accept", "ChainAcknowledgement", "LinkReport"], "new"),
-        **dict.fromkeys(["Failure", "WorkerWeights"]),
+        **dict.fromkeys(["Failure", "WorkerWeights", "FinalPlan"]),
     },
     Link(ORCHESTRATOR, SILO): {
         **COORDINATOR_TO_SILO,
@@ -329,7 +329,7 @@ def sample_cases(cases: Iterable[Case], fraction: float) -> list[Case]:
         key = case.link, case.has_wrong_sender() or case.message_name
         if case._replace(policy=policy).is_always_run():
             fixed_cases.append(case)
-        elif policy == "wait" or case.action == "inject" or case.message_name != "ReleaseSeed":
+        else:
             groups[key].append(case._replace(policy=policy))
     return fixed_cases + [
         case

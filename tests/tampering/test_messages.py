@@ -110,8 +110,7 @@ def test_honest_servers_send_only_messages_that_have_cases(get_runner, policy):
     }
     assert routes - initial_states.keys() == set()
     missing_routes = {route for route, state in initial_states.items() if state} - routes
-    unsent_names = {"ReleaseSeed"} if policy == "defer" else set()
-    assert {name for _, name in missing_routes} - {"TaskBatch"} == unsent_names
+    assert {name for _, name in missing_routes} <= {"TaskBatch"}
 
 
 @pytest.mark.parametrize(

@@ -120,7 +120,7 @@ class FailCheckAfterSum(FailCheck):
 
 
 @pytest.mark.parametrize("policy", ["wait", "defer"])
-def test_bank_unmasks_at_most_two_uncommitted_steps_and_none_under_defer(
+def test_bank_unmasks_at_most_two_uncommitted_steps_and_one_under_defer(
     get_runner, tmp_path, policy
 ):
     runner = get_runner(SMALL, policy)
@@ -136,8 +136,8 @@ def test_bank_unmasks_at_most_two_uncommitted_steps_and_none_under_defer(
 
     assert 2 in find_uncommitted_steps("ReleasedPart") <= {last_step + 1, last_step + 2}
     assert not find_uncommitted_steps("Release")
-    seed_events = cluster.control.find_events(event="receive", name="ReleaseSeed")
-    assert bool(seed_events) == (policy == "wait")
+    if policy == "defer":
+        assert find_uncommitted_steps("ReleaseSeed") <= {last_step + 1}
 
 
 class RecordKeysAndWeights(Interceptor):
