@@ -106,6 +106,16 @@ class FaultInjector:
     def interrupt_now(self):
         self.interrupt(self._choose_node(), "a random time")
 
+    def pause_small_silo(self):
+        """With TOP_UP_FIELDS this causes a top-up, which a second fault then often interrupts."""
+        silos, counters = self.world.silos, self.world.counters
+        if (silo := self.random.choice(silos[len(silos) // 2 :])).is_running:
+            silo.process.pause(2.0)
+        if self.random.random() < 0.5:
+            node, count = self._choose_node(), counters["top-up"]
+            self._set_interruption(node, "", 0.3)
+            self._triggers[node].is_armed = lambda: counters["top-up"] > count
+
     def interrupt_at_point(self):
         self._set_interruption(self._choose_node(), "", TRIGGER_PROBABILITY)
 

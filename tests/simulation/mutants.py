@@ -1,11 +1,13 @@
 """Deliberate bugs, each a replacement of source text in functions of the production code."""
 
+import functools
 import types
 from collections.abc import Callable, Mapping
 from typing import NamedTuple
 
 from mutation import Edit, apply_edits
 from seed_mutants import SEED_MUTANTS
+from simulation import deferral_schedules
 from simulation import mutant_schedules as schedules
 
 
@@ -368,6 +370,39 @@ MUTANTS = {
             "fault_names": ["restore_both_servers_twice", *["damage_worker_disk"] * 2],
             "mode": "plaintext",
         },
+    ),
+    "send_seeds_before_the_plan_is_final": Mutant(
+        "two different sums",
+        [Edit("worker.sums:Sums._receive_seeds", "await work.mailbox.get(FINAL_PLAN_KEY)", "True")],
+        run_script=deferral_schedules.withhold_done,
+    ),
+    "lose_the_final_plan_at_a_restart": Mutant(
+        "two different sums",
+        [Edit("coordinator.final_plan:FinalPlanStore._write_plan", "content, 0)", "content, 999)")],
+        run_script=deferral_schedules.lose_final_attempt,
+    ),
+    "accept_another_plan_than_the_final_one": Mutant(
+        "two different sums",
+        [Edit("coordinator.helper:Helper._admit_plan", 'attempt.kind == "step"', "False")],
+        run_script=functools.partial(deferral_schedules.lose_final_attempt, ["orchestrator"]),
+    ),
+    "propose_another_plan_than_the_final_one": Mutant(
+        "two different sums",
+        [Edit("coordinator.planner:StragglerPolicy._plan_step", "final_counts is not None", "0")],
+        run_script=functools.partial(deferral_schedules.lose_final_attempt, ["helper"]),
+    ),
+    "keep_the_term_of_another_row_count": Mutant(
+        "differs from the reference's",
+        [
+            Edit("coordinator.top_up:TopUpBase.choose_kept_silos", "] == self.", "] >= self."),
+            Edit("worker.process:Worker._start_attempt", "can_keep_terms(spec, base.spec)", "True"),
+        ],
+        run_script=deferral_schedules.top_up_after_pauses,
+    ),
+    "omit_the_kept_server_gradients": Mutant(
+        "differs from the reference's",
+        [Edit("worker.sums:Sums._keep_term", "[value]", "[value * (key is not Sum.SERVER)]")],
+        run_script=deferral_schedules.top_up_after_pauses,
     ),
     "skip_storage_key_check": Mutant(
         "wrong storage key",

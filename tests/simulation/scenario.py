@@ -20,6 +20,15 @@ from duotrain.config.job_file import parse_job
 TABLE_SIZES = (60, 30, 15)
 SPARSE_TABLE_SIZES = [(60, 30, 4), (14, 6, 3)]
 """The small banks are absent from most batches, and often from the validations."""
+MANY_TABLE_SIZES = (50, 40, 30, 30, 20, 14, 14, 12, 12, 10, 10, 10, 8, 8)
+TOP_UP_FIELDS = {
+    "mode": "secure",
+    "straggler_policy": "defer",
+    "table_sizes": MANY_TABLE_SIZES,
+    "replica_counts": (1,) * len(MANY_TABLE_SIZES),
+    "batch_size": 40,
+}
+"""With these, the rows of a late small bank go to so few others that the retry is a top-up."""
 SILO_NAMES = tuple(f"bank-{index:03}" for index in range(len(TABLE_SIZES)))
 SERVER_NAMES = ("orchestrator", "helper")
 BATCH_SIZE = 8
@@ -70,6 +79,10 @@ class Scenario:
     has_early_stopping: bool = False
     standby_names: tuple[str, ...] = ()
     """The servers that have a standby coordinator."""
+
+    @property
+    def silo_names(self):
+        return tuple(f"bank-{index:03}" for index in range(len(self.table_sizes)))
 
     @property
     def last_step(self):
@@ -161,7 +174,7 @@ class Scenario:
             standby = Address(f"{name}-standby.invalid", 1) if name in self.standby_names else None
             return Server(name, address, tuple(workers), create_certificates(name), standby=standby)
 
-        silos = tuple(Silo(name, create_certificates(name)) for name in SILO_NAMES)
+        silos = tuple(Silo(name, create_certificates(name)) for name in self.silo_names)
         return Consortium(*map(create_server, SERVER_NAMES), silos)
 
 
@@ -175,6 +188,6 @@ def get_root_directory() -> Path:
     parent = "/dev/shm" if os.access("/dev/shm", os.W_OK) else None
     directory = Path(tempfile.mkdtemp(prefix="duotrain-simulation-", dir=parent)).resolve()
     atexit.register(shutil.rmtree, directory, ignore_errors=True)
-    for sizes in (TABLE_SIZES, *SPARSE_TABLE_SIZES):
+    for sizes in (TABLE_SIZES, MANY_TABLE_SIZES, *SPARSE_TABLE_SIZES):
         write_silos(get_data_directory(sizes, directory), create_table(sum(sizes)), sizes)
     return directory

@@ -27,7 +27,7 @@ from simulation.disk_image import DiskImage
 from simulation.network import Network, SimulatedEndpoint
 from simulation.outputs import OutputChecker
 from simulation.process import Process, Scheduler
-from simulation.scenario import SERVER_NAMES, SILO_NAMES, Scenario, get_data_directory
+from simulation.scenario import SERVER_NAMES, Scenario, get_data_directory
 
 RUN_ID = "simulation"
 
@@ -94,7 +94,7 @@ class World:
         self.data_directory = get_data_directory(scenario.table_sizes)
         self.job, self.consortium = scenario.create_job(), scenario.create_consortium()
         self.approved_table = RunTable(RUN_ID)
-        self.run_tables = dict.fromkeys((*SERVER_NAMES, *SILO_NAMES), self.approved_table)
+        self.run_tables = dict.fromkeys((*SERVER_NAMES, *scenario.silo_names), self.approved_table)
         self.scheduler = Scheduler()
         self.counters, self.trace = Counter(), [str(scenario)]
         self.checker = Checker(self.job, self.record_event)
@@ -113,7 +113,7 @@ class World:
         ]
         self.silos = [
             Node(f"{name}.{index}", name, replica_index=index)
-            for name, count in zip(SILO_NAMES, scenario.replica_counts, strict=True)
+            for name, count in zip(scenario.silo_names, scenario.replica_counts, strict=True)
             for index in range(count)
         ]
         self._is_verbose = is_verbose
@@ -256,6 +256,8 @@ class World:
             fields = re.sub(r"b(['\"])(?:\\.|.)*?\1", _abbreviate_bytes, repr(message))
             self.trace.append(f"{self.scheduler.now:9.5f}     {route}: {fields} +{len(payload)} B")
         self.checker.observe_message(sender, receiver, message, payload)
+        if isinstance(message, messages.Propose) and message.attempt.kept_silos:
+            self.record_event("top-up", f"{message.attempt.step} {message.attempt.kept_silos}")
         sender.node.has_acknowledged_end |= isinstance(message, messages.Finished)
         if isinstance(message, messages.Applied) and receiver.node.server_index == 0:
             self.outputs.observe_position(sender, message.index)

@@ -42,7 +42,9 @@ class Sums:
         self._missing_counts = self._term_counts.copy()
         is_base = work.attempt.kind == "step" and base is None
         is_base &= allows_top_ups(work.model, len(work.assignment.table_sizes))
-        self._archive = TermArchive() if is_base else None
+        self._archive: TermArchive | None = TermArchive() if is_base else None
+        archive = base._archive if base else self._archive
+        self._get_pad = archive.get_pad if archive else draw_term_pad
         self._task_totals: dict[Sum, Words] = {}
         self._has_task_terms: dict[Sum, asyncio.Event] = defaultdict(asyncio.Event)
         self._seeds: dict[int, Seed] = {}
@@ -219,7 +221,7 @@ class Sums:
             await self._has_seeds.wait()
             await self._wait_for_own_iteration(part)
             for silo_index in silo_indexes:
-                total += draw_term_pad(self._seeds[silo_index], part)
+                total += self._get_pad(self._seeds[silo_index], part)
         if has_tasks:
             await self._has_task_terms[part.name].wait()
             total += work.model.take_part(part, self._task_totals[part.name])

@@ -3,6 +3,11 @@
 from collections.abc import Callable, Hashable
 from typing import Any
 
+from duotrain.protocol.sharing import draw_term_pad
+from duotrain.ring.prg import Seed
+from duotrain.ring.types import Words
+from duotrain.training.model import Sum, SumPart
+
 Subscriber = Callable[[Hashable, int, Any], None]
 """Takes a key, a silo index and a value."""
 
@@ -13,6 +18,13 @@ class TermArchive:
     def __init__(self) -> None:
         self._entries: list[tuple[Hashable, int, Any]] = []
         self._subscriber: Subscriber | None = None
+        self._pads: dict[tuple[bytes, Sum, int], Words] = {}
+
+    def get_pad(self, seed: Seed, part: SumPart) -> Words:
+        """Return `draw_term_pad`, which runs once per seed and part. Do not modify the result."""
+        if (key := (seed.key, part.name, part.part_index)) not in self._pads:
+            self._pads[key] = draw_term_pad(seed, part)
+        return self._pads[key]
 
     def add_entry(self, key: Hashable, silo_index: int, value: Any) -> None:
         """The caller must not modify value afterwards."""

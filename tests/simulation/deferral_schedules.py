@@ -1,0 +1,64 @@
+"""Scripted schedules for the final plans and the top-ups of `defer`."""
+
+from simulation.disk_image import DiskImage
+from simulation.scenario import SERVER_NAMES, TOP_UP_FIELDS
+from simulation.scripted import start_run
+from simulation.seams import EARLY_SUM_EVENT
+
+PAUSE_SECONDS = 2.0
+
+
+def pause_at_point(run, node_name, point):
+    """Run until the node has paused there."""
+    node = run.nodes[node_name]
+
+    def pause_node(process, name):
+        if (process.node, name) == (node, point):
+            run.world.on_point = lambda process, name: None
+            process.pause(PAUSE_SECONDS)
+
+    run.world.on_point = pause_node
+    run.wait_until(lambda: run.world.on_point is not pause_node)
+
+
+def withhold_done():
+    """The attempt has its whole sum, and the retry has other rows."""
+    with start_run(straggler_policy="defer", step_count=60) as run:
+        run.advance_by(4)
+        link = run.nodes["bank-001.0"], run.nodes["orchestrator"]
+        run.world.network.blocked_until[link] = run.world.scheduler.now + PAUSE_SECONDS
+        run.check_end()
+        assert run.world.counters["rows deferred"]
+
+
+def _count_sums(run):
+    return run.world.counters[EARLY_SUM_EVENT]
+
+
+def lose_final_attempt(emptied_names=()):
+    """Both servers lose power after a silo has unmasked a sum, and then a participant is late."""
+    with start_run(straggler_policy="defer", step_count=60) as run:
+        run.advance_by(4)
+        sum_count = _count_sums(run)
+        run.wait_until(lambda: _count_sums(run) > sum_count)
+        for name in SERVER_NAMES:
+            run.world.crash_node(run.nodes[name], is_power_loss=True)
+            run.cut_link(f"{name}/worker-0", "bank-000.0", is_reset=True)
+        for name in emptied_names:
+            run.nodes[name].image = DiskImage()
+        run.run_for(30)
+        run.world.network.blocked_until.clear()
+        run.check_end()
+
+
+def top_up_after_pauses(**scenario_fields):
+    """Small banks pause before, during and after their work on a step."""
+    points = ["receive Announce", "receive TaskWords", "send Material", "send Contribution"]
+    with start_run(**TOP_UP_FIELDS | {"step_count": 30} | scenario_fields) as run:
+        run.advance_by(3)
+        for index, point in enumerate(points):
+            pause_at_point(run, f"bank-{13 - index:03}.0", point)
+            run.advance_by(3, timeout_seconds=PAUSE_SECONDS / 2)
+        run.check_end()
+        assert run.world.counters["top-up"] >= len(points) - 1
+        assert all("late: " in line for line in run.list_aborts())
