@@ -184,6 +184,21 @@ def test_replica_takes_over_a_validation_and_a_checkpoint(tmp_path):
         finish_and_verify(run)
 
 
+def test_pause_of_a_small_bank_is_topped_up_by_few_others(tmp_path):
+    row_counts = (900, 500, 400, 300, 300, *[100] * 9)
+    training = {"batch_size": 100, "steps": 60, "straggler_policy": "defer"}
+    with create_run(create_workspace(tmp_path, row_counts, {"training": training})) as run:
+        run.control.straggler_flag_path.touch()
+        run.start_nodes(*run.nodes)
+        run.advance_to(8)
+        for name in "bank-013", "bank-012", "bank-011":  # A busy machine can force a full retry.
+            if not run.control.find_events(event="top_up"):
+                with pause_processes(list_processes(run, name)):
+                    advance_by(run, 3)
+        finish_and_verify(run)
+    assert len(run.control.find_events(event="top_up")[0]["kept_silos"]) >= 6
+
+
 def test_absent_silo_is_deferred_and_every_command_replays_the_run(tmp_path):
     with start_run(tmp_path, "defer", 60) as run:
         with run.take_offline(LARGEST):

@@ -137,6 +137,14 @@ class Hooks:
 
     def _hook_worker(self) -> None:
         from duotrain.worker.row_tasks import RowTasks
+        from duotrain.worker.sums import Sums
+
+        @wrap_function(Sums, "run")
+        def run_sums(original, sums):
+            if (attempt := sums._work.attempt).kept_silos:
+                ids = {"attempt": attempt.id.hex(), "base": attempt.base_id.hex()}
+                self._record_event("top_up", kept_silos=attempt.kept_silos, **ids)
+            return original(sums)
 
         @wrap_function(RowTasks, "_run_route")
         def run_route(original, tasks, silo_index, route_index, row_count):

@@ -109,9 +109,19 @@ def _check_batches(events: Sequence[Event], chain: History, job: Job) -> Iterato
     computing_servers = SERVER_NAMES[: 1 if job.mode == "plaintext" else 2]
     finished_silos = defaultdict(set)  # By attempt.
     assigned_row_counts = defaultdict(Counter)  # By server and attempt.
+    top_ups = {event["attempt"]: event for event in events if event["event"] == "top_up"}
+
+    def add_kept_terms(attempt, base, kept_silos, **_):
+        kept_names = {chain.roster[index].name for index in kept_silos}
+        finished_silos[attempt] |= finished_silos[base] & kept_names
+        for server in computing_servers:
+            counts = assigned_row_counts[server, base]
+            assigned_row_counts[server, attempt].update({i: counts[i] for i in kept_silos})
 
     def check_record(record) -> Iterator[str]:
         attempt = record.attempt.hex()
+        if attempt in top_ups:
+            add_kept_terms(**top_ups[attempt])
         row_counts = {index: count for index, count in enumerate(record.row_counts) if count}
         if sum(row_counts.values()) != job.training.batch_size:
             yield f"step {record.step} has the row counts {record.row_counts}"

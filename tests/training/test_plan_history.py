@@ -64,6 +64,28 @@ def test_deferral_waits_while_the_silos_without_a_report_could_fill_a_batch():
     assert admit_plan(history, 0, reports=create_reports([], range(1, 14)))
 
 
+def test_deferral_waits_while_the_silos_without_a_report_could_have_run_a_top_up():
+    layout = RunLayout(JOB, [1000] * 40, 1)
+    counts = PlanHistory().choose_plan(layout, 1, [], {39})
+    for absent_count, expected in (2, True), (3, False):
+        reports = [(index, []) for index in range(absent_count, 40)]
+        assert PlanHistory().admit_plan(layout, 1, [], counts, reports) == expected
+
+
+def test_second_pause_of_a_bank_with_one_row_also_defers_a_small_healthy_bank():
+    """Otherwise the two plans would differ only in that bank and in the one that replaces it."""
+    layout, history = RunLayout(JOB, divide_rows(1000, 250_000).tolist(), 1), PlanHistory()
+    first_counts = history.choose_plan(layout, 1, [], {20})
+    assert history.admit_plan(layout, 1, [], first_counts)
+    late_silos = {20, first_counts.index(1)}
+    unpadded_counts = plan_step(layout.stream, 1, layout.expand_debts([]), late_silos).tolist()
+    assert not history.is_admissible(layout, 1, [], unpadded_counts)
+    counts = history.choose_plan(layout, 1, [], late_silos)
+    assert not any(counts[index] for index in late_silos)
+    assert sum(old > new == 0 for old, new in zip(first_counts, counts, strict=True)) == 2
+    assert history.admit_plan(layout, 1, [], counts)
+
+
 def test_plans_that_exchange_two_similar_banks_are_refused():
     """Either bank would subtract its own term from the difference and have the other's."""
     layout, history = RunLayout(JOB, [4096 // 8] * 8, 1), PlanHistory()

@@ -12,16 +12,21 @@ from duotrain.training.row_memory import SLOW_CHUNK_ROW_COUNT
 from duotrain.training.run_layout import RunLayout
 
 MAX_ARCHIVE_BYTES = 2**27
-"""The terms that an average worker retains of one attempt."""
 
 
 def allows_top_ups(model: SplitModel, silo_count: int) -> bool:
+    return estimate_archive_bytes(model, silo_count) > 0
+
+
+def estimate_archive_bytes(model: SplitModel, silo_count: int) -> int:
+    """Return what an average worker retains of one step, or 0 if the job has no top-ups."""
     if not model.finalizes_plans or silo_count < MIN_TOP_UP_SILO_COUNT:
-        return False
+        return 0
     chunk_count = silo_count + model.job.training.batch_size // SLOW_CHUNK_ROW_COUNT
     word_count = (chunk_count + silo_count) * model.server.layout.size
     word_count += silo_count * model.silo_sum_size
-    return WORD_BYTES * word_count <= MAX_ARCHIVE_BYTES * model.worker_count
+    size_bytes = WORD_BYTES * word_count // max(1, model.worker_count)
+    return size_bytes if size_bytes <= MAX_ARCHIVE_BYTES else 0
 
 
 def is_valid_top_up(model: SplitModel, layout: RunLayout, attempt: Attempt) -> bool:
@@ -46,4 +51,13 @@ def can_keep_terms(attempt: Attempt, base: Attempt) -> bool:
         return position, layout, [item.row_counts[index] for index in attempt.kept_silos]
 
     is_complete_step = base.kind == "step" and not base.kept_silos
-    return is_complete_step and describe_terms(attempt) == describe_terms(base)
+    return (
+        is_complete_step
+        and describe_terms(attempt) == describe_terms(base)
+        and keeps_range_shares(base, len(attempt.participants))
+    )
+
+
+def keeps_range_shares(base: Attempt, participant_count: int) -> bool:
+    """With more participants, a kept term could exceed its share of a narrow sum's range."""
+    return not base.sum_bit_count or participant_count <= len(base.participants)

@@ -10,6 +10,7 @@ from duotrain.config.job import get_output_width
 from duotrain.errors import ConfigError
 from duotrain.nn.module_fingerprint import list_factories
 from duotrain.protocol.streaming import MAX_BUFFER_BYTES, MAX_OPEN_ATTEMPT_COUNT
+from duotrain.protocol.top_ups import estimate_archive_bytes
 from duotrain.resources import read_memory_limits
 from duotrain.ring.types import WORD_BYTES
 from duotrain.training.model import SplitModel
@@ -54,6 +55,7 @@ def estimate_process_bytes(model: SplitModel, role: str, silo_count: int = 1) ->
         byte_count = 6 * WORD_BYTES * model.server.layout.size + _estimate_shard_bytes(model)
         byte_count += (2 * record_bytes + silo_bytes) // model.owner_count
         byte_count += _estimate_worker_row_bytes(model, silo_count) + _estimate_queued_bytes(model)
+        byte_count += 2 * estimate_archive_bytes(model, silo_count)
     else:
         buffer_bytes = min(5 * record_bytes + 2**25, 2**27)
         byte_count = 5 * record_bytes // 2 + 2 * silo_bytes + buffer_bytes

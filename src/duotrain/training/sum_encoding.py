@@ -64,7 +64,7 @@ class SumEncoding(NamedTuple):
         and half in proportion to row_counts.
         """
         half_range: int = 2 ** (self.ring.bit_count - 2) - 1
-        limit = half_range // len(row_counts)  # A top-up can add participants.
+        limit = half_range // sum(map(bool, row_counts))
         limit += half_range * row_counts[silo_index] // sum(row_counts)
         words = term[: self.narrow_count]
         return -limit <= int(words.min(initial=0)) and int(words.max(initial=0)) <= limit
