@@ -25,7 +25,7 @@ from duotrain.training import model
 from duotrain.training.silo_state import SiloState
 from duotrain.training.topology import MAX_WORKER_WEIGHT
 from duotrain.worker.links import WorkerLinks
-from duotrain.worker.sums import FINAL_PLAN_KEY, Sums
+from duotrain.worker.sums import Sums
 from fault_injection.hooks import wrap_function
 
 AFFECTED_STEP = 3
@@ -92,7 +92,7 @@ def skip_silo() -> None:
 def release_seeds_under_defer() -> None:
     @wrap_function(Sums, "_receive_seeds")
     async def receive_seeds(original, sums):
-        sums._work.mailbox.put(FINAL_PLAN_KEY, True)
+        sums._work.mailbox.put(messages.FinalizePlan, True)
         await original(sums)
 
 

@@ -8,6 +8,7 @@ import msgspec
 
 from duotrain.commit.record import EMPTY_CHAIN_HASH, Record, compute_record_hash
 from duotrain.model_file import MODEL_FILE_NAME
+from duotrain.protocol.data_messages import ReleasedPart
 from duotrain.reference import run_reference
 from key_use import KeyLog
 from simulation.disk_image import CORRUPT_CONTENT
@@ -111,6 +112,9 @@ class Checker:
                 if isinstance(value, Record):
                     self._observe_report(value, compute_record_hash(value))
             return
+        if isinstance(message, ReleasedPart) and self._job.training.straggler_policy == "defer":
+            is_due = message.step <= self._highest_reported_step + 1
+            self.require(is_due, f"step {message.step} has a sum before its parent has committed")
         self.keys.add_received_values(receiver.node.party_name, msgspec.structs.astuple(message))
         if sender.node.party_name != receiver.node.party_name and not self._is_masked(payload):
             self.require(

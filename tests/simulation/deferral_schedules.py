@@ -31,6 +31,16 @@ def withhold_done():
         assert run.world.counters["rows deferred"]
 
 
+def delay_commit():
+    """The silos and the workers run the next step meanwhile."""
+    with start_run(straggler_policy="defer", step_count=8) as run:
+        run.advance_by(3)
+        sum_count = _count_sums(run)
+        run.wait_until(lambda: _count_sums(run) > sum_count)
+        run.nodes["helper"].process.pause(PAUSE_SECONDS / 4)
+        run.check_end()
+
+
 def _count_sums(run):
     return run.world.counters[EARLY_SUM_EVENT]
 

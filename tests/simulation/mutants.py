@@ -373,8 +373,13 @@ MUTANTS = {
     ),
     "send_seeds_before_the_plan_is_final": Mutant(
         "two different sums",
-        [Edit("worker.sums:Sums._receive_seeds", "await work.mailbox.get(FINAL_PLAN_KEY)", "True")],
+        [Edit("worker.sums:Sums._receive_seeds", "await work.mailbox.get(FinalizePlan)", "True")],
         run_script=deferral_schedules.withhold_done,
+    ),
+    "finish_a_sum_before_the_parent_commits": Mutant(
+        "before its parent",
+        [Edit("worker.sums:Sums._sum_part", "await self._may_finish.wait()", "pass")],
+        run_script=deferral_schedules.delay_commit,
     ),
     "lose_the_final_plan_at_a_restart": Mutant(
         "two different sums",

@@ -160,6 +160,8 @@ class CoordinatorAttempt:
         self.parent_commit_time = time.monotonic()
         self._has_committed_parent.set()
         attempt, context = self.attempt, self._context
+        if attempt.kind == "step" and context.model.finalizes_plans:
+            context.workers.broadcast(data_messages.ParentCommitted(attempt.id))
         await self._task
         seed_hashes = [peer_seed_hash]
         seed_hashes.insert(context.server_index, self.seed_hash)

@@ -65,9 +65,7 @@ class Helper:
         self._approval_request = ""
         self._cause: messages.WaitCause = ""
         self._plans = PlanHistory(options.state_directory)
-        step_count, head = 1 + context.model.finalizes_plans, context.ledger.head
-        self._resumed_steps = range(head.step + 1, head.step + 1 + step_count) if head else ()
-        """The steps that can have a sum of an earlier session. Silos run at most one step ahead."""
+        self._resumed_step = context.ledger.head.step + 1 if context.ledger.head else None
         self._peer_link = peer_link
         self._context = context
         self._inbox = inbox
@@ -320,12 +318,13 @@ class Helper:
             context.changes.notify()
 
     def _may_lack_plans(self, step: int) -> bool:
-        """After a rewind, the silos also have plans of a later step than `_resumed_steps`."""
+        """After a rewind, the silos also have plans of a later step than the session's first."""
         reports = self._list_plan_reports() if self._context.ledger.run.rewind_count else []
         reported_steps = {entry.step for _, report in reports for entry in report or ()}
-        return step in self._resumed_steps or step in reported_steps
+        return step == self._resumed_step or step in reported_steps
 
     def _list_plan_reports(self) -> list[tuple[int, PlanReport]]:
+        """Only a session's first step can have an earlier sum: sums follow the parent's commit."""
         silos = self._context.silos
         hellos = [*silos.hellos.items(), *((x.silo_index, x.hello) for x in silos.iterate_links())]
         return [(silo_index, hello.deferred_plans) for silo_index, hello in hellos]

@@ -56,6 +56,12 @@ class Assignment(BaseMessage, frozen=True):
     cached_owner_workers: tuple[Index, ...] = ()
 
 
+class ParentCommitted(BaseMessage, frozen=True):
+    """Coordinator to worker, if the job `finalizes_plans`: the step's sums may be finished."""
+
+    attempt_id: bytes
+
+
 class StoredShare(BaseMessage, frozen=True):
     """To a shard's owner: from the coordinator if the attempt has no cache_id, or from the sibling
     that owned the shard before. Payload: a share of the newest step's value."""
@@ -209,6 +215,6 @@ class ReleaseSeed(BaseMessage, frozen=True):
 DataMessage = (
     Assignment | StoredShare | ResultShare | SeedsReceived | PartialSum | Weights | ClipFactor
     | TaskSeed | Material | TaskWords | TaskBatch | TermSeed | Contribution
-    | MaskedShare | ReleasedPart | SumLimit | ReleaseSeed
+    | MaskedShare | ReleasedPart | SumLimit | ReleaseSeed | ParentCommitted
 )  # fmt: skip
 Message = ControlMessage | CompactPlan | DataMessage | StandbyMessage

@@ -38,6 +38,6 @@ class AttemptQueue:
 def get_max_running_count(model: SplitModel) -> int:
     """Under `defer`, a step has a sum only after its parent's commit, as plan_history.py assumes.
 
-    Unless the job is streamed, the silos enforce that by sending no rows earlier.
+    Unless the job is streamed, sums.py waits for that commit, or the silos send no rows earlier.
     """
     return 1 if model.is_streamed and not model.has_final_plans else MAX_RUNNING_STEP_COUNT

@@ -40,7 +40,6 @@ from duotrain.worker.links import WorkerLinks, hold_sums
 from duotrain.worker.peer_outbox import is_valid_batch, split_batch
 from duotrain.worker.round_trips import RoundTripMeter
 from duotrain.worker.state_cache import ShardValues, StateCache
-from duotrain.worker.sums import FINAL_PLAN_KEY
 from duotrain.worker.upload_progress import report_upload_progress
 from duotrain.worker.work import Work, WorkerContext
 
@@ -283,8 +282,8 @@ class Worker:
             case messages.Close(attempt_id):
                 self._close_attempt(attempt_id)
                 self._start_queued_attempts()
-            case messages.FinalizePlan(attempt_id):
-                self._mailboxes.put(attempt_id, FINAL_PLAN_KEY, True)
+            case messages.FinalizePlan(attempt_id) | data_messages.ParentCommitted(attempt_id):
+                self._mailboxes.put(attempt_id, type(message), True)
             case messages.ProbeLinks():
                 self._prober.probe_links()
             case messages.Progress(committed_step, head_index):

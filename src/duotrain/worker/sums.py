@@ -11,19 +11,19 @@ import numpy as np
 from duotrain.concurrency import run_all
 from duotrain.net.connection import Connection
 from duotrain.protocol import data_messages
+from duotrain.protocol.messages import FinalizePlan
 from duotrain.protocol.sharing import derive_payload_seed, draw_term_pad
 from duotrain.protocol.top_ups import allows_top_ups
 from duotrain.ring.prg import Seed, Stream
 from duotrain.ring.types import Words
 from duotrain.ring.wire import check_payload_size
-from duotrain.training.model import Sum, SumPart
+from duotrain.training.model import SILO_TERM_SUMS, Sum, SumPart
 from duotrain.training.sum_encoding import SumEncoding, get_term_encoding
 from duotrain.worker.links import send_to_silo
 from duotrain.worker.state_cache import ShardValues
 from duotrain.worker.term_archive import TermArchive
 from duotrain.worker.work import Work
 
-FINAL_PLAN_KEY = "is plan final"
 MAX_PARTS_PER_ITERATION = 64
 """A sum with more parts, such as a checkpoint of sparse tables, handles one per iteration."""
 
@@ -49,6 +49,7 @@ class Sums:
         self._has_task_terms: dict[Sum, asyncio.Event] = defaultdict(asyncio.Event)
         self._seeds: dict[int, Seed] = {}
         self._has_seeds = asyncio.Event()
+        self._may_finish = asyncio.Event()
         self._iteration_lock = asyncio.Lock()
         self._masks: dict[int, Words] = {}
         self._last_silos: dict[int, Connection] = {}
@@ -72,7 +73,13 @@ class Sums:
             for part in work.model.list_parts(work.attempt.kind, name)
             if self._term_counts[name] or part.owner_index in work.collected_owners
         ]
-        await run_all([self._receive_seeds(), *map(self._sum_part, parts)])
+        await run_all([self._wait_for_parent(), self._receive_seeds(), *map(self._sum_part, parts)])
+
+    async def _wait_for_parent(self) -> None:
+        """Under `defer`, a step has a sum only after its parent's commit, as the helper assumes."""
+        if self._work.attempt.kind == "step" and self._work.model.finalizes_plans:
+            await self._work.mailbox.get(data_messages.ParentCommitted)
+        self._may_finish.set()
 
     def _count_kept_terms(self) -> Counter[Sum]:
         if self._base is None:
@@ -195,7 +202,7 @@ class Sums:
         has_silo_gradient = attempt.kind == "step" and Sum.SILO in self._sizes
         is_sum_final = self._has_sub_bins or (has_silo_gradient and work.model.has_final_plans)
         if is_first_collector and has_silo_gradient and work.model.finalizes_plans:
-            is_sum_final = await work.mailbox.get(FINAL_PLAN_KEY)
+            is_sum_final = await work.mailbox.get(FinalizePlan)
         if is_first_collector and is_sum_final:
             seed = work.assignment.release_seed
             message = data_messages.ReleaseSeed(attempt.id, attempt.step, seed, self._has_sub_bins)
@@ -234,6 +241,8 @@ class Sums:
         await self._add_messages("partial sum", part, siblings, total)
         if part.name is Sum.SILO:
             await self._wait_for_own_iteration(part)
+        if part.name in SILO_TERM_SUMS:
+            await self._may_finish.wait()
         # Carries above the ring would depend on the workers' subtotals.
         await self._finish_part(part, ring.extend_sign(total))
 
