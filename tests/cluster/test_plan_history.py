@@ -6,6 +6,7 @@ import pytest
 
 from cluster_harness import create_workspace
 from duotrain.commit.record import SERVER_NAMES
+from duotrain.coordinator.final_plan import FINAL_PLAN_FILE_NAME
 from duotrain.training.plan_history import PLAN_REFUSAL, PLANS_FILE_NAME, PlanHistory
 from duotrain.training.run_layout import RunLayout
 from fault_injection.runner import start_run
@@ -70,6 +71,8 @@ def test_helper_with_a_lost_history_refuses_a_third_plan(tmp_path, disk_state):
                 replace_plans(run, "bank-001", debts, {2, 4})
                 replace_plans(run, "bank-002", debts, {1, 4})
                 (directory / PLANS_FILE_NAME).unlink()
+                for name in SERVER_NAMES:  # In the substituted history, no attempt has completed.
+                    (run.get_state_directory(name) / FINAL_PLAN_FILE_NAME).unlink(missing_ok=True)
                 if disk_state == "empty":
                     shutil.rmtree(directory)
                 elif disk_state == "corrupt":

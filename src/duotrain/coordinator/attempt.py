@@ -105,7 +105,9 @@ class CoordinatorAttempt:
         self._is_plaintext = context.model.job.mode == "plaintext"
         self._is_computing = context.server_index in get_computing_servers(context.model.job)
         self._digests: dict[PayloadName, bytes] = {}
-        self.has_released_parts = asyncio.Event()
+        self.has_results = asyncio.Event()
+        """Set once the workers have finished a step, which then needs no particular silo."""
+        self._missing_results = {"state", "gradient", "released"}
         self._has_record = False
         self._abandoned = threading.Event()
         self._has_committed_parent = asyncio.Event()
@@ -135,6 +137,7 @@ class CoordinatorAttempt:
                 parts.append(self._send_stored_shares)
             if attempt.kind in ("step", "validation") and model.shards:
                 parts.append(self._wait_for_checks)
+                self._missing_results.add("verdict")
         if attempt.kind in ("setup", "step"):
             parts.append(partial(self._store_shares, "state", "state", model.server_state_shape[0]))
         if attempt.kind == "step":
@@ -246,6 +249,7 @@ class CoordinatorAttempt:
         """Return once the range checks have passed, and so never if one has failed."""
         context, attempt, has_passed = self._context, self.attempt, asyncio.Event()
         _, share = await self._mailbox.get("verdict")
+        self._record_result("verdict")
         await self._wait_if_queued()
         if not self._is_plaintext:
             sending = context.range_checks.send_share(
@@ -343,7 +347,6 @@ class CoordinatorAttempt:
         parts = self._context.model.list_released_parts(self.attempt.kind)
         payload = np.empty(sum(part.size for part in parts), np.int64)
         await self._join_parts(payload)
-        self.has_released_parts.set()
         await self._wait_if_queued()
         await self._stage_payload("released", payload)
 
@@ -380,7 +383,13 @@ class CoordinatorAttempt:
             if part.part_index < sum_part_count:  # The clip factor is a phase of its own.
                 self._mark_time("silo_sum")
 
+    def _record_result(self, name: str) -> None:
+        self._missing_results.discard(name)
+        if not self._missing_results:
+            self.has_results.set()
+
     async def _stage_payload(self, name: PayloadName, payload: Words) -> None:
+        self._record_result(name)
         self._digests[name] = await self._context.ledger.stage(payload, self._abandoned.is_set)
         if payload.size:
             self._mark_time(f"store_{name}")

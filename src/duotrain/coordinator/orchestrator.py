@@ -498,10 +498,7 @@ class Orchestrator:
                     "use the same duotrain release and warm-start file, then start a new run"
                 )
             if attempt.kind == "step" and context.model.finalizes_plans:
-                await execution.has_released_parts.wait()  # No pause can delay the commit now.
-                attempt.is_plan_final = True
-                context.peer.send(messages.FinalizePlan(execution.attempt.id))
-                await execution.finalize_plan()
+                await self._finalize_plan(attempt, execution)
 
         async def compute_record() -> Record:
             seed_hash = attempt.acceptance.result().seed_hash
@@ -516,6 +513,14 @@ class Orchestrator:
             self._retain_attempt(attempt, execution)
             raise AttemptFailedError(outcome)
         return execution, outcome
+
+    async def _finalize_plan(self, attempt: OpenAttempt, execution: CoordinatorAttempt) -> None:
+        """Wait until no silo's pause can delay the commit."""
+        await execution.has_results.wait()
+        if attempt in self._attempts:  # The cancellation arrives some iterations after a drop.
+            attempt.is_plan_final = True
+            self._context.peer.send(messages.FinalizePlan(execution.attempt.id))
+            await execution.finalize_plan()
 
     def _retain_attempt(self, attempt: OpenAttempt, execution: CoordinatorAttempt) -> None:
         """Offer a late attempt as the base of a top-up, if its terms are valid."""
