@@ -37,6 +37,7 @@ class Checker:
         self._job = job
         self._record_event = record_event
         self._durable_hashes = (set(), set())
+        self._highest_durable_steps = [0, 0]
         self._highest_reported_step = 0
         self._fingerprints = set()
         self._sums_by_step = defaultdict(set)
@@ -98,7 +99,9 @@ class Checker:
     def observe_fsync(self, process):
         if self._is_observed(process):
             chain = read_chain(process.disk.image, is_durable=True)
-            self._durable_hashes[process.node.server_index].update(chain.hashes)
+            index, steps = process.node.server_index, self._highest_durable_steps
+            self._durable_hashes[index].update(chain.hashes)
+            steps[index] = max([steps[index], *(record.step for record in chain.records)])
             self._observe_confirmed(chain)
 
     def observe_transaction(self, process):
@@ -113,7 +116,7 @@ class Checker:
                     self._observe_report(value, compute_record_hash(value))
             return
         if isinstance(message, ReleasedPart) and self._job.training.straggler_policy == "defer":
-            is_due = message.step <= self._highest_reported_step + 1
+            is_due = message.step <= min(self._highest_durable_steps) + 1
             self.require(is_due, f"step {message.step} has a sum before its parent has committed")
         self.keys.add_received_values(receiver.node.party_name, msgspec.structs.astuple(message))
         if sender.node.party_name != receiver.node.party_name and not self._is_masked(payload):
