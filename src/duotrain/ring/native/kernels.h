@@ -29,6 +29,11 @@ typedef struct {
 
 #define MAX_NODE_SIZE 6
 
+/* Some rows and columns of a row-major matrix inside a flat vector. All fields count words. */
+typedef struct {
+    int64_t start, row_count, column_count, row_stride;
+} Rectangle;
+
 /* The kernels compiled for one instruction set. Pointer arguments are C-contiguous arrays. */
 typedef struct {
     const char *name;
@@ -68,12 +73,18 @@ typedef struct {
                          word *output);
     void (*shift_share)(const word *share, int shift, const word *plane, const word *mask_share,
                         ptrdiff_t count, word one, word *output);
+    void (*widen_share)(word *share, int bit_count, word bias, const word *plane,
+                        const word *mask_share, ptrdiff_t count, word one);
+    void (*get_carry_plane)(const word *value, const word *pad, int bit_count, ptrdiff_t count,
+                            word *output);
     /* Each gate is four indexes into rows. */
     void (*run_gates)(const int64_t *gates, ptrdiff_t gate_count, word *const *rows,
                       ptrdiff_t word_count);
     void (*permute_rows)(word *rows, int bit_count, ptrdiff_t row_size, const word *planes,
                          ptrdiff_t plane_size);
     void (*sum_selected_rows)(const word *planes, Matrix table, ptrdiff_t count, word *output);
+    void (*copy_rectangles)(const Rectangle *rectangles, ptrdiff_t rectangle_count, word *flat,
+                            word *joined, bool writes_flat);
 } KernelTable;
 
 extern const KernelTable portable_kernels;
