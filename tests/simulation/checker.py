@@ -111,13 +111,13 @@ class Checker:
 
     def observe_message(self, sender, receiver, message, payload: bytes):
         if receiver.node.server_index is None:
+            if isinstance(message, ReleasedPart) and self._job.training.straggler_policy == "defer":
+                is_due = message.step <= min(self._highest_durable_steps) + 1
+                self.require(is_due, f"step {message.step} has a sum before its parent's commit")
             for value in msgspec.structs.astuple(message):
                 if isinstance(value, Record):
                     self._observe_report(value, compute_record_hash(value))
             return
-        if isinstance(message, ReleasedPart) and self._job.training.straggler_policy == "defer":
-            is_due = message.step <= min(self._highest_durable_steps) + 1
-            self.require(is_due, f"step {message.step} has a sum before its parent has committed")
         self.keys.add_received_values(receiver.node.party_name, msgspec.structs.astuple(message))
         if sender.node.party_name != receiver.node.party_name and not self._is_masked(payload):
             self.require(

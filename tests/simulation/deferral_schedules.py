@@ -5,7 +5,7 @@ from simulation.scenario import SERVER_NAMES, TOP_UP_FIELDS
 from simulation.scripted import start_run
 from simulation.seams import EARLY_SUM_EVENT
 
-PAUSE_SECONDS = 2.0
+PAUSE_SECONDS = 1.0
 
 
 def pause_at_point(run, node_name, point):
@@ -49,8 +49,13 @@ def lose_final_attempt(emptied_names=()):
     """Both servers lose power after a silo has unmasked a sum, and then a participant is late."""
     with start_run(straggler_policy="defer", step_count=60) as run:
         run.advance_by(4)
-        sum_count = _count_sums(run)
-        run.wait_until(lambda: _count_sums(run) > sum_count)
+        blocked_until = run.world.network.blocked_until
+        for silo in run.world.silos:  # The helper then lacks the result of the range checks.
+            blocked_until[silo, run.nodes["helper"]] = run.world.scheduler.now + 0.5
+        run.run_for(0.4)
+        early_sums = [line for line in run.world.trace if EARLY_SUM_EVENT in line]
+        assert early_sums[-1].endswith(f" {run.step + 1}")
+        blocked_until.clear()
         for name in SERVER_NAMES:
             run.world.crash_node(run.nodes[name], is_power_loss=True)
             run.cut_link(f"{name}/worker-0", "bank-000.0", is_reset=True)
@@ -64,12 +69,13 @@ def lose_final_attempt(emptied_names=()):
 def top_up_after_pauses(**scenario_fields):
     """Small banks pause before, during and after their work on a step."""
     points = ["receive Announce", "receive TaskWords", "send Material", "send Contribution"]
-    fields = {"step_count": 30, "checkpoint_interval": 100}  # Pruning would disconnect a bank.
+    fields = {"step_count": 36, "checkpoint_interval": 100}  # Pruning would disconnect a bank.
     with start_run(**TOP_UP_FIELDS | fields | scenario_fields) as run:
         run.advance_by(3)
         for index, point in enumerate(points):
             pause_at_point(run, f"bank-{13 - index:03}.0", point)
-            run.advance_by(3, timeout_seconds=PAUSE_SECONDS / 2)
+            run.advance_by(1, timeout_seconds=0.6 * PAUSE_SECONDS)
+            run.advance_by(3)
         run.check_end()
         assert run.world.counters["top-up"] >= 2
         assert all("late: " in line for line in run.list_aborts())

@@ -405,9 +405,9 @@ MUTANTS = {
         run_script=deferral_schedules.top_up_after_pauses,
     ),
     "omit_the_kept_server_gradients": Mutant(
-        "differs from the reference's",
+        "P2|range|exceed",
         [Edit("worker.sums:Sums._keep_term", "[value]", "[value * (key is not Sum.SERVER)]")],
-        run_script=deferral_schedules.top_up_after_pauses,
+        run_script=functools.partial(deferral_schedules.top_up_after_pauses, model="fused"),
     ),
     "skip_storage_key_check": Mutant(
         "wrong storage key",

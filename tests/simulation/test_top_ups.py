@@ -1,8 +1,12 @@
 """Under `defer`, a retry keeps the finished silos' terms, and silos unmask only final sums."""
 
+import math
+
 import pytest
 
+from duotrain.protocol.data_messages import Contribution
 from simulation import deferral_schedules as schedules
+from simulation.network import SimulatedConnection
 from simulation.scenario import TOP_UP_FIELDS
 from simulation.schedule import run_schedule
 from simulation.scripted import start_run
@@ -20,6 +24,24 @@ from simulation.seams import EARLY_SUM_EVENT
 )
 def test_top_ups_give_the_reference_model(fields):
     schedules.top_up_after_pauses(**fields)
+
+
+def test_top_up_gets_the_terms_that_a_kept_bank_has_queued(monkeypatch):
+    """Each silo's Contribution leaves after the late attempt's Close has arrived."""
+    send_bulk = SimulatedConnection.send_bulk
+
+    def send_delayed_term(connection, message, *arrays, priority):
+        if isinstance(message, Contribution):
+            connection.set_priority_limit(priority)
+            connection.process.call_later(0.25, connection.set_priority_limit, math.inf)
+        send_bulk(connection, message, *arrays, priority=priority)
+
+    with start_run(**TOP_UP_FIELDS, step_count=30) as run:
+        run.advance_by(3)
+        monkeypatch.setattr(SimulatedConnection, "send_bulk", send_delayed_term)
+        schedules.pause_at_point(run, "bank-013.0", "receive TaskWords")
+        run.advance_by(1, timeout_seconds=0.9 * schedules.PAUSE_SECONDS)
+        assert run.world.counters["top-up"] == 1
 
 
 def test_random_schedules_with_top_ups_keep_the_promises():

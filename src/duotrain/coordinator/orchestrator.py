@@ -79,7 +79,8 @@ class OpenAttempt:
         self.state_digests: set[bytes] = set()
         self.progress_counts: dict[SiloLink, int] = {}
         self.failed_link: SiloLink | None = None
-        self.is_committing = self.is_plan_final = self.is_retained = False
+        self.is_committing = self.is_plan_final = False
+        self.retained_links: set[SiloLink] = set()
         self.base: TopUpBase | None = None
         self.last_done_time = 0.0
         self.begin_time: float | None = None
@@ -526,23 +527,32 @@ class Orchestrator:
         """Offer a late attempt as the base of a top-up, if its terms are valid."""
         has_valid_terms = len(attempt.state_digests) == 1 and not attempt.failure.done()
         is_base = attempt.kind == "step" and self._stragglers.allows_top_ups and not attempt.base
-        if is_base and has_valid_terms:
+        if (
+            is_base
+            and has_valid_terms
+            and (plan := self._stragglers.find_plan("step", attempt.position))
+        ):
             finished_links = set(cast("Plan", attempt.plan).links) - attempt.unfinished_links
             seconds = attempt.last_done_time - cast("float", attempt.begin_time)
-            self._base = TopUpBase(execution.attempt, finished_links, seconds)
-            self._context.workers.retain_attempt(execution.attempt.id)
-            attempt.is_retained = True
+            base = TopUpBase(execution.attempt, finished_links, seconds)
+            base = base.restrict_links(self._context.silos.layout, plan)
+            if base.finished_links:
+                self._base, attempt.retained_links = base, base.finished_links
+                self._context.workers.retain_attempt(execution.attempt.id)
 
     def _drop_attempts(self) -> None:
         if self._stream is not None:
             self._stream.record_abort()
         for attempt in reversed(self._attempts):  # Each would start when its parent closes.
             discard_futures([attempt.opening])
-            self._context.peer.send(messages.Close(attempt.proposal_id, attempt.is_retained))
+            self._context.peer.send(
+                messages.Close(attempt.proposal_id, bool(attempt.retained_links))
+            )
             if attempt.execution is not None and attempt.plan is not None:
                 attempt.execution.close()
                 for link in attempt.plan.links:
-                    link.connection.send(messages.Close(attempt.execution.attempt.id))
+                    is_retained = link in attempt.retained_links
+                    link.connection.send(messages.Close(attempt.execution.attempt.id, is_retained))
         self._attempts.clear()
         self._cache_id = b""
 

@@ -11,11 +11,20 @@ from duotrain.training.run_layout import RunLayout
 
 
 class TopUpBase(NamedTuple):
-    """A dropped attempt that the workers retain. seconds is the time until its last Done."""
+    """A dropped attempt that the workers retain. seconds is the time until its last Done.
+
+    finished_links have sent Done, and do not discard their queued uploads.
+    """
 
     attempt: Attempt
     finished_links: set[SiloLink]
     seconds: float
+
+    def restrict_links(self, layout: RunLayout, plan: Plan) -> "TopUpBase":
+        """Return the base with only the links that a top-up with this plan keeps."""
+        kept_silos = set(self.choose_kept_silos(layout, plan))
+        links = {link for link in self.finished_links if link.silo_index in kept_silos}
+        return self._replace(finished_links=links)
 
     def choose_kept_silos(self, layout: RunLayout, plan: Plan) -> list[int]:
         """Return no silo if most would have to compute again."""

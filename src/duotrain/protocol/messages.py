@@ -213,7 +213,7 @@ class Announce(BaseMessage, frozen=True):
 class Close(BaseMessage, frozen=True):
     """The attempt is over: destroy its seeds and material. Away from the orchestrator.
 
-    With is_retained, the helper's workers retain the attempt for a top-up.
+    With is_retained, a top-up needs its terms: the workers retain it, and a silo's uploads go on.
     """
 
     attempt_id: bytes

@@ -479,11 +479,12 @@ class Silo:
                 attempt = attempt_type(self._context, spec, earlier)
                 task = asyncio.create_task(self._run_attempt(attempt, connection))
                 self._attempts[spec.id] = attempt, task
-            case messages.Close(attempt_id) if connection.peer_role == "orchestrator":
-                if attempt_id in self._attempts:  # An orchestrator that still awaits it retries.
+            case messages.Close(attempt_id, is_retained) if connection.peer_role == "orchestrator":
+                if attempt_id in self._attempts and not is_retained:
+                    # An orchestrator that still awaits it retries.
                     reason = "a silo was told that the attempt is closed"
                     self._connections[0].send(messages.Failure(attempt_id, reason))
-                self._close_attempt(attempt_id)
+                self._close_attempt(attempt_id, is_retained=is_retained)
             case messages.Ping() if self._context and connection.peer_role == "orchestrator":
                 self._context.executors.ping_executors(
                     functools.partial(self._send_pong, connection)
@@ -602,7 +603,9 @@ class Silo:
             elif event.attempt_id in (attempt_id, b""):
                 self._connections[0].send(messages.Failure(attempt_id, event.reason))
 
-    def _close_attempt(self, attempt_id: bytes, is_committed: bool = False) -> None:
+    def _close_attempt(
+        self, attempt_id: bytes, is_committed: bool = False, is_retained: bool = False
+    ) -> None:
         if attempt_id in self._attempts and self._context is not None:
             attempt, task = self._attempts.pop(attempt_id)
             task.cancel()
@@ -610,5 +613,5 @@ class Silo:
             if not is_committed:
                 spec = attempt.attempt
                 self._monitor.record_dropped_attempt(spec.id, spec.kind, spec.step)
-            self._context.executors.broadcast(messages.Close(attempt_id))
+            self._context.executors.broadcast(messages.Close(attempt_id, is_retained))
             self._changes.notify()

@@ -157,8 +157,8 @@ class Executor:
             case TaskInput(attempt_id, task_index, words) if attempt_id in self._attempts:
                 mailbox = self._attempts[attempt_id][0].mailbox
                 mailbox.put(("input", task_index), np.array(words, np.int64))
-            case messages.Close(attempt_id):
-                self._close_attempt(attempt_id)
+            case messages.Close(attempt_id, is_retained):
+                self._close_attempt(attempt_id, is_retained)
 
     def _open_tables(self, command: OpenTables) -> None:
         """A restarted child process must find the content that the main process scanned."""
@@ -180,10 +180,10 @@ class Executor:
         except Exception as error:
             self._send_event(describe_failure(attempt.id, error))
 
-    def _close_attempt(self, attempt_id: bytes) -> None:
+    def _close_attempt(self, attempt_id: bytes, is_retained: bool = False) -> None:
         if attempt_id in self._attempts:
             self._attempts.pop(attempt_id)[1].cancel()
-        for detector in self._detectors.values():
+        for detector in () if is_retained else self._detectors.values():
             detector.connection.discard_bulk(lambda message: message.attempt_id == attempt_id)
 
     async def _connect(self, server_index: int, worker_index: int) -> None:
