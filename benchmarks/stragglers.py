@@ -33,8 +33,10 @@ import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from threading import Thread
 
 import numpy as np
+import psutil
 from main_job import check_digest, compute_expected_digest, create_data, create_job
 
 from duotrain import api
@@ -50,6 +52,8 @@ from duotrain.monitoring.status_files import EVENTS_FILE, read_json_lines, read_
 REMEDIES = ("wait", "replica", "defer")
 FAULTS = ("none", "random", "largest", "child", "slow", "every")
 WARMUP_STEP_COUNT = 10
+SETTLED_STEP_COUNT = 30
+"""Under `defer`, the banks precompute the coming batches during the first 25 steps."""
 SLOW_PAUSE_SECONDS, SLOW_PERIOD_SECONDS = 0.016, 0.02
 
 
@@ -86,13 +90,11 @@ def pause_every_bank(arguments, state_directories, seconds, generator):
     """Start pauses as a Poisson process, conditioned on its expected count."""
     count = round(seconds * len(state_directories) / arguments.interval_seconds)
     start_time = time.time()
-    with ThreadPoolExecutor(max(1, count)) as executor:
-        for offset in sorted(generator.uniform(0, seconds) for _ in range(count)):
-            process_ids = list_process_ids(generator.choice(state_directories))
-            time.sleep(max(0.0, start_time + offset - time.time()))
-            executor.submit(pause_processes, process_ids, arguments.pause_seconds)
-        time.sleep(max(0.0, start_time + seconds - time.time()))
-        return start_time, time.time()
+    for offset in sorted(generator.uniform(0, seconds) for _ in range(count)):
+        process_ids = list_process_ids(generator.choice(state_directories))
+        time.sleep(max(0.0, start_time + offset - time.time()))
+        Thread(target=pause_processes, args=(process_ids, arguments.pause_seconds)).start()
+    time.sleep(max(0.0, start_time + seconds - time.time()))
 
 
 def run_period(fault, state_directory, end_time, pause_seconds):
@@ -159,27 +161,35 @@ def compute_final_debts(job_path, orchestrator_directory):
     return sum(map(stream.get_wait_counts, range(1, len(plans) + 1))) - plans.sum(axis=0)
 
 
+def read_cpu_seconds():
+    """Return the processor time of the running nodes."""
+    seconds = 0.0
+    for child in psutil.Process().children(recursive=True):
+        with contextlib.suppress(psutil.NoSuchProcess):
+            seconds += sum(child.cpu_times()[:2])
+    return seconds
+
+
 def inject_faults(arguments, launcher, is_finished, generator):
-    """Return the start and end time of each fault."""
+    """Return the start time, the end time and the nodes' CPU seconds of each fault."""
     run_directory = launcher.options.run_directory
     directories = [run_directory / name for name in launcher.silo_files]  # The largest is first.
     while not is_finished():
         status = read_node_status(run_directory / "orchestrator")
-        if status is not None and status.committed_step >= WARMUP_STEP_COUNT:
+        if status is not None and status.committed_step >= SETTLED_STEP_COUNT:
             break
         time.sleep(0.05)
     intervals = {}
     for fault in arguments.faults:
-        start_time = time.time()
+        start_cpu_seconds, start_time = read_cpu_seconds(), time.time()
         if fault == "every":
             seconds = arguments.periods * arguments.period_seconds
-            intervals[fault] = pause_every_bank(arguments, directories, seconds, generator)
-            continue
-        for _ in range(arguments.periods):
+            pause_every_bank(arguments, directories, seconds, generator)
+        for _ in range(arguments.periods * (fault != "every")):
             directory = generator.choice(directories) if fault == "random" else directories[0]
             end_time = time.time() + arguments.period_seconds
             run_period(fault, directory, end_time, arguments.pause_seconds)
-        intervals[fault] = start_time, time.time()
+        intervals[fault] = start_time, time.time(), read_cpu_seconds() - start_cpu_seconds
     return intervals
 
 
@@ -205,11 +215,13 @@ def measure_remedy(arguments, remedy, generator):
             launcher.request_stop()
     directory = run_directory / "orchestrator"
     last_commit_time = read_history(directory).get_steps()[-1].committed_at
-    for fault, (start_time, end_time) in intervals.items():
+    for fault, (start_time, end_time, cpu_seconds) in intervals.items():
         if end_time > last_commit_time and not arguments.stop_early:
             print(remedy, fault, "is not measured, because the run ended; raise --steps")
             continue
         summary = summarize_interval(directory, start_time, end_time)
+        step_count = summary["steps_per_minute"] * (end_time - start_time) / 60
+        summary["cpu_seconds_per_step"] = round(cpu_seconds / step_count, 3)
         print(remedy, fault, json.dumps(summary), flush=True)
     if digest is None:
         compute_final_debts(job_path, directory)
