@@ -142,6 +142,8 @@ class CoordinatorAttempt:
             parts.append(partial(self._store_shares, "state", "state", model.server_state_shape[0]))
         if attempt.kind == "step":
             parts.append(partial(self._store_shares, "gradient", "gradient", 1))
+            if model.finalizes_plans:
+                parts.append(self._report_parent_commit)
         if attempt.kind == "export":
             parts.append(partial(self._store_shares, "released", "export", model.export_row_count))
         else:
@@ -163,8 +165,7 @@ class CoordinatorAttempt:
         self.parent_commit_time = time.monotonic()
         self._has_committed_parent.set()
         attempt, context = self.attempt, self._context
-        if attempt.kind == "step" and context.model.finalizes_plans:
-            context.workers.broadcast(data_messages.ParentCommitted(attempt.id))
+        context.changes.notify()  # The parent may have committed after its attempt was closed.
         await self._task
         seed_hashes = [peer_seed_hash]
         seed_hashes.insert(context.server_index, self.seed_hash)
@@ -201,11 +202,19 @@ class CoordinatorAttempt:
     async def commit_record(self, record: Record) -> None:
         """Return once both servers hold the record. Only then do the silos get it."""
         await self._context.ledger.commit(record)
+        self._context.changes.notify()
         for link in self._context.silos.iterate_links():
             link.wake()
         self._context.monitor.record_commit(record.step)
         self._context.monitor.record_head(record.index)
         self._mark_time("commit")
+
+    async def _report_parent_commit(self) -> None:
+        """A step beside a checkpoint waits only for the step before that."""
+        context, attempt = self._context, self.attempt
+        parent_index = attempt.index - len(attempt.parent_attempts)
+        await context.changes.wait_until(lambda: context.ledger.record_count > parent_index)
+        context.workers.broadcast(data_messages.ParentCommitted(attempt.id))
 
     def _get_owners(self) -> list[Pair]:
         attempt, table_sizes = self.attempt, self._context.silos.layout.table_sizes

@@ -217,7 +217,9 @@ def _get_horizon(stream: BatchStream, step: int) -> int:
     return min(step + 2 * training.max_deferred_steps, training.steps)
 
 
+@functools.lru_cache(maxsize=4)
 def _get_extra_rows(stream: BatchStream, rate: float) -> Words:
+    """Do not modify the result."""
     rows_per_step = stream.row_counts * stream.job.training.batch_size / stream.row_count
     extra_rows: Words = np.ceil(rows_per_step * rate).astype(np.int64)
     return extra_rows
@@ -240,8 +242,11 @@ def _apportion_rows(capacities: Words, row_count: int) -> Words:
     Unlike largest remainders, it gives the same result when a silo that gets nothing is removed.
     Ties go to the lower silo index.
     """
-    silo_indexes = np.repeat(np.arange(len(capacities)), capacities)
-    ranks = np.arange(len(silo_indexes)) - (np.cumsum(capacities) - capacities)[silo_indexes]
+    # At least row_count priorities are below this, because each silo rounds off at most 0.5.
+    max_priority = (row_count + 1 + np.count_nonzero(capacities) / 2) / capacities.sum()
+    counts = np.minimum(capacities, (capacities * max_priority + 0.5).astype(np.int64))
+    silo_indexes = np.repeat(np.arange(len(capacities)), counts)
+    ranks = np.arange(len(silo_indexes)) - (np.cumsum(counts) - counts)[silo_indexes]
     priorities = (ranks + 0.5) / capacities[silo_indexes]
     threshold = np.partition(priorities, row_count - 1)[row_count - 1]
     is_taken = priorities < threshold
