@@ -15,6 +15,7 @@ let one silo dominate the batch, or the difference from the step's plan without 
 `PlanHistory` applies the second bound between the deferred plans of one step.
 """
 
+import functools
 from collections.abc import Collection
 
 import numpy as np
@@ -45,7 +46,10 @@ def plan_step(
     counts = plan_repayment(stream, step, debts)
     if not counts[is_late].any():
         return counts
-    return _plan_deferral(stream, step, debts, counts, is_late)
+    deferred_counts = _plan_deferral(stream, step, debts, counts, is_late)
+    if deferred_counts is not None:
+        _get_step_cache(stream, step, debts.tobytes()).newest_counts = deferred_counts.copy()
+    return deferred_counts
 
 
 def are_plans_mixed(training: TrainingSpec, counts: Words, other_counts: Words) -> bool:
@@ -76,7 +80,8 @@ def check_plan(
     """
     debts, counts = np.asarray(debts, dtype=np.int64), np.asarray(counts)
     base_counts = plan_repayment(stream, step, debts)
-    if np.array_equal(counts, base_counts):
+    newest_counts = _get_step_cache(stream, step, debts.tobytes()).newest_counts
+    if np.array_equal(counts, base_counts) or np.array_equal(counts, newest_counts):
         return
     if counts.shape == debts.shape:
         is_late = counts == 0
@@ -97,6 +102,23 @@ def check_plan(
 
 def plan_repayment(stream: BatchStream, step: int, debts: Words) -> Words:
     """Return the plan for when no silo is late."""
+    debts = np.asarray(debts, dtype=np.int64)
+    return _get_step_cache(stream, step, debts.tobytes()).base_counts.copy()
+
+
+class _StepCache:
+    """A silo derives a plan from its message, checks it and admits it, all for the same debts."""
+
+    def __init__(self, stream: BatchStream, step: int, debts: bytes) -> None:
+        self.base_counts = _compute_repayment(stream, step, np.frombuffer(debts, np.int64))
+        self.newest_counts = self.base_counts
+        """The newest result of `plan_step`."""
+
+
+_get_step_cache = functools.lru_cache(maxsize=4)(_StepCache)
+
+
+def _compute_repayment(stream: BatchStream, step: int, debts: Words) -> Words:
     wait_counts = stream.get_wait_counts(step)
     if stream.job.training.straggler_policy == "defer":
         # Computed at once, the totals would delay the retry after a pause, or a restart.
@@ -195,7 +217,9 @@ def _get_horizon(stream: BatchStream, step: int) -> int:
     return min(step + 2 * training.max_deferred_steps, training.steps)
 
 
+@functools.lru_cache(maxsize=4)
 def _get_extra_rows(stream: BatchStream, rate: float) -> Words:
+    """Do not modify the result."""
     rows_per_step = stream.row_counts * stream.job.training.batch_size / stream.row_count
     extra_rows: Words = np.ceil(rows_per_step * rate).astype(np.int64)
     return extra_rows
@@ -218,8 +242,11 @@ def _apportion_rows(capacities: Words, row_count: int) -> Words:
     Unlike largest remainders, it gives the same result when a silo that gets nothing is removed.
     Ties go to the lower silo index.
     """
-    silo_indexes = np.repeat(np.arange(len(capacities)), capacities)
-    ranks = np.arange(len(silo_indexes)) - (np.cumsum(capacities) - capacities)[silo_indexes]
+    # At least row_count priorities are below this, because each silo rounds off at most 0.5.
+    max_priority = (row_count + 1 + np.count_nonzero(capacities) / 2) / capacities.sum()
+    counts = np.minimum(capacities, (capacities * max_priority + 0.5).astype(np.int64))
+    silo_indexes = np.repeat(np.arange(len(capacities)), counts)
+    ranks = np.arange(len(silo_indexes)) - (np.cumsum(counts) - counts)[silo_indexes]
     priorities = (ranks + 0.5) / capacities[silo_indexes]
     threshold = np.partition(priorities, row_count - 1)[row_count - 1]
     is_taken = priorities < threshold

@@ -1,0 +1,70 @@
+"""Under `defer`, a retry keeps the finished silos' terms, and silos unmask only final sums."""
+
+import math
+
+import pytest
+
+from duotrain.protocol.data_messages import Contribution
+from simulation import deferral_schedules as schedules
+from simulation.network import SimulatedConnection
+from simulation.scenario import TOP_UP_FIELDS
+from simulation.schedule import run_schedule
+from simulation.scripted import start_run
+from simulation.seams import EARLY_SUM_EVENT
+
+
+@pytest.mark.parametrize(
+    "fields",
+    [
+        {"model": "fused", "has_clipping": True, "optimizer": "adam"},
+        {"model": "fused", "worker_count": 3, "has_small_limits": True, "has_several_hosts": True},
+        {"model": "deep", "worker_count": 2, "has_collector_groups": True},
+    ],
+    ids=["clipping", "divided", "groups"],
+)
+def test_top_ups_give_the_reference_model(fields):
+    schedules.top_up_after_pauses(**fields)
+
+
+def test_top_up_gets_the_terms_that_a_kept_bank_has_queued(monkeypatch):
+    """Each silo's Contribution leaves after the late attempt's Close has arrived."""
+    send_bulk = SimulatedConnection.send_bulk
+
+    def send_delayed_term(connection, message, *arrays, priority):
+        if isinstance(message, Contribution):
+            connection.set_priority_limit(priority)
+            connection.process.call_later(0.25, connection.set_priority_limit, math.inf)
+        send_bulk(connection, message, *arrays, priority=priority)
+
+    with start_run(**TOP_UP_FIELDS, step_count=30) as run:
+        run.advance_by(3)
+        monkeypatch.setattr(SimulatedConnection, "send_bulk", send_delayed_term)
+        schedules.pause_at_point(run, "bank-013.0", "receive TaskWords")
+        run.advance_by(1, timeout_seconds=0.9 * schedules.PAUSE_SECONDS)
+        assert run.world.counters["top-up"] == 1
+
+
+def test_random_schedules_with_top_ups_keep_the_promises():
+    top_up_count = 0
+    fault_names = ["pause_small_silo"] * 4 + ["interrupt_at_point"]
+    for seed in range(2):
+        outcome = run_schedule(seed, fault_names=fault_names, step_count=25, **TOP_UP_FIELDS)
+        assert not outcome.violations, seed
+        top_up_count += outcome.counters["top-up"]
+    assert top_up_count
+
+
+def test_silos_start_a_step_before_its_parent_commits():
+    with start_run(straggler_policy="defer") as run:
+        run.advance_by(10)
+        assert run.world.counters[EARLY_SUM_EVENT] >= 10
+
+
+def test_loss_of_a_bank_does_not_abort_an_attempt_with_a_final_plan():
+    """The retry would have to wait for that bank."""
+    with start_run(straggler_policy="defer") as run:
+        run.advance_by(4)
+        sum_count = run.world.counters[EARLY_SUM_EVENT]
+        run.wait_until(lambda: run.world.counters[EARLY_SUM_EVENT] > sum_count)
+        run.stop_node("bank-001.0")
+        run.advance_by(3, timeout_seconds=2)
