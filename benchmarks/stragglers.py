@@ -4,6 +4,11 @@ On one machine, one run per remedy goes through the faults in turn, each for --p
 
     python benchmarks/stragglers.py local WORK --remedies wait replica defer
 
+With the fault `every`, each bank pauses once per --interval-seconds on average, so pauses overlap:
+
+    python benchmarks/stragglers.py local WORK --remedies wait defer --faults none every \\
+        --profile many-silos --silos 140 --rows 250000 --steps 30000 --periods 3 --stop-early
+
 On several machines, start this beside `main_job.py run` on every silo host. With synchronized
 clocks, the hosts choose the same directory in each period, and the one that has it pauses it:
 
@@ -28,8 +33,10 @@ import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from threading import Thread
 
 import numpy as np
+import psutil
 from main_job import check_digest, compute_expected_digest, create_data, create_job
 
 from duotrain import api
@@ -43,8 +50,10 @@ from duotrain.launcher.results import summarize_commit_times
 from duotrain.monitoring.status_files import EVENTS_FILE, read_json_lines, read_node_status
 
 REMEDIES = ("wait", "replica", "defer")
-FAULTS = ("none", "random", "largest", "child", "slow")
+FAULTS = ("none", "random", "largest", "child", "slow", "every")
 WARMUP_STEP_COUNT = 10
+SETTLED_STEP_COUNT = 30
+"""Under `defer`, the banks precompute the coming batches during the first 25 steps."""
 SLOW_PAUSE_SECONDS, SLOW_PERIOD_SECONDS = 0.016, 0.02
 
 
@@ -75,6 +84,17 @@ def slow_down_processes(process_ids, seconds):
     while time.time() < end_time:
         pause_processes(process_ids, SLOW_PAUSE_SECONDS)
         time.sleep(SLOW_PERIOD_SECONDS - SLOW_PAUSE_SECONDS)
+
+
+def pause_every_bank(arguments, state_directories, seconds, generator):
+    """Start pauses as a Poisson process, conditioned on its expected count."""
+    count = round(seconds * len(state_directories) / arguments.interval_seconds)
+    start_time = time.time()
+    for offset in sorted(generator.uniform(0, seconds) for _ in range(count)):
+        process_ids = list_process_ids(generator.choice(state_directories))
+        time.sleep(max(0.0, start_time + offset - time.time()))
+        Thread(target=pause_processes, args=(process_ids, arguments.pause_seconds)).start()
+    time.sleep(max(0.0, start_time + seconds - time.time()))
 
 
 def run_period(fault, state_directory, end_time, pause_seconds):
@@ -141,23 +161,35 @@ def compute_final_debts(job_path, orchestrator_directory):
     return sum(map(stream.get_wait_counts, range(1, len(plans) + 1))) - plans.sum(axis=0)
 
 
+def read_cpu_seconds():
+    """Return the processor time of the running nodes."""
+    seconds = 0.0
+    for child in psutil.Process().children(recursive=True):
+        with contextlib.suppress(psutil.NoSuchProcess):
+            seconds += sum(child.cpu_times()[:2])
+    return seconds
+
+
 def inject_faults(arguments, launcher, is_finished, generator):
-    """Return the start and end time of each fault."""
+    """Return the start time, the end time and the nodes' CPU seconds of each fault."""
     run_directory = launcher.options.run_directory
     directories = [run_directory / name for name in launcher.silo_files]  # The largest is first.
     while not is_finished():
         status = read_node_status(run_directory / "orchestrator")
-        if status is not None and status.committed_step >= WARMUP_STEP_COUNT:
+        if status is not None and status.committed_step >= SETTLED_STEP_COUNT:
             break
         time.sleep(0.05)
     intervals = {}
     for fault in arguments.faults:
-        start_time = time.time()
-        for _ in range(arguments.periods):
+        start_cpu_seconds, start_time = read_cpu_seconds(), time.time()
+        if fault == "every":
+            seconds = arguments.periods * arguments.period_seconds
+            pause_every_bank(arguments, directories, seconds, generator)
+        for _ in range(arguments.periods * (fault != "every")):
             directory = generator.choice(directories) if fault == "random" else directories[0]
             end_time = time.time() + arguments.period_seconds
             run_period(fault, directory, end_time, arguments.pause_seconds)
-        intervals[fault] = start_time, time.time()
+        intervals[fault] = start_time, time.time(), read_cpu_seconds() - start_cpu_seconds
     return intervals
 
 
@@ -178,17 +210,23 @@ def measure_remedy(arguments, remedy, generator):
         try:
             result = executor.submit(launcher.run)
             intervals = inject_faults(arguments, launcher, result.done, generator)
-            digest = result.result()["model_digest"]
+            digest = None if arguments.stop_early else result.result()["model_digest"]
         finally:
             launcher.request_stop()
     directory = run_directory / "orchestrator"
     last_commit_time = read_history(directory).get_steps()[-1].committed_at
-    for fault, (start_time, end_time) in intervals.items():
-        if end_time > last_commit_time:
+    for fault, (start_time, end_time, cpu_seconds) in intervals.items():
+        if end_time > last_commit_time and not arguments.stop_early:
             print(remedy, fault, "is not measured, because the run ended; raise --steps")
             continue
         summary = summarize_interval(directory, start_time, end_time)
+        step_count = summary["steps_per_minute"] * (end_time - start_time) / 60
+        summary["cpu_seconds_per_step"] = round(cpu_seconds / step_count, 3)
         print(remedy, fault, json.dumps(summary), flush=True)
+    if digest is None:
+        compute_final_debts(job_path, directory)
+        print(f"{remedy}: full batches; the run was stopped, so it has no digest", flush=True)
+        return
     if remedy == "defer":
         check_digest(digest, compute_replay_digest(job_path, data_directory, directory))
     else:
@@ -199,7 +237,7 @@ def measure_remedy(arguments, remedy, generator):
 
 
 def run_locally(arguments):
-    generator = random.Random()
+    generator = random.Random(arguments.seed)
     for _ in range(arguments.runs):
         for remedy in arguments.remedies:
             measure_remedy(arguments, remedy, generator)
@@ -246,6 +284,8 @@ def main():
     local.add_argument("--faults", nargs="+", choices=FAULTS, default=FAULTS)
     local.add_argument("--profile", default="benchmark")
     local.add_argument("--workers", type=int)
+    local.add_argument("--interval-seconds", type=float, default=600.0, help="of the fault `every`")
+    local.add_argument("--stop-early", action="store_true", help="stop after the last fault")
     local.add_argument("--largest-share", type=float, default=0, help="default: 1/rank sizes")
     defaults = {"silos": 14, "rows": 2_000_000, "steps": 2000, "seed": 7, "periods": 2, "runs": 1}
     for name, default in defaults.items():
