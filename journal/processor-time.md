@@ -62,6 +62,18 @@ Counting bytes once removes about 20,000 of the workers' 280,000 calls per step.
 | `unpack_low_bits`, a whole cache line at a time | 80 | 48 | 41 | 31 |
 | `pack_low_bits`, the same | 27 | 19 | 15 | 15 |
 
+## The rate on one machine
+
+No quiet measurement exists yet. `main_job.py local` with 120 steps alternated between 4f0180b and release 0.2.0 while other jobs raised the load average from 14 to 120:
+
+| Kernels | 4f0180b | 0.2.0 | Ratios |
+|---|---|---|---|
+| Default | 832, 487, 263 | 798, 489, 167 | 1.04, 1.00, 1.57 |
+| AVX2 | 785, 171, 184 | 694, 303, 230 | 1.13, 0.56, 0.80 |
+
+Only the first pair of each row ran below a load of 25, so these rates do not decide whether the required 1.15 holds. If the rate follows the processor time, the
+earlier 1.10 becomes 1.23 with AMX and 1.15 with AVX2. The goal of 1.5 needs another fifth to a quarter of the time removed. Four runs at once were not measured.
+
 ## What failed or was not built
 
 | Attempt | Result |
