@@ -19,6 +19,7 @@ import os
 import shutil
 import sys
 import time
+from collections import Counter
 from pathlib import Path
 
 import numpy as np
@@ -201,17 +202,21 @@ def train_job(arguments, job_path, group_paths):
     script += f"ln -sfn '{cache_directory.resolve()}' '{run_directory.resolve()}/bank-00/cache'"
     script = f'case "$*" in *bank-00.parquet*) {script};; esac; exec "$@"'
     prefix = "sh", "-c", script, "sh", sys.executable, "-P", "-m", "duotrain"
-    data_directory, megabytes = job_path.parent / "data", [0]
+    data_directory, megabytes_by_phase = job_path.parent / "data", Counter()
     launcher = Launcher(
         LocalOptions(
             job_path, data_directory, run_directory, arguments.steps, command_prefix=prefix
         )
     )
 
-    def sample_memory(_):
+    def sample_memory(status):
+        phase = ("start", "steps", "validation")[
+            (status.committed_step > 0) + (status.committed_step == arguments.steps)
+        ]
         with contextlib.suppress(psutil.Error, KeyError, IndexError):
             silo = psutil.Process(launcher.get_process_ids()["bank-00"][0])
-            megabytes.append(measure_memory([silo, *silo.children(recursive=True)]))
+            megabytes = measure_memory([silo, *silo.children(recursive=True)])
+            megabytes_by_phase[phase] = max(megabytes_by_phase[phase], megabytes)
 
     result = launcher.run(sample_memory)
     times = [
@@ -219,7 +224,7 @@ def train_job(arguments, job_path, group_paths):
     ]
     rate = 60 * (len(times) - 1) / (times[-1] - times[0])
     print(
-        f"{'limited' if group_paths else 'in memory'}: {rate:.0f} per minute, {max(megabytes)} MB"
+        f"{'limited' if group_paths else 'in memory'}: {rate:.0f} per minute, MB: {dict(megabytes_by_phase)}"
     )
     return result["model_digest"]
 

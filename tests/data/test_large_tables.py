@@ -84,15 +84,18 @@ def test_silo_that_is_ahead_of_the_schedule_requests_its_own_next_rows(open_data
     ("indexes", "expected_count"),
     [([], 0), ([0, 1, 30], 1), ([0, 40, 80], 3), ([9, 3], 2), (range(300), 3)],
 )
-def test_close_records_share_a_request(indexes, expected_count):
+@pytest.mark.parametrize("pending_count", [0, 2, 300])
+def test_close_records_share_a_request(indexes, expected_count, pending_count):
     records = np.zeros((300, 256), np.int32)
-    assert request_records(records, 1024, np.array(indexes, np.int64)) == expected_count
+    assert (
+        request_records(records, 1024, np.array(indexes, np.int64), pending_count) == expected_count
+    )
 
 
 @pytest.mark.parametrize("index", [-1, 2])
 def test_request_refuses_an_index_out_of_range(index):
     with pytest.raises(IndexError, match=rf"row index {index} is not in range\(2\)"):
-        request_records(np.zeros((2, 3), np.int32), 12, np.array([0, index]))
+        request_records(np.zeros((2, 3), np.int32), 12, np.array([0, index]), 1)
 
 
 def test_held_out_rows_are_listed_across_blocks(monkeypatch):

@@ -16,10 +16,12 @@
 #define SCOPED_BUFFER __attribute__((cleanup(PyBuffer_Release))) Py_buffer
 
 static Py_ssize_t advise_pages(uintptr_t base, size_t record_bytes, const uint64_t *indexes,
-                               Py_ssize_t count) {
+                               Py_ssize_t count, Py_ssize_t max_pending_count) {
     uintptr_t page_mask = ~(uintptr_t)(sysconf(_SC_PAGESIZE) - 1);
-    Py_ssize_t request_count = 0;
+    Py_ssize_t request_count = 0, arrived_count = 0;
     for (Py_ssize_t position = 0; position < count; request_count++) {
+        while (position - arrived_count >= max_pending_count) /* The fault waits for the page. */
+            (void)*(volatile const char *)(base + indexes[arrived_count++] * record_bytes);
         uintptr_t first = base + indexes[position] * record_bytes;
         uintptr_t start = first & page_mask, end = first + record_bytes;
         while (++position < count) {
@@ -36,9 +38,9 @@ static Py_ssize_t advise_pages(uintptr_t base, size_t record_bytes, const uint64
 
 static PyObject *request_records(PyObject *Py_UNUSED(module), PyObject *arguments) {
     SCOPED_BUFFER records = {0}, index_buffer = {0};
-    Py_ssize_t record_bytes, request_count;
-    if (!PyArg_ParseTuple(arguments, "y*ny*:request_records", &records, &record_bytes,
-                          &index_buffer))
+    Py_ssize_t record_bytes, max_pending_count, request_count;
+    if (!PyArg_ParseTuple(arguments, "y*ny*n:request_records", &records, &record_bytes,
+                          &index_buffer, &max_pending_count))
         return NULL;
     const uint64_t *indexes = index_buffer.buf;
     Py_ssize_t count = index_buffer.len / sizeof *indexes;
@@ -48,7 +50,8 @@ static PyObject *request_records(PyObject *Py_UNUSED(module), PyObject *argument
             return PyErr_Format(PyExc_IndexError, "row index %zd is not in range(%zd)",
                                 (Py_ssize_t)indexes[position], row_count);
     Py_BEGIN_ALLOW_THREADS;
-    request_count = advise_pages((uintptr_t)records.buf, record_bytes, indexes, count);
+    request_count = advise_pages((uintptr_t)records.buf, record_bytes, indexes, count,
+                                 Py_MAX(max_pending_count, 1));
     Py_END_ALLOW_THREADS;
     return PyLong_FromSsize_t(request_count);
 }

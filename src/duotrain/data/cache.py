@@ -119,7 +119,7 @@ class RowFormat:
 
     def read_rows(self, mapping: RecordMapping, indexes: Words) -> Rows | None:
         """Return the rows at `indexes`, or None if the record of any is damaged."""
-        mapping.request_rows(indexes)
+        mapping.request_rows(indexes, is_urgent=True)
         columns = read_records(mapping.records, self._factors, indexes, self._numeric_count)
         if columns is None:
             return None

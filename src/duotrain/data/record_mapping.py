@@ -17,6 +17,8 @@ from duotrain.ring.types import Words
 
 # Of the available memory. The rest is for the silo's processes and other files.
 _MAX_RESIDENT_SHARE = 0.5
+# A cached page can be evicted before its step. Its read then waits behind this many others.
+_PREFETCH_QUEUE_DEPTH = 16
 
 
 @dataclass(frozen=True, slots=True, repr=False, eq=False)
@@ -26,10 +28,12 @@ class RecordMapping:
     records: NDArray[np.int32]
     exceeds_memory: bool = False
 
-    def request_rows(self, indexes: Words) -> None:
+    def request_rows(self, indexes: Words, is_urgent: bool) -> None:
         """Start the disk's reads of these rows, unless the table fits in memory."""
         if self.exceeds_memory:
-            request_records(self.records, self.records.strides[0], np.ascontiguousarray(indexes))
+            pending_count = len(indexes) if is_urgent else _PREFETCH_QUEUE_DEPTH
+            record_bytes, indexes = self.records.strides[0], np.ascontiguousarray(indexes)
+            request_records(self.records, record_bytes, indexes, pending_count)
 
 
 def create_record_mapping(mapping: mmap.mmap, offset: int, width: int) -> RecordMapping:

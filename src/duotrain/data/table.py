@@ -83,9 +83,9 @@ class Table:
     def exceeds_memory(self) -> bool:
         return self._records.exceeds_memory
 
-    def request_rows(self, local_indexes: Words) -> None:
-        """Start the disk's reads for a later `get_rows`. Any thread may call this."""
-        self._records.request_rows(local_indexes)
+    def prefetch_rows(self, local_indexes: Words) -> None:
+        """Read the rows into the page cache for a later `get_rows`. Any thread may call this."""
+        self._records.request_rows(local_indexes, is_urgent=False)
 
     def get_rows(self, local_indexes: Words) -> Rows:
         """Return these rows. If the cache is damaged, this blocks until it is rebuilt."""

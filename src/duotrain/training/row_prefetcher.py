@@ -43,4 +43,4 @@ class RowPrefetcher:
 
 def _request_batches(table: Table, batches: queue.SimpleQueue[Words | None]) -> None:
     while (indexes := batches.get()) is not None:
-        table.request_rows(indexes)
+        table.prefetch_rows(indexes)
