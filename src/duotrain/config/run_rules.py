@@ -32,13 +32,18 @@ class RunRules(msgspec.Struct, frozen=True):
         return self.setup_version >= 6
 
     @property
+    def requires_release_step(self) -> bool:
+        """Whether a private job's early release needs `run.release_step`, also without a table."""
+        return self.setup_version >= 6
+
+    @property
     def folds_categories(self) -> bool:
         """Whether letter case, typography and a writer's notation leave a category unchanged."""
         return self.category_version >= 4
 
     @property
-    def compares_date_forms(self) -> bool:
-        """Whether the setup refuses a column with dates in some rows and counts in the others."""
+    def compares_cell_forms(self) -> bool:
+        """Whether the setup refuses a column that mixes dates or durations with numbers."""
         return self.setup_version >= 6
 
     @property

@@ -122,12 +122,13 @@ class Connection:
         """Take part in measuring a silo's link. A server has no `meter`, and only replies."""
         if self.is_closed:
             return
-        self.stream.enable_timestamps()
+        self.stream.measure_input(meter.count_download if meter else lambda _: None)
         if meter is not None:
             path = PathMeter(
                 self.peer_role,
                 lambda: self.stream.write_from_thread([frames.TIME_REQUEST_FRAME]),
                 lambda: self.bytes_sent + self.bytes_received,
+                self.stream.sender.count_unsent_bytes,
             )
             self._meters = meter, path
             meter.add_path(path)

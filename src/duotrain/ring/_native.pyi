@@ -18,6 +18,15 @@ def matmul(a: Words, b: Words, bit_count: int = 64, /) -> Words:
     The higher bits of the result are unspecified, and differ between instruction sets.
     """
 
+def take_rectangles(flat: Words, rectangles: Words, /) -> Words:
+    """Return the concatenated rectangles of a vector, or of each row of a matrix.
+
+    Each row of `rectangles` has a start index, a row count, a column count and a row stride.
+    """
+
+def put_rectangles(flat: Words, rectangles: Words, joined: Words, /) -> None:
+    """Reverse `take_rectangles`, in place. flat must not overlap joined."""
+
 def round_shift(a: Words, shift: int, /) -> Words:
     """Return (a + 2**(shift - 1)) >> shift, for `shift` in 1..63. The addition wraps."""
 
@@ -35,6 +44,14 @@ def get_bit_plane(a: Words, bit_index: int, /) -> Words:
 
 def convert_bits(plane: Words, mask_share: Words, server_index: int, /) -> Words:
     """Turn an additive share of mask bits into one of each mask bit XOR its bit of plane."""
+
+def get_carry_plane(value: Words, pad: Words, bit_count: int, /) -> Words:
+    """Return the plane of value < the signed number in the low `bit_count` bits of pad."""
+
+def widen_share(
+    share: Words, bit_count: int, bias: int, plane: Words, mask_share: Words, server_index: int, /
+) -> None:
+    """Set share to its low `bit_count` bits, minus bias, minus `convert_bits` << bit_count."""
 
 def shift_share(
     share: Words, shift: int, plane: Words, mask_share: Words, server_index: int, /
