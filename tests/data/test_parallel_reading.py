@@ -21,6 +21,7 @@ from data_fixtures import create_job, load_rows
 from duotrain.data import builder, csv_rows, reader, repeated_rows
 from duotrain.data.batch_pool import map_batches
 from duotrain.data.cells import CellBatch
+from duotrain.data.content_hash import ContentHasher
 from duotrain.data.csv_rows import Header, RowParser
 from duotrain.data.ordered_map import map_in_order
 from duotrain.data.statistics import compute_statistics
@@ -182,12 +183,27 @@ def create_batches(count):
 
 def test_killed_worker_fails_the_pass():
     with pytest.raises(BrokenProcessPool):
-        list(map_batches(lambda *_: os.kill(os.getpid(), signal.SIGKILL), create_batches(3), 1, 2))
+        list(
+            map_batches(
+                lambda *_: os.kill(os.getpid(), signal.SIGKILL),
+                create_batches(3),
+                ContentHasher(1),
+                2,
+            )
+        )
+
+
+def test_killed_hash_process_fails_the_pass(monkeypatch):
+    monkeypatch.setattr(
+        ContentHasher, "add_values", lambda *_: os.kill(os.getpid(), signal.SIGKILL)
+    )
+    with pytest.raises(BrokenProcessPool, match="hashes columns"):
+        list(map_batches(lambda *_: None, create_batches(3), ContentHasher(1), 2))
 
 
 def test_workers_exit_after_their_parent_is_killed():
     def run_pool():
-        next(batches := map_batches(lambda *_: None, create_batches(9), 1, 3))
+        next(batches := map_batches(lambda *_: None, create_batches(9), ContentHasher(1), 3))
         has_started.set()
         time.sleep(600)
         batches.close()
@@ -201,7 +217,7 @@ def test_workers_exit_after_their_parent_is_killed():
     finally:
         parent.kill()
     parent.join()
-    assert len(workers) == 3
+    assert len(workers) == 4  # One of them hashes.
     deadline = time.monotonic() + 120
     for worker in workers:
         with contextlib.suppress(psutil.NoSuchProcess):

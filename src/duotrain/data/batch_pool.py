@@ -7,7 +7,6 @@ and values travel through shared memory. journal/rows-beyond-memory.md has the a
 import mmap
 import multiprocessing
 import os
-import threading
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import replace
@@ -17,14 +16,17 @@ import numpy as np
 import pyarrow as pa
 
 from duotrain.data.cells import CellBatch
+from duotrain.data.content_hash import BatchLocation, ContentHasher
+from duotrain.data.forked_process import exit_with_forking_parent
 from duotrain.data.ordered_map import map_in_order
 from duotrain.ring.memory_file import create_memory_file
 from duotrain.ring.types import Floats
 
 _Argument = TypeVar("_Argument")
 _Result = TypeVar("_Result")
-# Beside one batch per process: one that the caller uses, and one that waits for a process.
-_SPARE_SLOT_COUNT = 2
+# Beside one batch per worker: those that wait for a worker, the caller and the hashes.
+_SPARE_SLOT_COUNT = 3
+_WORKERS_PER_HASH_PROCESS = 4
 
 
 class _SharedBuffer:
@@ -35,7 +37,7 @@ class _SharedBuffer:
         self._view = memoryview(b"")
 
     def get_view(self, size_bytes: int) -> memoryview:
-        """Only one process at a time may call this."""
+        """Only the process that fills the buffer may ask for more than the last one did."""
         if size_bytes > len(self._view):
             if size_bytes > os.fstat(self.descriptor).st_size:
                 os.ftruncate(self.descriptor, 2 * size_bytes)  # Unused pages take no memory.
@@ -90,34 +92,44 @@ _worker_state: tuple[Callable[[CellBatch, Floats, Any], Any], list[_Slot]]
 def map_batches(
     function: Callable[[CellBatch, Floats, _Argument], _Result],
     batches: Iterable[tuple[CellBatch, _Argument]],
-    column_count: int,
+    hasher: ContentHasher,
     process_count: int,
 ) -> Iterator[tuple[Floats, _Result]]:
     """Yield `values` and `function(cells, values, argument)` for each item of `batches`.
 
-    `function` fills `values`, which is [column_count, row] and valid until the next iteration.
-    A `process_count` above 1 forks before the first item is taken, so no other thread may hold a
-    lock then.
+    `function` fills `values`, which is [column, row] and valid until the next iteration. `hasher`
+    gets them too. A `process_count` above 1 forks before the first item is taken, so no other
+    thread may hold a lock then.
     """
     if process_count == 1:
         for cells, argument in batches:
-            values = np.empty((column_count, len(cells.row_numbers)))
-            yield values, function(cells, values, argument)
+            values = np.empty((hasher.column_count, len(cells.row_numbers)))
+            result = function(cells, values, argument)
+            hasher.add_values(values)
+            yield values, result
         return
-    slots = [_Slot(column_count) for _ in range(process_count + _SPARE_SLOT_COUNT)]
+    slots = [_Slot(hasher.column_count) for _ in range(process_count + _SPARE_SLOT_COUNT)]
 
     def iterate_tasks() -> Iterator[_Task]:
         for index, (cells, argument) in enumerate(batches):
             size_bytes = slots[index % len(slots)].write_cells(cells)
             yield _Task(index % len(slots), size_bytes, replace(cells, columns=()), argument)
 
+    def get_values(location: BatchLocation) -> Floats:
+        return slots[location[0]].get_values(location[1])
+
     context = multiprocessing.get_context("fork")
+    hash_process_count = -(-process_count // _WORKERS_PER_HASH_PROCESS)
     try:
-        with ProcessPoolExecutor(process_count, context, _start_worker, (function, slots)) as pool:
+        with (
+            hasher.fork_processes(hash_process_count, get_values) as start_hashing,
+            ProcessPoolExecutor(process_count, context, _start_worker, (function, slots)) as pool,
+        ):
             pool.submit(int)  # The first task forks every process.
-            results = map_in_order(pool, _run_task, iterate_tasks(), len(slots))
-            for index, (row_count, result) in enumerate(results):
-                yield slots[index % len(slots)].get_values(row_count), result
+            # The slot outside the window is that of the batch which is being hashed.
+            for location, result in map_in_order(pool, _run_task, iterate_tasks(), len(slots) - 1):
+                start_hashing(location)
+                yield get_values(location), result
     finally:
         for slot in slots:
             slot.close()
@@ -126,17 +138,12 @@ def map_batches(
 def _start_worker(function: Callable[[CellBatch, Floats, Any], Any], slots: list[_Slot]) -> None:
     global _worker_state
     _worker_state = function, slots
-    threading.Thread(target=_exit_with_parent, daemon=True).start()
+    exit_with_forking_parent()
 
 
-def _exit_with_parent() -> None:
-    if parent := multiprocessing.parent_process():
-        parent.join()
-        os._exit(1)
-
-
-def _run_task(task: _Task) -> tuple[int, Any]:
+def _run_task(task: _Task) -> tuple[BatchLocation, Any]:
     function, slots = _worker_state
     slot, row_count = slots[task.slot_index], len(task.cells.row_numbers)
     cells = replace(task.cells, columns=slot.read_columns(task.size_bytes))
-    return row_count, function(cells, slot.get_values(row_count), task.argument)
+    result = function(cells, slot.get_values(row_count), task.argument)
+    return (task.slot_index, row_count), result

@@ -2,21 +2,19 @@
 
 import os
 from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import BinaryIO
 
 import msgspec
 import numpy as np
 import pyarrow as pa
-from blake3 import blake3
 
-from duotrain.config.job import Job
 from duotrain.data.batch_pool import map_batches
 from duotrain.data.build_request import BuildRequest
 from duotrain.data.cache import RowFormat, Scan, replace_cache_file, write_scan
 from duotrain.data.cells import CellBatch
 from duotrain.data.child_process import serve_request
+from duotrain.data.content_hash import ContentHasher
 from duotrain.data.features import prepare_rows
 from duotrain.data.files import (
     create_change_error,
@@ -62,40 +60,17 @@ def choose_process_count(path: Path) -> int:
     return max(1, min(counts))
 
 
-class _ContentHasher:
-    """One hash per column makes the digest independent of where batches end."""
-
-    def __init__(self, job: Job, thread_count: int) -> None:
-        self._hashes = [blake3() for _ in job.data.column_names]
-        self._thread_count = thread_count
-        self._pool = ThreadPoolExecutor(thread_count)
-
-    def add_values(self, values: Floats) -> None:
-        def update_hashes(first_index: int) -> None:
-            for index in range(first_index, len(self._hashes), self._thread_count):
-                self._hashes[index].update(values[index].data.cast("B"))
-
-        map_groups = self._pool.map if self._thread_count > 1 else map
-        list(map_groups(update_hashes, range(self._thread_count)))
-
-    def compute_digest(self) -> bytes:
-        return blake3(b"".join(each.digest() for each in self._hashes)).digest()
-
-
 def _count_text_threads(process_count: int) -> int:
     return TEXT_THREAD_COUNT if process_count == 1 else 1
 
 
 def _scan_file(request: BuildRequest, path: Path, process_count: int) -> Scan:
     job, signature = request.job, request.file_signature
-    hasher, column_count = _ContentHasher(job, process_count), len(job.data.column_names)
+    hasher = ContentHasher(column_count := len(job.data.column_names))
     scanner = TableScanner(job, path, request.samples_rows, _count_text_threads(process_count))
     batches = ((cells, scanner.get_hints()) for cells in scanner.reader.read_cells(signature))
     kept: list[tuple[Floats, Words]] = []
-    for values, summary in map_batches(
-        scanner.summarize_batch, batches, column_count, process_count
-    ):
-        hasher.add_values(values)
+    for values, summary in map_batches(scanner.summarize_batch, batches, hasher, process_count):
         scanner.add_summary(summary)
         is_small = scanner.row_count * column_count <= SMALL_TABLE_VALUE_COUNT
         kept = [*kept, (values.copy(), summary.row_numbers)] if is_small else []
@@ -113,7 +88,7 @@ def _write_records(
     file: BinaryIO, request: BuildRequest, path: Path, statistics: Statistics, process_count: int
 ) -> None:
     job, row_format = request.job, RowFormat(request.job, request.cache_key)
-    hasher, column_count = _ContentHasher(job, process_count), len(job.data.column_names)
+    hasher = ContentHasher(column_count := len(job.data.column_names))
     reader = TableReader(job, path, _count_text_threads(process_count))
     slice_size = _SLICE_VALUE_COUNT // column_count
 
@@ -131,8 +106,8 @@ def _write_records(
             _write_at(file, records.data.cast("B"), row_format.get_offset(first_index + start))
 
     _write_at(file, memoryview(request.cache_key), 0)
-    for values, _ in map_batches(write_batch, iterate_batches(), column_count, process_count):
-        hasher.add_values(values)
+    for _ in map_batches(write_batch, iterate_batches(), hasher, process_count):
+        pass
     if hasher.compute_digest() != request.content_digest:
         raise create_change_error(path)
 

@@ -1,5 +1,6 @@
 """Streams a Parquet or CSV file as checked values. Silos import this only in a child process."""
 
+import math
 from collections.abc import Collection, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
@@ -202,7 +203,10 @@ def _prefetch_cells(batches: Iterator[CellBatch]) -> Iterator[CellBatch]:
 def _read_cells(
     job: Job, path: Path, names: tuple[str, ...], signature: TableSignature | None, has_labels: bool
 ) -> Iterator[CellBatch]:
-    batch_row_count = min(_BATCH_VALUE_COUNT // len(names), _MAX_BATCH_ROW_COUNT)
+    # BLAKE3 is fastest on lengths that are powers of two.
+    batch_row_count = min(
+        2 ** round(math.log2(_BATCH_VALUE_COUNT / len(names))), _MAX_BATCH_ROW_COUNT
+    )
     try:
         if is_parquet_table(path):
             extension_names = set(names if job.category_version > 2 else ())
