@@ -16,6 +16,8 @@ costs 0.26 to 0.38 CPU seconds, nearly all of it imports. So a small table's sca
 values, and the silo prepares those itself: 3 ms per table for 20 tables, in place of a second child.
 The child exits when its stdin closes; it was gone 0.3 s after SIGKILL of its parent.
 
+Large tables now use several processes: see [rows-beyond-memory.md](rows-beyond-memory.md).
+
 ## Wrong guess: one thread per column
 
 NumPy, Arrow and SHA-256 all release the GIL, so the first version spread columns over 4 threads.

@@ -1,0 +1,102 @@
+# Rows beyond memory
+
+## Problem
+
+In a run of a billion rows, the largest of 60 banks has 214 million: a 57 GB cache, of which it reads 3,500 random rows per step, 128 times a minute.
+It must hold 85% of that rate with a quarter of the cache in memory, stay under 1 GB of anonymous memory, and start in a time that falls with its cores.
+
+Unless marked quiet, figures are single runs on a 32-core AMD EPYC virtual machine with a load average of 25 to 180. A cgroup limited the memory and the IOPS.
+
+## Reading rows
+
+Each option on a 1 GB file with 256 MB of memory, per row of 268 bytes. The device's readahead size was 8 MB, against Linux's default of 128 kB.
+
+| Option | Wall | CPU | CPU with the file in memory |
+|---|---|---|---|
+| A plain mapping, as before | 2,647 µs | 1,145 µs | 0.05 to 0.23 µs |
+| `MADV_RANDOM` | 56 µs | 19 µs | The same |
+| That, and a request for all rows before the first read (kept) | 9.9 µs | 7.0 µs | 0.2 µs more |
+| `preadv2` with `RWF_NOWAIT`, and the requests after the first miss | 7.4 µs | 4.6 µs | 0.82 µs |
+
+`preadv2` needs no page tables, which take 0.2% of a mapped file. But it would be a second read path, or slow down every table that fits.
+A table of at most half of the available memory keeps the plain mapping, whose read-around refills the page cache after a reboot with few requests.
+
+The share of 128 steps per minute, from `benchmarks/beyond_memory.py` with a 5.4 GB cache and 1.34 GB of memory. It adds every wait to the step.
+
+| Read IOPS | Requests per chunk | And 4 steps ahead | And at most 16 rows pending (kept) |
+|---|---|---|---|
+| No limit | 88.6% | 93.6% | 98.1% |
+| 8,000 | 60.6% | 79.6% | 98.5% |
+| 6,000 | | 70.1% | 96.9% |
+| 5,000 | | 54.6% | 89.3% |
+| 3,000 | | 38.8% | 52.1% |
+
+**Wrong guess: a prefetched batch is in memory.** `MADV_WILLNEED` does not refresh a page that is already cached. An estimated 30 of a step's 700 such rows were evicted before the step,
+and their reads queued behind the newest prefetch. At 5,000 IOPS the median wait was 515 ms, one whole batch, and the disk then idled. A short queue bounds that wait
+under any eviction policy. Reading each page twice to promote it was not tried, because it relies on one policy.
+
+**The roofline** is one request per missed row: about 2,800 per step, or 6,000 IOPS and 27 MB/s. A latency of 0.5 ms would allow 32,000 IOPS with 16 requests pending. No such disk was measured.
+
+**Not built: a sequential sweep.** At 3,000 IOPS no per-row design reaches 85%. Reading the whole cache at 125 MB/s takes 456 s, in which the bank uses 3.4 million rows, or 0.9 GB.
+Copying those to a second file in batch order would fit such a disk. It needs that file's protocol between the executors and under `defer`, and holds the rate only after the first sweep.
+It is the next step if a bank cannot get 5,000 IOPS.
+
+**Validation.** Held-out rows are scattered, so rows within 32 kB share a request. 1% of 20 million rows took 1.9 GB of reads: 1.7 s without a limit, and 9.2 s at 8,000 IOPS.
+
+**The main job itself** (`--train`, a 2.1 GB cache, 8 cores, 30 steps) made 433 steps per minute in memory and 481 with 0.54 GB, with one digest. The load hides any difference.
+
+## The first start
+
+The content digest has one BLAKE3 stream per column, and stored runs are bound to it. So batches must reach the hashes in order.
+
+| Option | Why not |
+|---|---|
+| A thread per column | Slower than one thread: see [data-loading.md](data-loading.md) |
+| A process per row group or file | A row group of a million rows has 520 MB of values, which would wait for their turn. One large row group or a CSV file would not divide |
+| A process per group of columns | One column of merchants takes about a quarter of the `fraud-team` scan, and a row's hashes need all columns |
+
+The kept design has one reader, which cuts the batches and copies them to shared memory. Forked workers decode and summarize a batch, or write its records.
+The reader adds the summaries up in order, so the bytes and the first error do not depend on the worker count. The prepared rows, digest, moments and profile of three
+tables equalled those of 7680aa2. Arrow reads Parquet columns in threads. Blocks of CSV lines are parsed in threads too, each with a blank line appended: if that line is not a row,
+the block ended inside quotes, and the sequential parser takes over.
+
+### Wrong guess: threads suffice for the hashes
+
+BLAKE3 releases the GIL, so the first version hashed the columns in the reader's threads. Seconds for both passes on a quiet 32-core machine, from `benchmarks/first_start.py`:
+
+| Table | 7680aa2, 8 cores | 1 core | 2 | 4 | 8 | 16 |
+|---|---|---|---|---|---|---|
+| One Parquet file, 6 million rows | 15.7, 15.4, 15.0 | 18.6 | 11.9 | 8.3 | 11.7, 10.9, 11.2 | 13.9, 12.9, 12.9 |
+| `fraud-team` in Snappy parts, 3 million | 12.8, 12.5, 13.4 | 16.0 | 10.7 | 6.7 | 6.5, 6.2, 6.4 | 8.5, 8.3, 8.0 |
+| CSV, 1.5 million | 11.7, 10.7, 11.1 | 21.7 | 11.9 | 7.3 | 6.0, 5.6, 6.0 | 7.3, 7.1, 7.0 |
+
+More than 4 cores made it slower. The hashes took half of the reader's time, as much with 8 threads as with 2: each thread takes the GIL again after every column.
+They now run in one process per 4 workers, a batch behind the reader.
+
+### Memory of the readers
+
+Anonymous and shared memory of all reader processes, with up to 16 workers, for Parquet parts, one Parquet file and CSV:
+
+| Change | MB |
+|---|---|
+| Batches of 2^21 values | 1,494, 1,267, 1,771 |
+| 2^20 (kept) | 1,075, 762, 1,143 |
+| 2^19, with 10% to 30% more CPU | 820, 543, 763 |
+| 2^20 and `gc.freeze` in the workers | 1,055 for parts: no gain |
+| 2^20 and the system allocator for Arrow | 832 for parts, 1,714 for CSV |
+| 2^20, 12 workers, and no eager commit in mimalloc (kept) | 784 for parts, against 975 with it |
+
+## Memory by row count
+
+A whole silo with 4 executors, one feature and a holdout of 1%, through `duotrain local`. Peak anonymous and shared memory in MB:
+
+| Rows | Scan | Second pass | Steps | Validation and final metrics |
+|---|---|---|---|---|
+| 21.4 million | 215 | 216 | 155 | 176 |
+| 214 million | 451 | 404 | 231 | 424 |
+
+Only the holdout grows with the rows, by 0.4 bytes each. The batch order is computed per step, and the duplicate search, the fingerprint and the statistics have fixed sizes.
+The bitmap was also copied four times by every executor that opened the table; the scan file is now mapped. Listing the held-out rows took a byte per table row, and now works in blocks.
+
+With 64 features, 8 cores and 8 million rows, the main job's silo took 515 MB in its steps. Adding the growth above gives 590 MB at 214 million rows, and 780 MB in a validation of 1%.
+A validation takes about 90 bytes per validation row, in copies of their indexes and in the exact metrics' sort. So that bank exceeds 1 GB from about 4.5 million validation rows. This is not fixed.
