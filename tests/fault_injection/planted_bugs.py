@@ -19,7 +19,6 @@ from duotrain.net.connection import Connection
 from duotrain.net.rate_estimator import RateEstimator
 from duotrain.protocol import messages
 from duotrain.protocol.attempts import AttemptRules
-from duotrain.protocol.data_messages import ReleaseSeed
 from duotrain.silo import sum_window
 from duotrain.silo.attempt import SiloAttempt
 from duotrain.training import model
@@ -93,11 +92,8 @@ def skip_silo() -> None:
 def release_seeds_under_defer() -> None:
     @wrap_function(Sums, "_receive_seeds")
     async def receive_seeds(original, sums):
+        sums._work.mailbox.put(messages.FinalizePlan, True)
         await original(sums)
-        work = sums._work
-        if work.attempt.kind == "step":
-            seed = work.assignment.release_seed
-            work.links.send_to_silos(ReleaseSeed(work.attempt.id, work.attempt.step, seed))
 
 
 def send_wrong_sum() -> None:
@@ -124,8 +120,8 @@ def assume_slow_links() -> None:
     link_meter.START_BYTES = sum_window.BURST_SECONDS = 0
 
     @wrap_function(RateEstimator, "__init__")
-    def initialize(original, estimator, *_):
-        original(estimator, 2e7)
+    def initialize(original, estimator, _, *arguments):
+        original(estimator, 2e7, *arguments)
         estimator.has_measurement = True
 
     RateEstimator.add_observation = lambda *_: None
