@@ -223,9 +223,8 @@ def train_job(arguments, job_path, group_paths):
         entry.committed_at for entry in read_history(run_directory / "orchestrator").get_steps()
     ]
     rate = 60 * (len(times) - 1) / (times[-1] - times[0])
-    print(
-        f"{'limited' if group_paths else 'in memory'}: {rate:.0f} per minute, MB: {dict(megabytes_by_phase)}"
-    )
+    label = "limited" if group_paths else "in memory"
+    print(f"{label}: {rate:.0f} steps per minute; peak MB: {dict(megabytes_by_phase)}")
     return result["model_digest"]
 
 
