@@ -71,3 +71,28 @@ Replacing the term by dealt material per row was not built. It would save bytes 
 
 The privacy tests found the cleared high bits of stored sums, as they should. They now shift a narrow word to the top of 64 bits before the same
 statistical tests. The simulation has two mutants: a bank that skips its check, and parties that forget an overflow.
+
+## Long runs
+
+48 bits were chosen from 300 steps, and a billion rows take 61,000. `benchmarks/sum_widths.py` gives the width that each step needs, here for 60 banks, batch 16,384 and 25 million rows.
+
+| Steps | Median | 99th percentile | Maximum |
+|---|---|---|---|
+| 1 to 500 | 42.3 | 44.6 | 45.6 |
+| 1,001 to 1,500 | 43.0 | 44.9 | 46.3 |
+| 2,501 to 3,000 | 43.8 | 46.5 | 47.2 |
+| 5,501 to 6,000 | 45.2 | 47.4 | 48.9 |
+
+**48 bits overflowed at step 4,328**, and in three later steps. The wrong guess was that rare outliers would be the cause. The whole distribution moves up, by 0.96 bits per doubling of the
+steps, or 1.2 from step 1,500 on. Repeated epochs do not explain it: at batch 4,096, with no row used twice in 4,353 steps, the slopes were 0.8 and 1.1.
+
+Above that trend, the top 5% of the steps have an exponential tail with a scale of 0.46 bits. Extrapolated, the probability of an overflow in 61,000 steps is:
+
+| Width | 53 | 54 | **55** | 56 |
+|---|---|---|---|---|
+| Slope 0.96 | 58% | 10% | 1.1% | 0.1% |
+| Slope 1.2 | 100% | 56% | 9% | 1.1% |
+
+The width now has one more bit per doubling of `training.steps` above 512: 53 for the main job's 14,649 steps, and 55 for 61,000. At 50 Mbit/s, those 7 bits cost an estimated 21 ms per step,
+against 47 ms for full words. A width that follows the current step would save only 1.4 bits on average, and every party would have to track it.
+This is a tenfold extrapolation, for momentum SGD on synthetic data. Adam and warm starts were not measured.

@@ -99,3 +99,19 @@ With an emptied bank, and again with an emptied bank and helper, that job resume
 
 With `lr = 0.5`, the first test of SGD was 8% from PyTorch after 20 steps. Without weight decay, a dense table drifted by 6% and had the same digest as the sparse one,
 so the sketch was not the cause.
+
+## Padding in processor time
+
+The decoding and the update were padded by a sleep until 1.25 times their calibrated processor time. On a busy machine, the computation stretches and the sleep does not.
+The table is for 150 steps each of 100, 2,000 and 4,096 distinct categories, at a load of 130 on 32 cores. An AUC of 0.5 means that one duration does not tell two counts apart.
+
+| Padding | Median ms | AUC, 100 against 2,000 | Against 4,096 | Processor ms |
+|---|---|---|---|---|
+| None | 1.3, 5.7, 11.3 | 0.94 | 0.97 | 1.2, 4.4, 8.4 |
+| Sleep | 17.7, 21.1, 26.1 | 0.66 | 0.75 | 1.7, 5.3, 9.3 |
+| **Spin on the thread's processor time** | 22.4, 20.6, 23.5 | 0.47 | 0.51 | 14.65 for all three |
+
+Spinning costs a bank up to 13 ms of processor time per step, during which its event loop was already blocked. It is still not constant-time: the calibration is taken once, and
+cache effects outlast the padded region. A decoder with a fixed number of passes over all cells would remove the first, and was not built.
+
+Checkpoints and snapshots later got [one slice of the tables each](table-slices.md).

@@ -261,7 +261,7 @@ MUTANTS = {
             Edit(
                 _APPLY_PAYLOAD,
                 _APPLY_STEP,
-                f"{_APPLY_STEP}; record.step == 2 and {_APPLY_STEP}",
+                f"(record.step == 2 and {_APPLY_STEP}, {_APPLY_STEP})[1]",
             )
         ],
     ),

@@ -97,7 +97,7 @@ def test_every_width_keeps_its_extreme_integers(bit_count):
 
 @pytest.mark.parametrize(
     ("step_count", "expected_bit_count"),
-    [(1024, 48), (1025, 49), (14_649, 52), (61_000, 54), (2**22 + 1, 0)],
+    [(512, 48), (513, 49), (14_649, 53), (61_000, 55), (2**21 + 1, 0)],
 )
 def test_width_grows_by_one_bit_per_doubling_of_the_steps(tmp_path, step_count, expected_bit_count):
     write_job(tmp_path / "job.toml", {"training": {"batch_size": 16384, "steps": step_count}})

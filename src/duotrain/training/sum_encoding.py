@@ -17,7 +17,7 @@ MIN_SUM_BIT_COUNT, MAX_SUM_BIT_COUNT = 48, 60
 ROW_MARGIN_BITS = 6
 """Each silo's share holds a gradient element of 2**6 times the loss's largest weight. One fraud row
 gives up to about 2**2, and an overflow would show the servers that the silo had such a row."""
-MARGIN_STEP_COUNT = 1024
+MARGIN_STEP_COUNT = 512
 """The terms grow with the weights, so the margin has one more bit per doubling of this count."""
 
 
