@@ -31,4 +31,18 @@ Two files with the same bytes get the same treatment, and each of these is also 
 
 ## Tests
 
-`tests/data/test_cell_forms.py` scores 21 texts with models of five kinds of column, and requires that `predict` refuses exactly the rows that ONNX marks.
+`tests/data/test_cell_forms.py` scores 22 texts with models of eight kinds of column, and requires that `predict` refuses exactly the rows that ONNX marks.
+
+## Independent test
+
+19 combinations of banks' cells were trained, 49 further texts were scored by `predict` and ONNX with four models, and a file with six hashed columns was scored in 55 saved forms.
+ONNX accepted no text that `predict` refused. Four faults remained:
+
+| Fault | Cause | Fix |
+|---|---|---|
+| A model of birth dates scored `5538`, the days since 1970, without a message | Training allows years beside dates, and scoring used the same pairs | Scoring refuses the pair unless training had it |
+| A model of dates like `20240301` scored `45352` without a message | Such a date had no form, because an identifier can look the same | A sixth form. It excludes numbers only if training had nothing else |
+| `verify` failed a correct model for an auditor who had only the training files | A validation file's forms reached the model file through the setup sum | Each bank checks its own validation file against the forms of training. The other banks then learn nothing of it |
+| A column of identifiers was refused for `20.240.301` | Thousands separators matched the date notation | A month has at most two digits |
+
+The third fix reverses a choice above. Its cost is that only the bank with the conflicting file exits, and the others wait for it, as after any other fault in its data.

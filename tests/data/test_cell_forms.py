@@ -1,5 +1,7 @@
 """A hashed column in which some files have dates or durations, and others counts of some unit."""
 
+import re
+import shutil
 from datetime import date, datetime, time, timedelta
 
 import numpy as np
@@ -14,6 +16,7 @@ from duotrain.model_file import MODEL_FILE_NAME, read_model
 from onnx_fixtures import create_session
 
 MESSAGE = "column 'opened' has dates in some rows and numbers like 45352"
+VALIDATION_MESSAGE = r"validation/bank-000.parquet: column 'opened' has numbers .* than the dates"
 DATES = [date(2024, 3, 1), None]
 
 
@@ -61,6 +64,8 @@ def test_dates_in_a_named_format_beside_counts_are_refused(tmp_path):
     [
         ((DATES, [20240301, 0, -1, 99999999]), {}),
         (([20240301, 20241301], [45352]), {}),
+        ((["12.345.678", "20.240.301"], [12345678]), {}),
+        ((DATES, [1985]), {}),
         ((["2024-03-01"], ["45352"], ["invoice 7"]), {}),
         ((["2024-03-01"], ["45352"]), {"type": "text"}),
     ],
@@ -91,12 +96,41 @@ def test_float_that_an_export_can_round_is_refused(tmp_path, cell):
         create_banks(tmp_path, [None, cell]).run_reference()
 
 
-def test_validation_file_with_counts_is_refused(tmp_path):
-    workspace = create_banks(tmp_path, DATES)
-    (workspace.data_directory / "validation").mkdir()
-    write_cells(workspace.data_directory / "validation" / "bank-000.parquet", [45352])
-    with pytest.raises(ConfigError, match=MESSAGE):
+def write_validation_cells(workspace, cells):
+    (directory := workspace.data_directory / "validation").mkdir()
+    write_cells(directory / "bank-000.parquet", cells)
+    return directory
+
+
+@pytest.mark.parametrize(
+    ("trained_cells", "count"), [(DATES, 45352), (DATES, 5538), ([20240301], 45352)]
+)
+def test_validation_file_with_counts_is_refused(tmp_path, trained_cells, count):
+    workspace = create_banks(tmp_path, [None], trained_cells)
+    write_validation_cells(workspace, [count])
+    with pytest.raises(DataError, match=VALIDATION_MESSAGE):
         workspace.run_reference()
+
+
+@pytest.mark.cluster
+def test_cluster_refuses_a_validation_file_with_counts(tmp_path):
+    workspace = create_banks(tmp_path, [None], DATES)
+    write_validation_cells(workspace, [45352])
+    result = run_cli("local", *workspace.get_arguments())
+    assert result.returncode == 2
+    assert re.search(VALIDATION_MESSAGE, result.stderr)
+
+
+@pytest.mark.cluster
+def test_auditor_without_the_validation_files_verifies_the_model(tmp_path):
+    workspace = create_banks(tmp_path, [742], [780])
+    validation_directory = write_validation_cells(workspace, [54110])
+    workspace.run_cluster()
+    shutil.rmtree(validation_directory)
+    paths = workspace.job_path, workspace.data_directory, tmp_path / "copy" / "helper"
+    shutil.copytree(workspace.run_directory / "helper", paths[-1])
+    model_path = workspace.run_directory / "bank-000" / MODEL_FILE_NAME
+    assert api.verify_run(*paths, model_path=model_path).is_equal
 
 
 def train_model(directory, *cells_by_bank, **options):
@@ -126,7 +160,7 @@ DATE_TEXTS = {"2024-03-01", "2024/3/1", "2024-03-01T10:30:00"}
 DURATION_TEXTS = {"0:01:30", "30 Days", "P1D", "9:30 AM"}
 COUNT_TEXTS, NUMBER_TEXTS = {"45352", "+90000000", "45352.4375"}, {"90", "1.50"}
 LONG_TEXTS = {"0.333333333333333", "33.333333333333336"}
-OTHER_TEXTS = {"", "0", "-1", "99999999", "20240301", "pos", "today"}
+OTHER_TEXTS = {"", "0", "-1", "99999999", "20240301", "20.240.301", "pos", "today"}
 SCORED_TEXTS = sorted(
     DATE_TEXTS | DURATION_TEXTS | COUNT_TEXTS | NUMBER_TEXTS | LONG_TEXTS | OTHER_TEXTS
 )
@@ -135,10 +169,13 @@ SCORED_TEXTS = sorted(
 @pytest.mark.parametrize(
     ("trained_cells", "expected"),
     [
-        (DATES, COUNT_TEXTS),
+        (DATES, COUNT_TEXTS | NUMBER_TEXTS),
+        (["2024-03-01", "1985"], COUNT_TEXTS | DURATION_TEXTS),
+        ([20240301], COUNT_TEXTS | NUMBER_TEXTS),
+        ([20240301, 20241301], DATE_TEXTS | DURATION_TEXTS),
         ([timedelta(seconds=90)], COUNT_TEXTS | NUMBER_TEXTS),
         ([45352], DATE_TEXTS | DURATION_TEXTS),
-        ([0.12345678901234], DURATION_TEXTS),
+        ([0.12345678901234], DATE_TEXTS | DURATION_TEXTS),
         (["2024-03-01", "invoice 7"], set()),
     ],
 )

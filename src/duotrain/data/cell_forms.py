@@ -1,20 +1,22 @@
 """The forms of a hashed column's cells, of which some pairs may denote one value in two units.
 
 No single table shows that 45352 is a date, or that 90000000 counts microseconds. So the setup sum
-collects the forms of all banks' cells, and the model file keeps them for scoring.
+collects the forms of all banks' training cells, and the model file keeps them for scoring.
 Python and RE2 read the patterns alike. See journal/cell-forms.md.
 """
 
 import re
 from collections.abc import Collection
+from pathlib import Path
 from typing import Literal, get_args
 
 from duotrain.config.category_folding import fold_text
 from duotrain.config.job import Job
-from duotrain.errors import ConfigError
+from duotrain.errors import ConfigError, DataError
 
-CellForm = Literal["date", "duration", "count", "number", "other"]
-"""A count has five or more integer digits, and a number has fewer."""
+CellForm = Literal["date", "compact_date", "duration", "count", "number", "other"]
+"""A count has five or more integer digits, and a number has fewer. A compact date, like 20240301,
+can also be an identifier."""
 ColumnForm = tuple[str, CellForm]
 CELL_FORMS: tuple[CellForm, ...] = get_args(CellForm)
 
@@ -22,7 +24,7 @@ CANONICAL_DATE = re.compile("[0-9]{4}-[0-9]{2}-[0-9]{2}(?: [0-9:.]+)?")
 CANONICAL_NUMBER = re.compile(r"-?[0-9]+(?:\.[0-9]+)?")
 SHORT_NUMBER = re.compile(r"-?[0-9]{1,4}(?:\.[0-9]+)?")
 PLACEHOLDER = re.compile("|0|-1|-?(?:inf|9+)")
-DATE_NOTATION = re.compile(".*(?:[0-9][-/.][0-9]+[-/.][0-9]|[0-9][Tt][0-9]).*")
+DATE_NOTATION = re.compile(".*(?:[0-9][-/.][0-9]{1,2}[-/.][0-9]|[0-9][Tt][0-9]).*")
 DURATION_NOTATION = re.compile(".*(?::|[Dd][Aa][Yy]).*|-?[Pp].*")
 
 _CONFLICTS: tuple[tuple[CellForm, CellForm], ...] = (
@@ -32,6 +34,7 @@ _CONFLICTS: tuple[tuple[CellForm, CellForm], ...] = (
 )
 _DESCRIPTION_BY_FORM = {
     "date": "dates",
+    "compact_date": "dates like 20240301",
     "duration": "durations or times like 0:01:30",
     "count": "numbers like 45352 or 1709251200",
     "number": "numbers like 90",
@@ -41,7 +44,7 @@ _DESCRIPTION_BY_FORM = {
 def classify_cell(
     text: str, canonical_text: str, is_date: bool, is_duration: bool
 ) -> CellForm | None:
-    """Return None for a cell that occurs beside every form, like null, 0 or 20240301.
+    """Return None for a cell that occurs beside every form, like null or 0.
 
     is_date and is_duration mean that a date format or the stored type gives the cell that form.
     """
@@ -53,7 +56,7 @@ def classify_cell(
         return "number" if SHORT_NUMBER.fullmatch(canonical_text) else "count"
     if CANONICAL_DATE.fullmatch(canonical_text):
         is_date = is_date or text == canonical_text
-        return "date" if is_date or DATE_NOTATION.fullmatch(fold_text(text)) else None
+        return "date" if is_date or DATE_NOTATION.fullmatch(fold_text(text)) else "compact_date"
     return None if PLACEHOLDER.fullmatch(canonical_text) else "other"
 
 
@@ -66,12 +69,19 @@ def list_compared_columns(job: Job) -> list[str]:
 def find_conflicts(column_forms: Collection[ColumnForm], name: str) -> dict[CellForm, CellForm]:
     """Map each form that the column must not have to the one of its forms that excludes it.
 
-    A column with other cells holds codes or free text, so it may have any form.
+    A column with other cells holds codes or free text, so it may have any form. Training may mix
+    dates with years, and compact dates with identifiers. If it did not, scoring must not either.
     """
-    if (name, "other") in column_forms:
+    forms = {form for column_name, form in column_forms if column_name == name}
+    if "other" in forms:
         return {}
-    pairs = (*_CONFLICTS, *((second, first) for first, second in _CONFLICTS))
-    return {refused: form for form, refused in pairs if (name, form) in column_forms}
+    pairs = [*_CONFLICTS]
+    if not {"date", "number"} <= forms:
+        pairs.append(("date", "number"))
+    pairs += [(second, first) for first, second in pairs]
+    if forms == {"compact_date"}:
+        pairs += ("compact_date", "count"), ("compact_date", "number")
+    return {refused: form for form, refused in pairs if form in forms}
 
 
 def describe_conflict(trained_form: CellForm) -> str:
@@ -90,7 +100,24 @@ def check_column_forms(column_forms: Collection[ColumnForm]) -> None:
             raise ConfigError(
                 f"column {name!r} has {_DESCRIPTION_BY_FORM[first]} in some rows and "
                 f"{_DESCRIPTION_BY_FORM[second]} in others, which can be other categories; export "
-                "it in one form in every bank's training and validation files, which in a warm "
-                'start is that of the earlier run, or set type = "text" if the cells are codes, '
-                "then start a new run with empty state directories"
+                "it in one form in every bank's files, which in a warm start is that of the "
+                'earlier run, or set type = "text" if the cells are codes, then start a new run '
+                "with empty state directories"
+            )
+
+
+def check_validation_forms(
+    path: Path, file_forms: Collection[ColumnForm], column_forms: Collection[ColumnForm]
+) -> None:
+    """Raise DataError if the file's forms conflict with `column_forms`, those of training.
+
+    A scan stops collecting a column's forms at its first other cell, so that column is skipped.
+    """
+    for name, form in sorted(file_forms):
+        trained_form = find_conflicts(column_forms, name).get(form)
+        if trained_form and (name, "other") not in file_forms:
+            raise DataError(
+                f"{path}: column {name!r} has {_DESCRIPTION_BY_FORM[form]}, each of which "
+                f"{describe_conflict(trained_form)}, then start a new run with empty state "
+                "directories"
             )

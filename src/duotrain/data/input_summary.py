@@ -1,7 +1,6 @@
 """What a table adds to the setup sum besides its moments."""
 
 import operator
-from collections.abc import Sequence
 
 import msgspec
 import numpy as np
@@ -64,16 +63,6 @@ class InputSummary(msgspec.Struct, frozen=True):
             self.row_count + later.row_count,
             WeightTotals(*map(operator.add, self.weight_totals, later.weight_totals)),
         )
-
-    def add_validation_forms(self, summaries: Sequence["InputSummary"]) -> "InputSummary":
-        """A validation file's column with other cells adds no form, so it disables no check."""
-        forms = self.column_forms.union(
-            (name, form)
-            for summary in summaries
-            for name, form in summary.column_forms
-            if (name, "other") not in summary.column_forms
-        )
-        return msgspec.structs.replace(self, column_forms=forms)
 
 
 def list_fingerprint_columns(job: Job) -> list[int]:

@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 
 from duotrain.config.job import Job
 from duotrain.data.batches import BatchStream
+from duotrain.data.cell_forms import ColumnForm, check_validation_forms
 from duotrain.data.holdout import Holdout
 from duotrain.data.input_summary import InputSummary
 from duotrain.data.rows import Rows
@@ -80,6 +81,7 @@ class SiloData:
         if validation_path is not None:
             unsplit_job = replace(job, data=replace(job.data, validation_fraction=0.0))
             self._files.append((unsplit_job, validation_path, cache_directory / "validation"))
+        self._validation_forms: frozenset[ColumnForm] = frozenset()
         self._tables: list[Table] = []
         self._prefetcher: RowPrefetcher | None = None
 
@@ -90,6 +92,7 @@ class SiloData:
         ]
         self.file_digests = [summary.content_digest for summary in summaries]
         self.holdout = training.holdout
+        self._validation_forms = others[0].inputs.column_forms if others else frozenset()
         digest = hashlib.sha256(b"".join([*self.file_digests, self.holdout.bitmap])).digest()
         validation_row_count = sum(summary.row_count for summary in others)
         profile = create_silo_profile(self._job, *summaries)
@@ -99,11 +102,12 @@ class SiloData:
             digest,
             training.moments,
             profile,
-            training.inputs.add_validation_forms([summary.inputs for summary in others]),
+            training.inputs,
             self.holdout.held_out_count,
         )
 
     def open_tables(self, statistics: Statistics) -> None:
+        check_validation_forms(self._files[-1][1], self._validation_forms, statistics.column_forms)
         tables = [
             open_table(job, path, statistics, cache, isolate=self._isolate)
             for job, path, cache in self._files
