@@ -27,3 +27,12 @@ This is the first option of the table above, with a way to continue. A further r
 
 **What remains.** If both servers are rolled back and no replica that remembers the release ever connects, nothing halts and no table changes. The files are identical to those of a run that never went further, so no program can refuse one and continue the other.
 The step is fixed, so under `wait` the model is the same. Under `defer`, or with other data after the loss of the setup, it is a second run of the job.
+
+## Independent test
+
+Four agents trained a private job of 140,000 rows without consent, and both servers lost their disks. The rewind halted for the statement, `--lost-release 0` retrained,
+an amended `release_step` gave the reference's model, and a later one was refused. One fault: an amendment with only `--lost-release 0` was accepted and changed nothing,
+because 0 counted as an absent option.
+
+The simulation had no schedule for these rules, as all its banks consent. `tests/simulation/test_lost_releases.py` has four, each with a mutant that then releases a model:
+a missing statement counts as 0, a 0 outlives the next rewind, `defer` retrains a lost release, and `--steps` needs no table.

@@ -201,6 +201,8 @@ def test_amendments_rewind_a_run_and_fetch_a_lost_model(agents):
     rewind_options = f"--to {'0' * 64} --count 1"
     agents.wait_for_run("north", run_id, "failed", lambda run: rewind_options in run.reason)
     agents.wait_for_run("south", run_id, "failed")
+    with pytest.raises(ConfigError, match="a rewind needs its record hash and its count"):
+        agents.amend_run(run_id, lost_release_step=0)
     agents.amend_run(run_id, rewind_hash="0" * 64, rewind_count=1, release_step=5)
     expected_digest = agents.compute_reference_digest(agents.directory / "job.toml", steps=5)
     for name in agents.processes:

@@ -72,7 +72,8 @@ def amend_run(
 
     Return the amendment's ID, which every party's operator must approve.
     """
-    if (rewind_hash is None) != (rewind_count is None) or (lost_release_step and not rewind_hash):
+    has_rewind_options = {rewind_hash, rewind_count, lost_release_step} != {None}
+    if has_rewind_options and None in (rewind_hash, rewind_count):
         raise ConfigError("a rewind needs its record hash and its count; see the halt message")
     check_run_id(run_id)
     table = RunTable(run_id, rewind_count or 0, rewind_hash, release_step, lost_release_step)
