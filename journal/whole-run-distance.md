@@ -38,3 +38,8 @@ far as 1,000 steps of fixed point do (0.4 to 5.4 times).
 | **Chosen:** the tolerance of one update, at every step's own weights | It does not depend on the job's stability. A test checks it along two whole runs, beside the distance with equal signs |
 
 The gradient's bound is still derived only for linear and ReLU layers.
+
+## Review
+
+An independent review kept this a known issue. No program has a whole-run tolerance for every job, but float32 meets 2e-3 in all 12 of these, and fixed point in none.
+So a design with more fraction bits could do better, and a tolerance per update says less than one for the model after step N.

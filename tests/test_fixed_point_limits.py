@@ -54,6 +54,14 @@ def test_small_job_leaves_float64_only_through_its_own_sensitivity(tmp_path, opt
     assert compute_distance(run.train_from_rounded_weights(), run.train_oracle()) > 2e-3
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="16 fraction bits switch a ReLU that float32 keeps"
+)
+def test_job_with_small_batches_is_within_the_benchmark_tolerance(tmp_path):
+    run = SmallRun(tmp_path, "sgd", batch_size=128, seed=7)
+    assert compute_distance(run.tensors, run.train_oracle()) <= 2e-3
+
+
 def create_high_rate_arguments(directory, **precision):
     """Return the arguments of `run_reference` for a job whose weights reach a norm above 64."""
     overrides = {
