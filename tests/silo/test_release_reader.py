@@ -76,6 +76,21 @@ def test_late_part_is_awaited():
     assert read_release(send_sums) == ([0, 0], 0.5)
 
 
+@pytest.mark.parametrize(
+    ("term_step", "expected"), [(RECORD.step, ([0, 0], 0.5)), (RECORD.step + 1, ([1, 1], 0))]
+)
+def test_sum_is_awaited_after_a_change_of_members_only_if_the_own_term_is_newer(
+    term_step, expected
+):
+    def send_sums(sums):
+        send_parts(sums, COMMITTED_ID, [0, 2])
+        sums.abandon_sums()
+        sums.add_own_term(ABORTED_ID, term_step, [])
+        asyncio.get_running_loop().call_later(0.5, send_parts, sums, COMMITTED_ID, [1])
+
+    assert read_release(send_sums) == expected
+
+
 @pytest.mark.parametrize("indexes", [[], [0, 1], [1, 2]])
 def test_parts_of_an_aborted_attempt_never_complete_a_sum(indexes):
     def send_sums(sums):

@@ -142,6 +142,8 @@ class ReleasedSums:
     def add_own_term(
         self, attempt_id: bytes, step: int, payloads: Sequence[Words], sum_bit_count: int = 0
     ) -> None:
+        """A sum that lacked this term until now needs no worker that was lost earlier."""
+        self.abandoned_step = min(self.abandoned_step, step - 1)
         self._open_sum(attempt_id, step).add_own_term(payloads, sum_bit_count)
         self._changes.notify()
 

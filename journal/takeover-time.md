@@ -1,0 +1,75 @@
+# The time of a takeover
+
+## The problem
+
+On `regional`, the silent loss of the active orchestrator's machine, with two workers, gave a gap of 3.02 s, and a power loss 1.73 s. The limit
+is 3 s and the goal 1 s. In the simulation, a coordinator and the other server's worker together cost up to 4 s.
+
+`benchmarks/machine_faults.py` gives each machine its own emulated link, and drops that link's packets. A log of every control message of one
+takeover at 7680aa2, with 6 banks, showed these waits in series:
+
+| Until, in seconds | Wait | Now |
+|---|---|---|
+| 0.81 | The standby's silence timeout | 0.45 to 1 s, by the link's history |
+| 1.11 | Its delay of 0.2 s, rounded up to a poll | 0.1 s, on a timer |
+| 1.14 | The election | Unchanged |
+| 1.19 | Two handshakes with the helper in a row: for its role, and for the session | The standby watches the helper's roles in advance |
+| 1.21 | The helper's wait of 1 s for the old orchestrator's answer. It overlapped the others, and would have been the longest next | The hello has the term, and a higher one replaces the connection at once |
+| 1.32 | The banks' reconnection: five round trips | Unchanged |
+| 1.75 | The grace period for the lost machine's workers | It ends once the other server's workers cannot reach them either |
+| 2.37 | The retry, without material sent ahead | Unchanged |
+
+Reloading the shards was a wrong guess: they left 10 to 30 ms after the proposal, long before the banks' rows arrived.
+
+## Decisions
+
+**The timeout adapts.** A fixed 0.45 s would replace a coordinator on a host with long stalls. So the timeout is four times the longest
+recent silence, which counts half after 5 minutes. A host that has stalled for 0.25 s gets 1.1 s with the delay, as before. The first long stall of an
+otherwise quiet host can cause a needless takeover, which costs one gap. No rule of `terms.py` changed.
+
+**Workers' testimony instead of a shorter grace period.** A worker that is missing at a new coordinator is either lost or still reconnecting. The other
+server's workers can tell, because their connections to it outlive the takeover. Their coordinator has them probe as soon as its own peer
+leaves a ping unanswered, so the reports exist when the session starts. The rule applies only after an election. After a restart of a whole
+server, the workers that are still starting look the same as lost ones.
+
+**The step time from the log.** A session assumed steps of 2 s until its first, so a silent worker got 3 s. That protects a new process's slow first
+step, and after an election the workers are not new. The median of the last 15 commit gaps then replaces it.
+
+**Sums were downloaded twice.** After a change of members, a bank stopped waiting for the workers' sums of every step that it had heard of, which includes
+the retry and the steps announced after it. Among 60 banks, the orchestrator then sent its half of a sum 74 to 84 times per fault. A bank now waits
+again from the first step to which it sends a term.
+
+Not built: a spare connection from each bank to each coordinator. It would save three of the five round trips, 60 ms on `regional` and 240 ms on
+`continental`, but a half-open spare would delay an ordinary restart.
+
+## Measurements
+
+The longest gap in the simulation, with three workers per server. The orchestrator is lost; the helper's figures are within 0.2 s.
+
+| Coordinator | Also lost | 7680aa2 | 7e8dc21 |
+|---|---|---|---|
+| Silent | | 1.36 | 0.78 |
+| Killed | | 0.47 | 0.33 |
+| Silent | Its own worker | 1.78 | 0.81 |
+| Killed | Its own worker | 0.89 | 0.32 |
+| Silent | A silent worker of the other server | 4.03 | 1.05 |
+| Killed | A silent worker of the other server | 3.31 | 1.03 |
+
+So the shorter delay alone gains 0.14 s, the timeout 0.44 s more, the workers' testimony 0.4 s, and the logged step time about 2 s.
+
+On a quiet 32-core machine, in turn: 14 banks, batches of 4,096 and 8 workers per server on four emulated machines. The median step took 0.34 to 0.43 s,
+twice that of separate machines. Every digest was right, and no run had a needless takeover or exclusion.
+
+| Lost machine | 07900ab | 7e8dc21 |
+|---|---|---|
+| The orchestrator's, in silence | 2.74, 2.67, 2.50 | 1.79, 1.47, 1.48 |
+| The helper's, in silence | 2.36, 2.45, 2.29 | 1.29, 0.97, 1.43 |
+| The orchestrator's, killed | 1.93, 1.76, 1.98 | 1.39, 1.11, 0.90 |
+| The helper's and one of the orchestrator's worker machines, in silence | 2.53, 2.43, 2.14 | 1.67, 1.87, 1.93 |
+
+**The goal of 1 s is missed.** The floor is about 0.7 s until the proposal, plus the part of a step before the fault and a retry of about 1.5 steps.
+With steps of 0.17 s that predicts 1.1 s. Nothing was measured on separate machines.
+
+**Sixty banks** had the links of `continental` and batches of 2,048, on a host with a load average of about 150. From step 2 on, all eight server machines ran for half
+of the time. In 45 steps of 1.5 s, no takeover or exclusion was needless. A worker machine's silent loss then cost 3.65 s, and the orchestrator's 3.82 s. The digest was right.
+At such step times, a worker's timeout of 1.5 steps is the largest part of its gap.
