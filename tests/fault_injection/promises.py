@@ -86,10 +86,21 @@ def _check_order(events: Sequence[Event], chain: History) -> Iterator[str]:
 
 
 def _check_early_releases(events: Sequence[Event], job: Job) -> Iterator[str]:
-    """If a retry can have other rows, no seed of a sum leaves a server before its commit."""
+    """If a retry can have other rows, no seed of a sum leaves a server before its plan is final."""
+    final_attempts = set()  # With the server. The simulation checks that they are durable.
+    seeded_steps = defaultdict(set)  # By server.
     for event in events if job.training.straggler_policy != "wait" else ():
-        if event.get("type") == "ReleaseSeed" or event["event"] == "run_ahead":
-            yield f"{event['node']} used the seed of step {event['step']} before its commit"
+        server = _get_party_name(event)
+        match event:
+            case {"type": "FinalizePlan", "attempt": attempt}:
+                final_attempts.add((server, attempt))
+            case {"type": "ReleaseSeed", "attempt": attempt, "step": step}:
+                seeded_steps[server].add(step)
+                if (server, attempt) not in final_attempts:
+                    yield f"{event['node']} sent the seed of step {step} before its plan was final"
+            case {"event": "run_ahead", "step": step}:
+                if not all(step in seeded_steps[name] for name in SERVER_NAMES):
+                    yield f"{event['node']} used the sum of step {step} without both seeds"
 
 
 def _check_batches(events: Sequence[Event], chain: History, job: Job) -> Iterator[str]:
@@ -98,9 +109,19 @@ def _check_batches(events: Sequence[Event], chain: History, job: Job) -> Iterato
     computing_servers = SERVER_NAMES[: 1 if job.mode == "plaintext" else 2]
     finished_silos = defaultdict(set)  # By attempt.
     assigned_row_counts = defaultdict(Counter)  # By server and attempt.
+    top_ups = {event["attempt"]: event for event in events if event["event"] == "top_up"}
+
+    def add_kept_terms(attempt, base, kept_silos, **_):
+        kept_names = {chain.roster[index].name for index in kept_silos}
+        finished_silos[attempt] |= finished_silos[base] & kept_names
+        for server in computing_servers:
+            counts = assigned_row_counts[server, base]
+            assigned_row_counts[server, attempt].update({i: counts[i] for i in kept_silos})
 
     def check_record(record) -> Iterator[str]:
         attempt = record.attempt.hex()
+        if attempt in top_ups:
+            add_kept_terms(**top_ups[attempt])
         row_counts = {index: count for index, count in enumerate(record.row_counts) if count}
         if sum(row_counts.values()) != job.training.batch_size:
             yield f"step {record.step} has the row counts {record.row_counts}"

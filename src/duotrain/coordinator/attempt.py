@@ -23,6 +23,7 @@ from duotrain.commit.record import (
     derive_release_seed,
 )
 from duotrain.concurrency import Notifier, discard_futures, run_all
+from duotrain.coordinator.final_plan import FinalPlanStore
 from duotrain.coordinator.range_checks import PASSED_KEY, RangeChecks
 from duotrain.coordinator.silo_registry import SiloRegistry
 from duotrain.coordinator.worker_pool import WorkerPool
@@ -74,6 +75,7 @@ class ServerContext(NamedTuple):
     monitor: Monitor
     other_table_names: set[str]
     """The parties whose newest connection had another `[run]` table."""
+    final_plan: FinalPlanStore
 
     def report_state(
         self,
@@ -103,6 +105,9 @@ class CoordinatorAttempt:
         self._is_plaintext = context.model.job.mode == "plaintext"
         self._is_computing = context.server_index in get_computing_servers(context.model.job)
         self._digests: dict[PayloadName, bytes] = {}
+        self.has_results = asyncio.Event()
+        """Set once the workers have finished a step, which then needs no particular silo."""
+        self._missing_results = {"state", "gradient", "released"}
         self._has_record = False
         self._abandoned = threading.Event()
         self._has_committed_parent = asyncio.Event()
@@ -132,10 +137,13 @@ class CoordinatorAttempt:
                 parts.append(self._send_stored_shares)
             if attempt.kind in ("step", "validation") and model.shards:
                 parts.append(self._wait_for_checks)
+                self._missing_results.add("verdict")
         if attempt.kind in ("setup", "step"):
             parts.append(partial(self._store_shares, "state", "state", model.server_state_shape[0]))
         if attempt.kind == "step":
             parts.append(partial(self._store_shares, "gradient", "gradient", 1))
+            if model.finalizes_plans:
+                parts.append(self._report_parent_commit)
         if attempt.kind == "export":
             parts.append(partial(self._store_shares, "released", "export", model.export_row_count))
         else:
@@ -147,7 +155,7 @@ class CoordinatorAttempt:
             attempt = self.attempt
             self._context.monitor.record_dropped_attempt(attempt.id, attempt.kind, attempt.step)
         self._context.mailboxes.close(self.attempt.id)
-        self._context.workers.broadcast(messages.Close(self.attempt.id))
+        self._context.workers.close_attempt(self.attempt.id)
         discard_futures([self._task, *self._background_tasks])
         if not self._has_record:  # Closing does not stop a commit.
             self._abandoned.set()
@@ -157,6 +165,7 @@ class CoordinatorAttempt:
         self.parent_commit_time = time.monotonic()
         self._has_committed_parent.set()
         attempt, context = self.attempt, self._context
+        context.changes.notify()  # The parent may have committed after its attempt was closed.
         await self._task
         seed_hashes = [peer_seed_hash]
         seed_hashes.insert(context.server_index, self.seed_hash)
@@ -177,14 +186,35 @@ class CoordinatorAttempt:
         self._has_record = True
         return record
 
+    def finalize_plan(self) -> asyncio.Future[None]:
+        """Allow the step no other plan. Once that is durable, the workers send their seed."""
+        attempt, context = self.attempt, self._context
+        plan = messages.FinalPlan(attempt.step, attempt.debts, attempt.row_counts)
+        write = context.final_plan.store_plan(plan)
+
+        async def notify_workers() -> None:
+            if await write:
+                context.workers.broadcast(messages.FinalizePlan(attempt.id))
+
+        self._background_tasks.append(task := asyncio.create_task(notify_workers()))
+        return task
+
     async def commit_record(self, record: Record) -> None:
         """Return once both servers hold the record. Only then do the silos get it."""
         await self._context.ledger.commit(record)
+        self._context.changes.notify()
         for link in self._context.silos.iterate_links():
             link.wake()
         self._context.monitor.record_commit(record.step)
         self._context.monitor.record_head(record.index)
         self._mark_time("commit")
+
+    async def _report_parent_commit(self) -> None:
+        """A step beside a checkpoint waits only for the step before that."""
+        context, attempt = self._context, self.attempt
+        parent_index = attempt.index - len(attempt.parent_attempts)
+        await context.changes.wait_until(lambda: context.ledger.record_count > parent_index)
+        context.workers.broadcast(data_messages.ParentCommitted(attempt.id))
 
     def _get_owners(self) -> list[Pair]:
         attempt, table_sizes = self.attempt, self._context.silos.layout.table_sizes
@@ -228,6 +258,7 @@ class CoordinatorAttempt:
         """Return once the range checks have passed, and so never if one has failed."""
         context, attempt, has_passed = self._context, self.attempt, asyncio.Event()
         _, share = await self._mailbox.get("verdict")
+        self._record_result("verdict")
         await self._wait_if_queued()
         if not self._is_plaintext:
             sending = context.range_checks.send_share(
@@ -361,7 +392,13 @@ class CoordinatorAttempt:
             if part.part_index < sum_part_count:  # The clip factor is a phase of its own.
                 self._mark_time("silo_sum")
 
+    def _record_result(self, name: str) -> None:
+        self._missing_results.discard(name)
+        if not self._missing_results:
+            self.has_results.set()
+
     async def _stage_payload(self, name: PayloadName, payload: Words) -> None:
+        self._record_result(name)
         self._digests[name] = await self._context.ledger.stage(payload, self._abandoned.is_set)
         if payload.size:
             self._mark_time(f"store_{name}")

@@ -1,6 +1,7 @@
 """Streams a Parquet or CSV file as checked values. Silos import this only in a child process."""
 
-from collections.abc import Iterator, Mapping, Sequence
+import math
+from collections.abc import Collection, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from pathlib import Path
@@ -11,6 +12,7 @@ import pyarrow as pa
 from duotrain.compatibility.categories import LegacyDecoder, LegacyEncoder
 from duotrain.config.job import Job
 from duotrain.data.category_cells import CategoryDecoder
+from duotrain.data.cell_forms import ColumnForm, find_conflicts
 from duotrain.data.cells import CellBatch, decode_numbers, fold_name
 from duotrain.data.csv_reader import read_csv_cells
 from duotrain.data.date_formats import read_date_formats
@@ -40,10 +42,22 @@ TEXT_THREAD_COUNT = 4
 
 
 def read_values(
-    job: Job, path: Path, *, has_labels: bool = True, raw_names: Sequence[str] = ()
+    job: Job,
+    path: Path,
+    *,
+    has_labels: bool = True,
+    raw_names: Sequence[str] = (),
+    column_forms: Collection[ColumnForm] = (),
 ) -> Iterator[ValueBatch]:
     """Yield non-empty batches of checked values. `TableReader` describes the options."""
-    reader = TableReader(job, path, TEXT_THREAD_COUNT, has_labels=has_labels, raw_names=raw_names)
+    reader = TableReader(
+        job,
+        path,
+        TEXT_THREAD_COUNT,
+        has_labels=has_labels,
+        raw_names=raw_names,
+        column_forms=column_forms,
+    )
     for cells in reader.read_cells():
         values = np.zeros((len(job.data.column_names), len(cells.row_numbers)))
         yield reader.decode_cells(cells, values)[0]
@@ -53,7 +67,8 @@ class TableReader:
     """Reads batches in order. Decoding one depends on no other, so any process can do it.
 
     Without `has_labels`, labels and weights are not read. The columns `raw_names` are also returned
-    as the file stores them. `thread_count` threads decode the columns of a CSV file.
+    as the file stores them. `thread_count` threads decode the columns of a CSV file. A cell that
+    conflicts with `column_forms`, those of a model's training, is refused.
     """
 
     def __init__(
@@ -65,11 +80,14 @@ class TableReader:
         has_labels: bool = True,
         reads_split_key: bool = False,
         raw_names: Sequence[str] = (),
+        column_forms: Collection[ColumnForm] = (),
     ) -> None:
         self._job, self._path, self._has_labels = job, path, has_labels
         self._names = names = job.data.column_names if has_labels else job.data.input_names
         self._date_formats = read_date_formats(job, path)
-        self._decoders = _create_category_decoders(job, self._date_formats, has_labels)
+        self._decoders = _create_category_decoders(
+            job, self._date_formats, has_labels, column_forms
+        )
         key = job.data.split_key if reads_split_key else None
         self._key_name = _match_name(key, names) if key else None
         self._raw_names = [_match_name(name, names) for name in raw_names]
@@ -157,14 +175,20 @@ def _match_name(key: str, names: Sequence[str]) -> str:
 
 
 def _create_category_decoders(
-    job: Job, date_formats: Mapping[str, str], is_training: bool
+    job: Job,
+    date_formats: Mapping[str, str],
+    is_training: bool,
+    column_forms: Collection[ColumnForm],
 ) -> Mapping[str, CategoryDecoder | LegacyDecoder]:
     rules, specs = job.get_rules(), job.data.categorical.items()
     if not rules.folds_categories:
         return {
             name: LegacyDecoder(LegacyEncoder(spec, rules), is_training) for name, spec in specs
         }
-    return {name: CategoryDecoder(spec, date_formats.get(name)) for name, spec in specs}
+    return {
+        name: CategoryDecoder(spec, date_formats.get(name), find_conflicts(column_forms, name))
+        for name, spec in specs
+    }
 
 
 def _prefetch_cells(batches: Iterator[CellBatch]) -> Iterator[CellBatch]:
@@ -179,7 +203,10 @@ def _prefetch_cells(batches: Iterator[CellBatch]) -> Iterator[CellBatch]:
 def _read_cells(
     job: Job, path: Path, names: tuple[str, ...], signature: TableSignature | None, has_labels: bool
 ) -> Iterator[CellBatch]:
-    batch_row_count = min(_BATCH_VALUE_COUNT // len(names), _MAX_BATCH_ROW_COUNT)
+    # BLAKE3 is fastest on lengths that are powers of two.
+    batch_row_count = min(
+        2 ** round(math.log2(_BATCH_VALUE_COUNT / len(names))), _MAX_BATCH_ROW_COUNT
+    )
     try:
         if is_parquet_table(path):
             extension_names = set(names if job.category_version > 2 else ())
