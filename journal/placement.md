@@ -40,3 +40,23 @@ machine made Adam's step 305 ms instead of 270. A tolerance of 1.5 ms gave 315 s
 
 The smallest banks dealt for the optimizer, which is 4 MB each with Adam. A silo's load is now its row count, plus a term for how
 long after the median silo it has been finishing. So a small bank on a slow link stops dealing after a few steps.
+
+## More than 32 silos
+
+Weights stopped at 32 silos, because a change would make most silos open new connections. But where weights apply, each executor connects to every
+worker in advance. Among 60 banks, a small bank opened its 16 connections at the start and none in 22 later changes. So routes need not stay fixed, and
+only the number of connections limits weights, now to 256 silos. On 68 machines, `continental`'s median step fell from 855 to 619 ms. With 200
+banks on one busy host, a machine at half speed had weight 0 after 13 steps, and the digest was right.
+
+## The cost of a slow machine
+
+`benchmarks/slow_machine.py` stops a machine's nodes for two thirds of every 15 ms. These runs had 14 banks and 8 workers per server on four emulated machines. Each pair is
+10 s at full speed and then 10 s slowed, which includes the adaptation. The host was overcommitted, most in the first pair of each row, whose runs timed out before the digest's check.
+
+| Slowed machine | Steps per minute | Cost |
+|---|---|---|
+| Workers only | 90, 101; 125, 118; 140, 121 | -11%, 5%, 14% |
+| Workers and the active orchestrator | 93, 67; 119, 95; 121, 99 | 28%, 21%, 18% |
+
+The limit of 15% holds for a worker machine, narrowly in the quietest run. No weight moves a coordinator's work. With 4 workers per server at a load average
+of 150, one pair cost 34%, and the weights of healthy machines varied between 0 and 4. Separate machines are not measured.

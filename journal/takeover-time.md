@@ -10,7 +10,7 @@ takeover at 7680aa2, with 6 banks, showed these waits in series:
 
 | Until, in seconds | Wait | Now |
 |---|---|---|
-| 0.81 | The standby's silence timeout | 0.45 to 1 s, by the link's history |
+| 0.81 | The standby's silence timeout | 0.8 to 1.5 s, by the link's history |
 | 1.11 | Its delay of 0.2 s, rounded up to a poll | 0.1 s, on a timer |
 | 1.14 | The election | Unchanged |
 | 1.19 | Two handshakes with the helper in a row: for its role, and for the session | The standby watches the helper's roles in advance |
@@ -23,9 +23,11 @@ Reloading the shards was a wrong guess: they left 10 to 30 ms after the proposal
 
 ## Decisions
 
-**The timeout adapts.** A fixed 0.45 s would replace a coordinator on a host with long stalls. So the timeout is four times the longest
-recent silence, which counts half after 5 minutes. A host that has stalled for 0.25 s gets 1.1 s with the delay, as before. The first long stall of an
-otherwise quiet host can cause a needless takeover, which costs one gap. No rule of `terms.py` changed.
+**The timeout adapts.** It is four times the longest recent silence, which counts half after 5 minutes. No rule of `terms.py` changed.
+
+Wrong guess: that this makes a range of 0.45 to 1 s safe. 7e8dc21 has that range, and **all figures below are from it** unless they say otherwise. Then, in one of
+three runs with the orchestrator's machine at a third of its speed on an overcommitted host, the two coordinators lost each other without a fault.
+So the minimum is 0.8 s again, which adds 0.35 s to each silent loss, and the maximum is 1.5 s. That run was not repeated with the new range.
 
 **Workers' testimony instead of a shorter grace period.** A worker that is missing at a new coordinator is either lost or still reconnecting. The other
 server's workers can tell, because their connections to it outlive the takeover. Their coordinator has them probe as soon as its own peer
@@ -56,6 +58,7 @@ The longest gap in the simulation, with three workers per server. The orchestrat
 | Killed | A silent worker of the other server | 3.31 | 1.03 |
 
 So the shorter delay alone gains 0.14 s, the timeout 0.44 s more, the workers' testimony 0.4 s, and the logged step time about 2 s.
+With the minimum of 0.8 s, the last column is 1.14, 0.30, 1.11, 0.32, 1.41 and 1.05.
 
 On a quiet 32-core machine, in turn: 14 banks, batches of 4,096 and 8 workers per server on four emulated machines. The median step took 0.34 to 0.43 s,
 twice that of separate machines. Every digest was right, and no run had a needless takeover or exclusion.
@@ -67,8 +70,8 @@ twice that of separate machines. Every digest was right, and no run had a needle
 | The orchestrator's, killed | 1.93, 1.76, 1.98 | 1.39, 1.11, 0.90 |
 | The helper's and one of the orchestrator's worker machines, in silence | 2.53, 2.43, 2.14 | 1.67, 1.87, 1.93 |
 
-**The goal of 1 s is missed.** The floor is about 0.7 s until the proposal, plus the part of a step before the fault and a retry of about 1.5 steps.
-With steps of 0.17 s that predicts 1.1 s. Nothing was measured on separate machines.
+**The goal of 1 s is missed.** The floor is about 1.05 s until the proposal, plus the part of a step before the fault and a retry of about 1.5 steps.
+With steps of 0.17 s that predicts 1.45 s. Nothing was measured on separate machines.
 
 **Sixty banks** had the links of `continental` and batches of 2,048, on a host with a load average of about 150. From step 2 on, all eight server machines ran for half
 of the time. In 45 steps of 1.5 s, no takeover or exclusion was needless. A worker machine's silent loss then cost 3.65 s, and the orchestrator's 3.82 s. The digest was right.

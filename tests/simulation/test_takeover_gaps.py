@@ -13,7 +13,7 @@ def list_events(run, text):
 
 
 @each_server
-@pytest.mark.parametrize(("fault", "max_gap_seconds"), [("isolation", 1.0), ("kill", 0.4)])
+@pytest.mark.parametrize(("fault", "max_gap_seconds"), [("isolation", 1.3), ("kill", 0.4)])
 def test_workers_on_the_coordinators_machine_add_no_wait(name, fault, max_gap_seconds):
     with start_run(worker_count=3) as run:
         begin_training(run)
@@ -31,7 +31,7 @@ def test_silent_worker_of_the_other_server_gets_the_timeout_of_the_logs_steps(na
         begin_training(run)
         run.lose_node(name, fault)
         run.lose_node(f"{get_other_name(name)}/worker-1", "isolation")
-        assert run.measure_gap() < 1.5
+        assert run.measure_gap() < 1.8
 
 
 @each_server
@@ -49,7 +49,7 @@ def test_worker_that_reaches_the_new_coordinator_late_stays_a_member(name):
 def test_short_stalls_raise_the_timeout_above_longer_ones(name):
     with start_run() as run:
         begin_training(run)
-        for pause_seconds in 0.2, 0.4, 0.9:
+        for pause_seconds in 0.4, 0.9, 1.4:
             run.nodes[name].process.pause(pause_seconds)
             run.advance_by(3)
         assert not list_events(run, "lose_replica")

@@ -18,7 +18,7 @@ from duotrain.coordinator.log_sender import LogSender, RunOutcome
 from duotrain.coordinator.metrics_store import MetricsStore
 from duotrain.coordinator.replica_link import ReplicaLink
 from duotrain.coordinator.role_server import RoleServer, listen_as_coordinator
-from duotrain.coordinator.takeover_timer import POLL_SECONDS, TakeoverTimer
+from duotrain.coordinator.takeover_timer import POLL_SECONDS, STANDBY_DELAY_SECONDS, TakeoverTimer
 from duotrain.coordinator.terms import StoredTerm, TermMachine, outranks_replica
 from duotrain.errors import HaltError, RangeError
 from duotrain.monitoring.monitor import Monitor
@@ -33,7 +33,8 @@ from duotrain.runtime.run_end import wait_until_idle
 from duotrain.runtime.run_state_file import RunStateFile
 
 TERM_FILE_NAME = "term.v1"
-RECONNECTION_DELAY_SECONDS = 0.1
+RECONNECTION_DELAY_SECONDS = STANDBY_DELAY_SECONDS / 3
+"""Two coordinators that can reconnect do so before the standby asks for votes."""
 VOTE_DETAIL = "cannot reach this server's other coordinator, and awaits the banks' votes"
 STALE_DETAIL = "cannot reach this server's other coordinator, which may have newer records"
 

@@ -3,7 +3,7 @@
 import asyncio
 
 POLL_SECONDS = 0.05
-MIN_SILENT_POLL_COUNT, MAX_SILENT_POLL_COUNT = 9, 20
+MIN_SILENT_POLL_COUNT, MAX_SILENT_POLL_COUNT = 16, 30
 """Polls without input after which the other coordinator is lost. An own pause adds only one."""
 SILENCE_MARGIN = 4
 """Between those limits, the timeout is this multiple of the longest recent silence."""
