@@ -165,7 +165,7 @@ class CoordinatorAttempt:
         self.parent_commit_time = time.monotonic()
         self._has_committed_parent.set()
         attempt, context = self.attempt, self._context
-        context.changes.notify()  # The parent may have committed after its attempt was closed.
+        self._notify_successors()  # The parent may have committed after its attempt was closed.
         await self._task
         seed_hashes = [peer_seed_hash]
         seed_hashes.insert(context.server_index, self.seed_hash)
@@ -202,12 +202,17 @@ class CoordinatorAttempt:
     async def commit_record(self, record: Record) -> None:
         """Return once both servers hold the record. Only then do the silos get it."""
         await self._context.ledger.commit(record)
-        self._context.changes.notify()
+        self._notify_successors()
         for link in self._context.silos.iterate_links():
             link.wake()
         self._context.monitor.record_commit(record.step)
         self._context.monitor.record_head(record.index)
         self._mark_time("commit")
+
+    def _notify_successors(self) -> None:
+        """Wake each `_report_parent_commit`."""
+        if self._context.model.finalizes_plans:
+            self._context.changes.notify()
 
     async def _report_parent_commit(self) -> None:
         """A step beside a checkpoint waits only for the step before that."""
