@@ -20,8 +20,10 @@ def test_workers_on_the_coordinators_machine_add_no_wait(name, fault, max_gap_se
         for lost_name in name, f"{name}/worker-0":
             run.lose_node(lost_name, fault)
         assert run.measure_gap() < max_gap_seconds
-        (event,) = list_events(run, " membership: ")
-        assert f"['{name}/worker-0']" in event
+        events = list_events(run, " membership: ")  # The old session may have one too.
+        assert {event.partition("'excluded': ")[2] for event in events} == {
+            f"['{name}/worker-0']}}"
+        }
 
 
 @each_server
