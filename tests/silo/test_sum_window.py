@@ -6,10 +6,9 @@ import pytest
 
 from duotrain.net.access_link import AccessLink, LinkRates
 from duotrain.silo.sum_window import SumWindow
-from duotrain.training.model import Sum, SumPart
 from node_harness import RecordingConnection, wait_until
 
-PARTS = [SumPart(Sum.SILO, index, slice(0, 20_000), index, 0) for index in range(8)]
+PART_BYTES = [160_000] * 8
 
 
 def create_window(bytes_per_second):
@@ -22,7 +21,7 @@ def create_window(bytes_per_second):
         limits = [sender.sent[-1][0].part_index if sender.sent else None for sender in senders]
         return [index for index, limit in enumerate(limits) if limit is not None and index >= limit]
 
-    return SumWindow(link, 1, PARTS, senders), list_held_parts
+    return SumWindow(link, 1, PART_BYTES, senders), list_held_parts
 
 
 def test_fast_link_holds_nothing():

@@ -237,7 +237,8 @@ class SiloAttempt:
         context, attempt, link = self._context, self.attempt, self._context.executors.link
         parts = context.model.list_parts(attempt.kind, Sum.SILO)
         if attempt.kind == "step" and len(parts) > 1 and link.rates.download < math.inf:
-            self._window = SumWindow(link, attempt.step, parts, [*map(sharing.get_primary, parts)])
+            sizes, senders = map(sharing.count_bytes, parts), map(sharing.get_primary, parts)
+            self._window = SumWindow(link, attempt.step, [*sizes], [*senders])
             context.sums.attach_window(attempt.id, attempt.step, self._window)
 
     async def _finish_upload(self, state_digest: bytes, collectors: Sequence[Connection]) -> None:

@@ -10,8 +10,6 @@ from collections.abc import Sequence
 from duotrain.net.access_link import AccessLink
 from duotrain.net.connection import Connection
 from duotrain.protocol.data_messages import SumLimit
-from duotrain.ring.types import WORD_BYTES
-from duotrain.training.model import SumPart
 
 BURST_SECONDS = 0.03
 """Parts that take this long may queue at the link. On a fast link, no part is ever held."""
@@ -20,16 +18,16 @@ MIN_AWAITED_COUNT = 2
 
 
 class SumWindow:
-    """senders has the connection on which each of parts arrives."""
+    """part_bytes has the size of each part, and senders the connection on which it arrives."""
 
     def __init__(
-        self, link: AccessLink, step: int, parts: Sequence[SumPart], senders: Sequence[Connection]
+        self, link: AccessLink, step: int, part_bytes: Sequence[int], senders: Sequence[Connection]
     ) -> None:
         self._step = step
         self._senders = senders
-        self._durations = [WORD_BYTES * part.size / link.rates.download for part in parts]
+        self._durations = [byte_count / link.rates.download for byte_count in part_bytes]
         self._window_seconds = link.round_trip_seconds + BURST_SECONDS
-        self._held_indexes = list(range(len(parts)))
+        self._held_indexes = list(range(len(part_bytes)))
         self._awaited_indexes = {self._held_indexes.pop(0)}
         while self._held_indexes and self._fits_next_part(BURST_SECONDS):
             self._awaited_indexes.add(self._held_indexes.pop(0))

@@ -11,7 +11,7 @@ from duotrain.protocol.messages import Attempt
 from duotrain.protocol.priorities import Stage, get_upload_priority
 from duotrain.protocol.sharing import draw_term_pad
 from duotrain.ring.prg import Seed
-from duotrain.ring.types import Words
+from duotrain.ring.types import WORD_BYTES, Words
 from duotrain.training.model import SplitModel, Sum, SumPart
 from duotrain.training.sum_encoding import get_term_encoding
 
@@ -44,6 +44,12 @@ class TermSharing:
     def get_primary(self, part: SumPart) -> Connection:
         """Return the connection that carries a part of the term, and that part of the sum."""
         return self._collectors[part.owner_index][part.primary_index]
+
+    def count_bytes(self, part: SumPart) -> int:
+        """Return the packed size of a part of the term, and of that part of the sum."""
+        attempt = self._attempt
+        encoding = get_term_encoding(self._model, attempt.kind, attempt.sum_bit_count, part)
+        return WORD_BYTES * encoding.count_packed_words(part.size)
 
     def send_words(self, name: Sum, term: Words) -> list[Words]:
         """Return the payload of each part's message."""

@@ -40,7 +40,7 @@ class WorkerLinks:
             if index != worker_index
         }
         self.silos: dict[Connection, ConnectedSilo] = {}
-        self.table_sizes: list[int] = []
+        """In the order in which their newest terms arrived."""
         self.other_group_silos: Container[int] = ()
         """The silos for which the newest assignment has other collectors than this worker."""
         self.sum_part_count = 1
@@ -49,6 +49,9 @@ class WorkerLinks:
     def add_silo(self, connection: Connection, silo_index: int) -> ConnectedSilo:
         self.silos[connection] = silo = ConnectedSilo(silo_index, deque(maxlen=MAX_OPEN_MAILBOXES))
         return silo
+
+    def record_term(self, connection: Connection) -> None:
+        self.silos[connection] = self.silos.pop(connection)
 
     def send_to_siblings(self, indexes: Iterable[int], message: Any, *arrays: Words) -> None:
         """This worker's own index is skipped."""
@@ -66,17 +69,15 @@ class WorkerLinks:
     def send_to_silos(
         self, message: ReleasedPart | ReleaseSeed, *arrays: Words, skipped: Connection | None = None
     ) -> None:
-        """Send to the silos for which this worker collects. The largest go first.
+        """Send to the silos for which this worker collects. Those whose terms came last go first.
 
         The caller must not modify the payload afterwards.
         """
         items = [
             item
-            for item in self.silos.items()
+            for item in reversed(self.silos.items())
             if item[0].hello.receives_sums and item[0] is not skipped
         ]
-        if self.table_sizes:
-            items.sort(key=lambda item: -self.table_sizes[item[1].silo_index])
         limit_bytes = MAX_SUM_BACKLOG_BYTES * self.sum_part_count
         for connection, silo in items:
             is_due = silo.silo_index not in self.other_group_silos and not message.is_validation

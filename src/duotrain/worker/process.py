@@ -253,6 +253,7 @@ class Worker:
                     put(attempt_id, (task, "seed"), (message, connection))
                     put(attempt_id, (task, 0), payload)
                 case data_messages.Contribution(attempt_id, name, part_index):
+                    self._links.record_term(connection)
                     put(attempt_id, ("term", name, part_index), (silo_index, payload))
                 case data_messages.TermSeed(attempt_id, seed):
                     silo.attempt_ids.append(attempt_id)
@@ -339,7 +340,6 @@ class Worker:
                 self._coordinator.send(describe_failure(spec.id, error))
 
         self._round_trips.report_mean()
-        self._links.table_sizes = assignment.table_sizes
         silo_parts = self._context.model.list_parts("step", Sum.SILO)
         self._links.sum_part_count = sum(part.owner_index == 0 for part in silo_parts)
         self._links.other_group_silos = work.list_other_group_silos()
