@@ -71,7 +71,21 @@ BLAKE3 releases the GIL, so the first version hashed the columns in the reader's
 | CSV, 1.5 million | 11.7, 10.7, 11.1 | 21.7 | 11.9 | 7.3 | 6.0, 5.6, 6.0 | 7.3, 7.1, 7.0 |
 
 More than 4 cores made it slower. The hashes took half of the reader's time, as much with 8 threads as with 2: each thread takes the GIL again after every column.
-They now run in one process per 4 workers, a batch behind the reader.
+They now run in one process per 4 workers, a batch behind the reader, and a batch's row count is a power of two. The two changes were not timed separately, and **not on a quiet machine**.
+With all 32 cores allowed and a load average of 27 to 105:
+
+| Table | 7680aa2 | 12 workers | 8 workers (kept), at a load near 100 |
+|---|---|---|---|
+| One Parquet file | 18.5 s, 187 MB | 4.5 s, 632 MB | 8.3 and 8.5 s, 485 MB |
+| Parts | 17.7 s, 370 MB | 7.6 s, 875 MB | 7.1 and 5.9 s, 717 MB |
+| CSV | 14.9 s, 350 MB | 7.3 s, 961 MB | 7.5 and 7.8 s, 770 MB |
+
+The limit is 8, because the executors run beside the second pass, and 12 would take a silo above 1 GB. Even with 8, a CSV file's second pass and 8 executors add up to
+about 1.1 GB with the shared memory, of which an estimated 0.85 GB is anonymous.
+
+This is 2 to 4 times the old speed, and not 8. The work takes 1.4 times the processor time, and one core is about 20% slower than 7680aa2 was with its read-ahead thread.
+So the hashed holdout's cost per row is divided among cores, and not removed. In the scan of 4 million rows, the reader spent 0.4 to 0.6 s each on copying cells
+and on adding summaries, which bounds it near 4 million rows per second. The next steps are a quiet measurement, and one native kernel for the moments and the row hashes.
 
 ### Memory of the readers
 
@@ -84,11 +98,11 @@ Anonymous and shared memory of all reader processes, with up to 16 workers, for 
 | 2^19, with 10% to 30% more CPU | 820, 543, 763 |
 | 2^20 and `gc.freeze` in the workers | 1,055 for parts: no gain |
 | 2^20 and the system allocator for Arrow | 832 for parts, 1,714 for CSV |
-| 2^20, 12 workers, and no eager commit in mimalloc (kept) | 784 for parts, against 975 with it |
+| 2^20, 12 workers, and no eager commit in mimalloc (kept) | 784 for parts, against 975 with eager commit |
 
 ## Memory by row count
 
-A whole silo with 4 executors, one feature and a holdout of 1%, through `duotrain local`. Peak anonymous and shared memory in MB:
+A whole silo with 4 executors, up to 12 readers, one feature and a holdout of 1%, through `duotrain local`. Peak anonymous and shared memory in MB:
 
 | Rows | Scan | Second pass | Steps | Validation and final metrics |
 |---|---|---|---|---|

@@ -228,7 +228,7 @@ def test_workers_exit_after_their_parent_is_killed():
 
 @pytest.mark.parametrize(
     ("core_count", "file_mebibytes", "available_mebibytes", "expected"),
-    [(8, 1, 9999, 1), (8, 99, 9999, 3), (8, 999, 9999, 8), (64, 999, 9999, 12), (8, 999, 300, 2)],
+    [(8, 1, 9999, 1), (8, 99, 9999, 3), (8, 999, 9999, 8), (64, 999, 9999, 8), (8, 999, 300, 2)],
 )
 def test_process_count_follows_the_cores_the_file_and_the_memory(
     tmp_path, monkeypatch, core_count, file_mebibytes, available_mebibytes, expected
