@@ -257,3 +257,30 @@ def test_stored_run_with_validations_at_the_banks_ends_without_consent(monkeypat
         run.wait_until(lambda: read_result(run))
         last_records = [(item.kind, item.step) for item in run.world.checker.reported_records[-2:]]
         assert last_records == [("step", stop_step), ("export", stop_step)]
+
+
+@pytest.mark.parametrize("policy", POLICIES)
+def test_closed_attempt_starts_no_executor_that_would_corrupt_a_later_term(monkeypatch, policy):
+    """The end of a session closes the queued attempts in order, and each close wakes the next."""
+    closed_ids, restarted_steps = set(), []
+    close, start = StreamedAttempt.close, ExecutorAttempt.start
+
+    def record_close(attempt):
+        closed_ids.add((asyncio.get_running_loop(), attempt.attempt.id))
+        close(attempt)
+
+    def record_start(attempt):
+        if (asyncio.get_running_loop(), attempt.id) in closed_ids:
+            restarted_steps.append(attempt.step)
+        start(attempt)
+
+    monkeypatch.setattr(StreamedAttempt, "close", record_close)
+    monkeypatch.setattr(ExecutorAttempt, "start", record_start)
+    with start_run(model="private", straggler_policy=policy, step_count=40) as run:
+        run.advance_by(10)
+        run.nodes["bank-000.0"].process.pause(PAUSE_SECONDS / 2)
+        run.run_for(PAUSE_SECONDS / 4)
+        run.restart_node("orchestrator")
+        run.check_end()
+    assert closed_ids
+    assert restarted_steps == []

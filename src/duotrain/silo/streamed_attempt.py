@@ -31,17 +31,25 @@ class StreamedAttempt(SiloAttempt):
             (other.attempt for other in earlier[-1:] if other.attempt.index == attempt.index - 1),
             None,
         )
+        self._upload: asyncio.Task[None] | None = None
         self._upload_end = asyncio.Event()
         self._earlier_upload_ends = [
             other._upload_end for other in earlier if isinstance(other, StreamedAttempt)
         ]
 
     def close(self) -> None:
+        """A cancellation of `run` reaches the upload only some event loop iterations later.
+
+        Meanwhile, it could start an executor's attempt, which would add to a later attempt's terms.
+        """
         super().close()
+        if self._upload is not None:
+            self._upload.cancel()
         self._upload_end.set()
 
     async def run(self, orchestrator: Connection) -> None:
-        await run_first(super().run(orchestrator), self._raise_range_error())
+        self._upload = asyncio.create_task(super().run(orchestrator))
+        await run_first(self._upload, self._raise_range_error())
 
     async def _raise_range_error(self) -> NoReturn:
         """A failed check is final and forbids every retry, so all earlier records commit first.
