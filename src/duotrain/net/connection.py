@@ -21,7 +21,6 @@ from duotrain.net.link_scheduler import LinkScheduler
 from duotrain.net.send_thread import SendThread
 from duotrain.net.sockets import get_arrival_time
 from duotrain.net.stream import TlsStream
-from duotrain.net.tail_loss_probe import MIN_BURST_BYTES, TailLossProbe
 from duotrain.net.tls import TlsContext, TlsSession
 from duotrain.ring.types import Words
 
@@ -87,7 +86,6 @@ class Connection:
             lambda: self.stream.sender.fail_stream(),
         )
         self._meters: tuple[LinkMeter, PathMeter] | None = None
-        self._loss_probe: TailLossProbe | None = None
         self.stream = TlsStream(sock, context, send_thread, self, peer_label, tls_name)
 
     @property
@@ -125,10 +123,6 @@ class Connection:
         if self.is_closed:
             return
         self.stream.measure_input(meter.count_download if meter else lambda _: None)
-        channel = self._channel
-        self._loss_probe = TailLossProbe(
-            self.stream, lambda: channel.byte_count - channel.count_held_bytes()
-        )
         if meter is not None:
             path = PathMeter(
                 self.peer_role,
@@ -163,13 +157,11 @@ class Connection:
         content = frames.encode_content(message, arrays)
         if self.stream.admit_write(self._channel.byte_count):
             self._scheduler.add_message(self._channel, message, content, priority)
-            self._record_burst(byte_count)
         if self.on_transfer is not None:
             self.on_transfer(message, len(content[0]) + byte_count, False)
 
     def set_priority_limit(self, limit: float) -> None:
         """Hold later bulk messages whose priority is `limit` or more, until the limit rises."""
-        self._record_burst(self._channel.byte_count)
         self._scheduler.set_priority_limit(self._channel, limit)
 
     def limit_rate(self, bytes_per_second: int | None) -> None:
@@ -281,13 +273,8 @@ class Connection:
         compressed = self.compress_message(message) if self.compress_message else message
         parts, byte_count = frames.encode_message(compressed, arrays)
         self.stream.write(parts)
-        self._record_burst(byte_count)
         if self.on_transfer is not None:
             self.on_transfer(message, byte_count, False)
-
-    def _record_burst(self, byte_count: int) -> None:
-        if self._loss_probe is not None and byte_count >= MIN_BURST_BYTES:
-            self._loss_probe.record_burst()
 
     def _handle_frame(self, kind: int, header: bytearray, payload: Words) -> None:
         if kind == frames.MESSAGE_KIND:
