@@ -53,3 +53,4 @@ The emulator now injects faults and can put HAProxy before each server. It still
 So the cause is the link meter, and not the chunk size or the probes. Without it, the emulator gives 1.09 times d26514a, close to the separate machines.
 The likely mechanism: the emulator's one thread delivers packets up to 6 ms late at the 99th percentile, for all of a node's connections at once. The meter counts any shared delay above 2.5 ms as a
 queue, and paces the node below its link's rate. The emulator cannot rank such commits until its thread is faster, or the meter tolerates jitter.
+[The meter now does](link-meter.md), but the thread still limits `regional`.

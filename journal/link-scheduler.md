@@ -1,6 +1,6 @@
 # One send scheduler per link
 
-Up to [the port](#the-port-onto-d26514a), this entry describes commit 05ad4cc, which was never released.
+Up to [the port](#the-port-onto-d26514a), this entry describes commit 05ad4cc, which was never released. [The estimator has changed since](link-meter.md).
 
 Rates are steps per minute from the first commit to the last, and every run had the reference's digest. Runs have 14 to 60 steps, so
 the slow first steps count. "Cluster" means separate virtual machines with 60 KB packets and BBR, whose speeds differ by up to a factor
