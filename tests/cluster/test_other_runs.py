@@ -103,8 +103,16 @@ def test_late_spare_replica_that_alone_survived_halts_until_every_party_approves
         arguments = re.search(r"`duotrain (rewind .*?)`", message)[1].split()
         for name in party_names:  # Each party has its own consortium file, under another name.
             assert run_cli(*arguments, run.get_state_directory(name)).returncode == 0
+        event_count = len(run.read_events(SILO, "state"))
+
+        def has_first_replica_connected():
+            """Otherwise the spare can finish the run alone, and only it has the result."""
+            events = run.read_events(SILO, "state")[event_count:]
+            return any(event["state"] in ("waiting", "training") for event in events)
+
         run.start_nodes(*run.nodes)
         run.wait_until(lambda: read_current_slot(directory).head.rewind_count, "the spare's rewind")
+        run.wait_until(has_first_replica_connected, "connection of the first replica")
         run.finish_and_verify(checks_history=False)
 
 
