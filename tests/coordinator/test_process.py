@@ -8,6 +8,7 @@ from duotrain.commit.ledger import Ledger
 from duotrain.commit.messages import ChainSummary
 from duotrain.concurrency import run_first
 from duotrain.config.job_file import get_job_hash
+from duotrain.coordinator.final_plan import FinalPlanStore
 from duotrain.coordinator.metrics_store import MetricsStore
 from duotrain.coordinator.process import Coordinator
 from duotrain.monitoring.monitor import Monitor
@@ -39,7 +40,7 @@ def test_orchestrator_reconnects_if_the_connection_closes_right_after_the_greeti
             endpoint = ScriptedEndpoint([first, second])
             model, files = (
                 options.create_model(),
-                (MetricsStore(directory), FingerprintLog(directory)),
+                (MetricsStore(directory), FinalPlanStore(directory, 1), FingerprintLog(directory)),
             )
             finder = CoordinatorFinder(endpoint, options.consortium.helper)
             coordinator = Coordinator(options, model, 0, ledger, endpoint, monitor, *files, finder)

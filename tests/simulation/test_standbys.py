@@ -15,6 +15,7 @@ from simulation.disk_image import DiskImage
 from simulation.faults import FaultInjector
 from simulation.scenario import SERVER_NAMES
 from simulation.scripted import ViolationError
+from simulation.seams import EARLY_SUM_EVENT
 from simulation.standby_runs import NODE_FAULTS, start_run
 from simulation.stored_chain import read_chain
 
@@ -228,6 +229,20 @@ def test_restored_banks_elect_no_coordinator_that_missed_the_election():
     lose_votes_after_election("old", is_result_known=False)
 
 
+def test_longer_chain_wins_when_a_restored_replica_0_meets_its_standby():
+    """No election precedes the meeting, so neither is alone or active, and only the chains rank."""
+    with start_run() as run:
+        begin_training(run)
+        image = run.nodes["helper"].get_image()
+        run.advance_by(3)
+        heal_links = run.cut_links(["helper", "helper.1"], [node.name for node in run.world.silos])
+        run.replace_disk("helper", image)
+        run.wait_for_standbys("helper")
+        assert run.get_active_names() == ["helper.1", "orchestrator"]
+        heal_links()
+        run.advance_by(3)
+
+
 def test_banks_vote_once_their_disks_have_space_again():
     with start_run() as run:
         begin_training(run)
@@ -381,6 +396,31 @@ def test_takeover_keeps_the_deferred_plans_of_the_open_step():
         assert plans[-1] in reported
 
 
+@pytest.mark.parametrize("is_admitted_later", [False, True])
+def test_takeovers_at_both_servers_keep_the_final_plan(is_admitted_later):
+    """A silo has unmasked the open step's sum, and then a participant is late."""
+    with start_run(straggler_policy="defer", step_count=60) as run:
+        begin_training(run)
+        world, end_faults = run.world, []
+        if is_admitted_later:
+            end_faults = [run.lose_node(name, "kill") for name in STANDBY_NAMES]
+            run.advance_by(3)
+        for silo in world.silos:  # The helper then lacks the result of the range checks.
+            world.network.blocked_until[silo, run.nodes["helper"]] = world.scheduler.now + 2
+        run.run_for(0.4)
+        for end_fault in end_faults:
+            end_fault()
+        run.wait_for_standbys(*STANDBY_NAMES)
+        early_sums = [line for line in world.trace if EARLY_SUM_EVENT in line]
+        assert early_sums[-1].endswith(f" {run.step + 1}")
+        for name in SERVER_NAMES:
+            run.lose_node(name, "kill")
+            run.cut_link(f"{name}/worker-0", "bank-000.0", is_reset=True)
+        run.run_for(12)
+        world.network.blocked_until.clear()
+        run.check_models()
+
+
 def test_failed_range_check_ends_the_standbys_and_stays_in_their_directories():
     with start_run() as run:
         begin_training(run)
@@ -433,6 +473,7 @@ def test_random_faults_lose_no_step(seed):
 
 
 _TERMS, _VOTER = "coordinator.terms:TermMachine", "silo.election:Voter"
+_FOLLOWER = "coordinator.log_follower:LogFollower"
 FENCING_MUTANTS = {
     "confirm before the standby has the record": (
         [
@@ -479,8 +520,13 @@ FENCING_MUTANTS = {
     ),
     "the shorter chain becomes active": (
         [Edit("coordinator.terms:outranks_replica", "state.record_count, ", "")],
-        lambda: test_restored_disks_form_no_stale_pair("old"),
+        test_longer_chain_wins_when_a_restored_replica_0_meets_its_standby,
         "without a confirmed record",
+    ),
+    "a standby discards a final plan": (
+        [Edit(f"{_FOLLOWER}.follow_log", "await self._final_plan.store_plan(message)", "True")],
+        lambda: test_takeovers_at_both_servers_keep_the_final_plan(False),
+        "two different sums",
     ),
     "the active coordinator stays alone after an admission": (
         [Edit(f"{_TERMS}.admit_standby", "self.is_alone = False", "pass")],

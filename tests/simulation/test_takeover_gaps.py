@@ -56,3 +56,33 @@ def test_short_stalls_raise_the_timeout_above_longer_ones(name):
             run.advance_by(3)
         assert not list_events(run, "lose_replica")
         assert run.get_active_names() == sorted(SERVER_NAMES)
+
+
+@each_server
+def test_new_run_without_its_standby_waits_for_every_worker(name):
+    with start_run(worker_count=3) as run:
+        for lost_name in f"{name}.1", "helper/worker-1":
+            run.lose_node(lost_name, "kill")
+        run.run_for(8)
+        run.restart_node("helper/worker-1")
+        run.advance_by(3)
+        assert not list_events(run, " membership: ")
+
+
+@each_server
+def test_earlier_takeover_does_not_shorten_the_wait_for_a_restarted_servers_workers(name):
+    with start_run(worker_count=3) as run:
+        begin_training(run)
+        run.lose_node(name, "kill")
+        run.advance_by(5)
+        other_name = get_other_name(name)
+        end_faults = {n: run.lose_node(n, "kill") for n in run.nodes if n.startswith(other_name)}
+        run.run_for(1)
+        run.world.trace.clear()  # The old session may have excluded a killed worker.
+        start_late_worker = end_faults.pop(f"{other_name}/worker-1")
+        for end_fault in end_faults.values():
+            end_fault()
+        run.run_for(0.35)
+        start_late_worker()
+        run.advance_by(3)
+        assert not list_events(run, " membership: ")

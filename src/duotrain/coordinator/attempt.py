@@ -193,6 +193,7 @@ class CoordinatorAttempt:
         write = context.final_plan.store_plan(plan)
 
         async def notify_workers() -> None:
+            await context.final_plan.replicate_plan()
             if await write:
                 context.workers.broadcast(messages.FinalizePlan(attempt.id))
 

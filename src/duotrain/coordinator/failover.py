@@ -13,6 +13,7 @@ from duotrain.commit.errors import DiskFullError, InvalidChainError, SessionErro
 from duotrain.commit.ledger import Ledger
 from duotrain.commit.standby_marker import set_standby_marker
 from duotrain.concurrency import Notifier, run_first
+from duotrain.coordinator.final_plan import FinalPlanStore
 from duotrain.coordinator.log_follower import LogFollower, ObsoleteChainError
 from duotrain.coordinator.log_sender import LogSender, RunOutcome
 from duotrain.coordinator.metrics_store import MetricsStore
@@ -61,6 +62,7 @@ class Failover:
         endpoint: Endpoint,
         monitor: Monitor,
         metrics: MetricsStore,
+        final_plan: FinalPlanStore,
         create_coordinator: Callable[[Callable[[], CoordinatorRole]], ActiveCoordinator],
     ) -> None:
         self._options = options
@@ -78,17 +80,20 @@ class Failover:
         )
         self._timer = TakeoverTimer(options.replica_index, terms.term.number)
         self._roles = RoleServer(options.consortium, self._handle_vote)
-        self._sender = LogSender(ledger, metrics, terms, self._changes, self._get_outcome)
-        ledger.mirror = self._sender
+        self._sender = LogSender(
+            ledger, metrics, final_plan, terms, self._changes, self._get_outcome
+        )
+        ledger.mirror, final_plan.replicate_plan = self._sender, self._sender.replicate_plan
         self._create_coordinator = create_coordinator
         self._create_follower = functools.partial(
-            LogFollower, options, server_index, ledger, metrics, monitor
+            LogFollower, options, server_index, ledger, metrics, final_plan, monitor
         )
         self._role: ActiveCoordinator | LogFollower = self._create_follower()
         self._clients: set[Connection] = set()
         self._link: ReplicaLink | None = None
         self._next_connection: Connection | None = None
         self._has_new_votes = asyncio.Event()
+        self._takeover_record_count = 0
         if not ledger.record_count:
             set_standby_marker(options.state_directory, True)
         self._apply_terms()
@@ -225,6 +230,7 @@ class Failover:
                 terms.is_active,
                 terms.is_elected,
                 record_count if is_asking and self._is_healthy() else None,
+                terms.is_elected and 0 < ledger.record_count <= self._takeover_record_count,
             )
         )
         if self._link is None and not terms.is_active:
@@ -262,6 +268,7 @@ class Failover:
 
     def _record_lost_link(self) -> None:
         terms = self._terms
+        self._takeover_record_count = self._ledger.record_count + 1  # One may be pending.
         delay_seconds = self._timer.record_lost_link(terms.is_active)
         asyncio.get_running_loop().call_later(delay_seconds, self._has_new_votes.set)
         if terms.needs_votes:

@@ -7,7 +7,7 @@ step. So a silo gets one sum per step, although it unmasks that sum before the c
 import asyncio
 import contextlib
 import os
-from collections.abc import Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from pathlib import Path
 
 import numpy as np
@@ -28,6 +28,8 @@ class FinalPlanStore:
 
     def __init__(self, state_directory: Path, silo_count: int) -> None:
         self.plan: FinalPlan | None = None
+        self.replicate_plan: Callable[[], Awaitable[None]] = lambda: asyncio.sleep(0)
+        """Returns once no standby could take over without `stored_plan`."""
         self._path = state_directory / FINAL_PLAN_FILE_NAME
         self._silo_count = silo_count
         self._pool = create_thread_pool(1, "final-plan")
@@ -38,6 +40,8 @@ class FinalPlanStore:
                 step, *words = np.frombuffer(content, "<i8").tolist()
                 debts, row_counts = words[:silo_count], words[silo_count:]
                 self.plan = FinalPlan(step, debts if any(debts) else [], row_counts)
+        self.stored_plan = self.plan
+        """Unlike `plan`, this is never one that only the other server has named."""
 
     def find_counts(self, layout: RunLayout, step: int, debts: Sequence[int]) -> list[int] | None:
         """Return the step's final row counts. Those that the job forbids are another run's."""
@@ -51,7 +55,7 @@ class FinalPlanStore:
 
     def store_plan(self, plan: FinalPlan) -> asyncio.Future[bool]:
         """The plan is final from this call on. The result is False if the disk is full."""
-        self.plan = plan
+        self.plan = self.stored_plan = plan
         return asyncio.get_running_loop().run_in_executor(self._pool, self._write_plan, plan)
 
     def _encode_plan(self, plan: FinalPlan) -> bytes:

@@ -4,17 +4,19 @@ import asyncio
 from collections.abc import Callable
 
 from duotrain.commit.copier import ChainWriter
+from duotrain.commit.errors import DiskFullError
 from duotrain.commit.ledger import Ledger
 from duotrain.commit.messages import ChainPayloadRequest
 from duotrain.commit.synchronization import PAYLOAD_WINDOW_COUNT
 from duotrain.concurrency import discard_futures, run_all
 from duotrain.config.job_file import get_job_hash
+from duotrain.coordinator.final_plan import FINAL_PLAN_FILE_NAME, FinalPlanStore
 from duotrain.coordinator.metrics_store import MetricsStore
 from duotrain.coordinator.replica_link import ReplicaLink, create_unexpected_message_error
 from duotrain.errors import DuotrainError
 from duotrain.monitoring.monitor import Monitor
 from duotrain.protocol import standby_messages as standby
-from duotrain.protocol.messages import RunEnded
+from duotrain.protocol.messages import FinalPlan, RunEnded
 from duotrain.runtime.failed_checks import FailedCheckFile
 from duotrain.runtime.options import NodeOptions
 from duotrain.runtime.run_end import RunEndFile
@@ -34,11 +36,13 @@ class LogFollower:
         server_index: int,
         ledger: Ledger,
         metrics: MetricsStore,
+        final_plan: FinalPlanStore,
         monitor: Monitor,
     ) -> None:
         self._is_orchestrator = server_index == 0
         self._ledger = ledger
         self._metrics = metrics
+        self._final_plan = final_plan
         self._monitor = monitor
         self._failed_checks = FailedCheckFile(options.state_directory, monitor, ledger.get_run_id)
         end_key = options.consortium.run.bind_job_hash(get_job_hash(options.job))
@@ -70,6 +74,12 @@ class LogFollower:
                         stagings.append(self._ledger.stage(payload))
                     case standby.MetricsFile(index):
                         self._metrics.store_file(index, payload.tobytes())
+                    case FinalPlan():
+                        if not await self._final_plan.store_plan(message):
+                            raise DiskFullError(
+                                f"The disk has no space for {FINAL_PLAN_FILE_NAME}."
+                            )
+                        link.connection.send(standby.PlanStored())
                     case standby.RecordBatch(size_bytes):
                         await run_all(stagings)
                         stagings.clear()

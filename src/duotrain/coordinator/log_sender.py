@@ -2,6 +2,7 @@
 
 The standby first catches up while training continues. From its admission on, the ledger confirms a
 record only once the standby holds it, so a takeover loses no record and can repeat no export.
+The seeds of a final plan's sum wait for the standby too, so a takeover gives no bank a second sum.
 """
 
 import asyncio
@@ -16,11 +17,12 @@ from duotrain.commit.messages import ChainPayload
 from duotrain.commit.record import EMPTY_CHAIN_HASH
 from duotrain.commit.spool import encode_entries, pad_to_words
 from duotrain.concurrency import Notifier, run_first
+from duotrain.coordinator.final_plan import FinalPlanStore
 from duotrain.coordinator.metrics_store import MetricsStore
 from duotrain.coordinator.replica_link import ReplicaLink
 from duotrain.coordinator.terms import TermMachine
 from duotrain.protocol import standby_messages as standby
-from duotrain.protocol.messages import FailedCheck, RunEnded
+from duotrain.protocol.messages import FailedCheck, FinalPlan, RunEnded
 from duotrain.ring.types import Words
 
 MAX_ADMISSION_LAG_COUNT = 8
@@ -52,6 +54,7 @@ class LogSender:
         self,
         ledger: Ledger,
         metrics: MetricsStore,
+        final_plan: FinalPlanStore,
         terms: TermMachine,
         changes: Notifier,
         get_outcome: Callable[[], RunOutcome],
@@ -59,12 +62,14 @@ class LogSender:
         self._ledger = ledger
         self._reader = ledger.create_reader()
         self._metrics = metrics
+        self._final_plan = final_plan
         self._terms = terms
         self._changes = changes
         self._get_outcome = get_outcome
         self._link: ReplicaLink | None = None
         self._confirmable: Entry | None = None
         self._stored: _Snapshot | None = None
+        self._copied_plan: FinalPlan | None = None
         self._next_index, self._sent_hash = 0, EMPTY_CHAIN_HASH
         self._is_synchronous = False
 
@@ -74,7 +79,7 @@ class LogSender:
 
     async def replicate_entry(self, entry: Entry | None) -> None:
         def is_replicated() -> bool:
-            if self._terms.is_alone and not self._is_synchronous:
+            if self._is_independent():
                 return True
             stored_hash = None if self._stored is None else get_head_hash(self._stored.entry)
             return get_head_hash(entry) in (stored_hash, self._terms.end_hash)
@@ -82,6 +87,16 @@ class LogSender:
         self._confirmable = entry
         self._changes.notify()
         await self._changes.wait_until(is_replicated)
+
+    async def replicate_plan(self) -> None:
+        self._changes.notify()
+        await self._changes.wait_until(lambda: self._is_independent() or self._is_plan_copied())
+
+    def _is_independent(self) -> bool:
+        return self._terms.is_alone and not self._is_synchronous
+
+    def _is_plan_copied(self) -> bool:
+        return self._copied_plan == self._final_plan.stored_plan
 
     async def flush_state(self, timeout_seconds: float = FLUSH_TIMEOUT_SECONDS) -> None:
         self._changes.notify()
@@ -91,7 +106,7 @@ class LogSender:
 
     async def serve_standby(self, link: ReplicaLink, request: standby.FollowRequest) -> None:
         """Run until cancelled. Raise SessionError if the admitted standby cannot be supplied."""
-        self._link, self._stored = link, None
+        self._link, self._stored, self._copied_plan = link, None, None
         self._next_index, self._sent_hash = request.record_count, request.head_hash
         try:
             await run_first(self._send_records(link), self._answer_requests(link))
@@ -104,12 +119,23 @@ class LogSender:
             self._is_synchronous = False
             self._changes.notify()
             await asyncio.sleep(RETRY_SECONDS)
+        await self._send_plan(link)
         self._terms.admit_standby()
         link.connection.send(standby.StandbyAdmitted())
         while True:
-            await self._changes.wait_until(lambda: not self._is_stored())
-            if not await self._send_snapshot(link):
+            await self._changes.wait_until(
+                lambda: not (self._is_plan_copied() and self._is_stored())
+            )
+            await self._send_plan(link)
+            if not (self._is_stored() or await self._send_snapshot(link)):
                 raise SessionError("The standby needs a record or a payload that is unavailable.")
+
+    async def _send_plan(self, link: ReplicaLink) -> None:
+        if (plan := self._final_plan.stored_plan) is not None and not self._is_plan_copied():
+            link.connection.send(plan)
+            await link.receive_message(standby.PlanStored)
+            self._copied_plan = plan
+            self._changes.notify()
 
     async def _catch_up(self, link: ReplicaLink) -> bool:
         """Each step replaces the server state, so only a copy that blocks commits must succeed."""

@@ -103,7 +103,7 @@ class Membership:
         self._consortium = consortium
         self._clock = clock
         self._is_helper_silent = is_helper_silent
-        self._has_warm_workers = is_warm = context.workers.follows_election
+        self._has_warm_workers = is_warm = context.workers.follows_takeover
         commit_times = context.ledger.list_commit_times(LOGGED_COMMIT_COUNT) if is_warm else ()
         self._faults = LinkFaults(clock, commit_times)
         self._unreported_coordinators = set(COORDINATORS)

@@ -97,7 +97,8 @@ async def _run_on_ledger(options: NodeOptions, server_index: int, monitor: Monit
         check_module_record(state_directory, options.job, ledger)
         _limit_reported_step(monitor, ledger)
         async with open_endpoint(options, monitor) as endpoint:
-            files = MetricsStore(state_directory), FingerprintLog(state_directory)
+            final_plan = FinalPlanStore(state_directory, len(options.consortium.silos))
+            files = MetricsStore(state_directory), final_plan, FingerprintLog(state_directory)
             finder = CoordinatorFinder(endpoint, options.consortium.helper)
             create_coordinator = functools.partial(
                 Coordinator, options, model, server_index, ledger, endpoint, monitor, *files, finder
@@ -107,7 +108,7 @@ async def _run_on_ledger(options: NodeOptions, server_index: int, monitor: Monit
                 work = create_coordinator().run()
             else:
                 work = Failover(
-                    options, server_index, ledger, endpoint, monitor, files[0], create_coordinator
+                    options, server_index, ledger, endpoint, monitor, *files[:2], create_coordinator
                 ).run()
             # A standby watches the helper's roles too, which saves a handshake in a takeover.
             await run_first(work, *([] if server_index else finder.list_loops()))
@@ -140,6 +141,7 @@ class Coordinator:
         endpoint: Endpoint,
         monitor: Monitor,
         metrics: MetricsStore,
+        final_plan: FinalPlanStore,
         fingerprints: FingerprintLog,
         helper_finder: CoordinatorFinder,
         get_role: Callable[[], CoordinatorRole] = CoordinatorRole,
@@ -155,7 +157,7 @@ class Coordinator:
         self._changes = Notifier()
         self._mailboxes = Mailboxes()
         self._fingerprints = fingerprints
-        self._final_plan = FinalPlanStore(options.state_directory, len(options.consortium.silos))
+        self._final_plan = final_plan
         self._metrics = metrics
         self._finder = helper_finder
         self._get_role = get_role
@@ -496,7 +498,8 @@ class Coordinator:
 
     async def _run_role(self, context: ServerContext, inbox: asyncio.Queue[Any]) -> None:
         if self._server_index == 0:
-            self._workers.follows_election = self._get_role().is_elected or self._finder.is_elected
+            roles = self._get_role(), self._finder.get_role()
+            self._workers.follows_takeover = any(role.is_taking_over for role in roles)
             orchestrator = Orchestrator(
                 context, inbox, self._options, self._peer, self._attempt_failures
             )

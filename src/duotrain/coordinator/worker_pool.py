@@ -37,8 +37,8 @@ class WorkerPool:
         self.on_traffic: Callable[[messages.Traffic], None] = lambda report: None
         self.balancer = WorkerBalancer(hosts or [""] * worker_count)
         self.wait_cause: messages.WaitCause = ""
-        self.follows_election = False
-        """Whether the banks elected either coordinator, so the workers have run for a while."""
+        self.follows_takeover = False
+        """Whether either coordinator is taking over, so the workers have run for a while."""
         self._server_name = server_name
         self._mailboxes = mailboxes
         self._changes = changes

@@ -295,7 +295,8 @@ class FinalizePlan(BaseMessage, frozen=True):
 
 
 class FinalPlan(BaseMessage, frozen=True):
-    """Helper to orchestrator, before it refuses another plan of the step. Fields as in Attempt."""
+    """Helper to orchestrator, before it refuses another plan of the step, and a coordinator to its
+    standby. Fields as in Attempt."""
 
     step: int
     debts: list[int]

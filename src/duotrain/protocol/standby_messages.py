@@ -24,6 +24,7 @@ class CoordinatorRole(BaseMessage, frozen=True):
         term_number: The newest term in which it is a candidate, or None if it has no standby.
         is_elected: The banks have elected it in that term.
         candidate_record_count: The length of its chain while it asks for votes, or else None.
+        is_taking_over: It was elected after losing the other coordinator, and no step has followed.
     """
 
     replica_index: ReplicaIndex = 0
@@ -31,6 +32,7 @@ class CoordinatorRole(BaseMessage, frozen=True):
     is_active: bool = True
     is_elected: bool = False
     candidate_record_count: Index | None = None
+    is_taking_over: bool = False
 
     def get_rank(self) -> tuple[float, bool]:
         """A replaced coordinator that has not noticed ranks below its successor."""
@@ -107,6 +109,10 @@ class BatchResult(BaseMessage, frozen=True):
     is_stored: bool
 
 
+class PlanStored(BaseMessage, frozen=True):
+    """Standby to active: it durably holds the FinalPlan that the active one has sent."""
+
+
 class StandbyAdmitted(BaseMessage, frozen=True):
     """Active to standby: it has every confirmed record, and each further one will wait for it."""
 
@@ -114,5 +120,5 @@ class StandbyAdmitted(BaseMessage, frozen=True):
 StandbyMessage = (
     RoleHello | CoordinatorRole | RankedPeerHello | Vote | ReplicaHello | ReplicaState
     | FollowRequest | ChainDiverged | StagedPayload | MetricsFile | RecordBatch | BatchResult
-    | StandbyAdmitted
+    | PlanStored | StandbyAdmitted
 )  # fmt: skip

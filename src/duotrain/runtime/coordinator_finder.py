@@ -42,10 +42,9 @@ class CoordinatorFinder:
         self._connection: Connection | None = None
         self._rank = -math.inf, False
 
-    @property
-    def is_elected(self) -> bool:
-        """Whether the banks have elected the coordinator at `address` in its current term."""
-        return self._rank[1]
+    def get_role(self) -> CoordinatorRole:
+        """Return that of the coordinator at `address`, or else that of a sole coordinator."""
+        return self._roles.get(self.address, CoordinatorRole())
 
     def list_loops(self) -> list[Awaitable[None]]:
         """Return the coroutines that must run beside `connect_active`."""
