@@ -263,7 +263,7 @@ class SiloAttempt:
         context, attempt, follower = self._context, self.attempt, self._context.follower
         start_index, parent_id = self._parent_index, attempt.parent_attempts[0]
         await context.changes.wait_until(
-            lambda: follower.index >= start_index or self._can_run_ahead()
+            lambda: follower.get_complete_index() >= start_index or self._can_run_ahead()
         )
         if follower.index >= start_index:
             self._check_parent()

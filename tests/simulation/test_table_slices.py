@@ -1,0 +1,108 @@
+"""Fault schedules for sparse tables whose checkpoints and snapshots have several slices."""
+
+import contextlib
+import dataclasses
+from random import Random
+from unittest import mock
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from duotrain.config.job import CategoricalSpec
+from duotrain.training import sparse_tables, table_slices
+from duotrain.training.model import SplitModel
+from simulation import schedule, test_continued_runs, test_standbys
+from simulation.checker import Checker
+from simulation.disk_image import DiskImage
+from simulation.scenario import Scenario
+from simulation.scripted import start_run
+
+COLUMNS = {
+    "channel": CategoricalSpec(buckets=5, embedding_dim=1, sparse=True),
+    "merchant": CategoricalSpec(buckets=23, embedding_dim=2, sparse=True),
+}
+SEEDS = 1, 2, 3
+create_dense_job, observe_sum = Scenario.create_job, Checker.observe_sum
+
+
+def create_sparse_job(scenario):
+    model = "linear" if scenario.model == "server-only" else scenario.model
+    job = create_dense_job(dataclasses.replace(scenario, model=model))
+    training = replace(job.training, straggler_policy="wait")
+    if scenario.optimizer == "sgd":
+        training = replace(training, optimizer=replace(training.optimizer, momentum=0.0))
+    return replace(job, data=replace(job.data, categorical=COLUMNS), training=training)
+
+
+def observe_decoded_sum(checker, process, released, step, *_):
+    """A sketch's words are random, so the checker compares what they decode to."""
+    if not hasattr(checker, "model"):
+        checker.model = SplitModel(checker._job)
+    model = checker.model
+    parts = released[: model.silo.dense_size], released[model.silo_sum_size :]
+    gradient = np.array(model.silo.decode_sparse_gradient(released, step))
+    gradient = gradient[:, np.argsort(gradient[0])].ravel()
+    observe_sum(checker, process, np.concatenate([*parts, gradient]), step)
+
+
+@contextlib.contextmanager
+def use_slices(slice_count):
+    """The padding spins on the real processor clock, so it would only lengthen the test."""
+
+    def divide_tables(element_count, *_):
+        return table_slices.TableSlices(element_count, slice_count)
+
+    with (
+        mock.patch.object(table_slices.TableSlices, "divide", divide_tables),
+        mock.patch.object(sparse_tables, "pad_duration", contextlib.nullcontext),
+        mock.patch.object(Checker, "observe_sum", observe_decoded_sum),
+        mock.patch.object(Scenario, "create_job", create_sparse_job),
+        mock.patch.object(test_continued_runs, "create_base_job", create_sparse_job),
+    ):
+        yield
+
+
+def run_sliced_schedule(directory, seed, feature, **fields):
+    """Return the schedule's event counts."""
+    random = Random(seed)
+    fields = {
+        "straggler_policy": "wait",
+        "model": random.choice(["linear", "fused", "silo-only"]),
+        "optimizer": random.choice(["sgd", "sgd", "adam"]),
+        "checkpoint_interval": random.choice([1, 2, 2, 3]),
+    } | fields
+    with use_slices(random.randint(2, 4)):
+        if feature != "plain":
+            return test_continued_runs.run_checked_schedule(directory, seed, feature, **fields)
+        outcome = schedule.run_schedule(seed, is_wide=True, **fields)
+    assert not outcome.violations, (seed, outcome.violations[:2])
+    return outcome.counters
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+@pytest.mark.parametrize("feature", ["plain", *test_continued_runs.FEATURES])
+def test_schedules_give_the_model_of_the_reference(tmp_path, feature, seed):
+    fault_names = ["damage_silo_disk", "damage_server_disk", "interrupt_at_point"]
+    fault_names += ["damage_silo_disk", "restore_both_servers", "delay_silo_replay", "fill_disk"]
+    run_sliced_schedule(tmp_path, seed, feature, fault_names=fault_names)
+
+
+def test_standbys_take_over_during_a_rotation():
+    with use_slices(3):
+        test_standbys.run_random_faults(0)
+
+
+@pytest.mark.parametrize("validation_interval", [None, 6], ids=["step", "validation"])
+def test_attempt_beside_a_checkpoint_waits_for_the_last_slice(validation_interval):
+    """Such an attempt may otherwise start once the step before the checkpoint is applied."""
+    fields = {"step_count": 8, "checkpoint_interval": 2, "validation_interval": validation_interval}
+    with use_slices(3), start_run(**fields) as run:
+        records, name = run.world.checker.reported_records, "bank-000.0"
+        run.advance_by(6)
+        run.stop_node(name)
+        run.run_for(3)
+        assert (records[-1].kind, records[-1].step) == ("checkpoint", 6)
+        run.nodes[name].image = DiskImage()
+        run.restart_node(name)
+        run.check_end()
