@@ -1,6 +1,7 @@
 """Sparse embeddings follow PyTorch's lazy update, at a cost that is independent of their size."""
 
 import itertools
+import resource
 import tracemalloc
 from types import SimpleNamespace
 
@@ -253,3 +254,13 @@ def test_only_a_true_value_changes_the_job_hash(tmp_path):
         job["data"]["categorical"]["merchant"] = {"buckets": 4, "embedding_dim": 2} | keys
         hashes.append(get_job_hash(load_overrides(tmp_path, job)))
     assert hashes[0] == hashes[1] != hashes[2]
+
+
+def test_first_update_of_a_row_causes_no_page_fault(tmp_path):
+    """A fault takes up to a millisecond, so the reply would show how many rows are new."""
+    model = SplitModel(load_overrides(tmp_path, create_job({"buckets": 2**20})))
+    state = SiloState(model)._tables.state
+    fault_count = resource.getrusage(resource.RUSAGE_THREAD).ru_minflt
+    state[:, ::512] = 1
+    fault_count = resource.getrusage(resource.RUSAGE_THREAD).ru_minflt - fault_count
+    assert fault_count < 16  # The moments have 32 huge pages.

@@ -54,6 +54,7 @@ class SparseTables:
         self.state = weights[None]
         if model.trains_silo_weights:
             self.state = model.sparse_optimizer.create_state(weights)
+            self.state[1:] = 0  # Otherwise, a step's page faults would exceed its padding.
         self.checksum = self.written_checksum = self._hash_span(slice(None))
         """A sum of hashes of the weights, and that of the weights of the last `write_weights`."""
         self._target: Words | None = None
