@@ -250,7 +250,7 @@ class Hooks:
         @wrap_function(SiloState, "apply_step")
         def apply_step(original, state, released, step):
             self._record_event("apply", step=step)
-            original(state, released, step)
+            return original(state, released, step)
 
         def write_file(original, path, *arguments):
             with self._surround_with_points(f"store {path.name}"):

@@ -147,8 +147,9 @@ def rotate_worker_weights() -> None:
 def double_step() -> None:
     @wrap_function(SiloState, "apply_step")
     def apply_step(original, state, released, step):
-        for _ in range(1 + (step == AFFECTED_STEP)):
+        if step == AFFECTED_STEP:
             original(state, released, step)
+        return original(state, released, step)
 
 
 def run_ahead_on_stale_weights() -> None:
