@@ -142,11 +142,11 @@ class SiloLink:
         self._next_index = start_index = subscription.applied.index + 1
         for index in self._list_missing_indexes(subscription):
             await self._send_record(index)
-        if start_index < subscription.checkpoint_index:
-            await self._send_record(subscription.checkpoint_index, is_skipping=True)
-            self._next_index = subscription.checkpoint_index + 1
+        is_skipping = start_index < subscription.checkpoint_index
+        self._next_index = max(start_index, subscription.checkpoint_index)
         while True:
-            await self._send_record(self._next_index)
+            is_loaded = is_skipping and self._next_index < self._first_live_index
+            await self._send_record(self._next_index, is_loaded)
             self._next_index += 1
 
     def _list_missing_indexes(self, subscription: messages.Subscribe) -> list[int]:
@@ -163,8 +163,9 @@ class SiloLink:
         end_index = max(subscription.applied.index + 1, subscription.checkpoint_index)
         return sorted(index for index in indexes if index < end_index)
 
-    async def _send_record(self, index: int, is_skipping: bool = False) -> None:
-        """A silo needs a checkpoint's payload only if it skips the steps before it."""
+    async def _send_record(self, index: int, is_loaded: bool = False) -> None:
+        """A silo that skips steps loads each checkpoint of the replay. Otherwise it verifies one
+        without the payload, or requests that."""
         source, ledger = self._source, self._source.ledger
         while index >= ledger.record_count or self._unacknowledged_count >= WINDOW_RECORD_COUNT:
             self._wakeup.clear()
@@ -175,7 +176,7 @@ class SiloLink:
             release = msgspec.structs.replace(release, encrypted_metrics=ciphertext)
         is_live = index >= max(self._first_live_index, ledger.record_count - MAX_LIVE_LAG_COUNT)
         has_sum = release.record.kind == "step" and is_live and source.workers_send_sums
-        if has_sum or (release.record.kind == "checkpoint" and not is_skipping):
+        if has_sum or (release.record.kind == "checkpoint" and not is_loaded):
             self.connection.send(release)
         else:
             half = await source.read_half(release.record)

@@ -393,7 +393,9 @@ class Preflight:
         """A silo stores its prepared rows; a server, a rotation of checkpoints and the chain."""
         training = self._job.training
         if self._role == "silo":
-            return self._prepared_bytes + 100 * training.steps
+            row_count = 1 + self._model.checkpoint_row_count  # Of the tables, in an export's files.
+            table_bytes = WORD_BYTES * row_count * self._model.checkpoint_slices.element_count
+            return self._prepared_bytes + table_bytes + 100 * training.steps
         interval, slices = self._job.get_checkpoint_interval(), self._model.checkpoint_slices
         retained_steps = min(training.steps, (slices.slice_count + 1) * interval)
         step_size = (

@@ -100,6 +100,7 @@ class SiloFollower:
         self._needs_replay = lacks_validations or self.releases.has_unconfirmed_categories()
         self.setup_sum = b""
         self._snapshots = SnapshotStore(state_directory, model, consortium)
+        self.write_or_free_space = self._snapshots.write_or_free_space
         valid_head = None if heads.is_rewinding else heads.head
         if snapshot := self._snapshots.restore_state(self.state, valid_head, heads.setup_hash):
             heads.resume_after(snapshot.record)

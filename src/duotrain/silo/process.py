@@ -8,7 +8,7 @@ import asyncio
 import contextlib
 import dataclasses
 import functools
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
@@ -385,18 +385,23 @@ class Silo:
         tag = self._compute_warm_start_tag(*self._context.silo_keys)
         self._broadcast(msgspec.structs.replace(subscription, warm_start_tag=tag))
         self._status.record_subscription()
+
+        async def retry_write(write_files: Callable[[], Any]) -> Any:
+            write = functools.partial(follower.write_or_free_space, write_files)
+            return await retry_while_disk_is_full(self._monitor, write)
+
         reader = ReleaseReader(inbox, self._connections, self._sums, self._changes)
         while True:
             masked: Words | LazyWords | None
             releases, masked = await reader.read_release(follower.get_complete_index())
             if (record := releases[0].record).kind == "export" and masked is not None:
                 size, directory = follower.export_size, self._options.state_directory
-                masked = await reader.read_export(record, masked, size, directory, self._monitor)
+                masked = await reader.read_export(record, masked, size, directory, retry_write)
             if releases[0].record.kind != "step":  # `check` compares it with the current inputs.
                 self._digest_file.store_digest(self._options.job.setup_version)
             # Only an export and the start of a rewind need disk space. Both are idempotent.
             apply_release = functools.partial(follower.apply_release, releases, masked)
-            await retry_while_disk_is_full(self._monitor, apply_release)
+            await retry_write(apply_release)
             self._broadcast(follower.get_report())
             self._sums.discard_sums(releases[0].record.step)
             if head := follower.heads.head:  # Unlike a replayed record, it never goes back.

@@ -1,28 +1,29 @@
 """Pairs the two coordinators' releases of each record, and finds the record's payload."""
 
 import functools
-from collections.abc import Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 
 from duotrain.commit.record import Record
 from duotrain.concurrency import Notifier
 from duotrain.errors import HaltError
-from duotrain.monitoring.monitor import Monitor
 from duotrain.net.connection import Connection
 from duotrain.protocol import messages
 from duotrain.protocol.failures import ProtocolViolation
 from duotrain.protocol.sharing import EXPORT_PART_WORD_COUNT
 from duotrain.ring.lazy_words import LazyWords
 from duotrain.ring.types import Words
-from duotrain.runtime.disk_space import retry_while_disk_is_full
 from duotrain.runtime.mailbox import Mailbox
 from duotrain.silo.released_sums import ReleasedSums
 from duotrain.silo.word_file import WordFile
 
 SUM_TIMEOUT_SECONDS = 2.0
 """The workers sent a step's sum before its commit, so only a slow or lost link delays it."""
+RetryWrite = Callable[[Callable[[], Any]], Awaitable[Any]]
+"""Calls a function until the disk has space for it, and returns its result."""
 
 
 class ReleaseReader:
@@ -62,14 +63,14 @@ class ReleaseReader:
         return releases, np.concatenate(halves)
 
     async def read_export(
-        self, record: Record, part: Words, max_size: int, directory: Path, monitor: Monitor
+        self, record: Record, part: Words, max_size: int, directory: Path, retry_write: RetryWrite
     ) -> Words | LazyWords:
         """Return the masked payload that starts with part. A long one is kept in directory."""
         if len(part) != EXPORT_PART_WORD_COUNT:
             return part
-        file = await retry_while_disk_is_full(monitor, functools.partial(WordFile, directory))
+        file = await retry_write(functools.partial(WordFile, directory))
         for part_index in range(1, max_size // EXPORT_PART_WORD_COUNT + 2):
-            await retry_while_disk_is_full(monitor, functools.partial(file.append_words, part))
+            await retry_write(functools.partial(file.append_words, part))
             if len(part) != EXPORT_PART_WORD_COUNT:
                 return LazyWords(file.word_count, file.read_span)
             for server in self._servers:

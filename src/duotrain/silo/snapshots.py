@@ -12,14 +12,16 @@ import contextlib
 import os
 import random
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
+from typing import TypeVar
 
 import msgspec
 import numpy as np
 from blake3 import blake3
 
 from duotrain.atomic_file import sync_path
+from duotrain.commit.errors import DiskFullError
 from duotrain.commit.files import read_checked_file, translate_os_errors
 from duotrain.commit.record import Record, compute_record_hash
 from duotrain.commit.silo_head import HEAD_FILE_NAME, SiloHead
@@ -43,6 +45,8 @@ MAX_PENDING_BYTES = 2**28
 """The changed elements that wait for a snapshot. Above it, the next one starts a new sequence."""
 DISK_BYTES_PER_SECOND = 16 * 2**20
 """The limit for all silos on one disk, which may also hold the step logs."""
+
+Result = TypeVar("Result")
 
 
 class Snapshot(msgspec.Struct, frozen=True, array_like=True):
@@ -139,6 +143,15 @@ class SnapshotStore:
                 f"the snapshot of step {loaded.step} in {self._state_directory} is not of the "
                 "servers' chain, and has been removed; start this silo again"
             ).mark_transient()
+
+    def write_or_free_space(self, write_files: Callable[[], Result]) -> Result:
+        """If the disk is full, remove the snapshots of sliced tables before the caller retries."""
+        try:
+            return write_files()
+        except DiskFullError:
+            for path in self._paths if self._slices.slice_count > 1 else ():
+                self._remove_file(path)
+            raise
 
     def _remove_file(self, path: Path) -> None:
         if path.exists():
