@@ -59,7 +59,7 @@ Four runs of 240 steps at the same time, with their checkpoints and snapshots, m
 Processor contention set those rates, so they show no dependence on the size but cannot resolve 10%. In a quieter part of the long run, the step after a checkpoint took 0.35 s, against 0.305 s.
 
 Every digest was the reference's, except that the run of 1,640 steps at 64 million parameters was not compared: its banks' files were deleted too early. That run had the
-only restarts after a full rotation at that size.
+only restarts after a full rotation at that size. The [independent test](#independent-test) compared one at 32 million.
 
 With three banks at 50 Mbit/s and 80 ms, the first 50 steps took 4.48 s on average at 64 million parameters, and 4.59 s for `fraud-team`. The longest gaps were 8.1 and 8.8 s.
 Those runs were stopped early, so they have no digest. A whole checkpoint would need at least 246 s on such a link.
@@ -75,3 +75,29 @@ Those runs were stopped early, so they have no digest. A whole checkpoint would 
 The main job's model with 12 banks, of which 3 had 200 Mbit/s and 8 had 50 Mbit/s and 80 ms, at batch 1,024. The median step took 0.489 s. The three steps after a checkpoint took
 0.477, 0.475 and 0.478 s, because a fast bank uploads it and no bank downloads it. The step after an export took 1.22 s, since every bank downloads the model. By default there is one
 export. 60 banks were not run.
+
+## Independent test
+
+No check found a wrong model or a lost record. The simulation had no sparse tables, so they were added to it, with 2 to 4 slices of two tables.
+
+| Find | Cause | Fix |
+|---|---|---|
+| A bank that caught up to a checkpoint at the chain's head exited with an internal error, in 6 of 400 schedules | An attempt beside a checkpoint starts once the step before it is applied, when the last slice is still missing. `check_step` prevented rows on wrong weights | The attempt waits for a complete state |
+| With Adam, the first replies after a bank's start could show roughly how many categories a batch had | The moments were untouched zero pages. On an array of 32 million parameters, a first update took 0.5 ms for 1 row and 12 ms for 30, and an update of 4,000 rows 56 ms against 1.8 ms later. The padding follows the later time | The bank writes the moments at its start |
+| On a full disk, an export waited while snapshots held twice the tables' state | Nothing removed that cache | The bank removes sliced snapshots and retries. `check` counts the exported tables |
+| Every sliced snapshot failed in the fault runs on real processes | A test hook dropped the result of `apply_step` | The hook returns it |
+
+**An empty bank's catch-up** stopped its record stream for a request of each slice. The servers now send the slices unasked. At 8 million parameters with 2 banks, three restarts took
+6.7, 6.5 and 6.7 s before, and 5.9, 5.7 and 5.8 s after, at a load of 20 to 40. So most of the 18 s above was the machine's load. A rotation has about 560 MB, or 4.5 s at 1 Gbit/s.
+Dropping the padding during a replay was rejected, because a server can force a replay and time each acknowledgement.
+
+| Check | Result |
+|---|---|
+| 700 schedules after the fixes, with rewinds, standbys, damaged disks, full disks, clipping, best weights, early stopping and continued runs | All passed. They had 3,047 loads of a checkpoint or snapshot, and 336 restarts from snapshots |
+| 60 chains whose snapshots were torn, truncated, replaced by older ones or not written | All 571 restored states were exact |
+| 32 million parameters, 900 steps, and after a full rotation a restarted bank, an emptied server and an emptied bank | The reference's digest. The next commits came after 1.2, 5.8 and 25 s, before the slices were streamed |
+| Real processes with 5 slices, Adam or SGD: pauses, exports, emptied nodes, early stopping, a continued run with another interval, verification runs | The reference's digests. A changed `checkpoint_interval` in a stored run, momentum and `defer` are refused |
+| Dense runs stored by 7680aa2 and d26514a, under `wait` and `defer` | They resume and verify. The first kind went from 50 to 58 bits, and the second kept full words |
+| The rewritten mutant `apply_a_step_twice` | It fails 22 of 24 schedules, as at 7680aa2 |
+
+Not tested: a real power loss, a full rotation's digest at 64 million parameters, and reply times as a server measures them. Copying a slice took 0.8 to 1.2 ms for 1, 30 or 4,000 rows per step.
