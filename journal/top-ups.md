@@ -47,6 +47,38 @@ A bank whose count changes computes all of its rows again, so no term is ever pa
 - **Padding.** The set of late banks is the orchestrator's choice, so it adds a small healthy bank where the difference bound needs one.
 - **A cache of the step's base plan**, and fewer candidates in the apportionment. The second cut a bank's derivation at 1,000 banks from 1.14 to 1.00 ms. Its plan file costs another 0.45 ms per step.
 
+## Measurements
+
+`benchmarks/stragglers.py local --profile many-silos --faults none every` on an idle 32-core machine, about half as fast as that of the issue's figures. Each cell is one period of 7 to 20 s,
+so a row with pauses has only 4 to 14 of them. The runs were stopped, so they have no digest.
+
+| Banks | Policy | Pauses | Steps per minute | CPU s per step | Longest gap | Median time to the abort, and of the retry |
+|---|---|---|---|---|---|---|
+| 140 | `wait` | No | 489, 514 | 2.44, 2.36 | 0.17 s | |
+| 140 | `defer` | No | 626 | 2.10 | 0.15 s | |
+| 140 | `defer`, 3 open attempts | No | 624 | 2.08 | 0.14 s | |
+| 140 | `defer` | Yes | 555 | 2.29 | 0.38 s | 0.11 s, 0.12 s |
+| 1,000 | `defer` | No | 23, with a stall | 15.6 | 0.77 s before the stall | |
+| 1,000 | `defer` | Yes | 48, with the stall's end | 23.8 | 25 s | 0.78 s, 0.61 s |
+| 1,000 | `defer`, the successor opens at the final plan | Yes | 60 | 17.9 | 1.57 s | 0.24 s, 0.71 s |
+
+- At 140 banks, `defer` with pauses had 108% of the `wait` rate, but 89% of its own. The two policies ran in turn, and the machine may have drifted. The four aborts cost about 3%. The rest matches the CPU time of deferred steps.
+- **At 1,000 banks the share is not established.** The `wait` run exceeded the time limit. A stall of 25 s began before the first pause, and one bank lost its connection to the helper. Its cause is unknown.
+  Gaps under 0.77 s imply over 78 steps per minute without pauses, so the last row has at most 77% of that.
+- The last row's rule now applies for 4 steps after each top-up. That adaptive form was not measured.
+- An earlier run had 60% steal, and was discarded.
+
+Over emulated links, on a busy machine, one run each. The first case has 8 banks, 4 of them at 50 Mbit/s and 80 ms, and batches of 2,048 rows.
+
+| Case | Result |
+|---|---|
+| Slow banks, `wait` | 120 steps per minute |
+| Slow banks, `defer` | 126, and no bank counted as late |
+| Slow banks, `defer` at 7680aa2, which starts a step after the commit | 118, and 126 in its second half |
+| `regional`, 14 banks, batches of 1,024, three pauses of 2 s under `defer` | Gaps of 0.45, 0.39 and 0.26 s at a median step of 0.12 s. The digest equals the replay's |
+
+So the early start has no measured gain on slow links. On one host it was not measured by itself: on a busy machine, `defer` without it ran at 392 steps per minute against 1,020 under `wait`, but the load rose between those runs.
+
 ## What went wrong
 
 - **The silo sum alone does not show that a bank is finished.** The first version finalized a plan on that sum and every `Done`. A bank whose link to one worker was cut
@@ -55,7 +87,7 @@ A bank whose count changes computes all of its rows again, so no term is ever pa
 - **A top-up expanded a kept bank's seed again.** The value was the same, but the check of P4 allows one stream per seed. The workers keep the expanded pads.
 - **A cancelled attempt could still finalize its plan**, because a cancellation takes several iterations of the event loop. Three of 453 random schedules found it.
 - **A mutant that dropped the kept server gradients survived** with one linear server layer. There the bank computes that whole term.
-- **Wrong guess: starting after the commit costs much on slow links.** See the table below.
+- **Wrong guess: starting after the commit costs much on slow links.** The commit overlaps the download of the sum.
 
 ## What remains
 

@@ -53,6 +53,9 @@ from duotrain.training.topology import (
 
 PIPELINE_DEPTH = 3
 """Open attempts. There is one less if plans can change, because each pause discards them."""
+PAUSE_WINDOW_STEPS = 4
+"""For this many steps after a top-up, a successor opens only once its parent's plan is final.
+Another top-up is likely, and would discard every silo's material for the successor."""
 STATUS_INTERVAL_SECONDS = 0.1
 MAX_STATUS_MESSAGES_PER_SECOND = 2000
 
@@ -117,6 +120,7 @@ class Orchestrator:
             is_streamed,
             options.state_directory if may_top_up else None,
         )
+        self._top_up_step = -math.inf
         self._base: TopUpBase | None = None  # Between a late attempt and the plan of its retry.
         self._membership = Membership(
             context, options.consortium, self._stragglers.clock, lambda: peer_link.is_silent
@@ -338,6 +342,8 @@ class Orchestrator:
         base, self._base = self._base, None
         kept_silos = base.choose_kept_silos(context.silos.layout, plan) if base else []
         attempt.base = base = base if kept_silos else None
+        if base:
+            self._top_up_step = position.step + 1
         kept_indexes = set(kept_silos)
         links = [link for link in plan.links if link.silo_index not in kept_indexes]
         attempt.unfinished_links = set(links)
@@ -411,6 +417,9 @@ class Orchestrator:
         if self._stream is not None:
             return self._stream.has_capacity()
         depth = PIPELINE_DEPTH if self._context.model.has_final_plans else PIPELINE_DEPTH - 1
+        first = self._attempts[0]
+        if first.position.step < self._top_up_step + PAUSE_WINDOW_STEPS and not first.is_plan_final:
+            depth = 1
         return sum(attempt.kind != "checkpoint" for attempt in self._attempts) < depth
 
     def _open_successor(self) -> None:
@@ -521,7 +530,9 @@ class Orchestrator:
         if attempt in self._attempts:  # The cancellation arrives some iterations after a drop.
             attempt.is_plan_final = True
             self._context.peer.send(messages.FinalizePlan(execution.attempt.id))
-            await execution.finalize_plan()
+            write = execution.finalize_plan()
+            self._open_successor()
+            await write
 
     def _retain_attempt(self, attempt: OpenAttempt, execution: CoordinatorAttempt) -> None:
         """Offer a late attempt as the base of a top-up, if its terms are valid."""
