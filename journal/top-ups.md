@@ -49,7 +49,7 @@ A bank whose count changes computes all of its rows again, so no term is ever pa
 
 ## Measurements
 
-`benchmarks/stragglers.py local --profile many-silos --faults none every` on an idle 32-core machine, about half as fast as that of the issue's figures. Each cell is one period of 7 to 20 s,
+`benchmarks/stragglers.py local --profile many-silos --faults none every` on an idle 32-core machine, about half as fast as that of the figures above. Each cell is one period of 7 to 20 s,
 so a row with pauses has only 4 to 14 of them. The runs were stopped, so they have no digest.
 
 | Banks | Policy | Pauses | Steps per minute | CPU s per step | Longest gap | Median time to the abort, and of the retry |
@@ -94,3 +94,8 @@ So the early start has no measured gain on slow links. On one host it was not me
 - A step has at most two deferred plans. A pause of a dealer forces a full retry, and a further pause during it is awaited.
 - A final plan that a bank's stored plans rule out is refused for ever. That needs a history which no run produces, such as another run's file with the same step and debts.
 - The verdict on a silently cut link still takes 3 s, and with few banks a pause still costs 2 to 4 steps.
+
+## Tests
+
+`tests/simulation/deferral_schedules.py` has the scripts of seven mutants: five for final plans and early sums, and two for kept terms. Forty random schedules with 14 banks and 62 top-ups had no violation.
+No test covers the probes of the last banks, which need over 64 banks.

@@ -12,6 +12,8 @@ from simulation.schedule import run_schedule
 from simulation.scripted import start_run
 from simulation.seams import EARLY_SUM_EVENT
 
+MAX_SCHEDULE_COUNT = 30
+
 
 @pytest.mark.parametrize(
     "fields",
@@ -47,11 +49,13 @@ def test_top_up_gets_the_terms_that_a_kept_bank_has_queued(monkeypatch):
 def test_random_schedules_with_top_ups_keep_the_promises():
     top_up_count = 0
     fault_names = ["pause_small_silo"] * 4 + ["interrupt_at_point"]
-    for seed in range(2):
+    for seed in range(MAX_SCHEDULE_COUNT):
         outcome = run_schedule(seed, fault_names=fault_names, step_count=25, **TOP_UP_FIELDS)
         assert not outcome.violations, seed
         top_up_count += outcome.counters["top-up"]
-    assert top_up_count
+        if top_up_count >= 2:
+            break
+    assert top_up_count >= 2
 
 
 def test_silos_start_a_step_before_its_parent_commits():
