@@ -4,10 +4,11 @@ On one machine, one run per remedy goes through the faults in turn, each for --p
 
     python benchmarks/stragglers.py local WORK --remedies wait replica defer
 
-With the fault `every`, each bank pauses once per --interval-seconds on average, so pauses overlap:
+With the fault `every`, each bank pauses once per --interval-seconds on average, so pauses overlap.
+With --whole-run, one fault lasts from step 30 until 20 steps before the end:
 
-    python benchmarks/stragglers.py local WORK --remedies wait defer --faults none every \\
-        --profile many-silos --silos 140 --rows 250000 --steps 30000 --periods 3 --stop-early
+    python benchmarks/stragglers.py local WORK --remedies defer --faults every --whole-run \\
+        --profile many-silos --silos 140 --rows 250000 --steps 500
 
 On several machines, start this beside `main_job.py run` on every silo host. With synchronized
 clocks, the hosts choose the same directory in each period, and the one that has it pauses it:
@@ -23,6 +24,7 @@ Compute the digest on the orchestrator's host, and check it on every silo host:
 
 import argparse
 import contextlib
+import itertools
 import json
 import os
 import random
@@ -54,6 +56,9 @@ FAULTS = ("none", "random", "largest", "child", "slow", "every")
 WARMUP_STEP_COUNT = 10
 SETTLED_STEP_COUNT = 30
 """Under `defer`, the banks precompute the coming batches during the first 25 steps."""
+FINAL_STEP_COUNT = 20
+"""--whole-run ends this many steps early, while the nodes' CPU time can still be read."""
+PAUSES_PER_WINDOW = 5
 SLOW_PAUSE_SECONDS, SLOW_PERIOD_SECONDS = 0.016, 0.02
 
 
@@ -86,22 +91,24 @@ def slow_down_processes(process_ids, seconds):
         time.sleep(SLOW_PERIOD_SECONDS - SLOW_PAUSE_SECONDS)
 
 
-def pause_every_bank(arguments, state_directories, seconds, generator):
-    """Start pauses as a Poisson process, conditioned on its expected count."""
-    count = round(seconds * len(state_directories) / arguments.interval_seconds)
-    start_time = time.time()
-    for offset in sorted(generator.uniform(0, seconds) for _ in range(count)):
-        process_ids = list_process_ids(generator.choice(state_directories))
-        time.sleep(max(0.0, start_time + offset - time.time()))
-        Thread(target=pause_processes, args=(process_ids, arguments.pause_seconds)).start()
-    time.sleep(max(0.0, start_time + seconds - time.time()))
+def pause_every_bank(arguments, state_directories, is_over, generator):
+    """Start pauses as a Poisson process, conditioned on the expected count of every 5 pauses."""
+    seconds = PAUSES_PER_WINDOW * arguments.interval_seconds / len(state_directories)
+    for window_time in itertools.count(time.time(), seconds):
+        for offset in sorted(generator.uniform(0, seconds) for _ in range(PAUSES_PER_WINDOW)):
+            process_ids = list_process_ids(generator.choice(state_directories))
+            while not is_over() and (delay := window_time + offset - time.time()) > 0:
+                time.sleep(min(delay, 0.05))
+            if is_over():
+                return
+            Thread(target=pause_processes, args=(process_ids, arguments.pause_seconds)).start()
 
 
 def run_period(fault, state_directory, end_time, pause_seconds):
     process_ids = list_process_ids(state_directory)
     if fault == "slow":
         slow_down_processes(process_ids, end_time - time.time())
-    elif fault != "none":
+    else:
         pause_processes(process_ids[-1:] if fault == "child" else process_ids, pause_seconds)
     time.sleep(max(0.0, end_time - time.time()))
 
@@ -133,6 +140,7 @@ def summarize_interval(orchestrator_directory, start_time, end_time):
     abort_times = [t for t in abort_times if start_time <= t < end_time]
     return {
         "steps_per_minute": round(60 * (last - first) / (end_time - start_time)),
+        "seconds": round(end_time - start_time, 1),
         "longest_gap": round(float(np.diff(times[max(0, first - 1) : last]).max()), 3),
         "aborts": len(abort_times),
         "abort_gaps": [
@@ -174,18 +182,27 @@ def inject_faults(arguments, launcher, is_finished, generator):
     """Return the start time, the end time and the nodes' CPU seconds of each fault."""
     run_directory = launcher.options.run_directory
     directories = [run_directory / name for name in launcher.silo_files]  # The largest is first.
-    while not is_finished():
+
+    def has_committed(step):
         status = read_node_status(run_directory / "orchestrator")
-        if status is not None and status.committed_step >= SETTLED_STEP_COUNT:
-            break
+        return is_finished() or (status is not None and status.committed_step >= step)
+
+    def is_fault_over():
+        if arguments.whole_run:
+            return has_committed(arguments.steps - FINAL_STEP_COUNT)
+        return time.time() >= start_time + arguments.periods * arguments.period_seconds
+
+    while not has_committed(SETTLED_STEP_COUNT):
         time.sleep(0.05)
     intervals = {}
     for fault in arguments.faults:
         start_cpu_seconds, start_time = read_cpu_seconds(), time.time()
         if fault == "every":
-            seconds = arguments.periods * arguments.period_seconds
-            pause_every_bank(arguments, directories, seconds, generator)
-        for _ in range(arguments.periods * (fault != "every")):
+            pause_every_bank(arguments, directories, is_fault_over, generator)
+        while not is_fault_over():
+            if fault == "none":
+                time.sleep(0.05)
+                continue
             directory = generator.choice(directories) if fault == "random" else directories[0]
             end_time = time.time() + arguments.period_seconds
             run_period(fault, directory, end_time, arguments.pause_seconds)
@@ -216,6 +233,8 @@ def measure_remedy(arguments, remedy, generator):
     directory = run_directory / "orchestrator"
     last_commit_time = read_history(directory).get_steps()[-1].committed_at
     for fault, (start_time, end_time, cpu_seconds) in intervals.items():
+        if arguments.whole_run:
+            end_time = min(end_time, last_commit_time)
         if end_time > last_commit_time and not arguments.stop_early:
             print(remedy, fault, "is not measured, because the run ended; raise --steps")
             continue
@@ -286,6 +305,7 @@ def main():
     local.add_argument("--workers", type=int)
     local.add_argument("--interval-seconds", type=float, default=600.0, help="of the fault `every`")
     local.add_argument("--stop-early", action="store_true", help="stop after the last fault")
+    local.add_argument("--whole-run", action="store_true", help="ignore --periods; for one fault")
     local.add_argument("--largest-share", type=float, default=0, help="default: 1/rank sizes")
     defaults = {"silos": 14, "rows": 2_000_000, "steps": 2000, "seed": 7, "periods": 2, "runs": 1}
     for name, default in defaults.items():
