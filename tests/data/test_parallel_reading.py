@@ -6,7 +6,7 @@ import os
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
-from concurrent.futures.process import BrokenProcessPool
+from multiprocessing.connection import Connection
 
 import numpy as np
 import psutil
@@ -23,6 +23,7 @@ from duotrain.data.batch_pool import map_batches
 from duotrain.data.cells import CellBatch
 from duotrain.data.content_hash import ContentHasher
 from duotrain.data.csv_rows import Header, RowParser
+from duotrain.data.forked_process import ProcessEndedError
 from duotrain.data.ordered_map import map_in_order
 from duotrain.data.statistics import compute_statistics
 from duotrain.data.table import open_table, scan_table
@@ -182,7 +183,7 @@ def create_batches(count):
 
 
 def test_killed_worker_fails_the_pass():
-    with pytest.raises(BrokenProcessPool):
+    with pytest.raises(ProcessEndedError):
         list(
             map_batches(
                 lambda *_: os.kill(os.getpid(), signal.SIGKILL),
@@ -193,11 +194,24 @@ def test_killed_worker_fails_the_pass():
         )
 
 
+def test_worker_that_is_killed_inside_its_result_fails_the_pass():
+    def send_half(connection, content):
+        os.write(connection.fileno(), content[: len(content) // 2])
+        os.kill(os.getpid(), signal.SIGKILL)
+
+    def create_result(*_):
+        Connection._send = send_half  # Only in the worker.
+        return bytes(1000)
+
+    with pytest.raises(ProcessEndedError):
+        list(map_batches(create_result, create_batches(1), ContentHasher(1), 2))
+
+
 def test_killed_hash_process_fails_the_pass(monkeypatch):
     monkeypatch.setattr(
         ContentHasher, "add_values", lambda *_: os.kill(os.getpid(), signal.SIGKILL)
     )
-    with pytest.raises(BrokenProcessPool, match="hashes columns"):
+    with pytest.raises(ProcessEndedError):
         list(map_batches(lambda *_: None, create_batches(3), ContentHasher(1), 2))
 
 

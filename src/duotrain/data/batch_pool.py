@@ -5,10 +5,9 @@ and values travel through shared memory. journal/rows-beyond-memory.md has the a
 """
 
 import mmap
-import multiprocessing
 import os
 from collections.abc import Callable, Iterable, Iterator
-from concurrent.futures import ProcessPoolExecutor
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from typing import Any, NamedTuple, TypeVar
 
@@ -17,7 +16,7 @@ import pyarrow as pa
 
 from duotrain.data.cells import CellBatch
 from duotrain.data.content_hash import BatchLocation, ContentHasher
-from duotrain.data.forked_process import exit_with_forking_parent
+from duotrain.data.forked_process import fork_workers
 from duotrain.data.ordered_map import map_in_order
 from duotrain.ring.memory_file import create_memory_file
 from duotrain.ring.types import Floats
@@ -86,9 +85,6 @@ class _Task(NamedTuple):
     argument: Any
 
 
-_worker_state: tuple[Callable[[CellBatch, Floats, Any], Any], list[_Slot]]
-
-
 def map_batches(
     function: Callable[[CellBatch, Floats, _Argument], _Result],
     batches: Iterable[tuple[CellBatch, _Argument]],
@@ -118,32 +114,23 @@ def map_batches(
     def get_values(location: BatchLocation) -> Floats:
         return slots[location[0]].get_values(location[1])
 
-    context = multiprocessing.get_context("fork")
+    def run_task(task: _Task) -> tuple[BatchLocation, _Result]:
+        location = task.slot_index, len(task.cells.row_numbers)
+        cells = replace(task.cells, columns=slots[task.slot_index].read_columns(task.size_bytes))
+        return location, function(cells, get_values(location), task.argument)
+
     hash_process_count = -(-process_count // _WORKERS_PER_HASH_PROCESS)
     try:
         with (
             hasher.fork_processes(hash_process_count, get_values) as start_hashing,
-            ProcessPoolExecutor(process_count, context, _start_worker, (function, slots)) as pool,
+            fork_workers(run_task, process_count) as call_worker,
+            ThreadPoolExecutor(process_count) as pool,
         ):
-            pool.submit(int)  # The first task forks every process.
             # The slot outside the window is that of the batch which is being hashed.
-            for location, result in map_in_order(pool, _run_task, iterate_tasks(), len(slots) - 1):
+            window_size = len(slots) - 1
+            for location, result in map_in_order(pool, call_worker, iterate_tasks(), window_size):
                 start_hashing(location)
                 yield get_values(location), result
     finally:
         for slot in slots:
             slot.close()
-
-
-def _start_worker(function: Callable[[CellBatch, Floats, Any], Any], slots: list[_Slot]) -> None:
-    global _worker_state
-    _worker_state = function, slots
-    exit_with_forking_parent()
-
-
-def _run_task(task: _Task) -> tuple[BatchLocation, Any]:
-    function, slots = _worker_state
-    slot, row_count = slots[task.slot_index], len(task.cells.row_numbers)
-    cells = replace(task.cells, columns=slot.read_columns(task.size_bytes))
-    result = function(cells, slot.get_values(row_count), task.argument)
-    return (task.slot_index, row_count), result

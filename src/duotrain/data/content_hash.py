@@ -5,14 +5,13 @@ for the GIL after each column: see journal/rows-beyond-memory.md.
 """
 
 import contextlib
-import multiprocessing
 from collections.abc import Callable, Iterator
-from concurrent.futures.process import BrokenProcessPool
+from functools import partial
 from multiprocessing.connection import Connection
 
 from blake3 import blake3
 
-from duotrain.data.forked_process import exit_with_forking_parent
+from duotrain.data.forked_process import fork_process, translate_connection_errors
 from duotrain.ring.types import Floats
 
 BatchLocation = tuple[int, int]
@@ -38,34 +37,26 @@ class ContentHasher:
         self, count: int, get_values: Callable[[BatchLocation], Floats]
     ) -> Iterator[Callable[[BatchLocation], None]]:
         """Yield a function that starts hashing a batch, and waits for the one before it."""
-        context, connections = multiprocessing.get_context("fork"), list[Connection]()
+        connections: list[Connection] = []
 
         def exchange_messages(location: BatchLocation | None) -> None:
-            try:
+            with translate_connection_errors():
                 for connection in connections:
                     connection.send(location)
                 for connection in connections * (1 if location else 2):
                     self._remote_digests |= connection.recv()
-            except (OSError, EOFError) as error:
-                raise BrokenProcessPool("a process that hashes columns has ended") from error
 
         with contextlib.ExitStack() as stack:
             for index in range(count):
-                connection, child_connection = context.Pipe()
-                arguments = child_connection, slice(index, None, count), get_values
-                (process := context.Process(target=self._serve_batches, args=arguments)).start()
-                child_connection.close()
-                connections.append(stack.enter_context(connection))
-                stack.callback(process.join)
-                stack.callback(process.kill)
+                serve = partial(self._serve_batches, slice(index, None, count), get_values)
+                connections.append(stack.enter_context(fork_process(serve)))
             yield exchange_messages
             exchange_messages(None)
 
     def _serve_batches(
-        self, connection: Connection, columns: slice, get_values: Callable[[BatchLocation], Floats]
+        self, columns: slice, get_values: Callable[[BatchLocation], Floats], connection: Connection
     ) -> None:
         """Confirm each batch once it is hashed, and answer None with the digests."""
-        exit_with_forking_parent()
         connection.send({})  # So each answer that the parent awaits is that of the batch before.
         while location := connection.recv():
             self.add_values(get_values(location), columns)
