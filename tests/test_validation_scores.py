@@ -1,5 +1,7 @@
 """The distance between a validation's fixed-point logits and those of `predict`, after training."""
 
+import tracemalloc
+
 import numpy as np
 import pyarrow.parquet as pq
 import pytest
@@ -122,3 +124,17 @@ def test_rows_that_rounding_moves_beyond_the_margin_are_counted(tmp_path):
     run.model.tensors["server.0.weight"][:, 0] = 0
     run.chunk.rows.numeric[:20, 0] = 4000 * 2**16
     assert 10 < run.score_rows().compute_metrics()["outside_margin_count"] <= 20
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it keeps each row's score")
+def test_memory_of_a_validation_does_not_grow_with_its_rows(tmp_path):
+    """1 GB leaves about 2 bytes for each of a bank's 214 million rows."""
+    run = TrainedRun(tmp_path, "sgd")
+    scores = run.score_rows()
+    tracemalloc.start()
+    try:
+        for _ in range(100):
+            scores.add_chunk(run.chunk)
+        assert tracemalloc.get_traced_memory()[0] < 2 * 100 * ROW_COUNT
+    finally:
+        tracemalloc.stop()

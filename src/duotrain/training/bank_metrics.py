@@ -157,7 +157,7 @@ def _compute_incumbent_metrics(
         outputs = standardize_targets(job.model.loss, scores)[:, None]
         return compute_metrics(job, summarize_scores(job, outputs, labels, row_weights=weights))
     metrics: dict[str, float] = {"row_count": len(labels), "positive_count": int(labels.sum())}
-    curve = build_exact_curve(scores, (labels > 0).astype(np.int64))
+    curve = build_exact_curve([scores], [labels > 0])
     if curve.has_both_classes:
         values = curve.compute_metrics(job.validation.false_positive_rate)
         metrics |= average_classes(RANKING_METRIC_NAMES, [values])

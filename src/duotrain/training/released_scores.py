@@ -4,9 +4,10 @@ The validation's fixed-point logits are computed again beside them. That measure
 rows are within the margin that the bounds of the consortium's metrics allow.
 """
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 
 import numpy as np
+from numpy.typing import NDArray
 
 from duotrain.config.job import CrossEntropySpec
 from duotrain.model_file import Model
@@ -25,7 +26,7 @@ from duotrain.nn.metrics import (
 )
 from duotrain.nn.silo_limits import ACTIVATION_FRACTION_BITS
 from duotrain.ring.fixed import decode_fixed
-from duotrain.ring.types import Floats, Words
+from duotrain.ring.types import Floats
 from duotrain.training.model import SplitModel
 from duotrain.training.silo_data import Chunk
 
@@ -34,7 +35,7 @@ EXCESS_COUNT_NAME = "outside_margin_count"
 
 
 class ReleasedScores:
-    """Accumulates chunks of rows. It keeps 8 bytes per row and ranked class, and the labels."""
+    """Accumulates chunks of rows. It keeps 9 bytes per row and ranked class."""
 
     def __init__(self, model: SplitModel, released: Model) -> None:
         self._model, self._job, self._float_model = model, model.job, FloatModel(model.job)
@@ -45,7 +46,7 @@ class ReleasedScores:
         self._server_weights = model.server.optimizer.create_state(server_weights)[0]
         self._summary = np.zeros(get_summary_size(model.job), np.int64)
         self._score_arrays: list[Floats] = []
-        self._label_arrays: list[Floats] = []
+        self._positive_masks: list[NDArray[np.bool_]] = []
         self._max_logit_error, self._excess_count = 0.0, 0
 
     def add_chunk(self, chunk: Chunk) -> None:
@@ -63,7 +64,9 @@ class ReleasedScores:
             is_close = np.isclose(exact_odds, rounded_odds, rtol=0, atol=np.nan_to_num(margins))
             self._excess_count += int((~is_close.all(axis=0)).sum())
             self._score_arrays.append(compute_scores(job.model.loss, logits))
-            self._label_arrays.append(labels)
+            has_classes = isinstance(job.model.loss, CrossEntropySpec)
+            classes, column = np.arange(logits.shape[1]), labels[:, None]
+            self._positive_masks.append(column == classes if has_classes else column > 0)
 
     def compute_fixed_point_logits(self, chunk: Chunk) -> Floats:
         """Return the logits that the validation of these weights had."""
@@ -87,12 +90,12 @@ class ReleasedScores:
     def _compute_ranking_metrics(self) -> dict[str, float]:
         if not self._score_arrays:
             return {}
-        labels, class_values = np.concatenate(self._label_arrays), []
-        has_classes = isinstance(self._job.model.loss, CrossEntropySpec)
+        class_values = []
         for index in range(self._job.get_output_width()):
-            scores = np.concatenate([array[:, index] for array in self._score_arrays])
-            is_positive = labels == index if has_classes else labels > 0
-            curve = build_exact_curve(scores, is_positive.astype(np.int64))
+            curve = build_exact_curve(
+                [array[:, index] for array in self._score_arrays],
+                [mask[:, index] for mask in self._positive_masks],
+            )
             if curve.has_both_classes:
                 class_values.append(curve.compute_metrics(self._job.validation.false_positive_rate))
         return average_classes(RANKING_METRIC_NAMES, class_values)
@@ -111,8 +114,18 @@ def format_margin_warning(metrics: Mapping[str, float]) -> str | None:
     )
 
 
-def build_exact_curve(scores: Floats, is_positive: Words) -> RankingCurve:
-    """Return the curve of a histogram with one bin per distinct score."""
-    values, indexes = np.unique(scores, return_inverse=True)
-    histogram = np.bincount(indexes + len(values) * is_positive, minlength=2 * len(values))
+def build_exact_curve(
+    score_arrays: Sequence[Floats], positive_masks: Sequence[NDArray[np.bool_]]
+) -> RankingCurve:
+    """Return the curve of a histogram with one bin per distinct score of a positive row.
+
+    The negative rows between two such scores share a bin, because their order changes no metric.
+    So the memory follows the number of positive rows.
+    """
+    chunks = list(zip(score_arrays, positive_masks, strict=True))
+    thresholds = np.unique(np.concatenate([scores[mask] for scores, mask in chunks]))
+    histogram = np.zeros((2, 2 * len(thresholds) + 1), np.int64)
+    for scores, mask in chunks:
+        bins = thresholds.searchsorted(scores, "left") + thresholds.searchsorted(scores, "right")
+        np.add.at(histogram, (mask.view(np.uint8), bins), 1)
     return build_ranking_curve(histogram)

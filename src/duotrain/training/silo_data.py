@@ -130,7 +130,9 @@ class SiloData:
         """Return the local indexes of the held-out rows and of the validation file's rows."""
         held_out = self.holdout.list_held_out_rows(), stream.list_skipped_rows(silo_index)
         end = sum(table.row_count for table in self._tables)
-        return np.concatenate([*held_out, np.arange(self._tables[0].row_count, end)])
+        parts = [*held_out, np.arange(self._tables[0].row_count, end)]
+        largest = max(parts, key=len)  # Concatenating would double its memory.
+        return largest if len(largest) == sum(map(len, parts)) else np.concatenate(parts)
 
     def list_paths(self) -> list[Path]:
         return [path for _, path, _ in self._files]
