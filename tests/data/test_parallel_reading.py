@@ -135,6 +135,25 @@ def test_first_error_is_reported(
     assert [each.suffix for each in (tmp_path / "cache").iterdir()] == [".lock"]
 
 
+@pytest.mark.parametrize("process_count", [1, 3])
+@pytest.mark.parametrize("name", ["bank.parquet", "bank.csv", "bank"])
+def test_distinct_codes_are_counted_over_all_batches(
+    tmp_path, set_process_count, process_count, name
+):
+    def scan_codes(code_count):
+        codes = ["T", "Y", *(f"shop {index}" for index in range(code_count - 2))] * 2
+        (directory := tmp_path / str(code_count)).mkdir()
+        table = pa.table({"x": [1] * len(codes), "c": codes, "y": [0] * len(codes)})
+        write_table(table, directory / name)
+        return scan_table(job, directory / name, directory / "cache", isolate=False)
+
+    job = create_job(data={"categorical": {"c": {"buckets": 8}}})
+    set_process_count(process_count)
+    assert scan_codes(1001).row_count == 2002
+    with pytest.raises(DataError, match="'Y' and 't' are one category"):
+        scan_codes(1000)
+
+
 CELLS = st.sampled_from(["", "1", "ab", '"a,b"', '"a\nb"', '"a""\n\nb"', 'a"b', "\ufeffa", '"'])
 LINES = st.tuples(CELLS, CELLS).map(",".join) | st.sampled_from(["", " ", "a", "a,b,c"])
 

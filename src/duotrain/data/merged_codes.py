@@ -1,6 +1,7 @@
 """Refuses two spellings of one boolean, like T and Y, in a hashed column with other values."""
 
 from collections.abc import Sequence
+from itertools import islice
 
 import numpy as np
 
@@ -17,7 +18,7 @@ class CodeSpellings:
     """The spellings of 0 and 1 in consecutive batches of one column."""
 
     def __init__(self) -> None:
-        self._has_few_codes = True
+        self._texts: set[str] = set()  # It stops growing above _MAX_CODE_COUNT.
         self._has_other_values = False
         self._first_cells: dict[tuple[str, str], tuple[str, ColumnLocation]] = {}
         """Maps a digit and its spelling to the text and the location of its first cell."""
@@ -30,8 +31,8 @@ class CodeSpellings:
         location: ColumnLocation,
     ) -> None:
         """Add a batch whose row i has the distinct cell `texts[positions[i]]`."""
-        self._has_few_codes &= len(texts) <= _MAX_CODE_COUNT
-        if not self._has_few_codes:
+        self._texts.update(islice(set(texts), _MAX_CODE_COUNT + 1))
+        if len(self._texts) > _MAX_CODE_COUNT:
             return
         self._has_other_values |= any(text not in ("", "0", "1") for text in canonical_texts)
         for position, digit in enumerate(canonical_texts):
@@ -44,12 +45,16 @@ class CodeSpellings:
                 self._first_cells.setdefault((digit, word if word.isalpha() else digit), cell)
 
     def add_spellings(self, later: "CodeSpellings") -> None:
-        """Add the next batch, and raise DataError once two codes have become one category."""
-        self._has_few_codes &= later._has_few_codes
+        """Add the next batch."""
+        if len(self._texts) <= _MAX_CODE_COUNT:
+            self._texts |= later._texts
         self._has_other_values |= later._has_other_values
         for key, cell in later._first_cells.items():
             self._first_cells.setdefault(key, cell)
-        if not (self._has_few_codes and self._has_other_values):
+
+    def check_codes(self) -> None:
+        """After the last batch, raise DataError if two codes have become one category."""
+        if len(self._texts) > _MAX_CODE_COUNT or not self._has_other_values:
             return
         code_by_digit: dict[str, str] = {}
         for (digit, code), (text, location) in self._first_cells.items():

@@ -54,7 +54,7 @@ class CategoryCounter:
                 self._counts[get_text(position)] += int(counts[position])
 
     def add_counter(self, later: "CategoryCounter") -> None:
-        """Add the counter of the next batch. This raises the DataError of `CodeSpellings`."""
+        """Add the counter of the next batch."""
         self.spellings.add_spellings(later.spellings)
         self.form_counts.update(later.form_counts)
         if "other" not in self.cell_forms:

@@ -101,6 +101,8 @@ class TableScanner:
     def create_scan(self, content_digest: bytes, part_paths: list[Path]) -> Scan:
         """Return the scan without `values`."""
         job, path, profiler, selector = self._job, self._path, self._profiler, self._selector
+        for counter in profiler.category_counters.values():
+            counter.spellings.check_codes()
         moments = [profiler.moments[name] for name in job.data.numeric if job.data.standardize]
         # MessagePack cannot encode the surrogates of a name that is not UTF-8.
         part_names = [os.fsencode(p.relative_to(path)).decode(errors="replace") for p in part_paths]
