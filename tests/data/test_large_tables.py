@@ -80,6 +80,19 @@ def test_silo_that_is_ahead_of_the_schedule_requests_its_own_next_rows(open_data
     assert requested.issuperset(list_step_rows(data, stream, 2, -400))
 
 
+@pytest.mark.parametrize("debt", [1, 300, 2000])
+def test_silo_that_repays_a_debt_requests_its_own_next_rows(open_data, monkeypatch, debt):
+    data, stream = open_data(1000)
+    requests, requested = record_requests(monkeypatch), set()
+    for step in range(60, 64):
+        data.prefetch_steps(stream, 1, step, debt)
+        debt = max(0, debt - stream.get_wait_counts(step)[1] // 2)
+    data.prefetch_steps(stream, 1, 1000, 0)  # Its first request marks the end.
+    while (rows := requests.get(timeout=120)) != list_step_rows(data, stream, 1001):
+        requested.update(rows)
+    assert requested.issuperset(list_step_rows(data, stream, 64, debt))
+
+
 @pytest.mark.parametrize(
     ("indexes", "expected_count"),
     [([], 0), ([0, 1, 30], 1), ([0, 40, 80], 3), ([9, 3], 2), (range(300), 3)],

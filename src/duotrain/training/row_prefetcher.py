@@ -1,6 +1,5 @@
 """Reads the rows of a silo's next steps into the page cache, while the current step runs."""
 
-import math
 import queue
 import threading
 import weakref
@@ -30,8 +29,8 @@ class RowPrefetcher:
         """Request the rows that follow those of `step`. `debt` is as in `BatchStream.get_rows`."""
         share = int(stream.row_counts[silo_index]) / stream.row_count
         first_step = step + 1
-        if debt < 0 < share:
-            first_step += math.floor(-debt / (share * stream.job.training.batch_size))
+        if share:  # The step of the "wait" schedule that has the silo's next rows.
+            first_step = max(1, first_step - int(debt / (share * stream.job.training.batch_size)))
         start = self._requested_steps.stop if first_step in self._requested_steps else first_step
         stop = min(first_step + PREFETCH_STEP_COUNT, start + _MAX_ADDED_STEP_COUNT)
         for next_step in range(start, stop):
