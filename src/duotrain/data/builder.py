@@ -22,6 +22,7 @@ from duotrain.data.files import (
     get_table_size,
     list_table_files,
 )
+from duotrain.data.forked_process import ProcessEndedError
 from duotrain.data.reader import TEXT_THREAD_COUNT, TableReader
 from duotrain.data.scanner import TableScanner
 from duotrain.data.statistics import Statistics
@@ -121,7 +122,10 @@ def _write_at(file: BinaryIO, content: memoryview, offset: int) -> None:
 def _serve_build_request(request: BuildRequest) -> None:
     process_count = choose_process_count(Path(request.data_path))
     pa.set_cpu_count(process_count)
-    build_cache_file(request, process_count)
+    try:
+        build_cache_file(request, process_count)
+    except ProcessEndedError:
+        os._exit(1)  # `run_in_child` repeats the pass, so a traceback would report no failure.
 
 
 if __name__ == "__main__":
