@@ -83,9 +83,24 @@ With all 32 cores allowed and a load average of 27 to 105:
 The limit is 8, because the executors run beside the second pass, and 12 would take a silo above 1 GB. Even with 8, a CSV file's second pass and 8 executors add up to
 about 1.1 GB with the shared memory, of which an estimated 0.85 GB is anonymous.
 
-This is 2 to 4 times the old speed, and not 8. The work takes 1.4 times the processor time, and one core is about 20% slower than 7680aa2 was with its read-ahead thread.
+Under that load, this is 2 to 4 times the old speed, and not 8. The work takes 1.4 times the processor time, and one core is about 20% slower than 7680aa2 was with its read-ahead thread.
 So the hashed holdout's cost per row is divided among cores, and not removed. In the scan of 4 million rows, the reader spent 0.4 to 0.6 s each on copying cells
-and on adding summaries, which bounds it near 4 million rows per second. The next steps are a quiet measurement, and one native kernel for the moments and the row hashes.
+and on adding summaries, which bounds it near 4 million rows per second. The next step is one native kernel for the moments and the row hashes.
+
+### Scaling on a quiet machine
+
+Seconds for both passes, alternating with 7680aa2, with the limit raised to 32 workers. All core counts gave identical caches.
+
+| Table | 7680aa2, 8 cores | 1 core | 2 | 4 | 8 | 12 | 16 |
+|---|---|---|---|---|---|---|---|
+| One Parquet file, 4 million rows | 11.5, 12.1, 10.8 | 12.1, 12.7, 12.2 | 7.7, 8.3, 8.2 | 5.3, 6.0, 6.0 | 4.4, 5.2, 5.2 | 4.5, 4.8, 4.9 | 5.5, 5.8, 5.6 |
+| Parts, 2 million | 8.9, 9.6, 8.6 | 11.1, 11.4, 11.3 | 7.1, 7.6, 7.1 | 4.6, 4.5, 4.6 | 3.8, 3.3, 3.9 | 3.4, 3.4, 4.0 | 3.9, 3.6, 4.2 |
+| CSV, 800,000 | 6.2, 6.6, 6.1 | 12.3, 11.5, 15.2 | 7.3, 6.9, 7.9 | 5.1, 4.5, 4.5 | 3.9, 3.7, 4.1 | 3.7, 3.6, 4.0 | 4.0, 3.8, 4.4 |
+
+With 8 cores, the medians are 2.2, 2.3 and 1.6 times as fast as 7680aa2, and 2.4 to 3.2 times as fast as one core.
+
+**Wrong guess: only memory limits the workers.** The scan ends before the executors start, so it could have more. But 12 workers were within the range of 8, and 16 were slower and took up to 1.1 GB.
+The limit stays 8. The times include two process starts and the cache's fsync, which weigh less in a table of 214 million rows; no such table was timed.
 
 ### Memory of the readers
 
@@ -113,4 +128,25 @@ Only the holdout grows with the rows, by 0.4 bytes each. The batch order is comp
 The bitmap was also copied four times by every executor that opened the table; the scan file is now mapped. Listing the held-out rows took a byte per table row, and now works in blocks.
 
 With 64 features, 8 cores and 8 million rows, the main job's silo took 515 MB in its steps. Adding the growth above gives 590 MB at 214 million rows, and 780 MB in a validation of 1%.
-A validation takes about 90 bytes per validation row, in copies of their indexes and in the exact metrics' sort. So that bank exceeds 1 GB from about 4.5 million validation rows. This is not fixed.
+
+The peak of a validation was in the final metrics, which sorted all scores. Only the positive rows' scores are thresholds that matter, so the negative rows between two of them now share a bin.
+A silo with 4 million validation rows, 0.2% of them positive, grew from 75 MB to 525 MB before, and to 258 MB after: 112 and 46 bytes per row. Average precision and recall kept their bits, and ROC AUC moved by 5e-14.
+The rest is the row indexes and the sub-bin keys, each in the silo, in a message and in an executor. By extrapolation, the largest bank exceeds 1 GB from about 9 million validation rows.
+Removing that needs the holdout's ranges in place of indexes, and the keys on disk. It is a known issue.
+
+## Independent test
+
+| Check | Result |
+|---|---|
+| 4,554 generated CSV and Parquet tables, a quarter of them invalid, in blocks of 200 to 400 bytes, against 7680aa2 in one block | Equal rows, digests, profiles and warnings. Both refused the same files. 10 messages differed: in 9 an open quote exceeded the small block, and one named another ambiguous number |
+| 2,846 of them with 3 workers against 1 | Equal, with every message |
+| 97 sample tables: spreadsheet variants, earlier bug reports, 4,000 columns | Equal to 7680aa2 |
+| The 836 tests of `tests/data` with 2 workers | Passed |
+| SIGKILL of 5 workers, 2 readers and 3 parent processes; a file size limit in the second pass | The same cache after the retry, and no orphan process; one line with the remedy |
+
+Reading the code found three faults, and the kills a fourth. All are fixed.
+
+- A worker that was killed in the middle of its result blocked `ProcessPoolExecutor` forever, because the other processes hold the shared pipe open. Each worker now has its own connection.
+- The refusal of two spellings of a boolean counted 1,000 distinct values per batch. A table of 1,200 merchants passed as one file, and was refused as two parts. The count now covers the table.
+- A silo that repaid a debt prefetched the rows of the `wait` schedule, and read its own next rows on demand. The gain in time was not measured.
+- A killed worker left a traceback of 50 lines, although the pass was repeated and succeeded.

@@ -37,7 +37,7 @@ _SLICE_VALUE_COUNT = 2**17
 _FILE_BYTES_PER_PROCESS = 2**25
 # A process and its batch take up to half of this.
 _MEMORY_BYTES_PER_PROCESS = 2**27
-# More would take a silo above 1 GB.
+# More are no faster, and would take a silo above 1 GB.
 _MAX_PROCESS_COUNT = 8
 
 
