@@ -78,3 +78,8 @@ On D the machines were alike, and the paced results were nearly the whole gain. 
 On D, 9b47ff2 made 380 and 466 steps per minute, in turn with 330 and 353 for 0.2.0. In a traced run, the step's 167 ms were two cycles of nearly equal length. The silo weights' cycle
 had the activations at the workers at 27. The server weights' cycle took from the last loss gradient at 139 to the last masked weights at 195, which is 28 of the next step.
 The largest bank's rows then took 85 ms to come back, of which the links' delays are 30. So a gain needs both cycles, and fewer bytes between the servers.
+
+## Further questions
+
+4. Do 16 parts per sum, or smaller chunks for all slow banks, shorten the step?
+5. Does `defer` keep the rate of `wait`, and does the run survive pauses and lost machines?
