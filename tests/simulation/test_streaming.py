@@ -174,11 +174,11 @@ def test_later_uploads_do_not_hide_a_stalled_step_from_the_watchdog(monkeypatch)
     stalled_step, lost_ids = 20, []
     send_seeds, wait_for_uplink = TermSharing.send_seeds, StreamedAttempt._wait_for_uplink
 
-    def lose_seeds(sharing):
+    def lose_seeds(sharing, rates):
         if sharing._attempt.step == stalled_step and not lost_ids:
             lost_ids.append(sharing._attempt.id)
         else:
-            send_seeds(sharing)
+            send_seeds(sharing, rates)
 
     async def upload_slowly(attempt):
         await wait_for_uplink(attempt)

@@ -5,6 +5,7 @@ except in plaintext mode. Siblings are workers of one server, and peers are work
 servers.
 """
 
+import math
 from typing import Annotated, Literal
 
 import msgspec
@@ -22,6 +23,7 @@ from duotrain.protocol.standby_messages import StandbyMessage
 from duotrain.training.model import Sum
 from duotrain.training.programs import Input
 
+Rate = Annotated[float, msgspec.Meta(gt=0)]
 ShareName = Literal["state", "gradient", "clip_factor", "export", "verdict"]
 
 
@@ -155,6 +157,8 @@ class TermSeed(BaseMessage, frozen=True):
 
     attempt_id: bytes
     seed: SeedKey
+    link_rates: tuple[Rate, Rate] = (math.inf, math.inf)
+    """The silo's measured bytes per second, up and down."""
 
 
 class Contribution(BaseMessage, frozen=True):

@@ -143,7 +143,7 @@ class SiloAttempt:
             for pair in topology.get_collectors(context.silo_index)
         ]
         sharing = TermSharing(context.model, attempt, root_seed, collectors)
-        sharing.send_seeds()
+        sharing.send_seeds(context.executors.link.rates)
         await self._start_rows()
         if "is_best" in self._input_tasks:  # No attempt runs ahead of a validation.
             is_best = context.follower.state.selects_current_weights(attempt.kind, attempt.step)

@@ -5,6 +5,7 @@ from collections.abc import Sequence
 
 import numpy as np
 
+from duotrain.net.access_link import LinkRates
 from duotrain.net.connection import Connection
 from duotrain.protocol.data_messages import Contribution, TermSeed
 from duotrain.protocol.messages import Attempt
@@ -36,10 +37,10 @@ class TermSharing:
         self._seeds = [root_seed.derive("terms", server_index) for server_index in range(2)]
         self._collectors = collectors
 
-    def send_seeds(self) -> None:
+    def send_seeds(self, rates: LinkRates) -> None:
         for server_index, connections in enumerate(zip(*self._collectors, strict=True)):
             for connection in dict.fromkeys(connections):
-                connection.send(TermSeed(self._attempt.id, self._seeds[server_index].key))
+                connection.send(TermSeed(self._attempt.id, self._seeds[server_index].key, rates))
 
     def get_primary(self, part: SumPart) -> Connection:
         """Return the connection that carries a part of the term, and that part of the sum."""

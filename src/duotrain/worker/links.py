@@ -1,5 +1,6 @@
 """A worker's connections, as its attempts use them."""
 
+import asyncio
 import math
 from collections import deque
 from collections.abc import Container, Iterable
@@ -11,6 +12,7 @@ from duotrain.protocol.priorities import get_sum_priority
 from duotrain.ring.types import Words
 from duotrain.runtime.links import ExclusiveLink
 from duotrain.runtime.mailbox import MAX_OPEN_MAILBOXES
+from duotrain.worker.part_timer import PartTimer
 
 MAX_SUM_BACKLOG_BYTES = 2**23
 """Per part of a sum. A silo with more unsent bytes gets only the sums of its own attempts.
@@ -45,6 +47,7 @@ class WorkerLinks:
         """The silos for which the newest assignment has other collectors than this worker."""
         self.sum_part_count = 1
         """The parts of a step's sum per owner, which leave in one burst."""
+        self.part_timer = PartTimer()
 
     def add_silo(self, connection: Connection, silo_index: int) -> ConnectedSilo:
         self.silos[connection] = silo = ConnectedSilo(silo_index, deque(maxlen=MAX_OPEN_MAILBOXES))
@@ -82,7 +85,15 @@ class WorkerLinks:
         for connection, silo in items:
             is_due = silo.silo_index not in self.other_group_silos and not message.is_validation
             has_capacity = connection.queued_bytes < limit_bytes
-            if (is_due and has_capacity) or message.attempt_id in silo.attempt_ids:
+            if not ((is_due and has_capacity) or message.attempt_id in silo.attempt_ids):
+                continue
+            seconds = 0.0
+            if isinstance(message, ReleasedPart) and not message.is_validation:
+                seconds = self.part_timer.get_delay_seconds(silo.silo_index, message.part_index)
+            if seconds:
+                loop = asyncio.get_running_loop()
+                loop.call_later(seconds, send_to_silo, connection, message, *arrays)
+            else:
                 send_to_silo(connection, message, *arrays)
 
 

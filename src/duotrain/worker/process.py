@@ -15,6 +15,7 @@ from duotrain.config.job_file import get_job_hash
 from duotrain.errors import HaltError
 from duotrain.monitoring.monitor import Monitor
 from duotrain.monitoring.wait_report import publish_disk_fault, publish_wait
+from duotrain.net.access_link import LinkRates
 from duotrain.net.connection import Connection
 from duotrain.net.endpoint import Endpoint
 from duotrain.protocol import data_messages, messages
@@ -255,7 +256,8 @@ class Worker:
                 case data_messages.Contribution(attempt_id, name, part_index):
                     self._links.record_term(connection)
                     put(attempt_id, ("term", name, part_index), (silo_index, payload))
-                case data_messages.TermSeed(attempt_id, seed):
+                case data_messages.TermSeed(attempt_id, seed, rates):
+                    self._links.part_timer.set_rates(silo_index, LinkRates(*rates))
                     silo.attempt_ids.append(attempt_id)
                     put(attempt_id, "term seed", (silo_index, seed))
                 case data_messages.SumLimit():

@@ -263,6 +263,9 @@ class Sums:
                 if self._archive is not None and key == "term":
                     self._archive.add_entry(mailbox_key, sender, words)
                 total += encoding.unpack(words, total.size)
+                if key == "term" and part.name is Sum.SILO and self._work.attempt.kind == "step":
+                    offset_bytes = words.nbytes * part.span.start // part.size
+                    self._work.links.part_timer.record_term(sender, part.part_index, offset_bytes)
 
     async def _finish_part(self, part: SumPart, total: Words) -> None:
         work, attempt = self._work, self._work.attempt
