@@ -83,3 +83,4 @@ The largest bank's rows then took 85 ms to come back, of which the links' delays
 
 4. Do 16 parts per sum, or smaller chunks for all slow banks, shorten the step?
 5. Does `defer` keep the rate of `wait`, and does the run survive pauses and lost machines?
+6. Do the release ratios hold on every profile, and does `continental` run for 15 minutes under faults? The 14-bank profiles get 22 further machines, to run at the same time.

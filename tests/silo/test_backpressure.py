@@ -151,9 +151,13 @@ def test_standby_gets_all_parts_of_a_large_sum_but_no_unbounded_backlog():
     links.add_silo(connection, 0)
     links.sum_part_count, part = 64, np.zeros(MAX_SILO_PART_SIZE, np.int64)
     queued_byte_counts = []
-    for step in range(20):
-        for part_index in range(links.sum_part_count):
-            links.send_to_silos(ReleasedPart(b"", step, part_index), part)
-        queued_byte_counts.append(connection.queued_bytes)
+
+    async def send_sums():
+        for step in range(20):
+            for part_index in range(links.sum_part_count):
+                links.send_to_silos(ReleasedPart(b"", step, part_index), part)
+            queued_byte_counts.append(connection.queued_bytes)
+
+    run_simulated(send_sums())
     assert queued_byte_counts[0] == links.sum_part_count * part.nbytes
     assert queued_byte_counts[-1] < MAX_QUEUED_BYTES
