@@ -27,6 +27,7 @@ time, and [docs/](../docs) describes the product. [bugs/](bugs) has one entry pe
 
 - [Distance from float64, and the setting that misses the tolerance](accuracy.md)
 - [A gradient tolerance for trained weights](gradient-bound.md)
+- [Why small jobs end far from float64](whole-run-distance.md)
 - [Range and resolution of gradients with Adam and a class weight](gradient-range.md)
 - [Statistics and elementary functions that are the same everywhere](exact-statistics.md)
 - [Large regression targets](regression-targets.md)
@@ -39,6 +40,7 @@ time, and [docs/](../docs) describes the product. [bugs/](bugs) has one entry pe
 - [The encoding behind `data.bins`, and the recommended job](bins.md)
 - [Bit-exact GELU, and the range of row weights](gelu-and-row-weights.md)
 - [Sparse embeddings in an invertible sketch](sparse-embeddings.md)
+- [Checkpoints and snapshots with one slice of the sparse tables](table-slices.md)
 - [Identifying, verifying and running PyTorch modules](torch-modules.md)
 - [PyTorch modules as captured graphs](captured-modules.md)
 - [The float64 loss on shares](loss-on-shares.md): replaced by the integer loss
@@ -53,8 +55,10 @@ time, and [docs/](../docs) describes the product. [bugs/](bugs) has one entry pe
 ## Data
 
 - [Data loading](data-loading.md)
+- [Rows beyond memory, and a first start on many cores](rows-beyond-memory.md)
 - [Which exports are read, and which are refused](input-forms.md)
 - [One category per value: category version 4](category-version-4.md)
+- [A model keeps the forms of its columns' cells](cell-forms.md)
 - [Column profiles](column-profiles.md)
 - [Warnings about stale part files and several missing-value codes](repeated-rows-and-codes.md)
 - [Tables in S3](object-storage.md)
@@ -99,9 +103,11 @@ time, and [docs/](../docs) describes the product. [bugs/](bugs) has one entry pe
 - [A lost SYN, and the first step after a restart](first-step.md)
 - [Membership of workers and links](membership.md)
 - [Standby coordinators](standby-coordinators.md)
+- [The time of a takeover](takeover-time.md)
 - [Deciding that a bank is late](slow-banks.md)
 - [Planning deferred steps](deferral-plans.md)
 - [What the attempts of one step may differ by](retry-differences.md)
+- [Final plans and top-ups](top-ups.md)
 
 ## The data path
 
@@ -117,6 +123,7 @@ time, and [docs/](../docs) describes the product. [bugs/](bugs) has one entry pe
 - [Send priorities](send-priorities.md)
 - [One full link per server](scarce-links.md)
 - [One send scheduler per link](link-scheduler.md)
+- [A link meter that survives jitter](link-meter.md)
 - [Sparse embedding terms](slow-bank-bytes.md): not in the product
 - [Narrow sums, and the order of a slow bank's terms](narrow-sums.md)
 - [Control traffic that is linear in the bank count](compact-plans.md)
@@ -125,6 +132,7 @@ time, and [docs/](../docs) describes the product. [bugs/](bugs) has one entry pe
 ## Processor time and memory
 
 - [Speed on one machine](single-host.md)
+- [Processor time per step](processor-time.md)
 - [A silo's plaintext work](silo-kernels.md)
 - [Page faults on array temporaries](allocator.md)
 - [Memory of large server models](server-memory.md)
@@ -171,3 +179,4 @@ time, and [docs/](../docs) describes the product. [bugs/](bugs) has one entry pe
 - [Measuring 05ad4cc against both earlier releases](release-measurements.md)
 - [The ported data path on separate machines](data-path-port.md)
 - [The port on separate machines](port-measurements.md)
+- [Tracing the step of `continental`](continental-trace.md)
