@@ -1,4 +1,4 @@
-"""The README's known issues are exactly the tests that are expected to fail."""
+"""The tests in docs/known-issues.md are exactly the tests that are expected to fail."""
 
 import ast
 import re
@@ -8,8 +8,8 @@ TEST_DIRECTORY = Path(__file__).parent
 
 
 def test_known_issues_name_each_expected_failure():
-    readme = (TEST_DIRECTORY.parent / "README.md").read_text(encoding="utf-8")
-    listed_names = set(re.findall(r"`(test_\w+)`", readme.partition("## Known issues")[2]))
+    page = (TEST_DIRECTORY.parent / "docs" / "known-issues.md").read_text(encoding="utf-8")
+    listed_names = set(re.findall(r"`(test_\w+)`", page))
     expected_names = {
         node.name
         for path in TEST_DIRECTORY.rglob("test_*.py")
