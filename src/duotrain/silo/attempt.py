@@ -143,7 +143,7 @@ class SiloAttempt:
             for pair in topology.get_collectors(context.silo_index)
         ]
         sharing = TermSharing(context.model, attempt, root_seed, collectors)
-        sharing.send_seeds()
+        sharing.send_seeds(context.executors.link.rates)
         await self._start_rows()
         if "is_best" in self._input_tasks:  # No attempt runs ahead of a validation.
             is_best = context.follower.state.selects_current_weights(attempt.kind, attempt.step)
@@ -264,7 +264,7 @@ class SiloAttempt:
         context, attempt, follower = self._context, self.attempt, self._context.follower
         start_index, parent_id = self._parent_index, attempt.parent_attempts[0]
         await context.changes.wait_until(
-            lambda: follower.index >= start_index or self._can_run_ahead()
+            lambda: follower.get_complete_index() >= start_index or self._can_run_ahead()
         )
         if follower.index >= start_index:
             self._check_parent()
