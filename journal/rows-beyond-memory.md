@@ -150,3 +150,6 @@ Reading the code found three faults, and the kills a fourth. All are fixed.
 - The refusal of two spellings of a boolean counted 1,000 distinct values per batch. A table of 1,200 merchants passed as one file, and was refused as two parts. The count now covers the table.
 - A silo that repaid a debt prefetched the rows of the `wait` schedule, and read its own next rows on demand. The gain in time was not measured.
 - A killed worker left a traceback of 50 lines, although the pass was repeated and succeeded.
+
+One run of `tests/data` stalled under heavy load, without a stack trace, and 20 repeats of the likely tests did not. The suspect is a reader that an error left suspended, whose threads the garbage collector
+then joins, perhaps in a forked process. The passes now close their readers, and a forked process finalizes no inherited object. That cause is not confirmed.

@@ -2,6 +2,7 @@
 
 import os
 from collections.abc import Iterator
+from contextlib import closing
 from pathlib import Path
 from typing import BinaryIO
 
@@ -69,12 +70,13 @@ def _scan_file(request: BuildRequest, path: Path, process_count: int) -> Scan:
     job, signature = request.job, request.file_signature
     hasher = ContentHasher(column_count := len(job.data.column_names))
     scanner = TableScanner(job, path, request.samples_rows, _count_text_threads(process_count))
-    batches = ((cells, scanner.get_hints()) for cells in scanner.reader.read_cells(signature))
     kept: list[tuple[Floats, Words]] = []
-    for values, summary in map_batches(scanner.summarize_batch, batches, hasher, process_count):
-        scanner.add_summary(summary)
-        is_small = scanner.row_count * column_count <= SMALL_TABLE_VALUE_COUNT
-        kept = [*kept, (values.copy(), summary.row_numbers)] if is_small else []
+    with closing(scanner.reader.read_cells(signature)) as cell_batches:
+        batches = ((cells, scanner.get_hints()) for cells in cell_batches)
+        for values, summary in map_batches(scanner.summarize_batch, batches, hasher, process_count):
+            scanner.add_summary(summary)
+            is_small = scanner.row_count * column_count <= SMALL_TABLE_VALUE_COUNT
+            kept = [*kept, (values.copy(), summary.row_numbers)] if is_small else []
     part_paths = list_table_files(path)
     if len(part_paths) != len(signature):
         raise create_change_error(path)
@@ -95,7 +97,7 @@ def _write_records(
 
     def iterate_batches() -> Iterator[tuple[CellBatch, int]]:
         first_index = 0
-        for cells in reader.read_cells():
+        for cells in cell_batches:
             yield cells, first_index
             first_index += len(cells.row_numbers)
 
@@ -107,8 +109,9 @@ def _write_records(
             _write_at(file, records.data.cast("B"), row_format.get_offset(first_index + start))
 
     _write_at(file, memoryview(request.cache_key), 0)
-    for _ in map_batches(write_batch, iterate_batches(), hasher, process_count):
-        pass
+    with closing(reader.read_cells()) as cell_batches:
+        for _ in map_batches(write_batch, iterate_batches(), hasher, process_count):
+            pass
     if hasher.compute_digest() != request.content_digest:
         raise create_change_error(path)
 

@@ -5,6 +5,7 @@ if a worker is killed in the middle of a result.
 """
 
 import contextlib
+import gc
 import multiprocessing
 import os
 import queue
@@ -38,7 +39,12 @@ def fork_process(serve: Callable[[Connection], None]) -> Iterator[Connection]:
     connection, child_connection = context.Pipe()
     with connection:
         with child_connection:
-            (process := context.Process(target=_run_child, args=(serve, child_connection))).start()
+            process = context.Process(target=_run_child, args=(serve, child_connection))
+            gc.freeze()  # A finalizer of inherited garbage could wait for a thread of the parent.
+            try:
+                process.start()
+            finally:
+                gc.unfreeze()
         try:
             yield connection
         finally:

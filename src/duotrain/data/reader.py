@@ -1,7 +1,7 @@
 """Streams a Parquet or CSV file as checked values. Silos import this only in a child process."""
 
 import math
-from collections.abc import Collection, Iterator, Mapping, Sequence
+from collections.abc import Collection, Generator, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from pathlib import Path
@@ -99,8 +99,13 @@ class TableReader:
         has_threads = self._is_text and thread_count > 1
         self._pool = ThreadPoolExecutor(thread_count) if has_threads else None
 
-    def read_cells(self, signature: TableSignature | None = None) -> Iterator[CellBatch]:
-        """Yield non-empty batches. With a `signature`, each file that is opened must match it."""
+    def read_cells(
+        self, signature: TableSignature | None = None
+    ) -> Generator[CellBatch, None, None]:
+        """Yield non-empty batches. With a `signature`, each file that is opened must match it.
+
+        Closing the generator joins its threads, which can deadlock inside the garbage collector.
+        """
         batches = _read_cells(self._job, self._path, self._read_names, signature, self._has_labels)
         is_first = True
         for cells in _prefetch_cells(batches):
