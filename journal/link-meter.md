@@ -79,3 +79,23 @@ Parts that become ready together still overflow a slow downlink. The next step i
 The servers' downlinks idle while the results return, and the next step's material arrives earlier, during the rows' rounds. A run had 740 to 880 drops, against 410 to 510 with d26514a.
 Dealing after the terms at every bank without a parameter task gave 125, 123, 125 against 121, 120, 122, with 290 to 360 drops. It is not adopted, because a slow bank's
 material must use the wait for its results. Delaying the parameter tasks too lost: 125 against 129, in one pair.
+
+## Independent test
+
+Emulated jobs with 4 banks changed a link in mid-run, on a host with a load average near 75. Every digest was right, and no estimate stayed far below its link.
+Only lost workers, and a bank under `defer` whose link fell to a fifth, caused aborts. Rates are Mbit/s.
+
+| Case | The upload's estimate |
+|---|---|
+| 1,000, 20, 200, 1,000, with BBR and with CUBIC | Within 10% after 7 steps at 20, and 3 to 5 steps at 200. Unpaced after 10 to 13 steps at 1,000 |
+| 100, 20, 100 at 80 ms, with CUBIC and an MTU of 1,500 | 19 after one step. Then 77 at once, and 101 after 5 steps |
+| 100, 30, 200, at a bank with three processes | 33 after 6 steps, and 188 after 3 |
+| 100, 20, 200, in a streamed private job | 16 to 22 only after 17 steps, and 174 after 5 |
+| 1,000, then 10, with an MTU of 1,500 | Right after 1 to 4 steps, against 9 in one run of 7680aa2. Steps took up to 7.8 s meanwhile. The next 25 steps ran at 24, 26 and 28 per minute, against 23, 31 and 25 |
+| The same with an MTU of 60,000, where the queue holds one packet | Too high for 9 to 23 steps. 18 to 24 steps per minute, against 24 and 26 |
+
+**A downlink that is slower than its uplink is not detected**, because its estimate is at least the upload's. With 10 down and 1,000 up it stayed infinite, so nothing
+spaced the sum's parts. That job ran at 46 steps per minute without an abort.
+
+The [spacing of a sum's parts](continental-trace.md) passed runs with a killed and a stopped worker, `defer`, changing rates and an asymmetric link. By reading, a delayed part
+outlives its attempt by at most 5 s, and a silo handles it like one that was queued. All silos share its array, so false rates make a worker hold at most 5 s of sums more.

@@ -152,8 +152,8 @@ The busy columns precede the balanced IFMA kernel. Wrong guess: that AMX would w
 register-only loop took 15 ns per instruction, and 27 ns with one tile load each, from L1 or L2 alike. The likely cause is the core's other hardware thread.
 So `matmul` compares the padded tiles' limb products with a cost of the vector kernels that was measured in the busy state. Other products keep the vector kernels.
 
-- The limb count follows the operands' magnitudes, but is at least 3. A chunk's gradient could otherwise need more limbs, and
-  more time, exactly if it has a fraud row. As with the float64 kernel, an extreme value still changes the time.
+- The limb count follows the operands' magnitudes, but is at least 3, and 4 for one operand. A chunk's gradient could otherwise need more limbs, and
+  more time, exactly if it has a fraud row. A minimum of 3 for both [was too low](processor-time.md#independent-test). As with the float64 kernel, an extreme value still changes the time.
 - **VNNI was not built.** At two instructions per cycle, 8-bit limbs give 6 MAC per cycle for 43 bits, and 16-bit limbs 11. IFMA gives 12 on Intel and 24 on Zen 5.
 
 The ring tests pass under AddressSanitizer and UndefinedBehaviorSanitizer, which do not see the tile instructions' accesses.

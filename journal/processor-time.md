@@ -89,6 +89,31 @@ earlier 1.10 becomes 1.23 with AMX and 1.15 with AVX2. The goal of 1.5 needs ano
 Wrong guesses: that AMX would make products three times as fast, that the TLS copies were slow because of their buffers, and that
 fusing the row task's elementwise passes would matter. On 128 columns, none of those passes exceeds 1% of a worker.
 
+## Independent test
+
+A fuzzer compared the new kernels with NumPy and Python integers: ten layouts, the limbs' limits, rings of 1 to 64 bits, and depths up to 131,073. About 45,000 cases
+gave no wrong integer. They ran under GCC, Clang 14, AddressSanitizer and UndefinedBehaviorSanitizer, after `fork`, in four threads with a signal every millisecond,
+and with an alternate signal stack so small that Linux refuses AMX. On aarch64 in QEMU, 400 cases gave the checksum of x86-64.
+
+**On AMX, the running time showed a fraud row.** With `pos_weight = 20`, a chunk's cut gradient had 14 to 19 bits in most steps, and 25 to 27 bits in the others once the weights had grown.
+That is a fourth limb. The gradient's scale follows the class weight, and the other four runs reached 24 bits, exactly the limit. A product now has at least 3 x 4 limbs.
+Median microseconds for both backward products of 144 x 256 x 512, alternating in one process:
+
+| | No large row | One row of 26 bits |
+|---|---|---|
+| Before | 606 | 700 |
+| After | 712 | 711 |
+
+So these products cost 17% more, and are still faster than AVX-512's 1,210. The figures above precede this change. It has no test, because only a timed one could fail.
+The time now changes above 32 bits. With the float64 kernels it changes above 28, as in 0.2.0, and doubles at 30. No run reached either.
+
+| Other check | Result |
+|---|---|
+| Undefined behaviour | One signed vector addition in the narrow AVX2 kernel overflowed. Python's `-fwrapv` had made it harmless. Fixed |
+| Clang 14 | It lacks `amxint8intrin.h`, so its build has no AMX kernels and selects `avx512` |
+| The bits above 37 in an opening's last words | By reading: those words are sent whole, and their pad and mask have 64 uniform bits |
+| Proportional set size of 30 `many-silos` silos after 200 steps, MB | Median 46 to 47, against 45 with 7680aa2. The largest process, a silo with 1,000 rows per step, has 59 to 61, against 63 |
+
 ## Next steps
 
 The profile is flat, and the largest part is now the messages. With 14 banks the nodes send about 2,000 per step, and the workers spend about 100 us on each that they send or receive.

@@ -33,8 +33,8 @@
 #define VECTOR_LIMB_COUNT 6
 /* Storing and adding up the diagonals costs as much as this many more inner indexes. */
 #define DIAGONAL_DEPTH 32
-/* Ordinary activations, weights and gradients fit this many limbs. They never get fewer, so the
- * running time does not show whether a bank's rows have a large gradient. */
+/* Ordinary activations and weights fit this many limbs, and a misclassified row's gradient fits
+ * one more. No product gets fewer, so its running time does not show a bank's positive labels. */
 #define MINIMUM_LIMB_COUNT 3
 
 /* The tile intrinsics of GCC 12 do not declare their memory accesses. */
@@ -173,6 +173,8 @@ static bool matmul(Matrix a, Matrix b, int bit_count, word *output) {
         int ring_limb_count = divide_rounding_up(bit_count, 8), product_count = 0;
         Panel left = {.limb_count = count_limbs(a, ring_limb_count)};
         Panel right = {.limb_count = count_limbs(b, ring_limb_count)};
+        if (left.limb_count == MINIMUM_LIMB_COUNT && right.limb_count == MINIMUM_LIMB_COUNT)
+            right.limb_count = get_minimum(MINIMUM_LIMB_COUNT + 1, ring_limb_count);
         int diagonal_count = get_minimum(left.limb_count + right.limb_count - 1, ring_limb_count);
         for (int limb = 0; limb < left.limb_count; limb++)
             product_count += get_minimum(right.limb_count, diagonal_count - limb);

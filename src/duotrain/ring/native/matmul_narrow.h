@@ -80,7 +80,8 @@ INLINE void multiply_narrow_tile(const Vector *a, const Vector *b, DepthBlock bl
         FOR_EACH_TILE_VECTOR(row, vector, TILE_VECTORS) {
             __m256i factors = (__m256i)(*get_packed_element(a, block, row, index) +
                                         b[vector * block.strip_size + index]);
-            sums[row][vector] += _mm256_mul_epu32(factors, _mm256_srli_epi64(factors, 32));
+            __m256i products = _mm256_mul_epu32(factors, _mm256_srli_epi64(factors, 32));
+            sums[row][vector] = _mm256_add_epi64(sums[row][vector], products);
         }
     }
     FOR_EACH_TILE_VECTOR(row, vector, TILE_VECTORS) {
