@@ -76,3 +76,32 @@ With steps of 0.17 s that predicts 1.45 s. Nothing was measured on separate mach
 **Sixty banks** had the links of `continental` and batches of 2,048, on a host with a load average of about 150. From step 2 on, all eight server machines ran for half
 of the time. In 45 steps of 1.5 s, no takeover or exclusion was needless. A worker machine's silent loss then cost 3.65 s, and the orchestrator's 3.82 s. The digest was right.
 At such step times, a worker's timeout of 1.5 steps is the largest part of its gap.
+
+## The independent test
+
+Each simulated schedule aimed pauses of about one timeout, one-way partitions, split banks, kills and power losses at the coordinators, often at both servers at once.
+The faults followed a top-up, an early sum or a bank's pause. The jobs were `wait`, `defer`, private with either policy, and 14 banks with top-ups.
+
+| Code | Schedules | Terms begun | Top-ups | Violations |
+|---|---|---|---|---|
+| Before | 60 | 340 | 53 | 3 |
+| After the fixes | 150 | 765 | 120 | 0 |
+
+No schedule had two coordinators of a server alone, or lost a confirmed record. 120 further schedules of private jobs without standbys passed.
+On real processes, three jobs with about 30 rounds of stops and kills each ended with the reference's digest.
+
+| Find | Fix |
+|---|---|
+| A private job [committed a random gradient](bugs/closed-streamed-attempt.md) after a session's end | See there |
+| After takeovers at both servers, a bank unmasked two sums of one step. The manual stated that limit, but one event can cause both takeovers | The standby fsyncs each final plan before the workers send their seed |
+| The short waits for workers applied as long as a coordinator was elected. A new run without its standby excluded starting workers after 1 s instead of 15 s, and so did a server's restart long after a takeover | A coordinator announces `is_taking_over`, from the loss of the other one until the next step |
+| The mutant "the shorter chain becomes active" was found only if the two coordinators met before an election | Its test cuts both off from the banks. It detects the mutant with each of 9 seeds |
+
+The plan has its own message. In a `RecordBatch`, it would wait for the standby's fsync of the step's payloads. It adds a round trip to the standby before
+a bank's early start, and only under `defer`. That cost was not measured.
+
+A replaced orchestrator can log the exclusion of a worker that has already left it. That event has no effect on the new session.
+A real loss counts as a recent silence too, so the timeout is 1.5 s for some minutes after the lost coordinator returns.
+
+[Restored banks](bugs/lost-votes-second-coordinator.md) stay a known issue. A bank could ask the other server for its chain's length before it votes.
+But it must also vote while that server is unreachable, so a partition would restore the fault.
