@@ -94,6 +94,7 @@ On real processes, three jobs with about 30 rounds of stops and kills each ended
 |---|---|
 | A private job [committed a random gradient](bugs/closed-streamed-attempt.md) after a session's end | See there |
 | After takeovers at both servers, a bank unmasked two sums of one step. The manual stated that limit, but one event can cause both takeovers | The standby fsyncs each final plan before the workers send their seed |
+| A blocked write of a final plan did not count as a blocked disk, so it could stop training without a takeover. Found by reading | It is among the ledger's pending writes |
 | The short waits for workers applied as long as a coordinator was elected. A new run without its standby excluded starting workers after 1 s instead of 15 s, and so did a server's restart long after a takeover | A coordinator announces `is_taking_over`, from the loss of the other one until the next step |
 | The mutant "the shorter chain becomes active" was found only if the two coordinators met before an election | Its test cuts both off from the banks. It detects the mutant with each of 9 seeds |
 

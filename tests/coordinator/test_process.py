@@ -40,7 +40,11 @@ def test_orchestrator_reconnects_if_the_connection_closes_right_after_the_greeti
             endpoint = ScriptedEndpoint([first, second])
             model, files = (
                 options.create_model(),
-                (MetricsStore(directory), FinalPlanStore(directory, 1), FingerprintLog(directory)),
+                (
+                    MetricsStore(directory),
+                    FinalPlanStore(directory, 1, ledger.writes),
+                    FingerprintLog(directory),
+                ),
             )
             finder = CoordinatorFinder(endpoint, options.consortium.helper)
             coordinator = Coordinator(options, model, 0, ledger, endpoint, monitor, *files, finder)

@@ -6,6 +6,7 @@ step. So a silo gets one sum per step, although it unmasks that sum before the c
 
 import asyncio
 import contextlib
+import functools
 import os
 from collections.abc import Awaitable, Callable, Sequence
 from pathlib import Path
@@ -15,6 +16,7 @@ import numpy as np
 from duotrain.atomic_file import sync_path
 from duotrain.commit.errors import DiskFullError
 from duotrain.commit.files import add_checksum, remove_checksum, translate_os_errors
+from duotrain.commit.pending_writes import PendingWrites
 from duotrain.concurrency import create_thread_pool
 from duotrain.errors import HaltError
 from duotrain.protocol.messages import FinalPlan
@@ -26,12 +28,13 @@ FINAL_PLAN_FILE_NAME = "final-plan.v1"
 class FinalPlanStore:
     """A write overwrites the file in place. The plan that it replaces has committed."""
 
-    def __init__(self, state_directory: Path, silo_count: int) -> None:
+    def __init__(self, state_directory: Path, silo_count: int, writes: PendingWrites) -> None:
         self.plan: FinalPlan | None = None
         self.replicate_plan: Callable[[], Awaitable[None]] = lambda: asyncio.sleep(0)
         """Returns once no standby could take over without `stored_plan`."""
         self._path = state_directory / FINAL_PLAN_FILE_NAME
         self._silo_count = silo_count
+        self._writes = writes
         self._pool = create_thread_pool(1, "final-plan")
         self._has_durable_entry = False
         size_bytes = len(self._encode_plan(FinalPlan(0, [], [0] * silo_count)))
@@ -56,7 +59,7 @@ class FinalPlanStore:
     def store_plan(self, plan: FinalPlan) -> asyncio.Future[bool]:
         """The plan is final from this call on. The result is False if the disk is full."""
         self.plan = self.stored_plan = plan
-        return asyncio.get_running_loop().run_in_executor(self._pool, self._write_plan, plan)
+        return self._writes.submit(self._pool, functools.partial(self._write_plan, plan))
 
     def _encode_plan(self, plan: FinalPlan) -> bytes:
         words = [plan.step, *(plan.debts or [0] * self._silo_count), *plan.row_counts]

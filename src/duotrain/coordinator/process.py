@@ -97,7 +97,9 @@ async def _run_on_ledger(options: NodeOptions, server_index: int, monitor: Monit
         check_module_record(state_directory, options.job, ledger)
         _limit_reported_step(monitor, ledger)
         async with open_endpoint(options, monitor) as endpoint:
-            final_plan = FinalPlanStore(state_directory, len(options.consortium.silos))
+            final_plan = FinalPlanStore(
+                state_directory, len(options.consortium.silos), ledger.writes
+            )
             files = MetricsStore(state_directory), final_plan, FingerprintLog(state_directory)
             finder = CoordinatorFinder(endpoint, options.consortium.helper)
             create_coordinator = functools.partial(
