@@ -220,7 +220,8 @@ def test_weighted_adam_with_every_layer_on_shares_follows_pytorch(data_directory
 
 @pytest.mark.parametrize("run_type", [CentralRun, FloatRun])
 def test_warm_start_and_validation_follow_pytorch(run_type, data_directory, tmp_path):
-    overrides = {"data": {"validation_fraction": 0.4, "categorical": CATEGORICAL}}
+    data = {"validation_fraction": 0.4, "categorical": CATEGORICAL, "stable_inputs": True}
+    overrides = {"data": data}
     first_tensors, _ = train_model(
         run_type, create_job(tmp_path, overrides), data_directory, tmp_path
     )

@@ -186,7 +186,7 @@ class Silo:
         table_digest = compute_table_digest(self._options.identity.storage_key, *digests)
         state_directory = self._options.state_directory
         self._profile_log = ProfileLog(self._options.job, state_directory, summary, table_digest)
-        await run_in_daemon_thread(self._profile_log.publish_profile)
+        await self._profile_log.publish_profile()
         self._digest_file = TableDigestFile(state_directory, table_digest)
         is_finished = bool(self._follower.export_hash) and self._compare_stored_digest()
 
@@ -292,10 +292,8 @@ class Silo:
             warnings = list_holdout_warnings(
                 self._follower.state.split, self._options.identity.name
             )
-            await run_in_daemon_thread(
-                lambda: self._profile_log.publish_comparison(
-                    statistics, setup_sum, self._follower.heads.setup_hash, warnings
-                )
+            await self._profile_log.publish_comparison(
+                statistics, setup_sum, self._follower.heads.setup_hash, warnings
             )
             await run_in_daemon_thread(lambda: self._data.open_tables(statistics))
             mean, std = statistics.mean.tolist(), statistics.std.tolist()

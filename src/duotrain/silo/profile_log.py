@@ -2,11 +2,13 @@
 
 import contextlib
 import sys
+from collections.abc import Callable
 from pathlib import Path
 
 import msgspec
 import numpy as np
 
+from duotrain.concurrency import run_in_daemon_thread
 from duotrain.config.job import Job
 from duotrain.data.statistics import Statistics
 from duotrain.monitoring.status_files import write_atomically
@@ -21,7 +23,7 @@ from duotrain.training.silo_profile import (
 
 
 class ProfileLog:
-    """Each line is logged once. The methods block, and a full disk does not make them fail."""
+    """Each line is logged once. A full disk does not make the methods fail."""
 
     def __init__(
         self, job: Job, state_directory: Path, summary: DataSummary, table_digest: bytes
@@ -30,34 +32,41 @@ class ProfileLog:
         self._table_digest = table_digest
         self._published: SiloProfile | None = None
 
-    def publish_profile(self) -> None:
-        self._publish(restore_baseline(self._summary.profile, self._state_directory))
+    async def publish_profile(self) -> None:
+        await self._publish(lambda: restore_baseline(self._summary.profile, self._state_directory))
 
-    def publish_comparison(
+    async def publish_comparison(
         self,
         statistics: Statistics,
         setup_sum: bytes,
         setup_hash: bytes,
         holdout_warnings: list[str],
     ) -> None:
-        summary, summed_moments = self._summary, np.frombuffer(setup_sum, np.int64)
-        profile = add_baseline(
-            summary.profile, self._job, statistics, summary.moments, summed_moments
-        )
-        warnings = profile.warnings + holdout_warnings
-        self._publish(msgspec.structs.replace(profile, warnings=warnings, setup_hash=setup_hash))
+        def create_profile() -> SiloProfile:
+            summary, summed_moments = self._summary, np.frombuffer(setup_sum, np.int64)
+            profile = add_baseline(
+                summary.profile, self._job, statistics, summary.moments, summed_moments
+            )
+            warnings = profile.warnings + holdout_warnings
+            return msgspec.structs.replace(profile, warnings=warnings, setup_hash=setup_hash)
 
-    def _publish(self, profile: SiloProfile) -> None:
+        await self._publish(create_profile)
+
+    async def _publish(self, create_profile: Callable[[], SiloProfile]) -> None:
+        """The thread outlives a halt, so lines that it logged could follow the error message."""
+        text = await run_in_daemon_thread(lambda: self._write_profile(create_profile()))
+        with contextlib.suppress(OSError):
+            sys.stderr.write(text)
+
+    def _write_profile(self, profile: SiloProfile) -> str:
+        """Return the lines that have not been logged."""
         profile = msgspec.structs.replace(profile, table_digest=self._table_digest)
         previous, self._published = self._published, profile
         with contextlib.suppress(OSError):
             path = self._state_directory / PROFILE_FILE_NAME
             write_atomically(path, msgspec.json.encode(profile), mode=0o600)
         logged_lines = set(_list_log_lines(previous) if previous else ())
-        with contextlib.suppress(OSError):
-            sys.stderr.write(
-                "".join(line for line in _list_log_lines(profile) if line not in logged_lines)
-            )
+        return "".join(line for line in _list_log_lines(profile) if line not in logged_lines)
 
 
 def _list_log_lines(profile: SiloProfile) -> list[str]:
