@@ -91,7 +91,7 @@ fusing the row task's elementwise passes would matter. On 128 columns, none of t
 
 ## Independent test
 
-A fuzzer compared the new kernels with NumPy and Python integers: ten layouts, the limbs' limits, rings of 1 to 64 bits, and depths up to 131,073. About 45,000 cases
+A fuzzer compared the new kernels with NumPy and Python integers: eight layouts, the limbs' limits, rings of 1 to 64 bits, and depths up to 131,073. About 42,000 cases
 gave no wrong integer. They ran under GCC, Clang 14, AddressSanitizer and UndefinedBehaviorSanitizer, after `fork`, in four threads with a signal every millisecond,
 and with an alternate signal stack so small that Linux refuses AMX. On aarch64 in QEMU, 400 cases gave the checksum of x86-64.
 
