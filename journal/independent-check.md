@@ -218,7 +218,7 @@ The plans had no SIGTERM. The loopback run of finding 14, repeated once with its
 passed all 21 checks. That is weak evidence, because the finding was a race.
 
 `recovery_time` passed for the first time with these jobs: the worst of 37 restarts took 1.24 s in the
-first run, and the worst of 34 took 1.93 s in the second. [recovery.md](../docs/recovery.md#recovery-time)
+first run, and the worst of 34 took 1.93 s in the second. [recovery.md](../docs/automatic-recovery.md#recovery-time)
 has the time for each kind of fault.
 
 17. **A bank machine that cannot send to the helper stopped training for 8.40 s and 9.81 s**, against

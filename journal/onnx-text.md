@@ -51,4 +51,4 @@ matches one value when each of its non-ASCII characters is a wildcard. That refu
 
 ## What the port changed
 
-The checks [reached 0.2.0](bugs/onnx-scores-refused-rows.md). Since 0.3.0, such a row no longer fails the call: the graph marks it in [`is_valid`](../docs/models.md#export-to-onnx).
+The checks [reached 0.2.0](bugs/onnx-scores-refused-rows.md). Since 0.3.0, such a row no longer fails the call: the graph marks it in [`is_valid`](../docs/model-files.md#export-to-onnx).
