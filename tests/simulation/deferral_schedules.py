@@ -1,5 +1,6 @@
 """Scripted schedules for the final plans and the top-ups of `defer`."""
 
+from simulation import standby_runs
 from simulation.disk_image import DiskImage
 from simulation.scenario import SERVER_NAMES, TOP_UP_FIELDS
 from simulation.scripted import start_run
@@ -45,25 +46,44 @@ def _count_sums(run):
     return run.world.counters[EARLY_SUM_EVENT]
 
 
+def wait_for_uncommitted_sum(run):
+    run.advance_by(4)
+    blocked_until = run.world.network.blocked_until
+    for silo in run.world.silos:  # The helper then lacks the result of the range checks.
+        blocked_until[silo, run.nodes["helper"]] = run.world.scheduler.now + 0.5
+    run.run_for(0.4)
+    early_sums = [line for line in run.world.trace if EARLY_SUM_EVENT in line]
+    assert early_sums[-1].endswith(f" {run.step + 1}")
+    blocked_until.clear()
+
+
+def _delay_participant(run):
+    for name in SERVER_NAMES:
+        run.cut_link(f"{name}/worker-0", "bank-000.0", is_reset=True)
+    run.run_for(30)
+    run.world.network.blocked_until.clear()
+
+
 def lose_final_attempt(emptied_names=()):
-    """Both servers lose power after a silo has unmasked a sum, and then a participant is late."""
+    """All but the workers lose power after a silo has unmasked a sum. Then a silo is late."""
     with start_run(straggler_policy="defer", step_count=60) as run:
-        run.advance_by(4)
-        blocked_until = run.world.network.blocked_until
-        for silo in run.world.silos:  # The helper then lacks the result of the range checks.
-            blocked_until[silo, run.nodes["helper"]] = run.world.scheduler.now + 0.5
-        run.run_for(0.4)
-        early_sums = [line for line in run.world.trace if EARLY_SUM_EVENT in line]
-        assert early_sums[-1].endswith(f" {run.step + 1}")
-        blocked_until.clear()
-        for name in SERVER_NAMES:
-            run.world.crash_node(run.nodes[name], is_power_loss=True)
-            run.cut_link(f"{name}/worker-0", "bank-000.0", is_reset=True)
+        wait_for_uncommitted_sum(run)
+        for node in run.world.coordinators + run.world.silos:
+            run.world.crash_node(node, is_power_loss=True)
         for name in emptied_names:
             run.nodes[name].image = DiskImage()
-        run.run_for(30)
-        run.world.network.blocked_until.clear()
+        _delay_participant(run)
         run.check_end()
+
+
+def lose_final_plan():
+    """Both servers move to their standbys after a silo has unmasked a sum. Then a silo is late."""
+    with standby_runs.start_run(straggler_policy="defer", step_count=60) as run:
+        wait_for_uncommitted_sum(run)
+        for name in SERVER_NAMES:
+            run.lose_node(name)
+        _delay_participant(run)
+        run.check_models()
 
 
 def top_up_after_pauses(**scenario_fields):

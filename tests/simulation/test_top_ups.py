@@ -4,10 +4,12 @@ import math
 
 import pytest
 
+from duotrain.coordinator.orchestrator import Orchestrator
 from duotrain.protocol.data_messages import Contribution
+from duotrain.protocol.messages import Failure
 from simulation import deferral_schedules as schedules
 from simulation.network import SimulatedConnection
-from simulation.scenario import TOP_UP_FIELDS
+from simulation.scenario import SERVER_NAMES, TOP_UP_FIELDS
 from simulation.schedule import run_schedule
 from simulation.scripted import start_run
 from simulation.seams import EARLY_SUM_EVENT
@@ -68,3 +70,29 @@ def test_loss_of_a_bank_does_not_abort_an_attempt_with_a_final_plan():
         run.wait_until(lambda: run.world.counters[EARLY_SUM_EVENT] > sum_count)
         run.stop_node("bank-001.0")
         run.advance_by(3, timeout_seconds=2)
+
+
+def test_failure_of_a_bank_does_not_abort_an_attempt_with_a_final_plan():
+    """The bank reports its lost connections to the workers, and cannot serve a retry."""
+    with start_run(straggler_policy="defer") as run:
+        schedules.wait_for_uncommitted_sum(run)
+        for name in SERVER_NAMES:
+            run.cut_link(f"{name}/worker-0", "bank-001.0", is_reset=True)
+        run.advance_by(3)
+
+
+def test_plan_of_a_failed_attempt_does_not_become_final(monkeypatch):
+    """A bank's Failure arrives just before the last Done, and that bank cannot serve a retry."""
+    finalize_plan = Orchestrator._finalize_plan
+
+    async def fail_and_finalize(orchestrator, attempt, execution):
+        await execution.has_results.wait()
+        if execution.attempt.step == 5 and not run.list_aborts():
+            attempt.fail(Failure(execution.attempt.id, "a silo lost its connection"))
+            run.world.scheduler.call_later(0, run.stop_node, "bank-001.0")
+        await finalize_plan(orchestrator, attempt, execution)
+
+    monkeypatch.setattr(Orchestrator, "_finalize_plan", fail_and_finalize)
+    with start_run(straggler_policy="defer") as run:
+        run.advance_by(8)
+        assert run.list_aborts()
