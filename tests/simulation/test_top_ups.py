@@ -28,8 +28,12 @@ def test_top_ups_give_the_reference_model(fields):
     schedules.top_up_after_pauses(**fields)
 
 
-def test_top_up_gets_the_terms_that_a_kept_bank_has_queued(monkeypatch):
-    """Each silo's Contribution leaves after the late attempt's Close has arrived."""
+@pytest.mark.parametrize("is_reset", [False, True])
+def test_top_up_gets_the_terms_that_a_kept_bank_has_queued(monkeypatch, is_reset):
+    """Each silo's Contribution leaves after the late attempt's Close has arrived.
+
+    With is_reset, one is lost with its connection, and the step is retried at once.
+    """
     send_bulk = SimulatedConnection.send_bulk
 
     def send_delayed_term(connection, message, *arrays, priority):
@@ -42,7 +46,12 @@ def test_top_up_gets_the_terms_that_a_kept_bank_has_queued(monkeypatch):
         run.advance_by(3)
         monkeypatch.setattr(SimulatedConnection, "send_bulk", send_delayed_term)
         schedules.pause_at_point(run, "bank-013.0", "receive TaskWords")
-        run.advance_by(1, timeout_seconds=0.9 * schedules.PAUSE_SECONDS)
+        if is_reset:
+            run.wait_until(lambda: run.world.counters["top-up"])
+            for name in SERVER_NAMES:
+                run.cut_link(f"{name}/worker-0", "bank-009.0", is_reset=True)
+            run.world.network.blocked_until.clear()
+        run.advance_by(1, timeout_seconds=3 if is_reset else 0.9 * schedules.PAUSE_SECONDS)
         assert run.world.counters["top-up"] == 1
 
 

@@ -567,6 +567,11 @@ class Orchestrator:
     def _handle_failure(self, failure: messages.Failure, link: SiloLink | None = None) -> None:
         for attempt in self._find_attempts(failure.attempt_id):
             attempt.fail(failure, link)
+        if self._base and self._base.awaits_upload(failure.attempt_id, link):
+            self._base = None
+        for attempt in self._attempts:
+            if attempt.base and attempt.base.awaits_upload(failure.attempt_id, link):
+                attempt.fail(failure, link)
 
     def _handle_sum_overflow(self, link: SiloLink, attempt_id: bytes) -> None:
         reason = f"{link.name} reports that {SUM_OVERFLOW}; the run continues with 64 bits"

@@ -20,6 +20,10 @@ class TopUpBase(NamedTuple):
     finished_links: set[SiloLink]
     seconds: float
 
+    def awaits_upload(self, attempt_id: bytes, link: SiloLink | None) -> bool:
+        """Return whether a Failure of attempt_id at link may have lost a kept term."""
+        return attempt_id == self.attempt.id and link in self.finished_links
+
     def restrict_links(self, layout: RunLayout, plan: Plan) -> "TopUpBase":
         """Return the base with only the links that a top-up with this plan keeps."""
         kept_silos = set(self.choose_kept_silos(layout, plan))

@@ -171,6 +171,7 @@ class Silo:
         self._has_reached_server = False
         self._finish_sender: Connection | None = None
         self._announced_indexes: dict[bytes, int] = {}
+        self._retained_id: bytes | None = None
         self._prover = FinalPlanProver()
         self._checks = CheckOpener(self._model, monitor, self._broadcast, heads.get_run_id)
         self._is_exiting = asyncio.Event()
@@ -361,6 +362,7 @@ class Silo:
             while connections:
                 connections.pop().close()
             self._checks.discard_shares()
+            self._retained_id = None
             for attempt_id in list(self._attempts):
                 self._close_attempt(attempt_id)
 
@@ -498,6 +500,8 @@ class Silo:
                     reason = "a silo was told that the attempt is closed"
                     self._connections[0].send(messages.Failure(attempt_id, reason))
                 self._close_attempt(attempt_id, is_retained=is_retained)
+                if is_retained:
+                    self._retained_id = attempt_id
             case messages.Ping() if self._context and connection.peer_role == "orchestrator":
                 self._context.executors.ping_executors(
                     functools.partial(self._send_pong, connection)
@@ -611,6 +615,8 @@ class Silo:
             index = self._announced_indexes.get(event.attempt_id, 0)
             self._checks.report_failure(messages.FailedCheck(index, event.reason))
             return
+        if isinstance(event, messages.Failure) and event.attempt_id == self._retained_id:
+            self._connections[0].send(event)
         for attempt_id, (attempt, _) in self._attempts.items():
             if isinstance(event, SumReady):
                 if event.attempt_id == attempt_id:

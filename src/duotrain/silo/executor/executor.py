@@ -78,6 +78,7 @@ class Executor:
         self._changes = Notifier()
         self._key_limit = KeyLimitCounter()
         self._attempts: dict[bytes, tuple[ExecutorAttempt, asyncio.Task[None]]] = {}
+        self._retained_id = b""  # The newest closed attempt whose uploads a top-up may await.
         self._servers = get_computing_servers(settings.job)
         self._context = ExecutorContext(
             settings,
@@ -183,6 +184,8 @@ class Executor:
     def _close_attempt(self, attempt_id: bytes, is_retained: bool = False) -> None:
         if attempt_id in self._attempts:
             self._attempts.pop(attempt_id)[1].cancel()
+        if is_retained:
+            self._retained_id = attempt_id
         for detector in () if is_retained else self._detectors.values():
             detector.connection.discard_bulk(lambda message: message.attempt_id == attempt_id)
 
@@ -216,6 +219,9 @@ class Executor:
                 self._key_limit.record_loss(connection, worker_name, oldest.step)
             # Even a finished attempt fails, because its last bytes may not have arrived.
             reason = f"a silo lost its connection to {server.name}/worker-{worker_index}"
+            if self._retained_id:
+                self._send_event(messages.Failure(self._retained_id, reason))
+                self._retained_id = b""
             for attempt_id, (attempt, _) in list(self._attempts.items()):
                 if has_weight(attempt.worker_weights, NodeId("worker", *key)):
                     self._close_attempt(attempt_id)
