@@ -99,3 +99,32 @@ So the early start has no measured gain on slow links. On one host it was not me
 
 `tests/simulation/deferral_schedules.py` has the scripts of seven mutants: five for final plans and early sums, and two for kept terms. Forty random schedules with 14 banks and 62 top-ups had no violation.
 No test covers the probes of the last banks, which need over 64 banks.
+
+## Independent test
+
+No test found a wrong result. Reading the code found four faults, and the random schedules found none of them, because their checker accepts a stall that ends.
+
+| Fault | Effect | Fix |
+|---|---|---|
+| A standby lacked the final plan | After a takeover at both servers, a bank alone got a second sum of a step | The standby stores the plan before the seed leaves (5c8465d8) |
+| A bank's `Failure` aborted a final attempt | A bank that lost its workers just before a commit stopped training until it returned | The orchestrator ignores it, as it does a disconnection |
+| An attempt became final between its failure and its drop | The same | A failed attempt is not finalized |
+| A kept bank lost a connection with its terms still queued | The top-up waited 15 s, because the bank had closed the base and reported nothing | The bank reports the loss for the base. In the simulation, the gap fell from 16.7 to 0.44 s |
+
+**A second fix of the first fault was built and removed** (a98409db). Each bank that computed sent the orchestrator its `Announce` and a hash of the orchestrator's seed, which together prove the final plan.
+That costs no round trip, and also covers two restored disks. But it needs an honest bank that got the seed and has not restarted. Restored disks usually lack committed steps too, whose repetition
+gives a second sum in every release. Letting banks refuse another plan is weaker still: a kept bank does not know its top-up's plan.
+
+| Test | Count | Result |
+|---|---|---|
+| Random schedules with 14 banks: replicas, 1 to 3 workers, clipping, Adam, validations, damaged disks and rewinds | 480, with 786 top-ups | No violation |
+| Simulated takeovers at one or both servers during a top-up or after its early sum, and then further pauses | 150 | No violation |
+| Real processes with overlapping pauses: 14 banks with narrow sums and validations, and 36 banks with clipping and Adam | 300 steps each | `verify` gives equal digests |
+| Real processes, 14 banks, 3 workers per server, 337 pauses and 46 kills | 400 steps, 31 top-ups | The replay's digest, and the history keeps the promises |
+| The stored `defer` runs of the three releases | 3 | They resume and verify |
+| The seven mutants | 7 | Each fails for its own cause. Without the kept server gradients, the shares are uniform, so a range check fails |
+
+`sparse = true` is refused under `defer`. Two cases were found by reading only, and remain:
+
+- The helper refuses a deferred final plan while it has lost its plans and three of the five largest banks have reported empty disks. A restart of either coordinator should end that, because the banks then report again.
+- A bank that has sent `Done` can be found late a few iterations of the event loop before the plan becomes final. The step then waits for that bank's pause.

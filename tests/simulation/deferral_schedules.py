@@ -1,6 +1,5 @@
 """Scripted schedules for the final plans and the top-ups of `defer`."""
 
-from simulation import standby_runs
 from simulation.disk_image import DiskImage
 from simulation.scenario import SERVER_NAMES, TOP_UP_FIELDS
 from simulation.scripted import start_run
@@ -57,33 +56,18 @@ def wait_for_uncommitted_sum(run):
     blocked_until.clear()
 
 
-def _delay_participant(run):
-    for name in SERVER_NAMES:
-        run.cut_link(f"{name}/worker-0", "bank-000.0", is_reset=True)
-    run.run_for(30)
-    run.world.network.blocked_until.clear()
-
-
 def lose_final_attempt(emptied_names=()):
-    """All but the workers lose power after a silo has unmasked a sum. Then a silo is late."""
+    """Both servers lose power after a silo has unmasked a sum, and then a participant is late."""
     with start_run(straggler_policy="defer", step_count=60) as run:
         wait_for_uncommitted_sum(run)
-        for node in run.world.coordinators + run.world.silos:
-            run.world.crash_node(node, is_power_loss=True)
+        for name in SERVER_NAMES:
+            run.world.crash_node(run.nodes[name], is_power_loss=True)
+            run.cut_link(f"{name}/worker-0", "bank-000.0", is_reset=True)
         for name in emptied_names:
             run.nodes[name].image = DiskImage()
-        _delay_participant(run)
+        run.run_for(30)
+        run.world.network.blocked_until.clear()
         run.check_end()
-
-
-def lose_final_plan():
-    """Both servers move to their standbys after a silo has unmasked a sum. Then a silo is late."""
-    with standby_runs.start_run(straggler_policy="defer", step_count=60) as run:
-        wait_for_uncommitted_sum(run)
-        for name in SERVER_NAMES:
-            run.lose_node(name)
-        _delay_participant(run)
-        run.check_models()
 
 
 def top_up_after_pauses(**scenario_fields):

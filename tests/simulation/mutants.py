@@ -396,11 +396,6 @@ MUTANTS = {
         [Edit("coordinator.planner:StragglerPolicy._plan_step", "final_counts is not None", "0")],
         run_script=functools.partial(deferral_schedules.lose_final_attempt, ["helper"]),
     ),
-    "ignore_the_proofs_of_a_final_plan": Mutant(
-        "two different sums",
-        [Edit("protocol.final_plan_proof:is_valid_proof", "return has_seed", "return False")],
-        run_script=deferral_schedules.lose_final_plan,
-    ),
     "keep_the_term_of_another_row_count": Mutant(
         "differs from the reference's",
         [

@@ -33,7 +33,6 @@ from duotrain.monitoring.wait_report import WaitFilter, WaitForwarder
 from duotrain.protocol import messages
 from duotrain.protocol.attempts import admit_attempt, allows_narrow_sum, may_shorten_chunks
 from duotrain.protocol.failures import SUM_OVERFLOW, ProtocolViolation, RunHalted, quote_failure
-from duotrain.protocol.final_plan_proof import is_valid_proof
 from duotrain.protocol.top_ups import allows_top_ups
 from duotrain.ring.types import WORD_BYTES
 from duotrain.runtime.links import ExclusiveLink, refuse_message
@@ -602,31 +601,12 @@ class Orchestrator:
             if attempt.plan and link in attempt.plan.links and not attempt.is_plan_final:
                 attempt.fail(messages.Failure(b"", f"{link.name} is disconnected"))
 
-    def _restore_final_plan(self, proof: messages.FinalPlanProof) -> None:
-        """An open attempt at that step is retried if it has another plan."""
-        context, spec, head = self._context, proof.announcement.attempt, self._gate.get_head()
-        key = head.step + 1, list(head.debts)
-        if (
-            (spec.kind, spec.step, spec.debts) != ("step", *key)
-            or not context.model.finalizes_plans
-            or context.final_plan.find_counts(context.silos.layout, *key) is not None
-            or not is_valid_proof(proof, context.silos.rules, context.storage_key)
-        ):
-            return
-        context.final_plan.plan = messages.FinalPlan(*key, spec.row_counts)
-        for attempt in self._attempts:
-            is_at_step = (attempt.kind, attempt.position.step) == ("step", head.step)
-            if is_at_step and attempt.plan and attempt.plan.row_counts != spec.row_counts:
-                attempt.fail(messages.Failure(b"", "a bank has reported the step's final plan"))
-
     def _handle_silo_message(self, link: SiloLink, message: Any) -> None:
         if isinstance(message, messages.Pong):
             plan = self._attempts[0].plan if self._attempts else None
             message = self._membership.filter_pong(link, message, bool(plan and link in plan.links))
         elif isinstance(message, messages.Subscribe):
             self._membership.add_link(link)
-            if message.final_plan_proof is not None:
-                self._restore_final_plan(message.final_plan_proof)
         self._stragglers.handle_message(link, message)
         if isinstance(message, messages.Pong) and self._attempts:
             self._attempts[0].progress_counts[link] = message.progress_count

@@ -51,15 +51,11 @@ class AttemptRules:
         tag = compute_position_tag(proposal.index, proposal.kind, proposal.step)
         return msgspec.structs.replace(proposal, id=proposal.id + digest + tag)
 
-    def has_valid_id(self, announcement: Announce) -> bool:
-        attempt = announcement.attempt
-        proposal = msgspec.structs.replace(attempt, id=attempt.id[:NONCE_BYTES])
-        return self.bind_proposal(proposal, announcement.helper_nonce).id == attempt.id
-
     def check_announcement(self, announcement: Announce, helper_key: Seed) -> None:
         """Raise ProtocolViolation unless the helper has accepted exactly this attempt."""
         attempt = announcement.attempt
-        if not self.has_valid_id(announcement):
+        proposal = msgspec.structs.replace(attempt, id=attempt.id[:NONCE_BYTES])
+        if self.bind_proposal(proposal, announcement.helper_nonce).id != attempt.id:
             refuse_attempt(attempt, "its ID does not match its content")
         if not hmac.compare_digest(announcement.approval, approve_attempt(helper_key, attempt.id)):
             refuse_attempt(attempt, "the helper has not approved it")

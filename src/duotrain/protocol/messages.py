@@ -417,13 +417,6 @@ class Applied(BaseMessage, frozen=True):
     has_stopped: bool
 
 
-class FinalPlanProof(msgspec.Struct, frozen=True):
-    """seed_tag shows that the orchestrator has finalized the plan; see final_plan_proof.py."""
-
-    announcement: Announce
-    seed_tag: bytes
-
-
 class Subscribe(BaseMessage, frozen=True):
     """Silo to coordinator: send the records after the applied one, from checkpoint_index on.
 
@@ -438,7 +431,6 @@ class Subscribe(BaseMessage, frozen=True):
     validation_attempt: bytes = b""
     warm_start_tag: bytes = b""
     """A digest of the warm-start file, if the job has one, with a key that no server has."""
-    final_plan_proof: FinalPlanProof | None = None
 
 
 class Release(BaseMessage, frozen=True):

@@ -37,9 +37,7 @@ from duotrain.net.liveness import SILO_PING_LIMITS
 from duotrain.nn.pytorch.inspection import serialize_cache
 from duotrain.protocol import messages
 from duotrain.protocol.attempts import AttemptRules, refuse_attempt
-from duotrain.protocol.data_messages import ReleaseSeed
 from duotrain.protocol.failures import ProtocolViolation, describe_failure
-from duotrain.protocol.final_plan_proof import FinalPlanProver
 from duotrain.protocol.plan_compression import PlanDeriver, PlanExpander
 from duotrain.protocol.release_policy import check_gradient_sharing
 from duotrain.ring.lazy_words import LazyWords
@@ -172,7 +170,6 @@ class Silo:
         self._finish_sender: Connection | None = None
         self._announced_indexes: dict[bytes, int] = {}
         self._retained_id: bytes | None = None
-        self._prover = FinalPlanProver()
         self._checks = CheckOpener(self._model, monitor, self._broadcast, heads.get_run_id)
         self._is_exiting = asyncio.Event()
         self._exit_error: Exception | None = None
@@ -388,10 +385,7 @@ class Silo:
             connection.expand_message = PlanExpander(deriver).expand_message
         subscription = follower.create_subscription(configs)
         tag = self._compute_warm_start_tag(*self._context.silo_keys)
-        proof = self._prover.find_proof(follower.index)
-        self._broadcast(
-            msgspec.structs.replace(subscription, warm_start_tag=tag, final_plan_proof=proof)
-        )
+        self._broadcast(msgspec.structs.replace(subscription, warm_start_tag=tag))
         self._status.record_subscription()
 
         async def retry_write(write_files: Callable[[], Any]) -> Any:
@@ -488,8 +482,6 @@ class Silo:
                 if not self._checks.file.allows_opening(spec.kind):
                     connection.send(messages.Failure(spec.id, "a range check has failed"))
                     return
-                if self._model.finalizes_plans:
-                    self._prover.add_announcement(message)
                 attempt_type = StreamedAttempt if self._model.is_streamed else SiloAttempt
                 attempt = attempt_type(self._context, spec, earlier)
                 task = asyncio.create_task(self._run_attempt(attempt, connection))
@@ -596,8 +588,6 @@ class Silo:
     def _handle_sum(self, server_index: int, message: Any, payload: Words) -> None:
         if not (message.is_validation and self._model.refined_class_count):
             self._sums.handle_message(server_index, message, payload)
-            if server_index == 0 and isinstance(message, ReleaseSeed):
-                self._prover.add_seed(message.attempt_id, Seed(message.seed))
         elif entry := self._attempts.get(message.attempt_id):
             entry[0].executor_events.put(SUMMARY_KEY, (server_index, message, payload))
 
