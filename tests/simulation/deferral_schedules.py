@@ -45,17 +45,21 @@ def _count_sums(run):
     return run.world.counters[EARLY_SUM_EVENT]
 
 
+def wait_for_uncommitted_sum(run):
+    run.advance_by(4)
+    blocked_until = run.world.network.blocked_until
+    for silo in run.world.silos:  # The helper then lacks the result of the range checks.
+        blocked_until[silo, run.nodes["helper"]] = run.world.scheduler.now + 0.5
+    run.run_for(0.4)
+    early_sums = [line for line in run.world.trace if EARLY_SUM_EVENT in line]
+    assert early_sums[-1].endswith(f" {run.step + 1}")
+    blocked_until.clear()
+
+
 def lose_final_attempt(emptied_names=()):
     """Both servers lose power after a silo has unmasked a sum, and then a participant is late."""
     with start_run(straggler_policy="defer", step_count=60) as run:
-        run.advance_by(4)
-        blocked_until = run.world.network.blocked_until
-        for silo in run.world.silos:  # The helper then lacks the result of the range checks.
-            blocked_until[silo, run.nodes["helper"]] = run.world.scheduler.now + 0.5
-        run.run_for(0.4)
-        early_sums = [line for line in run.world.trace if EARLY_SUM_EVENT in line]
-        assert early_sums[-1].endswith(f" {run.step + 1}")
-        blocked_until.clear()
+        wait_for_uncommitted_sum(run)
         for name in SERVER_NAMES:
             run.world.crash_node(run.nodes[name], is_power_loss=True)
             run.cut_link(f"{name}/worker-0", "bank-000.0", is_reset=True)

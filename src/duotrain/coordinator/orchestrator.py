@@ -89,7 +89,8 @@ class OpenAttempt:
         self.begin_time: float | None = None
 
     def fail(self, failure: messages.Failure, link: SiloLink | None = None) -> None:
-        if self.plan is not None and not self.failure.done():
+        """A silo's failure does not end a final attempt, whose retry would wait for that silo."""
+        if self.plan is not None and not self.failure.done() and not (link and self.is_plan_final):
             self.failed_link = link
             self.failure.set_result(failure)
 
@@ -527,7 +528,8 @@ class Orchestrator:
     async def _finalize_plan(self, attempt: OpenAttempt, execution: CoordinatorAttempt) -> None:
         """Wait until no silo's pause can delay the commit."""
         await execution.has_results.wait()
-        if attempt in self._attempts:  # The cancellation arrives some iterations after a drop.
+        # The cancellation arrives some iterations after a failure or a drop.
+        if attempt in self._attempts and not attempt.failure.done():
             attempt.is_plan_final = True
             self._context.peer.send(messages.FinalizePlan(execution.attempt.id))
             write = execution.finalize_plan()
@@ -575,6 +577,11 @@ class Orchestrator:
     def _handle_failure(self, failure: messages.Failure, link: SiloLink | None = None) -> None:
         for attempt in self._find_attempts(failure.attempt_id):
             attempt.fail(failure, link)
+        if self._base and self._base.awaits_upload(failure.attempt_id, link):
+            self._base = None
+        for attempt in self._attempts:
+            if attempt.base and attempt.base.awaits_upload(failure.attempt_id, link):
+                attempt.fail(failure, link)
 
     def _handle_sum_overflow(self, link: SiloLink, attempt_id: bytes) -> None:
         reason = f"{link.name} reports that {SUM_OVERFLOW}; the run continues with 64 bits"
