@@ -77,7 +77,7 @@ async def test_invalid_payload_request_is_refused(pair, indexes):
         assert link.connection.is_closed
 
 
-@pytest.mark.parametrize(("applied_index", "expected_sizes"), [(0, [4, 4, 0]), (1, [0, 4, 0])])
+@pytest.mark.parametrize(("applied_index", "expected_sizes"), [(0, [4, 4, 4]), (1, [0, 4, 0])])
 @run_with_pair
 async def test_only_a_silo_that_skips_steps_gets_a_checkpoints_payload(
     pair, applied_index, expected_sizes
@@ -85,6 +85,8 @@ async def test_only_a_silo_that_skips_steps_gets_a_checkpoints_payload(
     await pair.commit_kinds("step", "checkpoint", "step", "checkpoint")
     async with start_feed(pair, applied_index, checkpoint_index=2) as link:
         assert await wait_for_payload_sizes(link, 3) == expected_sizes
+        await pair.commit_kinds("step", "checkpoint")  # No silo loads one after its replay.
+        assert (await wait_for_payload_sizes(link, 5))[-1] == 0
 
 
 @run_with_pair
